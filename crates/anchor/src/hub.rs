@@ -13,13 +13,14 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
 use crate::crew::Crew;
-use crate::egress::Upstreams;
+use crate::egress::{Setbacks, Upstreams};
 use crate::switchboard::{Slot, Stream, Switchboard};
 
 pub struct Hub {
     pub boot: Boot,
     pub crew: Arc<Crew>,
     pub upstreams: Upstreams,
+    pub setbacks: Setbacks,
     /// The controller's last word, which holds while it is down.
     settings: Mutex<Arc<AnchorSettings>>,
     /// Not a `watch`, which wakes its waiters in a random order that no simulation could repeat.
@@ -33,6 +34,7 @@ impl Hub {
             boot,
             crew,
             upstreams,
+            setbacks: Setbacks::default(),
             settings: Mutex::default(),
             has_settings: SetOnce::new(),
             switchboard: Mutex::default(),

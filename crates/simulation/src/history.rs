@@ -10,6 +10,7 @@ use crate::guest::{EXIT_CODE, Record};
 use crate::world::{Host, Pid, tally, violate};
 
 pub const STALL_MAX: Duration = Duration::from_secs(30);
+const ATTEMPTS_MAX: usize = 8;
 /// An anchor that has been out of reach for this long in all may be taken for dead.
 const HARDSHIP_MAX: Duration = Duration::from_secs(15);
 
@@ -79,6 +80,11 @@ pub struct Attempt {
 }
 
 impl History {
+    /// Whether faults are being dealt that the cluster need not ride out.
+    pub fn is_stormy(&self) -> bool {
+        self.stalls_count_from == Duration::MAX
+    }
+
     pub fn subject(&mut self, program: ProgramId) -> &mut Subject {
         self.programs.entry(program).or_default()
     }
@@ -157,6 +163,8 @@ impl History {
             violate(format!("changed effect: {key:?} came again, differently"));
         } else if !(is_repeatable && (is_in_doubt || self.is_lost(attempt.anchor))) {
             violate(format!("repeated effect: {key:?} came again without need or leave"));
+        } else if effect.attempts.len() == ATTEMPTS_MAX && !may_be_retried {
+            violate(format!("repeated effect: {key:?} came more than {ATTEMPTS_MAX} times"));
         }
         tally("effects sent again");
         effect.attempts.push(attempt);

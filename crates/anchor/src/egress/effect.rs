@@ -2,6 +2,9 @@
 //!
 //! The line that matters is the answer's head. Before it, the same bytes may be sent again. After
 //! it, never: the guest would read the start of one answer and the end of another.
+//!
+//! A stream reaches the server at most once. If that fails, the stream is ended as in doubt, and the
+//! program opens another. So attempts are counted in its journal, where no anchor's death loses them.
 
 use std::future::{pending, poll_fn};
 use std::io;
@@ -24,6 +27,7 @@ use crate::hub::Port;
 use crate::outside;
 use crate::switchboard::{Demand, Output, Stream};
 
+/// The program gives up after as many, but could not say what went wrong.
 const ATTEMPTS_MAX: u32 = 8;
 /// Doubles each time, so that all the attempts together outlast a server's restart.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
@@ -49,18 +53,20 @@ pub async fn perform(port: Port, rule: EgressRule, key: String) {
     let effect = Effect {
         port: &port,
         rule: &rule,
+        key: &key,
         asks_for_head,
         read_ahead_bytes: port.read_ahead_bytes(),
     };
     let started = tokio::select! {
         biased;
         () = port.until(|stream| stream.is_cut().then_some(())) => return,
-        started = async { effect.start(request?).await } => started,
+        started = async { effect.start(request.map_err(Unanswered::Finally)?).await } => started,
     };
     port.charge(0);
     match started {
         Ok(exchange) => effect.finish(exchange).await,
-        Err(notice) => port.with(|stream| {
+        Err(Unanswered::SoFar) => port.with(|stream| stream.cut(Failure::Unknown)),
+        Err(Unanswered::Finally(notice)) => port.with(|stream| {
             stream.write(&notice.to_guest(!asks_for_head));
             stream.end(Ending::Clean);
         }),
@@ -95,6 +101,7 @@ async fn receive(port: &Port, draft: &mut Draft<'_>) -> Ending {
 struct Effect<'a> {
     port: &'a Port,
     rule: &'a EgressRule,
+    key: &'a str,
     asks_for_head: bool,
     read_ahead_bytes: usize,
 }
@@ -108,11 +115,19 @@ struct Exchange {
     after_head: Vec<u8>,
 }
 
+enum Unanswered {
+    /// The program should send the effect again.
+    SoFar,
+    /// The guest is told this instead.
+    Finally(Notice),
+}
+
 impl Effect<'_> {
-    async fn start(&self, request: Bytes) -> Result<Exchange, Notice> {
+    async fn start(&self, request: Bytes) -> Result<Exchange, Unanswered> {
         let (upstreams, to) = (&self.port.hub.upstreams, &self.rule.to);
         let repeatable = self.rule.retry == Retry::Idempotent;
-        let (mut attempts, mut sent) = (0, false);
+        let (mut attempts, mut sent) = (self.port.hub.setbacks.take(self.key), false);
+        let was_sent_before = attempts > 0;
         loop {
             attempts += 1;
             // A server may close an idle connection just as we write. Only a request that can be
@@ -134,12 +149,18 @@ impl Effect<'_> {
 
             let wanted = || !self.port.with(|stream| stream.is_deserted());
             if attempts == ATTEMPTS_MAX || sent && !(repeatable && wanted()) {
-                let fate =
-                    if sent { "may or may not have been carried out" } else { "was not sent" };
+                let fate = match sent || was_sent_before {
+                    true => "may or may not have been carried out",
+                    false => "was not sent",
+                };
                 let message = format!("the request to {to} {fate} (attempt {attempts}: {error})");
-                return Err(Notice::new(StatusCode::BAD_GATEWAY, message));
+                return Err(Unanswered::Finally(Notice::new(StatusCode::BAD_GATEWAY, message)));
             }
             sleep(FIRST_BACKOFF * (1 << (attempts - 1))).await;
+            if sent {
+                self.port.hub.setbacks.remember(self.key, attempts);
+                return Err(Unanswered::SoFar);
+            }
         }
     }
 

@@ -3,10 +3,12 @@
 mod answer;
 mod effect;
 mod request;
+mod setbacks;
 mod upstreams;
 
 use driftwood_protocol::Target;
 use driftwood_protocol::stream::{Failure, Opening};
+pub use setbacks::Setbacks;
 pub use upstreams::Upstreams;
 
 use crate::hub::Port;

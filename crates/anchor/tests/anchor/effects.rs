@@ -10,6 +10,7 @@ use crate::rig::{Peer, Rig};
 const HTTP: &str = "http://127.0.0.1";
 pub const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 const STREAMING: &str = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+const IN_DOUBT: (String, Ending) = (String::new(), Ending::Broken(Failure::Unknown));
 
 fn open(executor: &mut Executor, rule: &EgressRule) -> Serial {
     executor.open(Opening::Effect { rule: rule.clone(), key: "key-1".into() })
@@ -59,21 +60,24 @@ async fn an_answer_streams_and_its_connection_serves_the_next_effect() {
 async fn a_server_that_drops_a_large_request_gets_the_very_same_bytes_again() {
     let rig = Rig::on_sockets().await;
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
-    let (serial, body) = (open(&mut executor, &rule), "prompt ".repeat(1 << 20));
-    executor
-        .write(serial, format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len()));
-    executor.end(serial);
-    executor.finish(serial).await;
+    let body = "prompt ".repeat(1 << 20);
+    let request = format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
 
     let mut heads = Vec::new();
     for said in ["", "HTTP/1.1 200 half a he", OK] {
+        let serial = open(&mut executor, &rule);
+        executor.write(serial, &request);
+        executor.end(serial);
+        executor.finish(serial).await;
         let mut upstream = server.accept().await;
         heads.push(upstream.read_head().await);
         assert!(upstream.read(body.len()).await == body.as_bytes());
         upstream.write(said).await;
+        drop(upstream);
+        let outcome = if said == OK { (OK.into(), Ending::Clean) } else { IN_DOUBT };
+        assert_eq!(executor.read_to_end(serial).await, outcome);
     }
     assert!(heads.iter().all(|head| *head == heads[0]));
-    assert_eq!(executor.read_to_end(serial).await, (OK.into(), Ending::Clean));
 }
 
 #[tokio::test]
@@ -95,13 +99,27 @@ async fn an_unanswered_effect_is_sent_eight_times_or_once_and_is_then_in_doubt()
     for (retry, sends) in [(Retry::Idempotent, 8), (Retry::Never, 1)] {
         let rig = Rig::on_pipes().await;
         let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
-        let serial = post(&mut executor, &EgressRule { retry, ..rule });
-        for _ in 0..sends {
+        let rule = EgressRule { retry, ..rule };
+        let mut serial = post(&mut executor, &rule);
+        read_request(&mut server.accept().await).await;
+        for _ in 1..sends {
+            assert_eq!(executor.read_to_end(serial).await, IN_DOUBT);
+            serial = post(&mut executor, &rule);
             read_request(&mut server.accept().await).await;
         }
         assert!(server.is_left_alone().await);
         expect_failure(&mut executor, serial, "may or may not").await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_makes_no_attempt_that_the_program_has_not_counted() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    let serial = post(&mut executor, &rule);
+    read_request(&mut server.accept().await).await;
+    assert!(server.is_left_alone().await);
+    assert_eq!(executor.read_to_end(serial).await, IN_DOUBT);
 }
 
 #[tokio::test(start_paused = true)]

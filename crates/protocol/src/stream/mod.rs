@@ -135,7 +135,7 @@ pub enum Failure {
     Aborted,
     /// The anchor died or is restarting.
     AnchorLost,
-    /// The anchor has forgotten the stream, so what became of it is in doubt.
+    /// What became of the stream is in doubt: the anchor has forgotten it, or got no answer to it.
     Unknown,
 }
 

@@ -50,6 +50,9 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
         }
         let answer = compose();
         let cut = chance::one_in(20).then(|| chance::pick(&[0, chance::within(0..answer.len())]));
+        // Some requests are dropped every time, so that their attempts run out.
+        let is_cursed = record.entropy % 32 == 0 && cluster.history().is_stormy();
+        let cut = if is_cursed { Some(0) } else { cut };
         let attempt =
             Attempt { anchor: stream.peer(), answer: answer.clone(), is_cut: cut.is_some() };
         cluster.history().handle_request(record, &request, key, server == Server::Model, attempt);

@@ -16,7 +16,7 @@ use super::stream::Place;
 use super::streams::{Key, Streams};
 use crate::host::Error;
 
-/// How many streams one effect may be sent on.
+/// How many streams one effect may be sent on. An anchor lets each reach the server at most once.
 const MAX_SENDS: u8 = 8;
 
 /// What a waiting request costs beyond its bytes.
