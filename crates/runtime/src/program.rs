@@ -106,6 +106,12 @@ impl Program {
         self.machine.lock().inbox.push_back(input);
     }
 
+    /// Whether `frame` only acknowledges again what has been acknowledged.
+    pub fn is_old_news(&self, stream: StreamId, frame: &Frame) -> bool {
+        matches!(frame, Frame::Ack(_))
+            && matches!(self.machine.lock().state.host.net.streams.screen(stream, frame), Ok(None))
+    }
+
     /// Admits inputs, and runs the guest for one slice if it has anything to do.
     ///
     /// A fault is final, but [`Self::take_chunk`] still yields the records that led to it.

@@ -190,6 +190,9 @@ impl<'a> Live<'a> {
 
     fn handle(&mut self, mail: Mail) -> Result<(), End> {
         match mail {
+            // A turn could teach a sleeper a new route, and that record would need a checkpoint.
+            Mail::Frame(stream, frame)
+                if self.guest.is_asleep() && self.guest.is_old_news(stream, &frame) => {}
             Mail::Frame(stream, frame) if self.attachments.link(stream.anchor).is_some() => {
                 match frame {
                     Frame::Open(_) => self.attachments.handle_user(stream.anchor),

@@ -25,7 +25,8 @@ pub struct Receiver {
 struct Said {
     ack: Offset,
     stop: bool,
-    overdue: bool,
+    /// Whether `ack` may have been lost.
+    is_in_doubt: bool,
 }
 
 impl Receiver {
@@ -103,9 +104,10 @@ impl Receiver {
         self.stopped
     }
 
-    /// Says again whatever may have been lost with a link.
+    /// Says again whatever may have been lost with a link, and nothing new: a program has to journal
+    /// news, and a sleeping one would then be loaded for a checkpoint.
     pub fn repeat(&mut self) {
-        self.said = Said { overdue: true, ..Said::default() };
+        self.said = Said { is_in_doubt: true, stop: false, ..self.said };
     }
 
     /// The next `Ack` or `Stop` that is due.
@@ -117,13 +119,12 @@ impl Receiver {
         let unconsumed = self.unread.len() + usize::from(ending_unread);
         let consumed = Offset(self.received.offset.0.saturating_sub(unconsumed as u64));
 
-        let urgent =
-            std::mem::take(&mut self.said.overdue) || self.ending.is_some() && !ending_unread;
-        let due_bytes = if urgent { 1 } else { ACK_BYTES };
-        if consumed.since(self.said.ack) < due_bytes {
-            return None;
+        let has_read_all = self.ending.is_some() && !ending_unread;
+        let is_news = consumed.since(self.said.ack) >= if has_read_all { 1 } else { ACK_BYTES };
+        if is_news {
+            self.said.ack = consumed;
         }
-        self.said.ack = consumed;
-        Some(Frame::Ack(consumed))
+        let is_repeated = std::mem::take(&mut self.said.is_in_doubt) && self.said.ack > Offset(0);
+        (is_news || is_repeated).then_some(Frame::Ack(self.said.ack))
     }
 }

@@ -116,3 +116,15 @@ fn a_receiver_refuses_gaps_and_floods() {
     let flood = vec![0; WINDOW_BYTES + 1];
     assert!(matches!(receiver.handle_data(Offset(0), &flood), Err(Violation::Overrun { .. })));
 }
+
+#[test]
+fn a_broken_link_brings_the_last_acknowledgement_again_and_no_newer_one() {
+    let mut pipe = Pipe::default();
+    for bytes in [ACK_BYTES, 10] {
+        for step in [Step::Write(bytes), Step::Carry(9), Step::Read(bytes)] {
+            pipe.apply(&step);
+        }
+    }
+    pipe.apply(&Step::BreakLink);
+    assert_eq!(pipe.backward, [Frame::Ack(Offset(0).after(ACK_BYTES))]);
+}
