@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use driftwood_net::Network;
 use driftwood_protocol::control::{AnchorContact, Assignment, Incarnation, Order, Report, Vitals};
+use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::{Boot, ModuleHash, Offset, ProgramId};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
@@ -73,6 +74,7 @@ impl Supervisor {
             Order::Surroundings(surroundings) => {
                 self.connect(surroundings.anchors);
                 self.preload(surroundings.modules);
+                self.relay(surroundings.retirements);
             }
             Order::Assign(assignment) => self.assign(assignment),
             Order::Saved(id, history) => self.roster.handle_saved(self.now(), id, history),
@@ -238,6 +240,15 @@ impl Supervisor {
             connection.anchor.draining = draining;
         }
         self.announce_anchors();
+    }
+
+    /// These need not wait at the gate, as the metadata store holds them.
+    fn relay(&self, retirements: BTreeMap<Boot, Vec<Retirement>>) {
+        for (anchor, ended) in retirements {
+            if let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link.as_ref()) {
+                ended.into_iter().for_each(|ended| link.send(ToAnchor::Retire(ended)));
+            }
+        }
     }
 
     fn announce_anchors(&mut self) {

@@ -151,6 +151,9 @@ pub struct Surroundings {
     pub anchors: BTreeMap<Boot, AnchorContact>,
     /// Every module of an app or a program, to be loaded before a failover needs it.
     pub modules: Vec<ModuleHash>,
+    /// Programs that have ended lately, to be passed on to anchors that the controller cannot tell.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retirements: BTreeMap<Boot, Vec<Retirement>>,
 }
 
 /// How to use an anchor.

@@ -54,6 +54,8 @@ use Fault::*;
 
 /// The faults that strike one node and leave it no say.
 const SUDDEN: [Fault; 6] = [Strand, Kill, PowerCut, Pause, Isolate, Partition];
+/// Those that the cluster must ride out, however long they last.
+pub const BEARABLE: [Fault; 7] = [Strand, Kill, PowerCut, Pause, Isolate, Partition, RackLoss];
 pub const ALL: [Fault; 18] = [
     DiskFull,
     Strand,
@@ -127,9 +129,8 @@ impl Nemesis {
     }
 
     /// One fault that the cluster must ride out, and that lasts longer than any stall may.
-    pub async fn siege(mut self) {
+    pub async fn siege(mut self, fault: Fault) {
         sleep(chance::millis(0..4_000)).await;
-        let fault = chance::pick(&[Kill, PowerCut, Pause, Isolate, Partition, RackLoss]);
         let victim = self.victim();
         // Nothing stands in for an anchor that the controller hears and executors do not reach.
         let fault =

@@ -28,6 +28,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use faults::Fault;
+pub use scenario::Plot;
 pub use world::Timeline;
 
 /// What came of one seed.
@@ -48,8 +49,7 @@ pub fn simulate(seed: u64) -> Report {
     world::run(seed, scenario::play(None))
 }
 
-/// Like [`simulate`], but with busy programs that move often, and one kind of fault only. A race
-/// that this fault opens then comes up far sooner.
-pub fn simulate_only(fault: Fault, seed: u64) -> Report {
-    world::run(seed, scenario::play(Some(fault)))
+/// Like [`simulate`], but the seed does not choose the plot.
+pub fn simulate_plot(plot: Plot, seed: u64) -> Report {
+    world::run(seed, scenario::play(Some(plot)))
 }

@@ -92,18 +92,24 @@ impl Operator {
         .await;
     }
 
+    /// Removes a program, and starts another under its name.
+    pub async fn replace_one(self) {
+        let Some((name, user)) = self.any_program() else { return };
+        self.remove(&name, user.program).await;
+        self.start(name).await;
+    }
+
+    fn any_program(&self) -> Option<(String, User)> {
+        let programs = self.programs();
+        (!programs.is_empty()).then(|| chance::pick(&programs))
+    }
+
     /// Does one thing that an operator might.
     pub async fn meddle(self, may_drain: bool) {
-        let programs = self.programs();
-        let Some((name, user)) = (!programs.is_empty()).then(|| chance::pick(&programs)) else {
-            return;
-        };
+        let Some((name, _)) = self.any_program() else { return };
         let executor = chance::pick(&self.cluster.all(Host::Executor));
         match chance::within(0..12) {
-            0 => {
-                self.remove(&name, user.program).await;
-                self.start(name).await;
-            }
+            0 => self.replace_one().await,
             1 => self.attempt(Command::ReadConsole(name, Offset(0))).await,
             5 => self.attempt(Command::Retry(name, Retry::default())).await,
             2 | 3 if may_drain => self.drain(executor).await,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_controller::Handle;
 use driftwood_controller::view::{NodeRole, NodeState, RefusalKind};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::cluster::Cluster;
 use crate::faults::{self, Fault, Nemesis};
@@ -20,36 +20,79 @@ const RECLAIMED_WITHIN: Duration = Duration::from_secs(400);
 /// The one being written, a spare, and those that are too recent for the floors to have passed.
 const LEDGERS_PER_LOG_MAX: usize = 8;
 
-pub async fn play(only: Option<Fault>) {
-    let only = only.or_else(|| chance::one_in(10).then(|| chance::pick(&faults::ALL)));
-    let is_siege = only.is_none() && chance::one_in(12);
-    let tempo_ms = if only.is_some() { 20 } else { chance::pick(&[50, 100, 150, 150]) };
-    let operator = Operator::new(Cluster::start(tempo_ms, only.is_none() && !is_siege));
+/// What befalls a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plot {
+    /// Overlapping faults of several kinds.
+    Storm,
+    /// Overlapping faults of one kind, among busy programs that move often. A race that this fault
+    /// opens then comes up far sooner.
+    StormOf(Fault),
+    /// One fault that lasts longer than any stall may.
+    Siege(Fault),
+}
+
+impl Plot {
+    fn draw() -> Self {
+        match chance::within(0..40) {
+            0..4 => Self::StormOf(chance::pick(&faults::ALL)),
+            // Partitions have by far the most shapes.
+            4..6 => Self::Siege(Fault::Partition),
+            6..9 => Self::Siege(chance::pick(&faults::BEARABLE)),
+            _ => Self::Storm,
+        }
+    }
+}
+
+pub async fn play(plot: Option<Plot>) {
+    let plot = plot.unwrap_or_else(Plot::draw);
+    let tempo_ms = match plot {
+        Plot::StormOf(_) => 20,
+        Plot::Storm | Plot::Siege(_) => chance::pick(&[50, 100, 150, 150]),
+    };
+    let operator = Operator::new(Cluster::start(tempo_ms, plot == Plot::Storm));
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
-    if is_siege || !chance::one_in(10) {
+    if matches!(plot, Plot::Siege(_)) || !chance::one_in(10) {
         opening.await.expect("it does not panic");
     }
-
-    let nemesis = Nemesis::new(operator.cluster.clone());
-    let mut has_lost_disk = false;
-    if is_siege {
-        tally("sieges");
-        tokio::select! {
-            biased;
-            () = nemesis.siege() => {}
-            () = meddle(&operator, 20_000, false) => {}
+    let has_lost_disk = match plot {
+        Plot::Storm => storm(&operator, None).await,
+        Plot::StormOf(fault) => storm(&operator, Some(fault)).await,
+        Plot::Siege(fault) => {
+            siege(&operator, fault).await;
+            false
         }
-    } else {
-        operator.cluster.history().stalls_count_from = Duration::MAX;
-        let length = chance::millis(2_000..if only.is_some() { 6_000 } else { 12_000 });
-        let storm = tokio::spawn(nemesis.storm(now() + length, only));
-        let gap_ms = if only.is_some() { 200 } else { chance::pick(&[400, 2_000, 10_000]) };
-        timeout(length, meddle(&operator, gap_ms, only.is_none())).await;
-        has_lost_disk = storm.await.expect("it does not panic");
-        operator.cluster.history().stalls_count_from = now();
-    }
+    };
     recover(&operator, has_lost_disk).await;
+}
+
+/// Returns whether a disk was lost.
+async fn storm(operator: &Operator, only: Option<Fault>) -> bool {
+    operator.cluster.history().stalls_count_from = Duration::MAX;
+    let length = chance::millis(2_000..if only.is_some() { 6_000 } else { 12_000 });
+    let storm = tokio::spawn(Nemesis::new(operator.cluster.clone()).storm(now() + length, only));
+    let gap_ms = if only.is_some() { 200 } else { chance::pick(&[400, 2_000, 10_000]) };
+    timeout(length, meddle(operator, gap_ms, only.is_none())).await;
+    let has_lost_disk = storm.await.expect("it does not panic");
+    operator.cluster.history().stalls_count_from = now();
+    has_lost_disk
+}
+
+async fn siege(operator: &Operator, fault: Fault) {
+    tally("sieges");
+    // A user who waits from early on must be closed, though the program's executor is cut off.
+    let replace_one = async {
+        sleep(chance::millis(0..8_000)).await;
+        if chance::one_in(2) {
+            operator.tasks.spawn(operator.clone().replace_one());
+        }
+    };
+    tokio::select! {
+        biased;
+        () = Nemesis::new(operator.cluster.clone()).siege(fault) => {}
+        _ = join(meddle(operator, 20_000, false), replace_one) => {}
+    }
 }
 
 async fn recover(operator: &Operator, has_lost_disk: bool) {

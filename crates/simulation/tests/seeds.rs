@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_simulation::{Fault, Report, simulate, simulate_only};
+use driftwood_simulation::{Fault, Plot, Report, simulate, simulate_plot};
 
 const THREADS: usize = 4;
 
@@ -50,6 +50,18 @@ fn no_seed_breaks_a_promise() {
     }
 }
 
+fn assert_ridden_out(fault: Fault, seeds: Range<u64>) {
+    let besiege = |seed| simulate_plot(Plot::Siege(fault), seed);
+    for (seed, report) in play(seeds, besiege, |report| report.violation.is_some()) {
+        assert_eq!(report.violation, None, "in seed {seed}");
+    }
+}
+
+#[test]
+fn users_of_a_stopped_program_are_closed_though_no_controller_reaches_their_anchor() {
+    assert_ridden_out(Fault::Strand, 0..60);
+}
+
 #[test]
 fn a_seed_repeats_itself_byte_for_byte_on_any_thread() {
     let first = play(1_000..1_040, simulate, |_| false);
@@ -76,7 +88,7 @@ fn assert_missed(safeguard: Safeguard, simulate: impl Fn(u64) -> Report + Sync, 
 fn without_the_output_gate_peers_see_what_is_then_lost() {
     assert_missed(
         Safeguard::OutputGate,
-        |seed| simulate_only(Fault::PowerCut, seed),
+        |seed| simulate_plot(Plot::StormOf(Fault::PowerCut), seed),
         &["fork", "Diverged", "needless reset"],
     );
 }
@@ -85,7 +97,7 @@ fn without_the_output_gate_peers_see_what_is_then_lost() {
 fn without_log_fencing_a_zombie_says_what_its_heir_never_learns() {
     assert_missed(
         Safeguard::LogFencing,
-        |seed| simulate_only(Fault::Strand, seed),
+        |seed| simulate_plot(Plot::StormOf(Fault::Strand), seed),
         &["fork", "Diverged", "needless reset"],
     );
 }
@@ -94,7 +106,7 @@ fn without_log_fencing_a_zombie_says_what_its_heir_never_learns() {
 fn without_anchor_fencing_a_zombie_takes_its_streams_back() {
     assert_missed(
         Safeguard::AnchorFencing,
-        |seed| simulate_only(Fault::HoldUp, seed),
+        |seed| simulate_plot(Plot::StormOf(Fault::HoldUp), seed),
         &["stall", "needless reset"],
     );
 }
@@ -103,7 +115,7 @@ fn without_anchor_fencing_a_zombie_takes_its_streams_back() {
 fn without_deduplication_bytes_arrive_twice() {
     assert_missed(
         Safeguard::Deduplication,
-        |seed| simulate_only(Fault::Kill, seed),
+        |seed| simulate_plot(Plot::StormOf(Fault::Kill), seed),
         &["duplicate", "wrong answer"],
     );
 }
@@ -117,7 +129,7 @@ fn without_the_divergence_check_a_faulty_processor_forks_a_program() {
 fn without_fsync_a_power_cut_loses_what_peers_have_seen() {
     assert_missed(
         Safeguard::Fsync,
-        |seed| simulate_only(Fault::Blackout, seed),
+        |seed| simulate_plot(Plot::StormOf(Fault::Blackout), seed),
         &["fork", "Diverged", "needless reset"],
     );
 }

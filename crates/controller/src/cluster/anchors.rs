@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use driftwood_protocol::Boot;
 use driftwood_protocol::control::{
     AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, Hello,
 };
-use driftwood_protocol::link::Retirement;
-use driftwood_protocol::{Boot, Epoch, ProgramId};
 
 use super::detection::Presence;
 use super::{Cluster, Output, SessionId};
@@ -63,33 +62,7 @@ impl Cluster {
             AnchorReport::Vitals { connections, draining } => {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);
             }
-            AnchorReport::Inquire(programs) => {
-                let ended: Vec<_> = programs.iter().filter_map(|&id| self.retirement(id)).collect();
-                if !ended.is_empty() {
-                    self.outputs
-                        .push_back(Output::AnchorOrder(session, AnchorOrder::Retire(ended)));
-                }
-            }
-        }
-    }
-
-    fn retirement(&self, program: ProgramId) -> Option<Retirement> {
-        let epoch = match self.programs.get(&program) {
-            Some(known) => known.saved.as_ref().filter(|saved| saved.outcome.is_some())?.epoch,
-            // If we have been deposed without knowing it, a later id is our successor's.
-            None if program < self.next_id && self.unreadable.is_empty() => Epoch(u64::MAX),
-            None => return None,
-        };
-        Some(Retirement { program, epoch })
-    }
-
-    pub(super) fn retire(&mut self, retirements: &[Retirement]) {
-        if retirements.is_empty() {
-            return;
-        }
-        for session in self.anchors.values().filter_map(|anchor| anchor.presence.session) {
-            let order = AnchorOrder::Retire(retirements.to_vec());
-            self.outputs.push_back(Output::AnchorOrder(session, order));
+            AnchorReport::Inquire(programs) => self.handle_inquiry(session, &programs),
         }
     }
 

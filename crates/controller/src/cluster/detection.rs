@@ -277,9 +277,7 @@ impl Cluster {
         let has_witness = self.has_witness();
         let mut verdicts = Vec::new();
         for (&boot, anchor) in &mut self.anchors {
-            let is_reached = self.executors.values().any(|executor| {
-                executor.presence.is_speaking() && !executor.vitals.unreachable.contains_key(&boot)
-            });
+            let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
             anchor.reached_ticks = streak(anchor.reached_ticks, is_reached);
             let Presence { session, silent_ticks, .. } = anchor.presence;
             let silence = anchor.presence.silence();

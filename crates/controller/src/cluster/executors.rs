@@ -86,6 +86,10 @@ impl Executor {
         self.presence.is_speaking() && self.vitals.stalled_ms < STALLED_MS
     }
 
+    pub fn reaches(&self, anchor: Boot) -> bool {
+        self.presence.is_speaking() && !self.vitals.unreachable.contains_key(&anchor)
+    }
+
     /// Whether it has been, or is about to be, declared safe to kill.
     pub fn is_retiring(&self) -> bool {
         self.is_drained || self.departure != Departure::Staying
@@ -203,9 +207,9 @@ impl Cluster {
         }
     }
 
-    fn surroundings(&self) -> Surroundings {
+    pub(super) fn surroundings(&self) -> Surroundings {
         let modules = self.module_users.keys().cloned().collect();
-        Surroundings { anchors: self.anchor_contacts(), modules }
+        Surroundings { anchors: self.anchor_contacts(), modules, retirements: BTreeMap::new() }
     }
 
     pub(super) fn tell_surroundings(&mut self) {

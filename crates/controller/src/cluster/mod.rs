@@ -22,6 +22,7 @@ mod housekeeping;
 mod moves;
 mod placement;
 mod program;
+mod retirements;
 mod saving;
 mod sessions;
 mod standbys;
@@ -50,6 +51,7 @@ use self::goals::Waiter;
 use self::housekeeping::Housekeeping;
 pub use self::housekeeping::{Chore, Finding, Layers};
 use self::program::Program;
+use self::retirements::Retirements;
 use self::saving::Unsaved;
 use self::sessions::Session;
 use self::standbys::Reviews;
@@ -176,6 +178,7 @@ pub struct Cluster {
     reviews: Reviews,
     rebalancer: Rebalancer,
     housekeeping: Housekeeping,
+    retirements: Retirements,
     events: Events,
 }
 
@@ -217,6 +220,7 @@ impl Cluster {
             reviews: Reviews::default(),
             rebalancer: Rebalancer::new(now),
             housekeeping: Housekeeping::new(now),
+            retirements: Retirements::default(),
             events: Events::default(),
         };
         cluster.take_over(programs.into_iter().map(|(spec, saved)| Program::found(spec, saved)));
@@ -249,6 +253,7 @@ impl Cluster {
             }
             self.add_program(program);
         }
+        self.inherit_retirements();
         for boot in half_evicted {
             self.evict(boot, Cause::Inherited);
         }
@@ -288,6 +293,7 @@ impl Cluster {
 
     fn tick(&mut self) {
         self.detect_failures();
+        self.relay_retirements();
         self.house_the_homeless();
         self.time_out_moves();
         self.evacuate();

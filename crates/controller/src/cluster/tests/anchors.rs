@@ -141,3 +141,20 @@ fn an_anchor_that_only_the_controller_reaches_is_reported() {
     world.pass(secs(3));
     assert!(world.has_problem("no executor can reach a0"));
 }
+
+#[test]
+fn an_anchor_that_the_leader_cannot_reach_hears_of_an_ending_through_an_executor_that_can() {
+    for is_succeeded in [false, true] {
+        let mut world = World::with_programs(2, 2, 1);
+        world.node("a0").is_paused = true;
+        cut_link(&mut world, "e0", "a0");
+        world.end("p0", Outcome::Exited(0));
+        if is_succeeded {
+            world.elect();
+        }
+        world.pass(secs(2));
+        let ended = vec![Retirement { program: ProgramId(1), epoch: Epoch(1) }];
+        let errand = [(world.node("a0").hello.boot, ended)].into();
+        assert_eq!(world.node("e1").surroundings.retirements, errand);
+    }
+}
