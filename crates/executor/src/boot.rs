@@ -22,9 +22,8 @@ use crate::monitor::Probe;
 use crate::services::{News, Services};
 use crate::shelf::Shelf;
 use crate::slicer::Slicer;
-use crate::supervisor::{Supervisor, millis};
+use crate::supervisor::{Supervisor, TICK, millis};
 
-const TICK: Duration = Duration::from_millis(250);
 const ORDERS_QUEUED_MAX: usize = 256;
 const STORE_CALLS_MAX: usize = 6;
 const COMPACTIONS_MAX: usize = 2;

@@ -21,7 +21,11 @@ use crate::meters::Gauges;
 use crate::roster::Roster;
 use crate::services::{News, Services};
 
+pub const TICK: Duration = Duration::from_millis(250);
 const PRELOAD_RETRY: Duration = Duration::from_secs(10);
+/// With the time that it takes to miss a link, this is as long as the controller waits for a silent
+/// anchor. By then our programs would have been moved, if another executor could do better.
+const AWAY_AFTER: Duration = Duration::from_secs(17);
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
@@ -35,6 +39,8 @@ struct Connection {
     anchor: Anchor,
     /// The uptime at which `anchor.link` last changed.
     since: Duration,
+    /// How long there has been none, counted in ticks so that our own pauses are left out.
+    missed_for: Duration,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -109,6 +115,7 @@ impl Supervisor {
             News::Link(anchor, link) => {
                 if let Some(connection) = self.connections.get_mut(&anchor) {
                     (connection.anchor.link, connection.since) = (link, now);
+                    (connection.anchor.is_away, connection.missed_for) = (false, Duration::ZERO);
                     self.announce_anchors();
                 }
                 None
@@ -126,16 +133,29 @@ impl Supervisor {
         let reports = self.roster.poll_reports(now, chunks);
         self.report(reports);
         self.services.tails.expire();
+        self.miss_anchors();
 
-        let down =
-            self.connections.iter().filter(|(_, connection)| connection.anchor.link.is_none());
-        vitals.unreachable = down.map(|(boot, down)| (*boot, millis(now - down.since))).collect();
+        vitals.unreachable = self.unreachable();
         vitals.memory_bytes = 0;
         for Slot { gauges, .. } in self.slots.values() {
             vitals.memory_bytes += gauges.memory_bytes.get();
             vitals.busy_us += gauges.busy_us.take();
             vitals.events += gauges.events.take();
         }
+    }
+
+    /// The anchors that have no link, and for how many milliseconds.
+    pub fn unreachable(&self) -> BTreeMap<Boot, u64> {
+        let down = self.connections.iter().filter(|(_, it)| it.anchor.link.is_none());
+        down.map(|(boot, down)| (*boot, millis(self.now() - down.since))).collect()
+    }
+
+    fn miss_anchors(&mut self) {
+        for connection in self.connections.values_mut().filter(|it| it.anchor.link.is_none()) {
+            connection.missed_for += TICK;
+            connection.anchor.is_away = connection.missed_for >= AWAY_AFTER;
+        }
+        self.announce_anchors();
     }
 
     fn sync(&mut self, assignments: Vec<Assignment>) {
@@ -235,7 +255,8 @@ impl Supervisor {
                 };
                 let news = self.services.news.clone();
                 let task = spawn(dialler.run(move |link| _ = news.send(News::Link(anchor, link))));
-                Connection { anchor: Anchor::default(), since: now, _task: task }
+                let (anchor, missed_for) = Default::default();
+                Connection { anchor, since: now, missed_for, _task: task }
             });
             connection.anchor.draining = draining;
         }

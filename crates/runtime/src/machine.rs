@@ -11,7 +11,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_protocol::{JournalMode, Offset, Spec};
+use driftwood_protocol::{Boot, JournalMode, Offset, Spec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -251,6 +251,10 @@ impl Machine {
                 }
                 Input::Route(route) => Ok(streams.screen_route(*route).map(Record::Network)),
                 Input::AnchorLost(anchor) => Ok(streams.screen_loss(*anchor).map(Record::Network)),
+                Input::AnchorAway(anchor) => {
+                    self.divert_effects(*anchor);
+                    continue;
+                }
                 Input::Stdin { bytes, more } => Ok(Some(Record::Stdin { bytes, more: *more })),
             };
             let admitted =
@@ -265,6 +269,12 @@ impl Machine {
         // A sync does not age the clock, so it may be older than these, and set a timer early.
         if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
             self.refresh_clock(true);
+        }
+    }
+
+    fn divert_effects(&mut self, anchor: Boot) {
+        while let Some(reset) = self.state.host.net.streams.recall_effect(anchor) {
+            self.admit_own(Record::Network(reset));
         }
     }
 

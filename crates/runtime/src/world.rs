@@ -25,6 +25,9 @@ pub enum Input {
     Route(Option<Boot>),
     /// This anchor is gone for good, and must not be named again.
     AnchorLost(Boot),
+    /// This anchor may live, but has long been out of reach. Effects that wait for it, and that may be
+    /// repeated, go by the present route instead. Its other streams wait on.
+    AnchorAway(Boot),
     /// Standard input, which reads as ended unless the last of these promised `more`.
     Stdin {
         /// The next bytes, if any.

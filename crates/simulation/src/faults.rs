@@ -132,9 +132,6 @@ impl Nemesis {
     pub async fn siege(mut self, fault: Fault) {
         sleep(chance::millis(0..4_000)).await;
         let victim = self.victim();
-        // Nothing stands in for an anchor that the controller hears and executors do not reach.
-        let fault =
-            if matches!((fault, victim), (Partition, Host::Anchor(_))) { Isolate } else { fault };
         // Nor for an executor that reaches everything but the object store.
         self.services = &[Host::Metadata];
         self.strike(fault, victim, Duration::from_secs(40));
@@ -175,14 +172,9 @@ impl Nemesis {
                 cluster.history().ordeal(host).isolated_until = self.healed_at;
                 others.for_each(|other| self.block(host, other, [true, true], length));
             }
-            Partition => others.filter(|_| chance::one_in(2)).for_each(|other| {
-                self.block(
-                    host,
-                    other,
-                    chance::pick(&[[true, true], [true, false], [false, true]]),
-                    length,
-                );
-            }),
+            Partition => {
+                self.partition(host, others.filter(|_| chance::one_in(2)).collect(), length)
+            }
             Strand => self.strand(length),
             HoldUp => {
                 let [executor, anchor] = [Host::Executor, Host::Anchor].map(|role| self.any(role));
@@ -195,6 +187,11 @@ impl Nemesis {
             }
             Slow => {
                 self.burden(host, length);
+                if let Host::Executor(_) = host {
+                    for anchor in cluster.all(Host::Anchor) {
+                        cluster.history().ordeal(anchor).estrangement += length;
+                    }
+                }
                 net::slow_down(host, chance::millis(10..chance::pick(&[100, 1_500])), until);
             }
             ResetConnections => self.reset_connections(host),
@@ -216,6 +213,16 @@ impl Nemesis {
 
     fn any(&self, role: fn(u8) -> Host) -> Host {
         chance::pick(&self.cluster.all(role))
+    }
+
+    fn partition(&self, host: Host, others: Vec<Host>, length: Duration) {
+        for &other in &others {
+            let ways = chance::pick(&[[true, true], [true, false], [false, true]]);
+            self.block(host, other, ways, length);
+        }
+        if self.cluster.all(Host::Executor).iter().all(|executor| others.contains(executor)) {
+            self.cluster.history().maroon(host, now()..now() + length);
+        }
     }
 
     fn strand(&self, length: Duration) {
@@ -248,9 +255,11 @@ impl Nemesis {
             net::block(from, to, now() + length);
         }
         // An anchor that the controller hears is never taken for dead.
-        for (anchor, controller) in [(host, other), (other, host)] {
-            if let Host::Controller(_) = controller {
-                self.burden(anchor, length);
+        for (anchor, node) in [(host, other), (other, host)] {
+            match node {
+                Host::Controller(_) => self.burden(anchor, length),
+                Host::Executor(_) => self.cluster.history().ordeal(anchor).estrangement += length,
+                _ => {}
             }
         }
     }

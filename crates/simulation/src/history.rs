@@ -1,6 +1,7 @@
 //! All that peers have seen of all programs, and whether one faultless run could explain it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::ProgramId;
@@ -11,6 +12,8 @@ use crate::world::{Host, Pid, tally, violate};
 
 pub const STALL_MAX: Duration = Duration::from_secs(30);
 const ATTEMPTS_MAX: usize = 8;
+/// How long an executor may go on opening streams through an anchor that it no longer reaches.
+const LINK_MISSED_WITHIN: Duration = Duration::from_secs(5);
 /// An anchor that has been out of reach for this long in all may be taken for dead.
 const HARDSHIP_MAX: Duration = Duration::from_secs(15);
 
@@ -26,6 +29,8 @@ pub struct History {
     effects: BTreeMap<(u64, u64), Effect>,
     keys: BTreeSet<String>,
     anchors: BTreeMap<Host, Ordeal>,
+    /// When an anchor lived on, though no executor could reach it.
+    marooning: Range<Duration>,
 }
 
 /// What has been done to a program.
@@ -51,6 +56,8 @@ impl Subject {
 pub struct Ordeal {
     /// How long it has been out of reach.
     pub hardship: Duration,
+    /// How long some executor has been unable to reach it.
+    pub estrangement: Duration,
     /// When it can answer users again.
     pub absent_until: Duration,
     /// When it can reach programs again.
@@ -96,6 +103,26 @@ impl History {
     /// Whether the anchor's connections may have been lost.
     pub fn is_lost(&mut self, anchor: Pid) -> bool {
         !anchor.is_alive() || self.ordeal(anchor.host).may_be_fatal()
+    }
+
+    /// Whether an effect may have been taken from the anchor, to be sent through another.
+    fn is_forsaken(&mut self, anchor: Pid) -> bool {
+        let Ordeal { hardship, estrangement, .. } = *self.ordeal(anchor.host);
+        self.is_lost(anchor) || hardship + estrangement >= HARDSHIP_MAX
+    }
+
+    /// No executor reaches `host` for a while. If it is an anchor, nothing can serve its users.
+    pub fn maroon(&mut self, host: Host, time: Range<Duration>) {
+        if let Host::Anchor(_) = host {
+            self.ordeal(host).isolated_until = time.end;
+            self.marooning = time;
+        }
+    }
+
+    /// Until when a stream to a server may have to wait for its anchor, if opened at this time.
+    pub fn marooned_until(&self, opened_at: Duration) -> Duration {
+        let is_in_time = opened_at < self.marooning.start + LINK_MISSED_WITHIN;
+        if is_in_time { self.marooning.end } else { Duration::ZERO }
     }
 
     pub fn handle_eviction(&mut self, anchor: Host) {
@@ -158,10 +185,11 @@ impl History {
         // Anchors forget the streams of a program that has diverged, and it may be retried.
         let may_be_retried =
             self.programs.values().any(|it| it.identity == Some(record.identity) && it.may_diverge);
-        let is_in_doubt = may_be_retried || earlier.any(|it| it.is_cut || self.is_lost(it.anchor));
+        let is_in_doubt =
+            may_be_retried || earlier.any(|it| it.is_cut || self.is_forsaken(it.anchor));
         if effect.request != request {
             violate(format!("changed effect: {key:?} came again, differently"));
-        } else if !(is_repeatable && (is_in_doubt || self.is_lost(attempt.anchor))) {
+        } else if !(is_repeatable && (is_in_doubt || self.is_forsaken(attempt.anchor))) {
             violate(format!("repeated effect: {key:?} came again without need or leave"));
         } else if effect.attempts.len() == ATTEMPTS_MAX && !may_be_retried {
             violate(format!("repeated effect: {key:?} came more than {ATTEMPTS_MAX} times"));

@@ -63,6 +63,11 @@ fn users_of_a_stopped_program_are_closed_though_no_controller_reaches_their_anch
 }
 
 #[test]
+fn whatever_one_node_is_cut_off_from_all_that_has_another_way_takes_it() {
+    assert_ridden_out(Fault::Partition, 0..150);
+}
+
+#[test]
 fn a_seed_repeats_itself_byte_for_byte_on_any_thread() {
     let first = play(1_000..1_040, simulate, |_| false);
     assert_eq!(first, play(1_000..1_040, simulate, |_| false));

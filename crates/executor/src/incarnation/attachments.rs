@@ -16,6 +16,8 @@ const RETELL_AFTER: Duration = Duration::from_secs(1);
 pub struct Anchor {
     pub link: Option<Link>,
     pub draining: bool,
+    /// Whether it has had no link for so long that effects should not wait for it.
+    pub is_away: bool,
 }
 
 /// Every living anchor. One that is missing is dead for good.
@@ -86,6 +88,10 @@ impl Attachments {
         !self.anchors.contains_key(&anchor)
     }
 
+    pub fn is_away(&self, anchor: Boot) -> bool {
+        self.anchors.get(&anchor).is_some_and(|anchor| anchor.is_away)
+    }
+
     /// The link that frames may use. Frames from before it was there are covered by attaching.
     pub fn link(&self, anchor: Boot) -> Option<&Link> {
         link_to(&self.anchors, anchor).filter(|_| self.attached.contains(&anchor))
@@ -133,7 +139,7 @@ mod tests {
     const NOW: Duration = Duration::ZERO;
 
     fn linked() -> Anchor {
-        Anchor { link: Some(Link::new().0), draining: false }
+        Anchor { link: Some(Link::new().0), ..Anchor::default() }
     }
 
     fn anchors<const N: usize>(anchors: [(Boot, &Anchor); N]) -> Anchors {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{Incarnation, Outcome, Recovery, Report, Status};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{Boot, Checkpoint, Frame, Layer, Offset, Serial};
+use driftwood_protocol::{Checkpoint, Frame, Layer, Offset, Serial};
 use driftwood_runtime::{Fault, Input, Program, Step};
 use futures::future::try_join_all;
 use tokio::time::{Sleep, sleep, sleep_until, timeout};
@@ -247,12 +247,16 @@ impl<'a> Live<'a> {
             });
         self.life.services.log.submit(None, attaches.collect::<Vec<_>>());
         // A sleeper learns its new route when something else wakes it, unless it may be waiting for one.
-        let is_affected = self.attachments.lacks_route() || self.dead_anchors().next().is_some();
+        let is_affected = self.attachments.lacks_route() || self.absences().next().is_some();
         self.runnable |= !self.guest.is_asleep() || is_affected;
     }
 
-    fn dead_anchors(&self) -> impl Iterator<Item = Boot> {
-        self.guest.anchors().filter(|anchor| self.attachments.is_dead(*anchor))
+    /// What the program must know of those that hold its streams.
+    fn absences(&self) -> impl Iterator<Item = Input> {
+        self.guest.anchors().filter_map(|anchor| match self.attachments.is_dead(anchor) {
+            true => Some(Input::AnchorLost(anchor)),
+            false => self.attachments.is_away(anchor).then_some(Input::AnchorAway(anchor)),
+        })
     }
 
     fn deliver(&mut self, input: Input) {
@@ -266,8 +270,8 @@ impl<'a> Live<'a> {
         if let Some(route) = self.attachments.poll_route(started) {
             self.deliver(Input::Route(route));
         }
-        for anchor in self.dead_anchors().collect::<Vec<_>>() {
-            self.deliver(Input::AnchorLost(anchor));
+        for absence in self.absences().collect::<Vec<_>>() {
+            self.deliver(absence);
         }
 
         let (step, took) = self.run_slice().await;

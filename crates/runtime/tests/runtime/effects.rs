@@ -68,6 +68,28 @@ fn an_unanswered_effect_goes_through_the_next_anchor_unchanged() {
 }
 
 #[test]
+fn of_the_effects_at_an_anchor_that_is_away_only_those_that_nobody_could_miss_are_diverted() {
+    under_every_upset(|guest| {
+        let [_once, streaming, waiting] = ["bank:443", "model:80", "model:80"].map(|address| {
+            let fd = guest.connect(address).unwrap();
+            guest.write(fd, REQUEST).unwrap();
+            fd
+        });
+        guest.peer(egress(ANCHOR, 2)).sender.write(b"H");
+        guest.program.deliver(Input::AnchorAway(ANCHOR));
+        assert_eq!(guest.read(streaming), Ok("H".into()));
+        assert_eq!(guest.peer(egress(ANCHOR, 3)).farewell, None, "there is no other way yet");
+
+        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+        guest.program.deliver(Input::AnchorAway(ANCHOR));
+        assert_eq!(effect(guest, egress(OTHER_ANCHOR, 1)), ("uid-3".into(), REQUEST.into()));
+        answer(guest, egress(OTHER_ANCHOR, 1));
+        assert_eq!([guest.read(waiting), guest.read(streaming)], [Ok(ANSWER.into()), Err(AGAIN)]);
+        assert_eq!(guest.peer(egress(ANCHOR, 1)).farewell, None);
+    });
+}
+
+#[test]
 fn an_effect_is_not_sent_again_through_an_anchor_that_is_shutting_down() {
     under_every_upset(|guest| {
         let fd = guest.connect("model:80").unwrap();

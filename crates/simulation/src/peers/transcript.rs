@@ -87,6 +87,14 @@ impl Transcript {
         }
     }
 
+    /// Whether we wait for a server, on a stream that no other anchor could take over.
+    pub fn is_tied_to_an_anchor(&self) -> bool {
+        match (self.command, &self.effect) {
+            (Some((Command::AskModel, _)), Some((_, answer))) => !answer.is_empty(),
+            (_, effect) => effect.is_some(),
+        }
+    }
+
     /// Whether the program has been told something after which it reads no more.
     pub fn is_leaving(&self) -> bool {
         matches!(self.command, Some((Command::Leave | Command::Exit | Command::Trap, _)))

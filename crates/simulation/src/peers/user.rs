@@ -207,7 +207,10 @@ impl Visit<'_> {
     fn check_stall(&self, began: Duration) {
         let mut history = self.user.cluster.history();
         let Ordeal { absent_until, isolated_until, .. } = *history.ordeal(self.anchor.host);
-        let since = began.max(history.stalls_count_from).max(absent_until).max(isolated_until);
+        let mut since = began.max(history.stalls_count_from).max(absent_until).max(isolated_until);
+        if self.transcript.is_tied_to_an_anchor() {
+            since = since.max(history.marooned_until(began));
+        }
         if now().saturating_sub(since) > STALL_MAX {
             let debts = self.transcript.debts();
             self.complain(&format!("stall: since {since:.3?} it has waited for {debts}"));

@@ -1,7 +1,7 @@
 //! One stream, as the guest reads and writes it.
 
 use driftwood_protocol::stream::{ACK_BYTES, Ending, Failure, Opening, Receiver, Sender, Summary};
-use driftwood_protocol::{Boot, Frame, StreamId};
+use driftwood_protocol::{Boot, Frame, Retry, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::host::Error;
@@ -56,6 +56,12 @@ impl Stream {
     /// Whether any byte has ever arrived.
     pub fn has_heard(&self) -> bool {
         self.receiver.progress().offset.0 > u64::from(self.receiver.ending().is_some())
+    }
+
+    /// Whether it is an effect that may be sent again, and whose answer is wanted but has not begun.
+    pub fn is_repeatable(&self) -> bool {
+        let Some(Opening::Effect { rule, .. }) = self.opening.as_deref() else { return false };
+        rule.retry == Retry::Idempotent && !self.has_heard() && self.ending().is_none()
     }
 
     /// What a read would return. Empty at a clean end.

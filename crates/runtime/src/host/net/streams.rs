@@ -218,6 +218,15 @@ impl Streams {
         Some(Arrival::Reset(key, Failure::Unknown))
     }
 
+    /// Takes one effect away from `anchor`, if it can go through another without the guest knowing.
+    pub fn recall_effect(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
+        self.route.filter(|route| *route != anchor)?;
+        let (serial, key) =
+            self.placed_at(anchor).find(|(_, key)| self.get(*key).is_repeatable())?;
+        self.farewells.push_back((StreamId { anchor, serial }, Frame::Reset(Failure::Aborted)));
+        Some(Arrival::Reset(key, Failure::AnchorLost))
+    }
+
     /// Whether an arrival neither begins nor ends anything.
     pub(super) fn is_routine(&self, arrival: Arrival<'_>) -> bool {
         match arrival {
