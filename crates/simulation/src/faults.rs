@@ -83,18 +83,11 @@ pub struct Nemesis {
     healed_at: Duration,
     /// Two lost disks could hold the only copies of an entry.
     has_lost_disk: bool,
-    /// The services that a partition may cut a node off from.
-    services: &'static [Host],
 }
 
 impl Nemesis {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self {
-            cluster,
-            healed_at: now(),
-            has_lost_disk: false,
-            services: &[Host::Metadata, Host::Store],
-        }
+        Self { cluster, healed_at: now(), has_lost_disk: false }
     }
 
     /// Overlapping faults until `end`. Each storm draws on a few kinds only, which then meet far
@@ -132,8 +125,6 @@ impl Nemesis {
     pub async fn siege(mut self, fault: Fault) {
         sleep(chance::millis(0..4_000)).await;
         let victim = self.victim();
-        // Nor for an executor that reaches everything but the object store.
-        self.services = &[Host::Metadata];
         self.strike(fault, victim, Duration::from_secs(40));
         sleep(self.healed_at - now()).await;
     }
@@ -153,7 +144,7 @@ impl Nemesis {
         let (cluster, until) = (self.cluster.clone(), now() + length);
         self.healed_at = self.healed_at.max(until);
         let hosts = cluster.hosts.iter().copied();
-        let others = hosts.clone().chain(self.services.iter().copied()).filter(|it| *it != host);
+        let others = hosts.clone().chain([Host::Metadata, Host::Store]).filter(|it| *it != host);
         match fault {
             Kill => {
                 self.excuse(host, now(), Duration::ZERO);

@@ -90,8 +90,8 @@ pub struct Detector {
     alone_ticks: u32,
     /// For how many ticks some executor's journal has worked.
     journal_ticks: u32,
-    /// When some executor last wrote to the checkpoint store.
-    store_written_at: Duration,
+    /// When we or some executor last wrote to the checkpoint store.
+    pub store_written_at: Duration,
     /// For how many ticks no executor has spoken, once one has.
     unattended_ticks: Option<u32>,
     /// For how many ticks a log that we condemned has stayed unsealed though the journal works.
@@ -238,6 +238,9 @@ impl Cluster {
         // A store that is merely overloaded lets a few writes through, and moves would only add to it.
         let without_store = self.executors.values().filter(|it| it.vitals.store_down).count();
         let most_reach_store = without_store * 2 <= self.executors.len();
+        if without_store > 0 && most_reach_store {
+            self.try_store();
+        }
         let has_refuge = self.executors.values().any(Executor::is_refuge);
         let is_wary = self.is_wary();
         let mut limit = self.leader.policy.evict_after;

@@ -17,6 +17,7 @@ const CHORES_AT_ONCE: usize = 16;
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 const LIST_LOGS_EVERY: Duration = Duration::from_secs(30);
 const SURVEY_EVERY: Duration = Duration::from_secs(300);
+const TRY_STORE_EVERY: Duration = Duration::from_secs(1);
 /// How long an executor may take from creating its log to joining.
 const ORPHAN_GRACE: Duration = Duration::from_secs(120);
 /// Lets a download that began under the old history finish.
@@ -37,6 +38,8 @@ pub enum Chore {
     DeleteLog(Boot),
     /// List the whole checkpoint store.
     Survey,
+    /// Write to it, to tell its outage from that of an executor's link to it.
+    TryStore,
     Collect(ProgramId, Layers),
     /// Delete everything of a program that was removed.
     Purge(ProgramId),
@@ -67,6 +70,7 @@ pub struct Housekeeping {
     next_round_at: Duration,
     next_listing_at: Duration,
     next_survey_at: Duration,
+    next_store_trial_at: Duration,
     logs: BTreeMap<Boot, Log>,
     /// Programs whose objects need a look, by when.
     untidy: BTreeSet<(Duration, ProgramId)>,
@@ -89,6 +93,7 @@ impl Housekeeping {
             next_round_at: now + ROUND_EVERY,
             next_listing_at: now,
             next_survey_at: now,
+            next_store_trial_at: now,
             logs: BTreeMap::new(),
             untidy: BTreeSet::new(),
             modules: BTreeMap::new(),
@@ -148,6 +153,16 @@ impl Cluster {
             self.forget_old_boots();
         }
         self.launch_chores();
+    }
+
+    /// In a quiet cluster, no checkpoint would show that the store is up.
+    pub(super) fn try_store(&mut self) {
+        let house = &mut self.housekeeping;
+        if self.now >= house.next_store_trial_at && !house.running.contains(&Chore::TryStore) {
+            house.next_store_trial_at = self.now + TRY_STORE_EVERY;
+            house.running.push(Chore::TryStore);
+            self.outputs.push_back(Output::Chore(Chore::TryStore));
+        }
     }
 
     fn launch_chores(&mut self) {
@@ -283,6 +298,7 @@ impl Cluster {
             (Chore::Trim(boot, keep), Some(_)) => {
                 house.logs.entry(*boot).and_modify(|log| log.trimmed_to = Some(keep.clone()));
             }
+            (Chore::TryStore, Some(_)) => self.detector.store_written_at = self.now,
             (Chore::DeleteLog(boot), Some(_)) => _ = house.logs.remove(boot),
             (Chore::Survey | Chore::Collect(..) | Chore::Purge(_), None) => {
                 // A survey finds whatever was left undone, without a queue that grows in an outage.

@@ -21,6 +21,7 @@ const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAL_BACK_OFF: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const CHORE_TIMEOUT: Duration = Duration::from_secs(600);
+const TRIAL_KEY: &str = "trial";
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -71,6 +72,7 @@ async fn perform(
         Chore::ListLogs => return Ok(Finding::Logs(journal.logs().await?)),
         Chore::Repair => return Ok(Finding::Degraded(journal.repair().await?.degraded)),
         Chore::Survey => return survey(store).await,
+        Chore::TryStore => store.put(TRIAL_KEY, "it takes writes".into()).await?,
         Chore::Trim(log, keep) => journal.trim(*log, keep).await?,
         Chore::DeleteLog(log) => journal.delete(*log).await?,
         Chore::Collect(id, Layers::All) => {

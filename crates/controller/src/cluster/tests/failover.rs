@@ -282,6 +282,7 @@ fn programs_leave_an_executor_that_alone_cannot_reach_the_store_even_in_mid_rest
     world.node(&stranded).programs.insert(id, restoring.clone());
     world.report(&stranded, Report::Status(id, restoring));
     world.node(&stranded).vitals.store_down = true;
+    world.is_store_down = true;
     world.pass(secs(30));
     assert_eq!(world.incarnation("p0"), id, "nobody is known to do better");
     assert_eq!(world.load(&other), 2);
@@ -289,6 +290,14 @@ fn programs_leave_an_executor_that_alone_cannot_reach_the_store_even_in_mid_rest
     world.node(&other).vitals.checkpoint_bytes += 1;
     world.pass(secs(6));
     assert_eq!((world.load(&other), world.state("p0")), (4, ProgramState::Running));
+}
+
+#[test]
+fn programs_leave_an_executor_that_alone_cannot_reach_the_store_though_no_other_uses_it() {
+    let mut world = World::with_programs(2, 2, 4);
+    world.node("e0").vitals.store_down = true;
+    world.pass(secs(8));
+    assert_eq!(world.load("e1"), 4);
 }
 
 #[test]

@@ -32,6 +32,7 @@ pub struct World {
     pub metadata: BTreeMap<String, Bytes>,
     pub is_metadata_down: bool,
     pub is_journal_down: bool,
+    pub is_store_down: bool,
     pub commits: Vec<Vec<Write>>,
     pub chores: Vec<Chore>,
     pub unlisted_logs: Vec<Boot>,
@@ -70,6 +71,7 @@ impl World {
             metadata: BTreeMap::new(),
             is_metadata_down: false,
             is_journal_down: false,
+            is_store_down: false,
             commits: Vec::new(),
             chores: Vec::new(),
             unlisted_logs: Vec::new(),
@@ -295,6 +297,9 @@ impl World {
                 if self.nodes.values().all(|node| node.hello.boot != boot) {
                     self.inputs.push_back(Input::Refused(boot));
                 }
+            }
+            Output::Chore(chore @ Chore::TryStore) if self.is_store_down => {
+                self.inputs.push_back(Input::ChoreDone(chore, None));
             }
             Output::Chore(chore) => {
                 let finding = match &chore {
