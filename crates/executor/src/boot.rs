@@ -154,7 +154,14 @@ async fn supervise(
             () = leave.cancelled(), if !has_said_leaving => {
                 has_said_leaving = services.reports.send(Report::Leaving).is_ok();
             }
-            Some(news) = news.recv() => supervisor.handle_news(news),
+            Some(news) = news.recv() => {
+                let concerns_link = matches!(news, News::Link(..));
+                supervisor.handle_news(news);
+                // The verdict on an anchor that has died waits for this.
+                if concerns_link {
+                    vitals.lock().unreachable = supervisor.unreachable();
+                }
+            }
             event = orders.recv() => match event {
                 Some(UplinkEvent::Connected) => has_said_leaving = false,
                 Some(UplinkEvent::Message(Order::Evicted)) | None => return Farewell::Evicted,

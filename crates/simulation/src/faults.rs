@@ -185,7 +185,7 @@ impl Nemesis {
                 }
                 net::slow_down(host, chance::millis(10..chance::pick(&[100, 1_500])), until);
             }
-            ResetConnections => self.reset_connections(host),
+            ResetConnections => net::sever(host),
             ClockJump => cluster.set_wall_clock(host),
             RackLoss => {
                 hosts.filter(|it| rack(*it) == rack(host)).for_each(|it| self.cut_power(it, until))
@@ -223,15 +223,6 @@ impl Nemesis {
                 self.block(host, controller, [true, true], length);
             }
         }
-    }
-
-    fn reset_connections(&self, host: Host) {
-        // An anchor whose control connection is reset has only a moment to show that it lives.
-        for anchor in self.cluster.all(Host::Anchor) {
-            self.cluster.history().ordeal(anchor).was_doomed |=
-                host == anchor || matches!(host, Host::Controller(_));
-        }
-        net::sever(host);
     }
 
     fn cut_power(&self, host: Host, until: Duration) {

@@ -62,7 +62,7 @@ pub struct Ordeal {
     pub absent_until: Duration,
     /// When it can reach programs again.
     pub isolated_until: Duration,
-    /// It was drained or told to end, or its control connection was reset.
+    /// It was drained or told to end.
     pub was_doomed: bool,
 }
 

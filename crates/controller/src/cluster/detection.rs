@@ -33,7 +33,6 @@ const OWN_PAUSE: Duration = Duration::from_millis(700);
 const LAG_MAX: Duration = Duration::from_secs(5);
 /// Executors hear of a store's outage up to this long apart.
 const STORE_NEWS_LAG: Duration = Duration::from_secs(1);
-const ANCHOR_RETURNS_WITHIN: Duration = Duration::from_millis(1_500);
 /// An anchor's death resets its connections, so a pause is waited out for most of the allowed stall.
 const ANCHOR_SILENCE_MAX: Duration = Duration::from_secs(20);
 const PROBE_EVERY_TICKS: u32 = 10;
@@ -182,10 +181,12 @@ impl Cluster {
         }
     }
 
+    /// A firewall can reset a connection and refuse the next too, so executors have the last word.
     pub(super) fn handle_refused(&mut self, boot: Boot) {
         let Some(anchor) = self.anchors.get(&boot) else { return };
-        let is_unreached = anchor.reached_ticks == 0 && self.has_witness();
-        if anchor.presence.session.is_none() && (anchor.has_dropped || is_unreached) {
+        let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
+        let is_missed = !is_reached && (anchor.has_dropped || self.has_witness());
+        if anchor.presence.session.is_none() && is_missed {
             self.bury_anchor(boot, Cause::Dropped);
         }
     }
@@ -281,18 +282,17 @@ impl Cluster {
         let mut verdicts = Vec::new();
         for (&boot, anchor) in &mut self.anchors {
             let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
+            let is_just_missed = !is_reached && anchor.reached_ticks > 0;
             anchor.reached_ticks = streak(anchor.reached_ticks, is_reached);
             let Presence { session, silent_ticks, .. } = anchor.presence;
-            let silence = anchor.presence.silence();
-            if !is_reached && anchor.has_dropped && silence > ANCHOR_RETURNS_WITHIN {
-                verdicts.push((boot, Cause::Dropped));
-            } else if !is_reached && has_witness && silence > ANCHOR_SILENCE_MAX {
-                verdicts.push((boot, Cause::Silent));
-            } else if session.is_none() && silent_ticks.is_multiple_of(PROBE_EVERY_TICKS) {
+            let is_probe_due = is_just_missed || silent_ticks.is_multiple_of(PROBE_EVERY_TICKS);
+            if !is_reached && has_witness && anchor.presence.silence() > ANCHOR_SILENCE_MAX {
+                verdicts.push(boot);
+            } else if session.is_none() && is_probe_due {
                 self.outputs.push_back(Output::Probe(boot, anchor.link_address.clone()));
             }
         }
-        verdicts.into_iter().for_each(|(boot, cause)| self.bury_anchor(boot, cause));
+        verdicts.into_iter().for_each(|boot| self.bury_anchor(boot, Cause::Silent));
     }
 
     pub(super) fn hears_follower(&self, name: &str) -> bool {

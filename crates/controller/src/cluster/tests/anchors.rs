@@ -33,7 +33,9 @@ fn executors_hear_of_an_anchors_birth_and_death_only_once_they_are_saved() {
     assert_eq!(known_anchors(&world), 3);
 
     world.is_metadata_down = true;
+    cut_link(&mut world, "e0", "a2");
     world.kill(&["a2"]);
+    world.pass(ms(200));
     world.ask(deployment("three"));
     assert_eq!(known_anchors(&world), 3);
     world.is_metadata_down = false;
@@ -63,11 +65,32 @@ fn an_anchor_that_executors_reach_lives_whatever_the_controller_hears() {
     let mut world = World::new(2, 2);
     world.disconnect("a0", Parting::Dropped);
     world.pass(secs(60));
+    let boot = world.node("a0").hello.boot;
+    world.input(Input::Refused(boot));
     assert_eq!(known_anchors(&world), 2);
 
     cut_link(&mut world, "e0", "a0");
     cut_link(&mut world, "e1", "a0");
     world.pass(ms(200));
+    assert_eq!(known_anchors(&world), 1);
+}
+
+#[test]
+fn a_reset_connection_does_not_shorten_the_wait_for_an_anchor_that_may_live() {
+    let mut world = World::new(2, 2);
+    world.disconnect("a0", Parting::Dropped);
+    cut_link(&mut world, "e0", "a0");
+    cut_link(&mut world, "e1", "a0");
+    world.pass(secs(19));
+    assert_eq!(known_anchors(&world), 2);
+}
+
+#[test]
+fn an_anchor_that_is_killed_is_dead_as_soon_as_the_executors_have_missed_it() {
+    let mut world = World::new(1, 1);
+    cut_link(&mut world, "e0", "a0");
+    world.kill(&["a0"]);
+    world.pass(ms(150));
     assert_eq!(known_anchors(&world), 1);
 }
 
