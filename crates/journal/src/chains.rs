@@ -63,6 +63,16 @@ impl Chains {
         }
     }
 
+    /// Puts a log on the list, unless it has ever been there, and returns its chain.
+    pub async fn enlist(&self, log: Boot) -> Result<Chain, Error> {
+        let chain = Chain::default();
+        let ops = vec![
+            Op::Put { key: key(LIVE, log), value: encode(&chain), expect: Expect::Absent },
+            Op::Check { key: key(DELETED, log), expect: Expect::Absent },
+        ];
+        if self.swap(ops).await? { Ok(chain) } else { self.get(log).await }
+    }
+
     /// Takes a sealed log, whose ledgers have been deleted, off the list.
     pub async fn bury(&self, log: Boot) -> Result<(), Error> {
         while let (mut chain, Some(version)) = self.load(log).await? {

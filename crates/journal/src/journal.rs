@@ -104,6 +104,13 @@ impl Journal {
         self.chains.bury(log).await
     }
 
+    /// Deletes the ledger that a sealed log's writer may have created too late for [`Self::delete`].
+    pub async fn sweep(&self, log: Boot) -> Result<(), Error> {
+        let chain = self.chains.get(log).await?;
+        self.delete_ledgers(log, Vec::from_iter(chain.is_frozen().then(|| chain.next_index())))
+            .await
+    }
+
     /// Every log that has been created or sealed, and not deleted.
     pub async fn logs(&self) -> Result<Vec<Boot>, Error> {
         Ok(self.chains.list().await?.into_iter().map(|(log, _)| log).collect())

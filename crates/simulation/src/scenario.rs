@@ -184,12 +184,9 @@ async fn check_reclaimed(operator: &Operator) -> Result<(), String> {
         nodes.iter().filter(|it| it.role == NodeRole::Executor && it.state != NodeState::Down);
     let logs: Vec<_> = living.filter_map(|executor| Some(executor.boot?.to_string())).collect();
     let is_dead = |text: &&String| !logs.iter().any(|log| text.contains(log));
-    // An executor that dies between creating a ledger and linking it can leave its name behind.
-    let disks: Vec<_> = cluster.all(Host::Bookie).into_iter().map(|it| cluster.disk(it)).collect();
-    let mut ledgers = cluster.catalog.ledgers();
-    ledgers.retain(|(id, _)| disks.iter().any(|disk| disk.has_entries_of(*id)));
+    let ledgers = cluster.catalog.ledgers();
     let chains = cluster.metadata.keys("logs");
-    if let Some(litter) = chains.iter().chain(ledgers.iter().map(|(_, text)| text)).find(is_dead) {
+    if let Some(litter) = chains.iter().chain(&ledgers).find(is_dead) {
         return Err(format!("{litter:?} outlives its executor"));
     }
     if ledgers.len() > LEDGERS_PER_LOG_MAX * logs.len() {

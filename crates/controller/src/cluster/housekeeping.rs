@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use driftwood_protocol::control::Role;
 use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId};
 
 use super::{Cluster, Output};
@@ -24,6 +25,8 @@ const ORPHAN_GRACE: Duration = Duration::from_secs(120);
 const COLLECT_DELAY: Duration = Duration::from_secs(5);
 const PURGE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const MODULE_GRACE: Duration = Duration::from_secs(900);
+/// How long after its end a boot is still cleaned up after.
+const ZOMBIES_LAST: Duration = Duration::from_secs(86_400);
 const ENDED_BOOTS_MAX: usize = 2_000;
 
 /// Work on the stores that nobody waits for.
@@ -36,6 +39,8 @@ pub enum Chore {
     Trim(Boot, Vec<Range<Position>>),
     /// Seal the log and delete it.
     DeleteLog(Boot),
+    /// Delete what a zombie has added to a deleted log.
+    SweepLog(Boot),
     /// List the whole checkpoint store.
     Survey,
     /// Write to it, to tell its outage from that of an executor's link to it.
@@ -148,6 +153,7 @@ impl Cluster {
             self.plan_logs();
             self.raise_floors();
             self.housekeeping.queue.push_back(Chore::Repair);
+            self.plan_sweeps();
             self.plan_listings();
             self.plan_modules();
             self.forget_old_boots();
@@ -240,6 +246,19 @@ impl Cluster {
                 self.unsaved.routinely(Key::Boot(*boot));
             }
         }
+    }
+
+    /// Sweeps go with surveys.
+    fn plan_sweeps(&mut self) {
+        if self.now < self.housekeeping.next_survey_at {
+            return;
+        }
+        let is_recent = |at_ms| self.now < Duration::from_millis(at_ms) + ZOMBIES_LAST;
+        let ended = self.saved_boots.iter().filter(|(_, it)| {
+            let had_log = it.hello.as_ref().is_none_or(|hello| hello.role == Role::Executor);
+            had_log && it.ended_at_ms.is_some_and(is_recent)
+        });
+        self.housekeeping.queue.extend(ended.map(|(&boot, _)| Chore::SweepLog(boot)));
     }
 
     fn plan_listings(&mut self) {

@@ -75,6 +75,7 @@ async fn perform(
         Chore::TryStore => store.put(TRIAL_KEY, "it takes writes".into()).await?,
         Chore::Trim(log, keep) => journal.trim(*log, keep).await?,
         Chore::DeleteLog(log) => journal.delete(*log).await?,
+        Chore::SweepLog(log) => journal.sweep(*log).await?,
         Chore::Collect(id, Layers::All) => {
             delete(store, &id.prefix(), |key| key != id.console_key()).await?;
         }

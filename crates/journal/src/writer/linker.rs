@@ -43,8 +43,9 @@ impl Linker {
     /// Brings the log into being, and returns its first ledger.
     pub async fn start(journal: Journal, log: Boot) -> Result<(Self, Spare), Error> {
         let mut retry = Retry::new(log);
+        // The chain comes first, or nobody could find the ledger if we died before linking it.
         let chain = loop {
-            match journal.chains.get(log).await {
+            match journal.chains.enlist(log).await {
                 Err(error @ Error::Unavailable(_)) => retry.after(&error).await,
                 outcome => break outcome?,
             }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use driftwood_bookkeeper::LedgerId;
 use driftwood_protocol::sabotage::Safeguard;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -64,13 +63,6 @@ impl Disk {
 
     pub fn fill(&self, until: Duration) {
         *self.full_until.lock() = until;
-    }
-
-    pub fn has_entries_of(&self, wanted: LedgerId) -> bool {
-        self.ledgers
-            .lock()
-            .iter()
-            .any(|(id, it)| LedgerId::new(*id) == wanted && !it.entries.is_empty())
     }
 
     /// Is a bookie.

@@ -52,14 +52,10 @@ impl Catalog {
         self.lists.lock().bookies.entry(address).and_modify(|(_, death)| *death = Some(now()));
     }
 
-    /// Every ledger, with its metadata, which holds its label as text.
-    pub fn ledgers(&self) -> Vec<(LedgerId, String)> {
+    /// Every ledger's metadata, which holds its label as text.
+    pub fn ledgers(&self) -> Vec<String> {
         let lists = self.lists.lock();
-        lists
-            .ledgers
-            .iter()
-            .map(|(id, (stored, _))| (*id, stored.escape_ascii().to_string()))
-            .collect()
+        lists.ledgers.values().map(|(stored, _)| stored.escape_ascii().to_string()).collect()
     }
 
     async fn call<T: Send + 'static>(
