@@ -37,6 +37,31 @@ fn a_seed_plays_out_the_same_every_time() {
     (0..20).for_each(|seed| assert_eq!(play(seed), play(seed)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn whenever_a_writer_dies_and_whenever_its_log_is_deleted_no_ledger_is_left() {
+    for (seed, life_ms, deleted_at_ms) in (0..400).map(|seed| (seed, seed % 20, seed / 20)) {
+        let cluster = Simulated::new(3, seed);
+        let ledgers = Arc::new(BookKeeper::new(cluster.client()));
+        let journal = Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()));
+        let live = tokio::time::timeout(Duration::from_millis(life_ms), async {
+            let _writer = journal.create(LOG).await;
+            std::future::pending::<()>().await;
+        });
+        let delete_listed = async || {
+            for log in journal.logs().await.unwrap() {
+                while journal.delete(log).await.is_err() {}
+            }
+        };
+        _ = tokio::join!(live, async {
+            sleep(Duration::from_millis(deleted_at_ms)).await;
+            delete_listed().await;
+        });
+        delete_listed().await;
+        journal.sweep(LOG).await.unwrap();
+        assert_eq!(cluster.ledger_count(), 0, "in seed {seed}");
+    }
+}
+
 /// Returns where the log ended, and how long everything took.
 fn play(seed: u64) -> (Position, Duration) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();

@@ -68,6 +68,20 @@ fn a_sealed_log_is_deleted_only_when_not_even_a_fallback_names_it() {
 }
 
 #[test]
+fn a_dead_executors_log_is_swept_for_a_day_in_case_it_was_only_asleep() {
+    let mut world = World::new(2, 2);
+    let sweep = Chore::SweepLog(world.node("e0").hello.boot);
+    world.kill(&["e0"]);
+    world.pass(secs(620));
+    assert!(world.chores.iter().filter(|chore| **chore == sweep).count() >= 2);
+
+    world.chores.clear();
+    world.now += secs(86_400);
+    world.pass(secs(310));
+    assert!(!world.chores.contains(&sweep));
+}
+
+#[test]
 fn a_log_that_nobody_claims_is_barred_for_good_before_it_is_deleted() {
     let mut world = World::new(1, 1);
     let orphan = Boot(777);
