@@ -18,7 +18,9 @@ struct Entry {
     status: Status,
     confirmed: History,
     unconfirmed: Option<(Checkpoint, Position)>,
-    /// When to ask for `unconfirmed` again, or else to settle.
+    /// The position at which a long computation began, and the program's count of chunks there.
+    absorbed: Option<(Position, u64)>,
+    /// When to ask again for whatever is not confirmed, or else to settle.
     ask_at: Duration,
 }
 
@@ -26,6 +28,23 @@ impl Entry {
     fn checkpointed(&self, incarnation: Incarnation) -> Option<Report> {
         let (checkpoint, from) = self.unconfirmed.clone()?;
         Some(Report::Checkpointed { incarnation, checkpoint, from })
+    }
+
+    /// A split waits for the checkpoint before it, which would undo it.
+    fn request(&self, id: Incarnation) -> Option<Report> {
+        let split = self.absorbed.filter(|_| !self.is_split());
+        self.checkpointed(id).or(split.map(|(at, _)| Report::Absorbed(id, at)))
+    }
+
+    fn is_split(&self) -> bool {
+        let both = self.confirmed.latest.open_span().zip(self.absorbed);
+        self.unconfirmed.is_none() && both.is_some_and(|(span, (at, _))| span.from >= at)
+    }
+
+    /// How many of the program's chunks lie before the open span of `lineage`, at least.
+    fn chunks_before(&self, lineage: &Lineage) -> u64 {
+        let split = self.absorbed.filter(|_| self.is_split());
+        split.map_or(lineage.checkpoint.chunks, |(_, chunks)| chunks)
     }
 }
 
@@ -49,6 +68,7 @@ impl Roster {
             status: Status::Restoring,
             confirmed: History::default(),
             unconfirmed: None,
+            absorbed: None,
             ask_at: now,
         });
         self.handle_saved(now, id, history);
@@ -64,7 +84,7 @@ impl Roster {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.unconfirmed.take_if(|(checkpoint, _)| *checkpoint == history.latest.checkpoint);
         entry.confirmed = history;
-        entry.ask_at = now + if entry.unconfirmed.is_some() { REPEAT_AFTER } else { SETTLE_AFTER };
+        entry.ask_at = now + if entry.request(id).is_some() { REPEAT_AFTER } else { SETTLE_AFTER };
     }
 
     pub fn handle_forget(&mut self, id: Incarnation) {
@@ -84,9 +104,16 @@ impl Roster {
         from: Position,
     ) -> Option<Report> {
         let entry = self.entries.get_mut(&id)?;
-        entry.unconfirmed = Some((checkpoint, from));
+        (entry.unconfirmed, entry.absorbed) = (Some((checkpoint, from)), None);
         entry.ask_at = now + REPEAT_AFTER;
         entry.checkpointed(id)
+    }
+
+    /// The program has written `chunks`, all before `at`, and will write none while it computes.
+    pub fn handle_absorbed(&mut self, now: Duration, id: Incarnation, at: Position, chunks: u64) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            (entry.absorbed, entry.ask_at) = (Some((at, chunks)), now);
+        }
     }
 
     pub fn is_live(&self, id: Incarnation) -> bool {
@@ -105,7 +132,7 @@ impl Roster {
             entry.ask_at = now + REPEAT_AFTER;
             let History { latest, fallback } = &entry.confirmed;
             let is_idle = fallback.is_some() && chunks(id) == latest.checkpoint.chunks;
-            entry.checkpointed(id).or(is_idle.then_some(Report::Settle(id)))
+            entry.request(id).or(is_idle.then_some(Report::Settle(id)))
         });
         reports.collect()
     }
@@ -114,10 +141,10 @@ impl Roster {
     /// after it.
     pub fn floors(&mut self, durable: Position, chunks: impl Fn(Incarnation) -> u64) -> Floors {
         let (mut latest, mut fallback) = (durable, durable);
-        for (&id, Entry { confirmed, .. }) in &self.entries {
+        for (&id, entry @ Entry { confirmed, .. }) in &self.entries {
             let chunks = chunks(id);
             let pin = |lineage: &Lineage| {
-                let span = lineage.open_span().filter(|_| chunks > lineage.checkpoint.chunks);
+                let span = lineage.open_span().filter(|_| chunks > entry.chunks_before(lineage));
                 span.map_or(durable, |span| span.from)
             };
             latest = latest.min(pin(&confirmed.latest));
@@ -178,6 +205,23 @@ mod tests {
         roster.handle_saved(NOW, ID, history);
         assert_eq!(floors(&mut roster, 200, 5), (200, 200));
         assert_eq!(floors(&mut roster, 300, 6), (200, 200));
+    }
+
+    #[test]
+    fn a_long_computation_stops_pinning_the_log_once_closed_spans_name_its_records() {
+        let (mut roster, mut history) = started();
+        let checkpointed = roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50)).unwrap();
+        roster.handle_absorbed(NOW, ID, Position(60), 9);
+        assert_eq!(roster.poll_reports(NOW, |_| 9), [checkpointed]);
+        history.advance(checkpoint(5), Position(50));
+        roster.handle_saved(NOW, ID, history.clone());
+        assert_eq!(roster.poll_reports(REPEAT_AFTER, |_| 9), [Report::Absorbed(ID, Position(60))]);
+        assert_eq!(floors(&mut roster, 100, 9), (50, 10));
+
+        history.split(Position(60), Floors::default());
+        roster.handle_saved(NOW, ID, history);
+        assert_eq!(floors(&mut roster, 200, 9), (200, 200));
+        assert_eq!(floors(&mut roster, 300, 10), (200, 200));
     }
 
     #[test]

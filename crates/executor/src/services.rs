@@ -46,6 +46,8 @@ pub struct Services {
 pub enum News {
     Status(Incarnation, Status),
     Checkpointed(Incarnation, Checkpoint, Position),
+    /// It is deep in a computation, with this many chunks, all before this durable position.
+    Absorbed(Incarnation, Position, u64),
     Diverged(Incarnation, String),
     Link(Boot, Option<Link>),
     ModuleLoaded,

@@ -110,6 +110,9 @@ impl Supervisor {
             News::Checkpointed(id, checkpoint, from) => {
                 self.roster.handle_checkpoint(now, id, checkpoint, from)
             }
+            News::Absorbed(id, at, chunks) => {
+                return self.roster.handle_absorbed(now, id, at, chunks);
+            }
             News::Diverged(id, why) => Some(Report::Diverged(id, why)),
             News::ModuleLoaded => return self.report_modules(),
             News::Link(anchor, link) => {

@@ -78,7 +78,7 @@ pub enum Order {
     Surroundings(Surroundings),
     /// Run this.
     Assign(Assignment),
-    /// The metadata store now holds this history, after a `Checkpointed` or a `Settle`.
+    /// The metadata store now holds this history, after `Checkpointed`, `Settle` or `Absorbed`.
     Saved(Incarnation, History),
     /// Stop at a record boundary and report `Released`.
     Release(Incarnation),
@@ -184,6 +184,9 @@ pub enum Report {
     },
     /// The program has been idle for long, so drop its fallback, which pins old logs. Answered by `Saved`.
     Settle(Incarnation),
+    /// The program is deep in a computation, where it cannot be checkpointed, and its records so far
+    /// lie before this durable position. [Split](History::split) its spans there. Answered by `Saved`.
+    Absorbed(Incarnation, Position),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.

@@ -62,7 +62,7 @@ pub struct Span {
     pub log: Boot,
     /// No record that is needed lies before this.
     pub from: Position,
-    /// Set only by a seal or a durable release, and before the next epoch begins.
+    /// Set only by a seal, a durable release or a [split](History::split), before the next begins.
     pub to: Option<Position>,
 }
 
@@ -156,6 +156,15 @@ impl History {
         }
     }
 
+    /// Ends the open spans at `at`, which is durable, and goes on from there in the same incarnation.
+    ///
+    /// Floors may then rise past records that no checkpoint covers, since a closed span names them.
+    pub fn split(&mut self, at: Position, floors: Floors) {
+        let Some(&open) = self.latest.open_span().filter(|span| span.from < at) else { return };
+        self.close(Position(0)..at, floors);
+        self.open(open.epoch, open.log, at);
+    }
+
     /// Adopts a checkpoint of the running incarnation, whose later records start at `from`.
     /// Returns whether it was news.
     pub fn advance(&mut self, checkpoint: Checkpoint, from: Position) -> bool {
@@ -205,6 +214,18 @@ mod tests {
         assert!(!history.advance(checkpoint(1, 1), Position(20)));
         history.close(Position(0)..Position(60), Floors::default());
         assert!(!history.advance(checkpoint(1, 3), Position(55)));
+    }
+
+    #[test]
+    fn what_lies_before_a_split_is_kept_however_far_the_floors_rise() {
+        let mut history = History::default();
+        history.open(Epoch(1), Boot(1), Position(10));
+        history.advance(checkpoint(1, 1), Position(20));
+        (0..2).for_each(|_| history.split(Position(30), Floors::default()));
+        let floors = Floors { latest: Position(80), fallback: Position(80) };
+        history.close(Position(70)..Position(90), floors);
+        assert_eq!(ranges(&history.latest), [(20, Some(30)), (80, Some(90))]);
+        assert_eq!(ranges(history.fallback.as_ref().unwrap()), [(10, Some(30)), (80, Some(90))]);
     }
 
     #[test]

@@ -152,7 +152,15 @@ impl Cluster {
                 self.program(incarnation.program).put_off.settle = true;
                 self.advance_history(incarnation.program);
             }
-            Report::Status(..) | Report::Checkpointed { .. } | Report::Settle(_) => {}
+            Report::Absorbed(incarnation, at) if self.is_current(boot, incarnation) => {
+                let floors = self.executors[&boot].vitals.floors;
+                self.program(incarnation.program).record.history.split(at, floors);
+                self.save_history(incarnation.program, boot);
+            }
+            Report::Status(..)
+            | Report::Checkpointed { .. }
+            | Report::Settle(_)
+            | Report::Absorbed(..) => {}
             Report::Prepared(incarnation, result) => {
                 self.handle_prepared(boot, incarnation, result)
             }

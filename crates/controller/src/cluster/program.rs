@@ -249,7 +249,13 @@ impl Cluster {
         if settle {
             history.fallback = None;
         }
-        if program.saved.as_ref().is_some_and(|saved| saved.history == *history) {
+        self.save_history(id, owner);
+    }
+
+    /// The owner hears `Saved` even if nothing has changed.
+    pub(super) fn save_history(&mut self, id: ProgramId, owner: Boot) {
+        let program = &self.programs[&id];
+        if program.saved.as_ref().is_some_and(|saved| saved.history == program.record.history) {
             let order = Order::Saved(program.incarnation(), program.record.history.clone());
             self.order(owner, order);
         } else {

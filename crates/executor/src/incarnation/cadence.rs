@@ -32,18 +32,6 @@ impl Default for Pace {
     }
 }
 
-/// A guest can be saved only at a host call, and until it is, its executor's log cannot be trimmed.
-const COMPUTATION_MAX: Duration = Duration::from_secs(600);
-/// A slice that seems longer than this was spent waiting, not computing.
-const SLICE_MAX: Duration = Duration::from_millis(100);
-
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the program computed for {COMPUTATION_MAX:?} without a host call, so it could not be saved\n  \
-     help: if it is not stuck in a loop, have it read the clock now and then"
-)]
-pub struct Unsavable;
-
 /// What replaying some records costs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
@@ -65,8 +53,8 @@ pub struct Cadence {
     /// When the first record after the last checkpoint was written.
     tail_since: Option<Duration>,
     checkpointed_at: Option<Duration>,
-    /// How long the guest has run since a checkpoint found it in the middle of a computation.
-    unsavable_for: Option<Duration>,
+    /// When a checkpoint first found the guest in the middle of its present computation.
+    unsavable_since: Option<Duration>,
     active_at: Duration,
 }
 
@@ -82,20 +70,19 @@ impl Cadence {
             tail,
             tail_since: None,
             checkpointed_at: None,
-            unsavable_for: None,
+            unsavable_since: None,
             active_at: Duration::ZERO,
         }
     }
 
     pub fn handle_run(&mut self, took: Duration) {
         self.tail.time += took;
-        self.unsavable_for = self.unsavable_for.map(|so_far| so_far + took.min(SLICE_MAX));
     }
 
-    /// A checkpoint must wait for the guest's next host call.
-    pub fn handle_unsavable(&mut self) -> Result<(), Unsavable> {
-        let waited = *self.unsavable_for.get_or_insert_default();
-        if waited < COMPUTATION_MAX { Ok(()) } else { Err(Unsavable) }
+    /// A checkpoint must wait for the guest's next host call. Returns whether it has waited so long
+    /// that the log should not be kept waiting too.
+    pub fn handle_unsavable(&mut self, now: Duration) -> bool {
+        now >= *self.unsavable_since.get_or_insert(now) + self.pace.tail_age
     }
 
     pub fn handle_chunk(&mut self, now: Duration, bytes: usize) {
@@ -108,7 +95,7 @@ impl Cadence {
         self.tail = Cost::default();
         self.tail_since = None;
         self.checkpointed_at = Some(now);
-        self.unsavable_for = None;
+        self.unsavable_since = None;
     }
 
     /// Asks for a checkpoint as soon as may be, because the last cannot be restored.
@@ -173,21 +160,6 @@ mod tests {
             cadence.handle_chunk(seconds(5), 1);
             assert_eq!(cadence.next(None), Some((seconds(5) + wait, Chore::Checkpoint)));
         }
-    }
-
-    #[test]
-    fn a_guest_may_compute_for_ever_but_not_without_a_host_call() {
-        let mut cadence = Cadence::new(Pace::default(), Cost::default(), NO_JITTER);
-        let spin = |cadence: &mut Cadence, slices| {
-            (0..slices).try_for_each(|_| {
-                cadence.handle_run(SLICE_MAX);
-                cadence.handle_unsavable()
-            })
-        };
-        assert!(spin(&mut cadence, 5000).is_ok());
-        cadence.handle_checkpoint(seconds(500));
-        assert!(spin(&mut cadence, 5000).is_ok());
-        assert!(spin(&mut cadence, 5000).is_err());
     }
 
     #[test]

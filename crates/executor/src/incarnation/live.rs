@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{Incarnation, Outcome, Recovery, Report, Status};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{Checkpoint, Frame, Layer, Offset, Serial};
+use driftwood_protocol::{Checkpoint, Frame, Layer, Offset, Serial, StreamId};
 use driftwood_runtime::{Fault, Input, Program, Step};
 use futures::future::try_join_all;
 use tokio::time::{Sleep, sleep, sleep_until, timeout};
@@ -39,6 +39,15 @@ struct Exit {
     rounds_left: u32,
 }
 
+/// A computation that has [gone on for long](Live::absorb).
+#[derive(Default)]
+struct Absorption {
+    /// How many chunks the supervisor has been told of.
+    chunks: u64,
+    /// The streams' windows bound these.
+    withheld: Vec<(StreamId, Frame)>,
+}
+
 pub struct Live<'a> {
     life: &'a mut Life,
     guest: Guest,
@@ -56,6 +65,7 @@ pub struct Live<'a> {
     /// The uptime of its next timer.
     timer: Option<Duration>,
     streak: Streak,
+    absorption: Option<Box<Absorption>>,
     exit: Option<Exit>,
     /// A chore's slow half, which ends with mail. One at a time bounds the snapshots in memory.
     errand: Option<AbortOnDropHandle<()>>,
@@ -80,6 +90,7 @@ impl<'a> Live<'a> {
             runnable: true,
             timer: None,
             streak: Streak::default(),
+            absorption: None,
             exit: None,
             errand: None,
             drowsiness: None,
@@ -206,7 +217,10 @@ impl<'a> Live<'a> {
                     }
                     _ => {}
                 }
-                self.deliver(Input::Frame(stream, frame));
+                match &mut self.absorption {
+                    Some(absorption) => absorption.withheld.push((stream, frame)),
+                    None => self.deliver(Input::Frame(stream, frame)),
+                }
             }
             Mail::Attached { anchor, epoch, seen } if epoch == self.life.id.epoch => {
                 let place = format_args!("epoch {epoch}, attaching to anchor {anchor}");
@@ -246,6 +260,12 @@ impl<'a> Live<'a> {
                 )
             });
         self.life.services.log.submit(None, attaches.collect::<Vec<_>>());
+        if let Some(absorption) = &mut self.absorption {
+            // What came over a link that is gone will come again over the next.
+            absorption
+                .withheld
+                .retain(|(stream, _)| self.attachments.link(stream.anchor).is_some());
+        }
         // A sleeper learns its new route when something else wakes it, unless it may be waiting for one.
         let is_affected = self.attachments.lacks_route() || self.absences().next().is_some();
         self.runnable |= !self.guest.is_asleep() || is_affected;
@@ -264,16 +284,20 @@ impl<'a> Live<'a> {
         self.runnable = true;
     }
 
-    /// Runs the guest for one time slice, and hands what it did to the log.
-    async fn step(&mut self) -> Result<(), End> {
-        let started = self.life.services.clock.uptime();
-        if let Some(route) = self.attachments.poll_route(started) {
+    fn deliver_routes(&mut self) {
+        if let Some(route) = self.attachments.poll_route(self.life.services.clock.uptime()) {
             self.deliver(Input::Route(route));
         }
         for absence in self.absences().collect::<Vec<_>>() {
             self.deliver(absence);
         }
+    }
 
+    /// Runs the guest for one time slice, and hands what it did to the log.
+    async fn step(&mut self) -> Result<(), End> {
+        if self.absorption.is_none() {
+            self.deliver_routes();
+        }
         let (step, took) = self.run_slice().await;
         // After any other fault the guest may have run on damaged memory, so the slice must not count.
         let had_output = matches!(step, Ok(_) | Err(Fault::Trap { .. })) && self.submit();
@@ -370,11 +394,14 @@ impl<'a> Live<'a> {
         let Some(snapshot) = snapshot.map_err(|fault| self.setback(&fault))? else {
             // It is in the middle of a computation, and will stop at its next host call.
             self.runnable = true;
-            return Ok(self
-                .cadence
-                .handle_unsavable()
-                .map_err(|it| Setback::Trap(it.to_string()))?);
+            if self.cadence.handle_unsavable(self.life.services.clock.uptime()) {
+                self.absorb().await;
+            }
+            return Ok(());
         };
+        for (stream, frame) in self.absorption.take().into_iter().flat_map(|it| it.withheld) {
+            self.deliver(Input::Frame(stream, frame));
+        }
         tracing::debug!(pause_us = lap.take_us(), "captured a checkpoint");
 
         let (services, id) = (self.life.services.clone(), self.life.id);
@@ -390,6 +417,16 @@ impl<'a> Live<'a> {
             Ok(Mail::Stored(layers))
         });
         Ok(())
+    }
+
+    /// Lets the log be trimmed behind a long computation. The guest cannot look at input before its
+    /// next host call, so none is journaled until then, and its records stay in one stretch of the log.
+    async fn absorb(&mut self) {
+        let absorption = self.absorption.get_or_insert_default();
+        if std::mem::replace(&mut absorption.chunks, self.chunks) != self.chunks {
+            let at = self.life.services.log.sync().await;
+            self.life.services.tell(News::Absorbed(self.life.id, at, self.chunks));
+        }
     }
 
     /// Puts the checkpoint on local disk, so that waking does not depend on the store.
