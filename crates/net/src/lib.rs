@@ -7,10 +7,14 @@
 mod channel;
 pub mod lobby;
 mod network;
+#[cfg(feature = "pipes")]
+mod pipes;
 mod tls;
 mod uplink;
 
 pub use channel::{Encoding, Inbound, Outbound, channel};
 pub use network::{Listener, Network, Socket, Tcp};
+#[cfg(feature = "pipes")]
+pub use pipes::Pipes;
 pub use tls::{MutualTls, with_tls};
 pub use uplink::{Uplink, UplinkEvent};

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 
 use async_trait::async_trait;
-use driftwood_net::{Listener, Network, Socket};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use crate::{Listener, Network, Socket};
+
+/// Whoever listens is given the next port of `127.0.0.1`, whatever it asked for.
 #[derive(Default)]
 pub struct Pipes(Mutex<BTreeMap<String, mpsc::UnboundedSender<Socket>>>);
 
@@ -23,7 +25,7 @@ impl Network for Pipes {
 
     async fn listen(&self, _: &str) -> io::Result<Box<dyn Listener>> {
         let (mut doors, (knock, knocks)) = (self.0.lock(), mpsc::unbounded_channel());
-        let port = u16::try_from(doors.len() + 1).unwrap();
+        let port = u16::try_from(doors.len() + 1).map_err(io::Error::other)?;
         doors.insert(format!("127.0.0.1:{port}"), knock);
         Ok(Box::new(Door(port, knocks)))
     }
@@ -32,7 +34,7 @@ impl Network for Pipes {
 #[async_trait]
 impl Listener for Door {
     async fn accept(&mut self) -> io::Result<Socket> {
-        Ok(self.1.recv().await.unwrap())
+        self.1.recv().await.ok_or(io::ErrorKind::NotConnected.into())
     }
 
     fn port(&self) -> u16 {

@@ -4,7 +4,6 @@ mod effects;
 mod executor;
 mod lifecycle;
 mod patience;
-mod pipes;
 mod raw;
 mod rig;
 mod users;

@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_anchor::{Anchor, Config, Trust};
-use driftwood_net::{Encoding, Network, channel};
+use driftwood_net::{Encoding, Network, Pipes, channel};
 use driftwood_protocol::link::{FromAnchor, ToAnchor, VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
-use crate::pipes::Pipes;
 use crate::rig::{ANCHOR, EXECUTOR, Rig};
 
 const HOUR: Duration = Duration::from_secs(3600);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_anchor::{Anchor, Config, Error, Membership, OutsideTcp, Trust};
-use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, Tcp, channel};
+use driftwood_net::{Encoding, Inbound, Listener, Network, Pipes, Socket, Tcp, channel};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Down, HEARTBEAT, Hello, Secret, Up, UrlKey,
 };
@@ -17,7 +17,6 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::executor::{Executor, Link, PROGRAM};
-use crate::pipes::Pipes;
 
 pub const ANCHOR: Boot = Boot(100);
 pub const EXECUTOR: Boot = Boot(1);

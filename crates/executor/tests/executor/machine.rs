@@ -1,0 +1,95 @@
+//! The executor's computer and its cables.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use driftwood_executor::{Machine, Urgency};
+use driftwood_net::{Listener, Network, Pipes, Socket};
+use driftwood_runtime::Engine;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::io::{copy_bidirectional, duplex, join};
+use tokio::task::JoinSet;
+
+/// Each job takes a tenth of a virtual second, so a guest that computes sees minutes go by.
+pub struct SlowMachine(Arc<()>);
+
+impl SlowMachine {
+    /// No task runs while a guest does, so its slices are ended by a thread.
+    pub fn new(engine: Engine) -> Self {
+        let life = Arc::new(());
+        let alive = Arc::downgrade(&life);
+        std::thread::spawn(move || {
+            while alive.strong_count() > 0 {
+                std::thread::sleep(Duration::from_micros(200));
+                engine.tick();
+            }
+        });
+        Self(life)
+    }
+}
+
+impl Machine for SlowMachine {
+    fn wall(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn entropy(&self, out: &mut [u8]) {
+        rand::fill(out);
+    }
+
+    fn cores(&self) -> usize {
+        1
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+
+    fn compute(&self, _: Urgency, job: Box<dyn FnOnce() + Send>) {
+        let life = self.0.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            job();
+            drop(life);
+        });
+    }
+
+    fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+/// A network whose connections to anchors can be broken.
+#[derive(Default)]
+pub struct Cables {
+    pub pipes: Arc<Pipes>,
+    links: Mutex<JoinSet<io::Result<(u64, u64)>>>,
+}
+
+impl Cables {
+    pub const CONTROLLER: &str = "127.0.0.1:1";
+
+    pub fn break_links(&self) {
+        self.links.lock().abort_all();
+    }
+}
+
+#[async_trait]
+impl Network for Cables {
+    async fn connect(&self, address: &str) -> io::Result<Socket> {
+        let socket = self.pipes.connect(address).await?;
+        if address == Self::CONTROLLER {
+            return Ok(socket);
+        }
+        let ((near, mut far), mut socket) = (duplex(1 << 16), join(socket.reader, socket.writer));
+        self.links.lock().spawn(async move { copy_bidirectional(&mut far, &mut socket).await });
+        Ok(Socket::new(near))
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.pipes.listen(address).await
+    }
+}

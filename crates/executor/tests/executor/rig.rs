@@ -1,0 +1,231 @@
+//! The executor, its stores, its anchors and the user of its one program.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_anchor::{Anchor, Config, Trust};
+use driftwood_bookkeeper::simulated::Simulated;
+use driftwood_checkpoint::{Cache, Store};
+use driftwood_executor::{Executor, Pace};
+use driftwood_journal::{BookKeeper, Journal, Rolling};
+use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, channel};
+use driftwood_protocol::control::*;
+use driftwood_protocol::{Boot, EgressRule, History, Position, ProgramId, Retry, Spec, Term};
+use driftwood_runtime::{Engine, Files, module_hash, prepare};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::machine::{Cables, SlowMachine};
+
+pub const PROGRAM: ProgramId = ProgramId(1);
+pub const MINUTE: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(3_600);
+
+pub struct Rig {
+    pub cables: Arc<Cables>,
+    pub bookies: Arc<Simulated>,
+    pub journal: Journal,
+    pub cache: Cache,
+    /// What the guest's requests reach.
+    pub server: Box<dyn Listener>,
+    pub boot: Boot,
+    pub vitals: Vitals,
+    /// As the metadata store would hold it.
+    pub program: Assignment,
+    surroundings: Surroundings,
+    anchors: Vec<(String, AbortOnDropHandle<()>)>,
+    orders: mpsc::UnboundedSender<Order>,
+    reports: Inbound,
+    _disk: tempfile::TempDir,
+}
+
+impl Rig {
+    pub async fn new() -> Self {
+        let (cables, bookies) = (Arc::new(Cables::default()), Simulated::new(3, 0));
+        let mut control = cables.listen("").await.unwrap();
+        let server = cables.listen("").await.unwrap();
+        let metadata = Arc::new(driftwood_metadata::Memory::new());
+        let journal = Journal::new(Arc::new(BookKeeper::new(bookies.client())), metadata)
+            .with_rolling(Rolling { full_bytes: 200, ..Rolling::default() });
+        let disk = tempfile::tempdir().unwrap();
+        let cache = Cache::open(disk.path(), Store::memory(), u64::MAX);
+        let spec = Arc::new(deploy(cache.store()).await);
+        tokio::spawn(executor(&cables, &journal, &cache).run(Default::default()));
+
+        let (mut reports, mut outbound) = channel(control.accept().await.unwrap(), Encoding::Json);
+        let Hello { boot, .. } = reports.recv().await.unwrap();
+        let (orders, mut unsent) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut next = None;
+            while outbound.send(&next.map_or(Down::Leading(Term(1)), Down::Message)).await.is_ok() {
+                next = match timeout(HEARTBEAT, unsent.recv()).await {
+                    Ok(None) => return,
+                    order => order.ok().flatten(),
+                };
+            }
+        });
+        Self {
+            cables,
+            bookies,
+            journal,
+            cache,
+            server,
+            boot,
+            vitals: Vitals::default(),
+            surroundings: Surroundings { modules: vec![spec.module.clone()], ..Default::default() },
+            program: Assignment { spec, epoch: Default::default(), history: History::default() },
+            anchors: Vec::new(),
+            orders,
+            reports,
+            _disk: disk,
+        }
+    }
+
+    /// With the program running, and a user at the last of some anchors.
+    pub async fn with_user(anchors: usize) -> (Self, User) {
+        let mut rig = Self::new().await;
+        for _ in 0..anchors {
+            rig.start_anchor().await;
+        }
+        rig.assign();
+        let address = &rig.anchors[anchors - 1].0;
+        let mut user = User(rig.cables.pipes.connect(address).await.unwrap());
+        let credential = UrlKey::default().credential(PROGRAM);
+        let request = format!("GET /{credential}/ HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
+        user.0.writer.write_all(request.as_bytes()).await.unwrap();
+        user.read(36).await;
+        (rig, user)
+    }
+
+    pub async fn start_anchor(&mut self) {
+        let (boot, pipes) = (Boot(rand::random()), self.cables.pipes.clone());
+        let (listen, link_listen) = ("127.0.0.1:0".to_owned(), "127.0.0.1:0".to_owned());
+        let (cluster, outside, trust) = (pipes.clone(), pipes, Trust::nobody());
+        let config = Config { boot, listen, link_listen, advertise: None, cluster, outside, trust };
+        let anchor = Anchor::bind(config).await.unwrap();
+        let (address, link_address) =
+            (anchor.url()["ws://".len()..].into(), anchor.link_address().into());
+        let settings = AnchorSettings { executors: vec![self.boot], ..Default::default() };
+        let serve = async { anchor.serve_alone(settings, pending()).await.unwrap() };
+        self.anchors.push((address, AbortOnDropHandle::new(tokio::spawn(serve))));
+        self.surroundings.anchors.insert(boot, AnchorContact { link_address, draining: false });
+        self.order(Order::Surroundings(self.surroundings.clone()));
+    }
+
+    pub fn kill_anchors(&mut self) {
+        self.anchors.clear();
+        self.surroundings.anchors.clear();
+        self.order(Order::Surroundings(self.surroundings.clone()));
+    }
+
+    pub fn order(&self, order: Order) {
+        self.orders.send(order).unwrap();
+    }
+
+    /// Begins the program's next incarnation.
+    pub fn assign(&mut self) {
+        self.program.epoch = self.program.epoch.next();
+        self.program.history.open(self.program.epoch, self.boot, self.vitals.durable);
+        self.order(Order::Assign(self.program.clone()));
+    }
+
+    pub async fn release(&mut self) {
+        self.order(Order::Release(self.program.incarnation()));
+        self.until_status(|status| matches!(status, Status::Released(_))).await;
+    }
+
+    pub async fn until_status(&mut self, is_awaited: impl Fn(&Status) -> bool) {
+        self.until(|report| matches!(report, Report::Status(_, it) if is_awaited(it))).await;
+    }
+
+    /// Does a controller's part until a report is the awaited one.
+    pub async fn until(&mut self, is_awaited: impl Fn(&Report) -> bool) {
+        let listen = async { while !is_awaited(&self.next_report().await) {} };
+        timeout(PATIENCE, listen).await.expect("the report never came");
+    }
+
+    /// Does a controller's part while the test waits for something else.
+    pub async fn during<T>(&mut self, other: impl Future<Output = T>) -> T {
+        tokio::select! {
+            outcome = other => outcome,
+            () = self.until(|_| false) => unreachable!(),
+        }
+    }
+
+    async fn next_report(&mut self) -> Report {
+        let Up::Message(report) = self.reports.recv().await.unwrap() else { panic!("it hung up") };
+        let (history, floors) = (&mut self.program.history, self.vitals.floors);
+        let before = history.clone();
+        match &report {
+            Report::Vitals(vitals) => self.vitals = vitals.clone(),
+            Report::Checkpointed { checkpoint, from, .. } => {
+                history.advance(checkpoint.clone(), *from);
+            }
+            Report::Settle(_) => history.fallback = None,
+            Report::Absorbed(_, at) => history.split(*at, floors),
+            Report::Status(_, Status::Released(at)) => history.close(Position(0)..*at, floors),
+            _ => {}
+        }
+        if *history != before {
+            self.order(Order::Saved(self.program.incarnation(), self.program.history.clone()));
+        }
+        report
+    }
+}
+
+async fn deploy(store: &Store) -> Spec {
+    let wasm = wat::parse_str(include_str!("guest.wat")).unwrap();
+    let module = prepare(&wasm, &Files::default()).unwrap();
+    let hash = module_hash(&module);
+    store.put(&hash.key(), module.into()).await.unwrap();
+    let to = "http://127.0.0.1:2".parse().unwrap();
+    let egress = vec![EgressRule { to, retry: Retry::Idempotent, headers: Default::default() }];
+    Spec { id: PROGRAM, module: hash, memory_bytes: 1 << 30, egress, ..Spec::default() }
+}
+
+fn executor(cables: &Arc<Cables>, journal: &Journal, cache: &Cache) -> Executor {
+    let engine = Engine::new();
+    Executor {
+        name: "executor".into(),
+        rack: "rack".into(),
+        controllers: vec![Cables::CONTROLLER.into()],
+        module_dir: None,
+        pace: Pace { tail_age: Duration::from_secs(1), ..Pace::default() },
+        machine: Arc::new(SlowMachine::new(engine.clone())),
+        engine,
+        journal: journal.clone(),
+        cache: cache.clone(),
+        network: cables.clone(),
+        monitor: Default::default(),
+    }
+}
+
+/// Speaks in WebSocket frames of one byte each.
+pub struct User(Socket);
+
+impl User {
+    pub async fn say(&mut self, byte: u8) {
+        self.0.writer.write_all(&[0x82, 0x81, 0, 0, 0, 0, byte]).await.unwrap();
+    }
+
+    pub async fn hear(&mut self) -> u8 {
+        let frame = self.read(3).await;
+        assert_eq!(frame[..2], [0x82, 1]);
+        frame[2]
+    }
+
+    pub async fn ask(&mut self, byte: u8) -> u8 {
+        self.say(byte).await;
+        self.hear().await
+    }
+
+    pub async fn read(&mut self, count: usize) -> Vec<u8> {
+        let mut bytes = vec![0; count];
+        let read = timeout(PATIENCE, self.0.reader.read_exact(&mut bytes)).await;
+        read.expect("the program said nothing").unwrap();
+        bytes
+    }
+}

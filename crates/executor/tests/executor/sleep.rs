@@ -1,0 +1,35 @@
+//! What wakes a sleeper, and what does not.
+
+use driftwood_protocol::control::{Report, Status};
+use tokio::time::timeout;
+
+use crate::rig::{MINUTE, Rig};
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_sleeps_through_broken_links() {
+    let (mut rig, mut user) = Rig::with_user(4).await;
+    // Some of its output has been acknowledged, and some has not.
+    user.say(b'b').await;
+    user.read(40_004).await;
+    assert_eq!(user.ask(b'a').await, b'a');
+    rig.until_status(|status| *status == Status::Sleeping).await;
+
+    for _ in 0..3 {
+        rig.cables.break_links();
+        let stirs = |it: &Report| matches!(it, Report::Status(..) | Report::Checkpointed { .. });
+        assert!(timeout(MINUTE, rig.until(stirs)).await.is_err(), "it has woken");
+    }
+    assert_eq!(user.ask(b'a').await, b'a');
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_whose_effect_has_lost_the_only_anchor_sends_it_through_the_next() {
+    let (mut rig, mut user) = Rig::with_user(1).await;
+    user.ask(b'e').await;
+    let _unanswered = rig.server.accept().await.unwrap();
+    rig.kill_anchors();
+    rig.until_status(|status| *status == Status::Sleeping).await;
+
+    rig.start_anchor().await;
+    timeout(MINUTE, rig.server.accept()).await.expect("the effect still waits").unwrap();
+}

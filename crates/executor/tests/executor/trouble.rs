@@ -1,0 +1,108 @@
+//! Stores that fail, and guests that cannot be saved.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_protocol::control::{Order, Report, Status};
+use driftwood_protocol::{Epoch, Layer, Position, Span};
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::rig::{MINUTE, PROGRAM, Rig};
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_exits_while_the_journal_is_down_has_its_last_word() {
+    let (mut rig, mut user) = Rig::with_user(1).await;
+    let bookies = rig.bookies.clone();
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+    user.say(b'x').await;
+    rig.during(sleep(MINUTE)).await;
+    rig.cables.break_links();
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+    assert_eq!(rig.during(user.hear()).await, b'x');
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_computation_lets_the_log_be_trimmed_and_survives_a_move() {
+    let (mut rig, mut user) = Rig::with_user(1).await;
+    user.say(b'c').await;
+    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    user.say(b'a').await;
+    let far_beyond = Position(rig.vitals.durable.0 + 20);
+    rig.until(|it| matches!(it, Report::Vitals(it) if it.floors.fallback > far_beyond)).await;
+    assert_eq!(rig.program.history.latest.spans.len(), 2, "the computation has ended too soon");
+
+    rig.release().await;
+    let named: Vec<_> = rig.program.history.spans().map(Span::range).collect();
+    rig.journal.trim(rig.boot, &named).await.unwrap();
+    let between = Position(far_beyond.0 - 10);
+    assert!(rig.journal.read(rig.boot, between..between.next()).await.is_err());
+
+    rig.assign();
+    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    user.say(b'z').await;
+    rig.cables.break_links();
+    for byte in *b"caz" {
+        assert_eq!(rig.during(user.hear()).await, byte);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_became_the_owner_keeps_no_layer_of_a_program_that_has_gone() {
+    let mut rig = Rig::new().await;
+    let (cache, layer) = (rig.cache.clone(), Layer { epoch: Epoch(1), serial: 1, bytes: 1 });
+    let key = layer.key(PROGRAM);
+    let until_cached_is = async |wanted| {
+        while cache.contains(&key) != wanted {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    cache.store().put(&key, "x".into()).await.unwrap();
+    rig.order(Order::Warm(PROGRAM, vec![layer]));
+    rig.during(until_cached_is(true)).await;
+
+    rig.assign();
+    rig.order(Order::Forget(rig.program.incarnation()));
+    rig.during(until_cached_is(false)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said() {
+    let (mut rig, mut user) = Rig::with_user(1).await;
+    user.ask(b'f').await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    rig.release().await;
+    let layers = rig.program.history.latest.checkpoint.layers.iter();
+    let key = layers.max_by_key(|layer| layer.bytes).unwrap().key(PROGRAM);
+    let cache = rig.cache.clone();
+    let replace = async |layer| {
+        cache.store().put(&key, layer).await.unwrap();
+        cache.retain("", &[]).await;
+    };
+    let sound = cache.store().get(&key).await.unwrap();
+
+    replace(with_last_block_unreadable(&sound)).await;
+    user.say(b'r').await;
+    rig.assign();
+    rig.until_status(|status| matches!(status, Status::Released(_))).await;
+    replace(sound).await;
+    rig.assign();
+    assert_eq!(rig.during(user.hear()).await, b'f');
+}
+
+/// Every checksum is made to match, so that the damage shows only once the page is touched.
+fn with_last_block_unreadable(layer: &[u8]) -> Bytes {
+    const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+    let find_last =
+        |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).rposition(|it| it == part);
+    let (mut layer, trailer) = (layer.to_vec(), layer.len() - 12);
+    let index = trailer - u32::from_le_bytes(*layer[trailer..].first_chunk().unwrap()) as usize;
+    let block = find_last(&layer[..index], &ZSTD_MAGIC).unwrap();
+    let checksum = find_last(&layer, &xxh3_64(&layer[block..index]).to_le_bytes()).unwrap();
+    layer[block] ^= 1;
+    for (at, covered) in [(checksum, block..index), (trailer + 4, index..trailer)] {
+        let sum = xxh3_64(&layer[covered]);
+        layer[at..at + 8].copy_from_slice(&sum.to_le_bytes());
+    }
+    layer.into()
+}
