@@ -15,7 +15,15 @@ seed replays only at the commit it was found on.
 | `status` said for ever that an executor could not reach the store. | The calm phase waits for a status with no problems. | A flag was set by a failed call and cleared by the next success. The call was cancelled, and no other came. | cecd8e2 |
 | A new anchor reset its users after 10 s, without a word. | It restarted during an outage of the metadata store. 2 seeds in about 5,000. | The wait for its first settings ran into the time limit for a greeting. It now answers 503. | 6e1b775 |
 
-Four more findings are not fixed. They are under [what it leaves open](simulation.md#what-it-leaves-open).
+The next five were first left open, and the checks narrowed to pass them. The checks are whole again, except for [one case](simulation.md#what-it-leaves-open).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The user of a stopped program was not closed until a partition healed (seed 1050318). | Only the leader and the program's executor told anchors of its end, and both were cut off from this one. | The leader has another executor pass the word on: `users_of_a_stopped_program_are_closed_though_no_controller_reaches_their_anchor` |
+| An effect waited for ever at an anchor that only the controller reached. | Effects left an anchor only when it died. | Those that may be repeated [leave after 20 s](effects.md#who-counts-the-attempts): `whatever_one_node_is_cut_off_from_all_that_has_another_way_takes_it` |
+| In a quiet cluster, programs waited on an executor that alone had lost the checkpoint store. | Only another executor's checkpoint showed that the store was up. | The leader writes to it too: `programs_leave_an_executor_that_alone_cannot_reach_the_store_though_no_other_uses_it` |
+| A living anchor's users were reset. | A reset control connection and 1.5 s out of reach counted as death. | It [gets its 20 s](failure-detection.md): `a_reset_connection_does_not_shorten_the_wait_for_an_anchor_that_may_live` |
+| An empty ledger stayed in ZooKeeper for ever. | A log's first ledger was created before anything named the log. And a zombie could create one after its log had been deleted. | The chain is written first, and deleted logs are swept for a day: `whenever_a_writer_dies_and_whenever_its_log_is_deleted_no_ledger_is_left` |
 
 ## Found by a review from outside
 
@@ -42,17 +50,17 @@ bookies refused live ledgers 23 times, and a program was lost. After it, none of
 
 ## Found by reading
 
-An independent review read the executor, controller and anchor, and ran nothing. Four of its findings have a test of their own, as named.
+An independent review read the executor, controller and anchor, and ran nothing.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| Output computed from a page that failed to load could be journaled and sent. | The slice was submitted before its fault was looked at. | The slice is dropped, and the program goes to another executor. |
-| A sleeper whose effect had lost its only anchor waited for ever. | Sleepers were not told of new routes. | One that has no route is told. |
-| A program that exited during a journal outage could lose its last output. | The 30 s that it waits for anchors ran on while the gate was shut. | Only time with a working journal counts. |
-| A standby that became the owner kept its old layers, even after `rm`. | Nobody told it to stop standing by. | An assignment says as much. |
-| One broken link loaded and checkpointed every connected sleeper. | Resending output made an empty chunk. | It makes none. **Only half fixed:** the anchor also repeats an acknowledgement, and the first time that is news. |
+| Output computed from a page that failed to load could be journaled and sent. | The slice was submitted before its fault was looked at. | The slice is dropped, and the program goes to another executor: `nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said` |
+| A sleeper whose effect had lost its only anchor waited for ever. | Sleepers were not told of new routes. | One that has no route is told: `a_sleeper_whose_effect_has_lost_the_only_anchor_sends_it_through_the_next` |
+| A program that exited during a journal outage could lose its last output. | The 30 s that it waits for anchors ran on while the gate was shut. | Only time with a working journal counts: `a_program_that_exits_while_the_journal_is_down_has_its_last_word` |
+| A standby that became the owner kept its old layers, even after `rm`. | Nobody told it to stop standing by. | An assignment says as much: `a_standby_that_became_the_owner_keeps_no_layer_of_a_program_that_has_gone` |
+| One broken link loaded and checkpointed every connected sleeper. | Resending output made an empty chunk. Also, the anchor acknowledged more than it had before, and a change of route was journaled on the way. | None of the three happens now: `a_sleeper_sleeps_through_broken_links` |
 | A connection shut only for reading was reset after a quiet minute. | The anchor took that for a close. | `a_program_that_only_writes_may_be_quiet_for_any_time` |
-| One spinning guest kept its executor's log from ever being trimmed. | It could not be checkpointed. | It fails after ten minutes: `a_guest_may_compute_for_ever_but_not_without_a_host_call` |
+| One spinning guest kept its executor's log from ever being trimmed. | It could not be checkpointed. | At first it failed after ten minutes. Now [its span is split](long-computations.md): `a_long_computation_lets_the_log_be_trimmed_and_survives_a_move` |
 | A failover to an executor cut off from the store waited for the partition to end. | The controller ignored that report. | `programs_leave_an_executor_that_alone_cannot_reach_the_store_even_in_mid_restore`. The first version [made an overload worse](forty-thousand-programs.md). |
 | An anchor that no executor could reach was not reported. | Only silence was looked for. | `an_anchor_that_only_the_controller_reaches_is_reported` |
 
@@ -63,6 +71,7 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | A program was lost at its next failover after the store had lost one object. | Noted as a risk, then shown by a test. | Each new layer was built on the hole, though the program's memory was whole. | 08be663 |
 | A module that was in use could be deleted. | Noted as a risk. | The store knows no fencing, so a deposed leader's late delete could follow a new deployment. Modules now stay. | 575b496 |
 | A read of a live log said that a durable entry did not exist. | An old disk, a lagging bookie and the third away. | Two denials were taken as final, against the word of the chain. | 1d11882 |
+| An effect could be sent 64 times instead of 8. | Noted as a risk. | Each anchor counted for itself. | [The program counts](effects.md#who-counts-the-attempts): `an_anchor_makes_no_attempt_that_the_program_has_not_counted` |
 | A stack that fitted when it was saved overflowed when it was rebuilt. | The transform's differential fuzzer. | A resume copy's frame can be several times its original's. Stacks are now resumed 128 frames at a time. | 7c5b6d5 |
 | A guest could hold hundreds of large requests in its executor's memory. | Reading the code. | A closed connection's request no longer counted against its budget. | ea22f43 |
 | JavaScript that looks only at statuses ran out of connections after 256 fetches. | Running JavaScript guests. | It never releases a body. The oldest unread one is now discarded. | 2d4fb23 |
@@ -75,9 +84,6 @@ An independent review read the executor, controller and anchor, and ran nothing.
 
 ## Still open
 
-- The users of a program that is stopped while both its executor and their anchor are cut off from the leader are not closed until
-  the anchor hears it again ([seed 1050318](simulation.md)).
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
-- An effect can be attempted more than eight times if anchors die meanwhile, since each counts for itself.
 - JavaScript [leaks a little with every `fetch`](../docs/programs.md#components), and fails after some 20,000.

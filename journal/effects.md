@@ -36,8 +36,24 @@ parsers could read differently.
 - **Closing in mid-answer cancels the stream,** so that nobody pays for tokens that nobody reads. Closing before
   the answer still hands the request to the anchor.
 
-Each stream has the anchor's own attempts against the server, so an effect that loses anchors *and* meets a
-failing server can be tried more than eight times in all, always under one key.
+## Who counts the attempts
+
+At first each stream had eight attempts of the anchor's own, so an effect that lost anchors *and* met a failing
+server could be sent 64 times. An anchor that dies cannot say how many it made, which leaves three ways out. Only
+the last was built.
+
+| Option | Why not |
+|---|---|
+| Divide the eight among the streams beforehand | An effect that loses no anchor would get fewer. |
+| The anchor announces each attempt, and waits until that is journaled | A new message, so links could not be upgraded one node at a time. |
+| **One attempt for each stream** | A retry sends the request from the executor again, and waits for the journal. |
+
+After a failed attempt the anchor backs off, and then ends the stream as in doubt. Every version of the executor
+answers that with a fresh stream, and counts it. Dials that fail reach no server, so the anchor repeats those itself.
+
+The same step serves an anchor that lives but has been out of reach for 20 s: an effect that may be repeated, and
+has no answer yet, is taken from it and sent through another. Sooner would repeat effects for every short pause
+of an anchor, and would race the controller, which first tries to move the program to an executor that reaches it.
 
 ## Two things that we had wrong, or nearly
 

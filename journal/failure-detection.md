@@ -14,10 +14,14 @@ verdict on the whole fleet would be an outage of our own making.
 | A new boot asks for its name | evicted, once it has been silent for 300 ms, so twins cannot take turns |
 | Its log has stood still for 5 s while another's moved | evicted |
 | It has lacked a link to an anchor for 5 s while another had one | emptied by planned moves |
-| An anchor's connection drops, and its port refuses | dead at once |
-| No executor reaches an anchor, and it dropped 1.5 s ago or has been silent for 20 s | dead |
+| It has lacked the checkpoint store for 6 s while another executor, or the leader, wrote to it | emptied by planned moves |
+| An anchor's connection drops, its port refuses, and no executor has a link to it | dead at once |
+| No executor reaches an anchor, and it has been silent for 20 s | dead |
 
-Anchors get the most patience because their verdict is the only one that closes connections.
+Anchors get the most patience because their verdict is the only one that closes connections. For a while,
+an anchor whose connection had dropped got only 1.5 s, so that a container whose address vanished with it was
+missed quickly. But a firewall that restarts looks just the same, and a living anchor's users were reset. Such a
+container now takes as long as a power cut, unless it comes back under its name sooner.
 
 The first design waited 2 s for a silent executor and only then began to restore. Restoring on a
 mere suspicion is safe, since a replica says nothing, so the wait and the restore now overlap.

@@ -75,8 +75,8 @@ resume exactly where it is, so that sabotage disables both.
 
 ## What it found
 
-Seven bugs, listed in [bugs.md](bugs.md). Six cost time or gave a wrong message, and one fired timers
-early. No seed has shown a fork, a gap, a duplicate or a changed effect.
+Twelve bugs, listed in [bugs.md](bugs.md). One fired timers early, one reset connections, one leaked, and the
+rest cost time or gave a wrong message. No seed has shown a fork, a gap, a duplicate or a changed effect.
 
 The first long run had 59,500 seeds: ten processes got no further in 18
 minutes on an overloaded VM. At commit 9260f57 they covered 310 hours, with 597,868 faults, 319,958
@@ -84,24 +84,14 @@ moves and failovers, and 2.1 million effects. One seed failed, because the first
 was incomplete.
 
 The second, at 40a44db, played **100,800** new seeds from 1,000,000 on, in under three minutes on nine eight-core
-VMs: 525 simulated hours. **One failed, and is not fixed.** In seed 1050318 the leader is cut off for 40 s from one anchor
-and one executor, and that executor's program is stopped. Neither the order nor the program's end can reach them,
-so its user waits for the partition to heal instead of being closed. Nothing is lost or wrong, but the wait is over 30 s.
+VMs: 525 simulated hours. **One failed.** In seed 1050318 the leader was cut off for 40 s from one anchor
+and one executor, and that executor's program was stopped. Neither the order nor the program's end could reach them,
+so its user waited for the partition to heal. Half of all sieges now stop a program early on, and some cut off an executor
+and an anchor together.
 
 ## What it leaves open
 
-Each of these failed seeds. The system was left as it is, and the checks were narrowed to say so.
-
-- **An anchor that the controller hears and executors cannot reach** is never declared dead. Its users,
-  and effects sent through it, wait for the partition to end. So do the users of an anchor that is cut
-  off from everything. Sieges no longer cut an anchor off in part.
-- **An executor that reaches everything but the object store** keeps its programs, and one that needs a
-  layer which is not on its disk waits. The controller cannot tell this from an outage of the store,
-  in which moving programs would only do harm. Sieges no longer cut that link. (It has since learned
-  to tell, by whether others write. Only the controller's own tests cover that.)
-- **A living anchor is declared dead** if its control connection is reset and nobody reaches it for 1.5 s.
-  That is the price of noticing quickly a container whose address vanished with it. Such a reset now
-  excuses an anchor's death.
-- **The name of an empty ledger can be left behind** in ZooKeeper, at most one for each boot, if an
-  executor ends between creating a ledger and linking it. The check for leaks counts only ledgers
-  that have entries.
+**An anchor that no executor can reach** can serve nobody. If the controller hears it, it is not declared dead, since that
+would reset connections which may yet go on. So its users may wait until the partition ends, and so may a stream to a
+server that cannot be taken from it: a raw connection, an answer that has begun, or an effect that must not be repeated.
+The check for stalls excuses these, and nothing else. Carrying links through a third node would close the gap.
