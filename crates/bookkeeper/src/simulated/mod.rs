@@ -1,10 +1,11 @@
 //! Bookies and their catalog in memory, for running the real client in virtual time.
 //!
 //! Every delay comes from one seed, so on a single thread with Tokio's clock paused, a run repeats
-//! exactly.
+//! exactly. A simulation with a network and a clock of its own needs only [`Disk`].
 
 mod bookie;
 mod catalog;
+mod disk;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::bookie::SimulatedBookie;
+pub use self::disk::{Disk, Operation, Request};
 use crate::{Client, LedgerId, Stream, Transport, Version};
 
 /// A simulated cluster.
@@ -78,8 +80,12 @@ impl Luck {
     }
 
     /// Usually a millisecond or so, but now and then long enough for much else to happen.
-    async fn delay(&self) {
+    fn latency(&self) -> Duration {
         let most_ms = if self.below(50) == 0 { 100 } else { 2 };
-        tokio::time::sleep(Duration::from_millis(self.below(most_ms))).await;
+        Duration::from_millis(self.below(most_ms))
+    }
+
+    async fn delay(&self) {
+        tokio::time::sleep(self.latency()).await;
     }
 }
