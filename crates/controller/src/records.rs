@@ -2,14 +2,16 @@
 //!
 //! ```text
 //!   cluster/leader      the lease, rewritten by every commit
-//!   cluster/secrets     Secrets: as JSON, or a zero byte and then the JSON encrypted
+//!   cluster/secrets     Secrets, sealed
 //!   cluster/next-id     the first ProgramId that was never used
 //!   cluster/settings    Settings
 //!   boots/BOOT          BootRecord
 //!   apps/NAME           App
-//!   specs/ID            Spec, written and deleted in the same commit as
+//!   specs/ID            Spec, sealed if Settings say so; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //! ```
+//!
+//! A sealed value is a zero byte, and then the JSON encrypted. Earlier versions stored both kinds bare.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,7 +27,7 @@ use crate::{Manifest, Vault};
 /// Every directory that holds records.
 pub const DIRECTORIES: [&str; 5] = ["cluster", "boots", "apps", "specs", "programs"];
 pub const LEASE_KEY: &str = "cluster/leader";
-const ENCRYPTED: u8 = 0;
+const SEALED: u8 = 0;
 
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,24 +68,22 @@ pub fn encode(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("records are plain data").into()
 }
 
+pub fn seal(record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {
+    [&[SEALED][..], &vault.seal(nonce, encode(record).into())].concat().into()
+}
+
+fn unseal<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String> {
+    let Some(sealed) = value.strip_prefix(&[SEALED]) else { return decode(value) };
+    decode(&vault.open(sealed).ok_or(
+        "it is encrypted with a key that this controller lacks\n\
+         help: give every controller the same --secrets-key-file",
+    )?)
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secrets {
     pub url_key: UrlKey,
     pub values: BTreeMap<String, Secret>,
-}
-
-impl Secrets {
-    pub fn encode(&self, vault: &Vault, nonce: [u8; 12]) -> Bytes {
-        [&[ENCRYPTED][..], &vault.seal(nonce, encode(self).into())].concat().into()
-    }
-
-    fn decode(value: &[u8], vault: &Vault) -> Result<Self, String> {
-        let json = value.strip_prefix(&[ENCRYPTED]).and_then(|sealed| vault.open(sealed));
-        decode(&json.ok_or(
-            "it is encrypted with a key that this controller lacks\n\
-             help: give every controller the same --secrets-key-file",
-        )?)
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +93,9 @@ pub struct Settings {
     pub drained: BTreeMap<String, u64>,
     /// Every controller that has been seen.
     pub controllers: BTreeSet<String>,
+    /// Whether new specs are sealed, since the store's own logs keep them after they are deleted.
+    /// Earlier controllers cannot read those, so a cluster that they made has to ask for it.
+    pub seals_specs: bool,
 }
 
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.
@@ -185,7 +188,7 @@ impl Records {
         vault: &Vault,
     ) -> Result<(), String> {
         match path.split_once('/').unwrap_or_default() {
-            ("cluster", "secrets") => self.secrets = Some(Secrets::decode(value, vault)?),
+            ("cluster", "secrets") => self.secrets = Some(unseal(value, vault)?),
             ("cluster", "next-id") => self.next_id = Some(decode(value)?),
             ("cluster", "settings") => self.settings = decode(value)?,
             ("boots", boot) => {
@@ -195,7 +198,7 @@ impl Records {
             ("apps", name) => _ = self.apps.insert(name.to_owned(), decode(value)?),
             ("programs", id) => {
                 let spec = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
-                self.programs.push((decode(spec)?, decode(value)?));
+                self.programs.push((unseal(spec, vault)?, decode(value)?));
             }
             _ => {}
         }
@@ -218,23 +221,22 @@ mod tests {
         let values = [("KEY".to_owned(), Secret("hunter2".into()))].into();
         let secrets = Secrets { values, ..Secrets::default() };
         let vault = Vault::new(b"one");
-        let stored = secrets.encode(&vault, [7; 12]);
+        let stored = seal(&secrets, &vault, [7; 12]);
 
         assert!(!stored.windows(7).any(|window| window == b"hunter2"));
-        assert_eq!(Secrets::decode(&stored, &vault).as_ref(), Ok(&secrets));
-        assert!(Secrets::decode(&stored, &Vault::new(b"two")).is_err());
-        assert!(Secrets::decode(&encode(&secrets), &vault).is_err());
+        assert_eq!(unseal::<Secrets>(&stored, &vault).as_ref(), Ok(&secrets));
+        assert!(unseal::<Secrets>(&stored, &Vault::new(b"two")).is_err());
     }
 
     proptest! {
         #[test]
         fn changed_or_shortened_secrets_are_refused(at in 0..60usize, flip in 1..=u8::MAX) {
             let vault = Vault::new(b"one");
-            let mut stored = Secrets::default().encode(&vault, [7; 12]).to_vec();
+            let mut stored = seal(&Secrets::default(), &vault, [7; 12]).to_vec();
             let at = at % stored.len();
-            prop_assert!(Secrets::decode(&stored[..at], &vault).is_err());
+            prop_assert!(unseal::<Secrets>(&stored[..at], &vault).is_err());
             stored[at] ^= flip;
-            prop_assert!(Secrets::decode(&stored, &vault).is_err());
+            prop_assert!(unseal::<Secrets>(&stored, &vault).is_err());
         }
 
         #[test]

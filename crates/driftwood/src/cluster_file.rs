@@ -1,6 +1,7 @@
 //! `cluster.json`: what a local cluster consists of, for the other commands and for scripts.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -10,9 +11,9 @@ use serde::{Deserialize, Serialize};
 /// The contents of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterFile {
-    /// The first controller's API.
+    /// The API, on a port that answers while any controller does.
     pub api: String,
-    /// Every controller's API.
+    /// Each controller's own API.
     pub apis: Vec<String>,
     /// The bearer token that the API asks for.
     pub token: String,
@@ -39,7 +40,7 @@ pub struct Node {
     pub log: PathBuf,
     /// The loopback ports that are this node's for good. Clients use the first.
     pub ports: Vec<u16>,
-    /// The base URL of its `/metrics` and `/healthz`, on the last port. The stores have none.
+    /// The base URL of its `/metrics` and `/healthz`, on the last port.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics: Option<String>,
 }
@@ -115,6 +116,12 @@ impl ClusterFile {
     /// Whether its nodes speak TLS.
     pub fn has_tls(&self) -> bool {
         self.api.starts_with("https:")
+    }
+
+    /// The address in `api`, unless that is one controller's own.
+    pub fn shared_api(&self) -> Option<SocketAddr> {
+        let (_, address) = self.api.split_once("://")?;
+        address.parse().ok().filter(|_| !self.apis.contains(&self.api))
     }
 
     /// The credentials that all its nodes share, if they speak TLS. `dir` is the cluster's.

@@ -13,6 +13,7 @@ pub mod node;
 pub mod probe;
 pub mod project;
 pub mod report;
+pub mod room;
 pub mod security;
 pub mod servers;
 pub mod solo;

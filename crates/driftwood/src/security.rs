@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use driftwood_net::{MutualTls, Network, Tcp};
+use driftwood_net::{Listener, MutualTls, Network, Tcp, with_tls};
 use driftwood_tls::Credentials;
 
 use crate::report::failure;
@@ -36,6 +36,21 @@ impl Security {
         match self.tls() {
             Some(credentials) => Arc::new(MutualTls(credentials.clone())),
             None => Arc::new(Tcp),
+        }
+    }
+
+    /// Opens a port [`for_visitors`](Self::for_visitors).
+    pub async fn listen_for_visitors(&self, address: &str) -> anyhow::Result<Box<dyn Listener>> {
+        self.check_listener(address)?;
+        let listener = Tcp.listen(address).await;
+        Ok(self.for_visitors(listener.with_context(|| format!("cannot listen on {address}"))?))
+    }
+
+    /// Asks callers for no certificate, since one would open the stores to operators and scrapers.
+    pub fn for_visitors(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
+        match self.tls() {
+            Some(credentials) => with_tls(listener, credentials.for_visitors().clone()),
+            None => listener,
         }
     }
 

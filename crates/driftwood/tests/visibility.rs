@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 
 use anyhow::{Context, Result};
 use driftwood::cluster_file::ClusterFile;
-use driftwood_lab::{Cluster, Load, Workload, wait};
+use driftwood_lab::{Cluster, Load, Role, Workload, wait};
 use serde_json::Value;
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
@@ -75,6 +75,41 @@ fn every_node_reports_its_load_and_its_health_and_the_leader_reports_a_failover(
     assert!(get(&cluster, "anchor-0", "/healthz")?.starts_with("HTTP/1.0 200"));
     cluster.cli(&["drain", "anchor-0", "--deadline", "0"])?;
     assert!(get(&cluster, "anchor-0", "/healthz")?.starts_with("HTTP/1.0 503"));
+    Ok(())
+}
+
+#[test]
+fn each_store_says_when_it_hangs_and_its_endpoints_end_and_return_with_it() -> Result<()> {
+    let cluster = Cluster::builder(DRIFTWOOD).replicated(true).executors(1).anchors(1).up()?;
+    let health_becomes = |node: &str, status: &str| {
+        wait::until(status, || Ok(get(&cluster, node, "/healthz")?.contains(status)))
+    };
+    let mut leaders = 0;
+    for node in cluster.nodes()? {
+        health_becomes(&node.name, "200 OK")?;
+        let figure = |name: &str| metric(&cluster, &node.name, name);
+        match node.role {
+            Role::Journal => assert_eq!(figure("driftwood_journal_writable")?, Some(1.0)),
+            Role::Metadata if figure(r#"driftwood_metadata_mode{mode="leader"}"#)?.is_some() => {
+                leaders += 1;
+                let log = cluster.dir().join(format!("logs/{}.log", node.name));
+                assert!(!std::fs::read_to_string(log)?.contains("ERROR LearnerHandler"));
+            }
+            Role::Metadata => assert!(figure("driftwood_metadata_znodes")? > Some(10.0)),
+            Role::Store => assert!(figure("driftwood_disk_free_bytes")? > Some(0.0)),
+            Role::Executor | Role::Anchor | Role::Controller => {}
+        }
+    }
+    assert_eq!(leaders, 1);
+
+    for node in ["journal-0", "store-0", "metadata-0"] {
+        cluster.pause(node)?;
+        health_becomes(node, "does not answer")?;
+        cluster.kill(node)?;
+        wait::until("its exporter to end", || Ok(get(&cluster, node, "/healthz").is_err()))?;
+        cluster.restart(node)?;
+        health_becomes(node, "200 OK")?;
+    }
     Ok(())
 }
 

@@ -57,6 +57,11 @@ impl Credentials {
         &self.visitors
     }
 
+    /// The folder that they were read from.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     /// The authority's certificate, for a server with a TLS library of its own.
     pub fn authority_file(&self) -> PathBuf {
         self.dir.join(AUTHORITY_FILE)

@@ -34,11 +34,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report, Role};
 use driftwood_protocol::control::{Secret, UrlKey};
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
+use serde::Serialize;
 
 use self::anchors::Anchor;
 pub use self::commands::{Answer, Command};
@@ -56,7 +58,7 @@ use self::saving::Unsaved;
 use self::sessions::Session;
 use self::standbys::Reviews;
 use crate::Vault;
-use crate::records::{App, BootRecord, Key, Records, Secrets, Settings, Write};
+use crate::records::{App, BootRecord, Key, Records, Secrets, Settings, Write, seal};
 use crate::view::{Cause, Refusal};
 
 /// What an operator may tune.
@@ -66,11 +68,13 @@ pub struct Policy {
     pub evict_after: Duration,
     /// Whether to move programs just to even out the load.
     pub rebalance: bool,
+    /// Whether to seal new programs' specs even in a cluster that an earlier version made.
+    pub seal_specs: bool,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { evict_after: Duration::from_millis(350), rebalance: true }
+        Self { evict_after: Duration::from_millis(350), rebalance: true, seal_specs: false }
     }
 }
 
@@ -135,6 +139,12 @@ pub struct Leader {
     pub rng: StdRng,
 }
 
+impl Leader {
+    fn seal(&mut self, record: &impl Serialize) -> Bytes {
+        seal(record, &self.vault, self.rng.random())
+    }
+}
+
 /// The cluster as its leader sees it.
 pub struct Cluster {
     leader: Leader,
@@ -185,7 +195,8 @@ pub struct Cluster {
 impl Cluster {
     /// Takes over from whichever leader left `records`.
     pub fn new(mut leader: Leader, records: Records, now: Duration) -> Self {
-        let Records { secrets, next_id, settings, boots, apps, programs, unreadable } = records;
+        let Records { secrets, next_id, mut settings, boots, apps, programs, unreadable } = records;
+        settings.seals_specs |= secrets.is_none() || leader.policy.seal_specs;
         let secrets = secrets.unwrap_or_else(|| Secrets {
             url_key: UrlKey(Secret(hex::encode(leader.rng.random::<[u8; 32]>()))),
             values: BTreeMap::new(),
@@ -231,6 +242,7 @@ impl Cluster {
         self.note(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
         // Also encrypts secrets that were stored before there was a key.
         self.unsaved.urgently(Key::Secrets);
+        self.unsaved.urgently(Key::Settings);
         self.know_controller(self.leader.name.clone());
 
         let live = self.saved_boots.values().filter(|record| record.ended_at_ms.is_none());

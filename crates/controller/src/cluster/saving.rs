@@ -10,7 +10,6 @@ use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::link::Retirement;
 use driftwood_protocol::{Boot, Epoch, ProgramId};
-use rand::Rng;
 
 use super::{Cluster, Output};
 use crate::records::{BootRecord, Key, ProgramRecord, Write, encode, spec_path};
@@ -117,10 +116,7 @@ impl Cluster {
 
     fn write(&mut self, key: &Key, writes: &mut Vec<Write>) -> Copy {
         let (value, copy) = match key {
-            Key::Secrets => {
-                let nonce = self.leader.rng.random();
-                (Some(self.secrets.encode(&self.leader.vault, nonce)), Copy::Unneeded)
-            }
+            Key::Secrets => (Some(self.leader.seal(&self.secrets)), Copy::Unneeded),
             Key::NextId => (Some(encode(&self.next_id)), Copy::Unneeded),
             Key::Settings => (Some(encode(&self.settings)), Copy::Unneeded),
             Key::App(name) => (self.apps.get(name).map(encode), Copy::Unneeded),
@@ -132,7 +128,10 @@ impl Cluster {
                 let Some(program) = self.programs.get(&id) else { return Copy::Unneeded };
                 let record = (!program.removed).then_some(&program.record);
                 if program.saved.is_none() || program.removed {
-                    let value = record.map(|_| encode(&program.spec));
+                    let value = record.map(|_| match self.settings.seals_specs {
+                        true => self.leader.seal(&program.spec),
+                        false => encode(&program.spec),
+                    });
                     writes.push(Write { path: spec_path(id), value });
                 }
                 (record.map(encode), Copy::Program(id, record.cloned()))

@@ -156,7 +156,7 @@ fn summary(cluster: &ClusterFile, dir: &Path) -> String {
         "The cluster is up: {}.\n  API   {}\n  logs  {}\n\
          `driftwood dashboard` prints a link that shows it in a browser.",
         describe(Shape::of(cluster)),
-        cluster.apis.join(", "),
+        cluster.api,
         dir.join("logs").display(),
     )
 }

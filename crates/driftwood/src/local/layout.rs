@@ -58,12 +58,12 @@ impl Shape {
     }
 }
 
-/// Each role in the order of starting, and how many consecutive ports a node of it needs. Our
-/// own roles serve metrics on the last.
+/// Each role in the order of starting, and how many consecutive ports a node of it needs. The
+/// last is for metrics.
 const ROLES: [(Role, u16); 6] = [
-    (Role::Metadata, 3),
-    (Role::Journal, 1),
-    (Role::Store, 1),
+    (Role::Metadata, 4),
+    (Role::Journal, 2),
+    (Role::Store, 2),
     (Role::Controller, 3),
     (Role::Anchor, 3),
     (Role::Executor, 1),
@@ -85,9 +85,7 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
                 ports: ports.take(port_count)?,
                 metrics: None,
             };
-            if !role.is_replicated_store() {
-                node.metrics = Some(format!("{scheme}://{}", node.address(node.ports.len() - 1)));
-            }
+            node.metrics = Some(format!("{scheme}://{}", node.address(node.ports.len() - 1)));
             place(&mut node, dir);
             nodes.push(node);
         }
@@ -95,7 +93,11 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
     let controllers = nodes.iter().filter(|node| node.role == Role::Controller);
     let apis: Vec<_> = controllers.map(|node| format!("{scheme}://{}", node.address(0))).collect();
     let token = format!("{:032x}", rand::random::<u128>());
-    Ok(ClusterFile { api: apis[0].clone(), apis, token, nodes })
+    let api = match &apis[..] {
+        [only] => only.clone(),
+        _ => format!("{scheme}://127.0.0.1:{}", ports.take(1)?[0]),
+    };
+    Ok(ClusterFile { api, apis, token, nodes })
 }
 
 fn scheme(has_tls: bool) -> &'static str {
@@ -142,6 +144,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
         }
         Role::Controller => {
             command.args(["--control-listen", &node.address(1)]).args(stores);
+            command.args(cluster.shared_api().map(|address| format!("--shared-listen={address}")));
             command.arg("--secrets-key-file").arg(dir.join(SECRETS_KEY))
         }
         Role::Journal => command.args(["--metadata", &metadata]),
@@ -163,7 +166,8 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
 /// Every port but those for users, through which one program may call another.
 fn reserved(cluster: &ClusterFile) -> Vec<String> {
     let private = |node: &Node| usize::from(node.role == Role::Anchor)..node.ports.len();
-    cluster.nodes.iter().flat_map(|node| private(node).map(|port| node.address(port))).collect()
+    let own = cluster.nodes.iter().flat_map(|node| private(node).map(|port| node.address(port)));
+    own.chain(cluster.shared_api().map(|address| address.to_string())).collect()
 }
 
 fn set_credentials(command: &mut Command, token: &str) {

@@ -46,7 +46,10 @@ impl Ports {
         for link in fs::read_dir(registry)? {
             let link = link?.path();
             match ClusterFile::read(&link) {
-                Ok(Some(cluster)) => taken.extend(cluster.nodes.into_iter().flat_map(|n| n.ports)),
+                Ok(Some(cluster)) => {
+                    taken.extend(cluster.shared_api().map(|address| address.port()));
+                    taken.extend(cluster.nodes.into_iter().flat_map(|node| node.ports));
+                }
                 Ok(None) | Err(_) => fs::remove_file(link)?,
             }
         }

@@ -1,12 +1,15 @@
 //! `/metrics` and `/healthz`. Each figure is read when it is asked for, from what the node keeps
-//! for its heartbeat anyway, so nothing is counted for the sake of it.
+//! for its heartbeat anyway, so nothing is counted for the sake of it. The stores' servers are
+//! spoken for by an [`exporter`].
 
+pub mod exporter;
 mod page;
 mod roles;
+mod stores;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::Context;
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -15,18 +18,24 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use driftwood_controller::api::{self, Access};
-use driftwood_net::{Network, Tcp, with_tls};
+use driftwood_net::Listener;
 
 pub use self::page::Page;
+pub use self::stores::Server;
 use crate::security::Security;
 
 /// A node that can be asked how it is.
 pub trait Subject: Send + Sync + 'static {
     /// Why it should be given no work, if it should not.
-    fn ailment(&self) -> Option<&'static str>;
+    fn ailment(&self) -> impl Future<Output = Option<&'static str>> + Send;
 
     /// Writes its figures.
     fn measure(&self, page: &mut Page) -> impl Future<Output = ()> + Send;
+
+    /// The process that does its work.
+    fn pid(&self) -> u32 {
+        std::process::id()
+    }
 }
 
 /// The flag that turns the two endpoints on.
@@ -41,36 +50,33 @@ impl Metrics {
     /// Serves in the background, for as long as the runtime lasts.
     pub async fn serve<S: Subject>(&self, security: &Security, subject: S) -> anyhow::Result<()> {
         let Some(address) = &self.metrics_listen else { return Ok(()) };
-        security.check_listener(address)?;
-        let listener = Tcp.listen(address).await;
-        let mut listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        if let Some(tls) = security.tls() {
-            // A certificate would open the stores to whoever scrapes.
-            listener = with_tls(listener, tls.for_visitors().clone());
-        }
-        let router = Router::new()
-            .route("/metrics", get(metrics::<S>))
-            .route("/healthz", get(health::<S>))
-            .layer(map_response(async |answer: Response| ([(CONNECTION, "close")], answer)))
-            .with_state(Arc::new(subject));
-        // Every caller stays a stranger, who gets one answer and only so much time.
-        tokio::spawn(api::serve(listener, router, Access::default()));
+        tokio::spawn(answer(security.listen_for_visitors(address).await?, subject));
         Ok(())
     }
 }
 
+async fn answer<S: Subject>(listener: Box<dyn Listener>, subject: S) -> Infallible {
+    let router = Router::new()
+        .route("/metrics", get(metrics::<S>))
+        .route("/healthz", get(health::<S>))
+        .layer(map_response(async |answer: Response| ([(CONNECTION, "close")], answer)))
+        .with_state(Arc::new(subject));
+    // Every caller stays a stranger, who gets one answer and only so much time.
+    api::serve(listener, router, Access::default()).await
+}
+
 async fn metrics<S: Subject>(State(subject): State<Arc<S>>) -> impl IntoResponse {
     let mut page = Page::default();
-    page.flag("healthy", "Whether /healthz answers 200.", subject.ailment().is_none());
+    page.flag("healthy", "Whether /healthz answers 200.", subject.ailment().await.is_none());
     let version = [([("version", env!("CARGO_PKG_VERSION"))], 1)];
     page.gauges("build_info", "The version of this node.", version);
-    page.describe_process();
+    page.describe_process(subject.pid());
     subject.measure(&mut page).await;
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.into_text())
 }
 
 async fn health<S: Subject>(State(subject): State<Arc<S>>) -> impl IntoResponse {
-    match subject.ailment() {
+    match subject.ailment().await {
         None => (StatusCode::OK, "ok\n".to_owned()),
         Some(ailment) => (StatusCode::SERVICE_UNAVAILABLE, format!("{ailment}\n")),
     }

@@ -7,7 +7,7 @@ use std::fs;
 const TICKS_PER_SECOND: f64 = 100.0;
 
 /// One answer to `/metrics`. Names are given without their `driftwood_`.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Page(String);
 
 impl Page {
@@ -41,8 +41,8 @@ impl Page {
     }
 
     /// The two figures that every Prometheus client gives of its process, under their usual names.
-    pub(super) fn describe_process(&mut self) {
-        let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    pub(super) fn describe_process(&mut self, pid: u32) {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
         // Counted as in proc(5), where the second field is a name that may hold spaces.
         let field = |number: usize| {
             stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.parse::<f64>().ok()
@@ -55,6 +55,10 @@ impl Page {
         ] {
             self.family(kind, name, help, value.map(|value| (String::new(), value)));
         }
+    }
+
+    pub(super) fn append(&mut self, more: Self) {
+        self.0 += &more.into_text();
     }
 
     pub(super) fn into_text(self) -> String {

@@ -11,7 +11,7 @@ use super::{Page, Subject};
 const STALLED_AFTER_MS: u64 = 2_000;
 
 impl Subject for driftwood_executor::Monitor {
-    fn ailment(&self) -> Option<&'static str> {
+    async fn ailment(&self) -> Option<&'static str> {
         let is_stalled = self.vitals().is_none_or(|it| it.stalled_ms >= STALLED_AFTER_MS);
         is_stalled.then_some("it is waiting for the journal")
     }
@@ -36,7 +36,7 @@ impl Subject for driftwood_executor::Monitor {
 }
 
 impl Subject for driftwood_anchor::Monitor {
-    fn ailment(&self) -> Option<&'static str> {
+    async fn ailment(&self) -> Option<&'static str> {
         match self.read() {
             it if !it.has_joined => Some("it has not heard from a controller yet"),
             it => it.is_draining.then_some("it is draining"),
@@ -52,7 +52,7 @@ impl Subject for driftwood_anchor::Monitor {
 }
 
 impl Subject for Handle {
-    fn ailment(&self) -> Option<&'static str> {
+    async fn ailment(&self) -> Option<&'static str> {
         matches!(*self.leadership().borrow(), Leadership::Unknown).then_some("no controller leads")
     }
 

@@ -1,6 +1,7 @@
 //! `driftwood node controller`.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,9 +9,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use bytes::Bytes;
+use clap::builder::FalseyValueParser;
 use driftwood_controller::api::{self, Access};
 use driftwood_controller::{Config, Controller, Policy, Vault};
-use driftwood_net::{Network, Tcp, with_tls};
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::Secret;
 use driftwood_runtime::Engine;
@@ -18,6 +19,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::flags::{Identity, Stores};
+use super::shared_port;
 use crate::metrics::Metrics;
 use crate::report::failure;
 use crate::security::{Security, is_loopback};
@@ -34,6 +36,10 @@ pub struct Args {
     /// Where the API listens. It asks for the token in DRIFTWOOD_TOKEN, which only loopback can do without
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
+    /// Also serve the API on a port that this machine's controllers hold together, and which so
+    /// answers while any of them does
+    #[arg(long, value_name = "ADDR")]
+    shared_listen: Option<SocketAddr>,
     /// Where executors, anchors and other controllers connect
     #[arg(long, value_name = "HOST:PORT")]
     control_listen: String,
@@ -53,18 +59,26 @@ pub struct Args {
     /// Never move a program just to even out the load
     #[arg(long, env = "DRIFTWOOD_NO_REBALANCE")]
     no_rebalance: bool,
+    /// Encrypt new programs' environments in a cluster that an earlier version made, whose
+    /// controllers can then no longer be rolled back. New clusters always do
+    #[arg(long, env = "DRIFTWOOD_SEAL_ENV", value_parser = FalseyValueParser::new())]
+    seal_env: bool,
 }
 
 impl Args {
     /// Runs the controller until it is killed.
     pub fn run(self, security: &Security, token: Option<&str>) -> anyhow::Result<()> {
-        security.check_listener(&self.listen)?;
         security.check_listener(&self.control_listen)?;
+        let mut is_local = true;
+        for api in self.shared_listen.iter().map(ToString::to_string).chain([self.listen.clone()]) {
+            security.check_listener(&api)?;
+            is_local &= is_loopback(&api)?;
+        }
         let token = token.filter(|token| !token.is_empty()).map(|token| Secret(token.to_owned()));
-        let access = Access { token, is_local: is_loopback(&self.listen)? };
+        let access = Access { token, is_local };
         if access.token.is_none() && !access.is_local {
             return Err(failure(
-                format!("the API on {} is open to other machines, and has no token", self.listen),
+                "the API is open to other machines, and has no token",
                 "make one with `openssl rand -hex 16`, and set DRIFTWOOD_TOKEN on every controller",
             ));
         }
@@ -77,12 +91,7 @@ impl Args {
         let journal = self.stores.open_journal(metadata.clone(), security)?;
         let store = self.stores.open_store(security)?;
 
-        let listener = Tcp.listen(&self.listen).await;
-        let mut listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
-        if let Some(tls) = security.tls() {
-            // Operators show the token. A certificate would open the stores to them too.
-            listener = with_tls(listener, tls.for_visitors().clone());
-        }
+        let listener = security.listen_for_visitors(&self.listen).await?;
         let api_url = format!(
             "{}://{}:{}",
             security.http_scheme(),
@@ -97,6 +106,7 @@ impl Args {
             policy: Policy {
                 evict_after: Duration::from_millis(self.evict_after_ms),
                 rebalance: !self.no_rebalance,
+                seal_specs: self.seal_env,
             },
             vault: read_key(&self.secrets_key_file)?,
             network: security.network(),
@@ -113,9 +123,17 @@ impl Args {
         let tls = security.tls().map(|tls| tls.connector().clone()).unwrap_or_default();
         let router =
             api::router(controller.handle(), stores, Arc::new(Compiler), access.clone(), &tls);
+        let serve_shared = async {
+            let Some(address) = self.shared_listen else { return pending().await };
+            let port = shared_port::join(address).await;
+            let port = port.with_context(|| format!("cannot listen on {address}"))?;
+            let port = security.for_visitors(Box::new(port));
+            match api::serve(port, router.clone(), access.clone()).await {}
+        };
         tokio::select! {
+            failure = serve_shared => failure,
             Err(error) = controller.run() => Err(error.into()),
-            never = api::serve(listener, router, access) => match never {},
+            never = api::serve(listener, router.clone(), access.clone()) => match never {},
         }
     }
 

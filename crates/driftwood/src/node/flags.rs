@@ -1,6 +1,7 @@
 //! Flags that several roles share.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -75,5 +76,14 @@ impl Stores {
     /// Opens the checkpoint store.
     pub fn open_store(&self, security: &Security) -> anyhow::Result<Store> {
         Store::open(&self.store, security.tls()).context("cannot open --store")
+    }
+}
+
+/// The `host:port` at which others find a listener, given the node's `--advertise`.
+pub fn public_address(listen: SocketAddr, advertise: Option<&str>) -> String {
+    match advertise.map(|host| host.trim_matches(['[', ']'])) {
+        Some(host) if host.contains(':') => format!("[{host}]:{}", listen.port()),
+        Some(host) => format!("{host}:{}", listen.port()),
+        None => listen.to_string(),
     }
 }

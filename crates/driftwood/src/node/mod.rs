@@ -6,6 +6,7 @@ pub mod executor;
 pub mod flags;
 pub mod journal;
 pub mod metadata;
+mod shared_port;
 pub mod store;
 
 use clap::builder::FalseyValueParser;
@@ -14,6 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 
 use crate::discovery::Discovery;
 use crate::logging::Logging;
+use crate::metrics::exporter;
 use crate::security::Security;
 
 /// Run one node of a cluster in this process
@@ -36,6 +38,8 @@ enum Role {
     Executor(executor::Args),
     Metadata(metadata::Args),
     Store(store::Args),
+    #[command(hide = true)]
+    Exporter(exporter::Args),
 }
 
 impl Args {
@@ -55,6 +59,7 @@ impl Args {
             Role::Executor(args) => args.run(security),
             Role::Metadata(args) => args.run(security),
             Role::Store(args) => args.run(security),
+            Role::Exporter(args) => args.run(security),
         }
     }
 }

@@ -6,7 +6,8 @@ use std::{env, io};
 
 use anyhow::Context;
 
-use super::flags::Identity;
+use super::flags::{Identity, public_address};
+use crate::metrics::{Metrics, Server};
 use crate::report::failure;
 use crate::security::Security;
 use crate::servers;
@@ -20,9 +21,14 @@ pub const BUCKET: &str = "driftwood";
 pub struct Args {
     #[command(flatten)]
     identity: Identity,
+    #[command(flatten)]
+    metrics: Metrics,
     /// Where to serve S3
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
+    /// The name by which others reach this machine [default: the address in --listen]
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
 }
 
 impl Args {
@@ -37,7 +43,10 @@ impl Args {
             }
         }
         let mut server = servers::s3()?;
-        let buckets = self.identity.create_dir()?.join("buckets");
+        let dir = self.identity.create_dir()?;
+        let address = public_address(self.listen, self.advertise.as_deref());
+        self.metrics.export(&Server::Store { address }, &dir, security)?;
+        let buckets = dir.join("buckets");
         let create = || -> io::Result<()> {
             fs::create_dir_all(buckets.join(BUCKET))?;
             let mut dirs = buckets.ancestors().filter_map(|dir| File::open(dir).ok()).take(3);

@@ -1,6 +1,10 @@
-//! What still works while a store is away.
+//! What still works while a store or a controller is away.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use anyhow::{Context, Result};
+use driftwood::cluster_file::ClusterFile;
 use driftwood_controller::view::Inspection;
 use driftwood_lab::wait;
 
@@ -28,5 +32,32 @@ fn a_standby_that_lacks_the_newest_checkpoint_does_not_wait_for_a_dead_store() -
     wait::until("it to sleep", || Ok(cluster.program("a")?.state == "sleeping"))?;
     cluster.kill(&cluster.executor_of("a")?)?;
     assert_eq!(user.ask("count")?, "3");
+    Ok(())
+}
+
+#[test]
+fn the_api_in_cluster_json_answers_every_call_while_either_controller_is_dead_or_paused()
+-> Result<()> {
+    let cluster = cluster_on(true, "")?;
+    cluster.start("probe", "a", &[])?;
+    let api = ClusterFile::read(cluster.dir())?.context("no cluster.json")?.api;
+    let is_listed_each_time = || {
+        for _ in 0..20 {
+            let mut socket = TcpStream::connect(api.trim_start_matches("http://"))?;
+            socket.set_read_timeout(Some(wait::PATIENCE))?;
+            socket.write_all(b"GET /v1/programs HTTP/1.0\r\n\r\n")?;
+            let mut answer = String::new();
+            socket.read_to_string(&mut answer)?;
+            assert!(answer.contains(r#""name":"a""#), "{answer}");
+        }
+        anyhow::Ok(())
+    };
+    for controller in ["controller-0", "controller-1", "controller-0"] {
+        cluster.pause(controller)?;
+        is_listed_each_time()?;
+        cluster.kill(controller)?;
+        is_listed_each_time()?;
+        cluster.restart(controller)?;
+    }
     Ok(())
 }

@@ -38,7 +38,7 @@ fn a_rule_whose_name_resolves_to_one_of_the_clusters_own_ports_leads_nowhere() -
     let private =
         file.nodes.iter().flat_map(|it| &it.ports[usize::from(it.role == Role::Anchor)..]);
     let private: Vec<_> = private.map(|port| format!("localhost:{port}")).collect();
-    assert_eq!(private.len(), 23);
+    assert_eq!(private.len(), 30);
     let (ordinary, _heads) = server(OK.into())?;
     let rules =
         private.iter().chain([&ordinary]).map(|to| format!("[[egress]]\nto = 'tcp://{to}'\n"));

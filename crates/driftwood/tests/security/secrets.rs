@@ -62,6 +62,21 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
     Ok(())
 }
 
+#[test]
+fn a_programs_environment_is_not_left_in_the_metadata_nodes_own_logs() -> Result<()> {
+    let cluster = cluster().replicated(true).executors(1).up()?;
+    let [private, marker] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
+    Courier::start(&cluster, PLAIN_REQUEST, &format!("env = {{ MARKER = '{marker}' }}"))?;
+    cluster.start(courier::NAME, "private", &[("NOTE", private.clone())])?;
+    cluster.remove("private")?;
+    for node in cluster.names(Role::Metadata)? {
+        let dir = cluster.node(&node)?.dir;
+        assert!(!files_with(&dir, &marker, <[u8]>::to_vec).is_empty());
+        assert_eq!(files_with(&dir, &private, <[u8]>::to_vec), Vec::<PathBuf>::new());
+    }
+    Ok(())
+}
+
 fn is_in_memory(cluster: &Cluster, node: &str, text: &str) -> Result<bool> {
     let process = PathBuf::from(format!("/proc/{}", cluster.node(node)?.pid));
     let memory = File::open(process.join("mem"))?;

@@ -56,7 +56,7 @@ fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Res
         let mut tried = 0;
         for (role, port, address) in open_ports(&file).await {
             tried += 1;
-            if role == Role::Journal {
+            if (role, port) == (Role::Journal, 0) {
                 assert!(read_from_bookie(Some(&member), &address).await? != EUA);
                 assert_eq!(read_from_bookie(None, &address).await?, EUA);
                 assert!(read_from_bookie(Some(&impostor), &address).await.is_err());
@@ -73,7 +73,7 @@ fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Res
             }
         }
         // Only ZooKeeper's leader listens for followers.
-        assert_eq!(tried, 21);
+        assert_eq!(tried, 28);
         Ok(())
     })?;
 

@@ -141,3 +141,34 @@ fn a_leader_that_hears_anchors_but_no_executor_resigns() {
     world.pass(secs(6));
     assert!(world.has_resigned);
 }
+
+fn is_stored_bare(world: &World, text: &str) -> bool {
+    world.metadata.values().any(|value| String::from_utf8_lossy(value).contains(text))
+}
+
+#[test]
+fn secrets_that_were_stored_without_a_key_are_kept_and_sealed() {
+    let mut world = World::new(1, 1);
+    let bare = r#"{"url_key":"00ff","values":{"KEY":"hunter2"}}"#;
+    world.metadata.insert("cluster/secrets".into(), bare.into());
+    for _ in 0..2 {
+        world.elect();
+        world.pass(secs(1));
+        assert_eq!(world.nodes["a0"].settings.secrets["KEY"].0, "hunter2");
+        assert!(!is_stored_bare(&world, "hunter2"));
+    }
+}
+
+#[test]
+fn specs_are_sealed_unless_an_earlier_version_made_the_cluster() {
+    let mut world = World::new(1, 1);
+    world.start("born-new").unwrap();
+    assert!(!is_stored_bare(&world, "born-new"));
+
+    world.metadata.insert("cluster/settings".into(), "{}".into());
+    world.elect();
+    world.pass(secs(1));
+    world.start("born-old").unwrap();
+    assert!(is_stored_bare(&world, "born-old"));
+    assert_eq!(world.state("born-new"), ProgramState::Running);
+}

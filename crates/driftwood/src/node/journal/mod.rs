@@ -8,6 +8,7 @@ mod config;
 mod disk;
 
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::path::Path;
 use std::time::Duration;
 use std::vec::IntoIter;
 
@@ -19,9 +20,10 @@ use tracing::{info, warn};
 use self::disk::Disk;
 use super::flags::Identity;
 use crate::commands::block_on;
+use crate::metrics::{Metrics, Server};
 use crate::report::failure;
 use crate::security::Security;
-use crate::servers;
+use crate::{room, servers};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -30,6 +32,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub struct Args {
     #[command(flatten)]
     identity: Identity,
+    #[command(flatten)]
+    metrics: Metrics,
     /// Where to serve executors and controllers
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -51,13 +55,13 @@ pub struct Args {
 impl Args {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
         security.check_listener(&self.listen.to_string())?;
-        let catalog =
-            self.metadata.strip_prefix("zk://").and_then(ZooKeeper::new).ok_or_else(|| {
-                failure(
-                    format!("--metadata {} does not name a ZooKeeper ensemble", self.metadata),
-                    "use zk://HOST:PORT,HOST:PORT,HOST:PORT",
-                )
-            })?;
+        let ensemble = self.metadata.strip_prefix("zk://").unwrap_or_default();
+        let catalog = ZooKeeper::new(ensemble).ok_or_else(|| {
+            failure(
+                format!("--metadata {} does not name a ZooKeeper ensemble", self.metadata),
+                "use zk://HOST:PORT,HOST:PORT,HOST:PORT",
+            )
+        })?;
         let catalog = catalog.with_tls(security.tls());
         let host = self.host()?;
         let mut java = servers::java()?;
@@ -65,7 +69,10 @@ impl Args {
         // The boot count may rise only once the last process is dead, and its port tells.
         TcpListener::bind(self.listen)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
-        block_on(self.enrol(&catalog, &host, &Disk::new(&dir)))
+        let address = format!("{host}:{}", self.listen.port());
+        let server = Server::Journal { address: address.clone(), catalog: ensemble.to_owned() };
+        self.metrics.export(&server, &dir, security)?;
+        block_on(self.enrol(&catalog, &address, &dir))
             .with_context(|| format!("cannot start BookKeeper in {}", dir.display()))?;
         config::apply(&mut java, &self, &host, &catalog, security.tls(), &dir)?;
         servers::exec(java)
@@ -94,12 +101,12 @@ impl Args {
         Ok(host)
     }
 
-    async fn enrol(&self, catalog: &ZooKeeper, host: &str, disk: &Disk) -> anyhow::Result<()> {
-        let address = format!("{host}:{}", self.listen.port());
+    async fn enrol(&self, catalog: &ZooKeeper, address: &str, dir: &Path) -> anyhow::Result<()> {
+        room::wait(dir)?;
         let proposal = format!("{:032x}", rand::random::<u128>());
         let cluster = patiently(async || catalog.initialise(&proposal).await).await;
-        let cookie = disk.claim(&address, &cluster)?;
-        patiently(async || catalog.enrol(&address, &self.identity.rack, &cookie).await).await;
+        let cookie = Disk::new(dir).claim(address, &cluster)?;
+        patiently(async || catalog.enrol(address, &self.identity.rack, &cookie).await).await;
         info!(address, cluster, "starting BookKeeper");
         Ok(())
     }

@@ -8,29 +8,33 @@
 mod admission;
 mod config;
 mod disk;
+mod mode;
 mod witness;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use driftwood_net::Network;
 use tracing::{info, warn};
 
 use self::admission::Admission;
 use self::config::Ensemble;
 use self::disk::Disk;
+pub use self::mode::mode;
 use self::witness::Witness;
 use super::flags::Identity;
 use crate::commands::block_on;
+use crate::metrics::{Metrics, Server};
 use crate::security::Security;
-use crate::{probe, servers};
+use crate::{room, servers};
 
 /// Keep metadata, as one of three ZooKeeper servers
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     identity: Identity,
+    #[command(flatten)]
+    metrics: Metrics,
     /// Where to serve clients; the next two ports are used among the three servers
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -61,6 +65,8 @@ impl Args {
         security.check_listener(&ensemble.own())?;
         let mut java = servers::java()?;
         let dir = self.identity.create_dir()?;
+        self.metrics.export(&Server::Metadata { address: ensemble.own() }, &dir, security)?;
+        room::wait(&dir)?;
         block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
         config::apply(&mut java, &ensemble, self.listen, self.heap_mib, security.tls(), &dir)?;
@@ -97,17 +103,4 @@ impl Args {
         }
         witness.map_or(Ok(()), |witness| witness.record(disk).context("cannot write --witness"))
     }
-}
-
-/// What the node at `address` says it is: `leader`, `follower`, or `waiting` for admission. One
-/// that is in an election says nothing.
-pub async fn mode(network: &dyn Network, address: &str) -> Option<String> {
-    let report = probe::ask(network, address, "srvr").await?;
-    if let Some(mode) = report.lines().find_map(|line| line.strip_prefix("Mode: ")) {
-        return Some(mode.to_owned());
-    }
-    // The leader serves no clients, so it is known by the port on which it takes followers.
-    let (host, port) = address.rsplit_once(':')?;
-    let followers = format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(1)?);
-    probe::is_open(&followers).await.then(|| "leader".to_owned())
 }

@@ -1,0 +1,82 @@
+//! A small process that serves a store's metrics, and dies with it.
+//!
+//! A store's launcher turns into the server, so nothing of ours is left in that process. The servers'
+//! own providers would each need a web server, a key store and a port of their own, and none of them
+//! can say that its server hangs.
+
+use std::net::TcpListener;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::{CommandExt, parent_id};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
+
+use anyhow::Context;
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use super::stores::{Examiner, Server};
+use super::{Metrics, answer};
+use crate::commands::block_on;
+use crate::security::Security;
+
+/// The exporter of the node's last life has been killed by now, but may not have run since.
+const PREDECESSOR_LIMIT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+impl Metrics {
+    /// Starts an exporter for the server that this process is about to become. Only the main thread
+    /// may call this: the exporter is killed when its caller ends.
+    pub fn export(&self, server: &Server, dir: &Path, security: &Security) -> anyhow::Result<()> {
+        let Some(address) = &self.metrics_listen else { return Ok(()) };
+        security.check_listener(address)?;
+        let port = bind(address).with_context(|| format!("cannot listen on {address}"))?;
+
+        let mut exporter = Command::new(env::current_exe().context("cannot find this binary")?);
+        exporter.args(["node", "exporter", "--server", &serde_json::to_string(server)?]);
+        exporter.arg("--dir").arg(dir).stdin(OwnedFd::from(port));
+        if let Some(tls) = security.tls() {
+            exporter.arg("--certs").arg(tls.dir());
+        }
+        let launcher = std::process::id();
+        let follow_launcher = move || {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            if parent_id() == launcher { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+        };
+        // SAFETY: between fork and exec, the closure makes only plain system calls.
+        unsafe { exporter.pre_exec(follow_launcher) }.spawn().context("cannot serve metrics")?;
+        Ok(())
+    }
+}
+
+fn bind(address: &str) -> io::Result<TcpListener> {
+    let began = Instant::now();
+    loop {
+        match TcpListener::bind(address) {
+            Err(_) if began.elapsed() < PREDECESSOR_LIMIT => thread::sleep(RETRY_PAUSE),
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Serve the parent process's metrics, on the listening socket that is this one's stdin
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[arg(long, value_name = "JSON", value_parser = |json: &str| serde_json::from_str::<Server>(json))]
+    server: Server,
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Args {
+    /// Serves until it is killed.
+    pub fn run(self, security: &Security) -> anyhow::Result<()> {
+        let port = TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
+        port.set_nonblocking(true)?;
+        block_on(async {
+            let port = security.for_visitors(Box::new(tokio::net::TcpListener::from_std(port)?));
+            let examiner = Examiner::new(self.server, parent_id(), self.dir, security.clone());
+            match answer(port, examiner).await {}
+        })
+    }
+}

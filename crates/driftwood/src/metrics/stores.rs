@@ -1,0 +1,150 @@
+//! What can be learnt of a store's server by asking it as a client would.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use driftwood_bookkeeper::{Catalog, Standing, ZooKeeper, serves, transport};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::{Page, Subject};
+use crate::node::metadata;
+use crate::security::Security;
+use crate::{probe, room};
+
+/// Strangers may ask as often as they like, and the server must not feel it.
+const FRESH_FOR: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(1);
+const SILENT: &str = "its server does not answer";
+
+/// The figures in ZooKeeper's `mntr` that are worth watching: its name, ours, and what they mean.
+const ZOOKEEPER_GAUGES: [(&str, &str, &str); 5] = [
+    ("zk_znode_count", "metadata_znodes", "Nodes in ZooKeeper's tree."),
+    ("zk_approximate_data_size", "metadata_data_bytes", "The size of ZooKeeper's tree."),
+    ("zk_num_alive_connections", "metadata_connections", "Clients connected."),
+    ("zk_outstanding_requests", "metadata_outstanding_requests", "Requests that wait."),
+    ("zk_avg_fsynctime", "metadata_mean_fsync_milliseconds", "Since the server started."),
+];
+
+/// A store's server, and the `host:port` that its certificate names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants explain the fields")]
+pub enum Server {
+    /// A bookie, which registers with the metadata nodes in `catalog`.
+    Journal { address: String, catalog: String },
+    /// ZooKeeper.
+    Metadata { address: String },
+    /// The S3 server.
+    Store { address: String },
+}
+
+/// What one examination found.
+#[derive(Clone, Default)]
+struct Findings {
+    ailment: Option<&'static str>,
+    page: Page,
+}
+
+pub(super) struct Examiner {
+    server: Server,
+    pid: u32,
+    dir: PathBuf,
+    security: Security,
+    catalog: Option<ZooKeeper>,
+    last: Mutex<Option<(Instant, Findings)>>,
+}
+
+impl Subject for Examiner {
+    async fn ailment(&self) -> Option<&'static str> {
+        self.findings().await.ailment
+    }
+
+    async fn measure(&self, page: &mut Page) {
+        page.append(self.findings().await.page);
+    }
+
+    fn pid(&self) -> u32 {
+        self.pid
+    }
+}
+
+impl Examiner {
+    pub fn new(server: Server, pid: u32, dir: PathBuf, security: Security) -> Self {
+        let catalog = match &server {
+            Server::Journal { catalog, .. } => ZooKeeper::new(catalog),
+            Server::Metadata { .. } | Server::Store { .. } => None,
+        };
+        let catalog = catalog.map(|catalog| catalog.with_tls(security.tls()));
+        Self { server, pid, dir, security, catalog, last: Mutex::default() }
+    }
+
+    async fn findings(&self) -> Findings {
+        let mut last = self.last.lock().await;
+        if let Some((_, findings)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
+            return findings.clone();
+        }
+        let findings = self.examine().await;
+        last.insert((Instant::now(), findings)).1.clone()
+    }
+
+    async fn examine(&self) -> Findings {
+        let (mut page, began) = (Page::default(), Instant::now());
+        let ailment = match &self.server {
+            Server::Journal { address, .. } => self.examine_bookie(address, &mut page).await,
+            Server::Metadata { address } => self.examine_zookeeper(address, &mut page).await,
+            Server::Store { address } => {
+                let answer = probe::get(&*self.security.network(), address, "/health", "").await;
+                answer.is_none().then_some(SILENT)
+            }
+        };
+        let took = began.elapsed().as_secs_f64();
+        page.gauge("probe_seconds", "How long the server took to say how it is.", took);
+
+        let Ok(space) = room::measure(&self.dir) else { return Findings { ailment, page } };
+        page.gauge("disk_bytes", "The size of the file system that holds --dir.", space.bytes);
+        page.gauge("disk_free_bytes", "What is left of that.", space.free_bytes);
+        Findings { ailment: space.is_full().then_some("its disk is full").or(ailment), page }
+    }
+
+    async fn examine_bookie(&self, address: &str, page: &mut Page) -> Option<&'static str> {
+        let answers = timeout(PATIENCE, serves(transport(self.security.tls()), address));
+        let (answers, standing) = tokio::join!(answers, self.standing(address));
+        if let Some(standing) = standing {
+            let is_writable = standing == Standing::Writable;
+            page.flag("journal_writable", "Whether it is listed as taking entries.", is_writable);
+        }
+        match standing {
+            _ if answers != Ok(true) => Some(SILENT),
+            Some(Standing::ReadOnly) => Some("it is read-only until its disk has more room"),
+            Some(Standing::Gone) => Some("it is not registered with the metadata nodes"),
+            // A bookie serves on while the metadata nodes are down.
+            Some(Standing::Writable) | None => None,
+        }
+    }
+
+    async fn standing(&self, address: &str) -> Option<Standing> {
+        let bookies = timeout(PATIENCE, self.catalog.as_ref()?.bookies()).await.ok()?.ok()?;
+        bookies.into_iter().find(|bookie| bookie.address == address).map(|bookie| bookie.standing)
+    }
+
+    async fn examine_zookeeper(&self, address: &str, page: &mut Page) -> Option<&'static str> {
+        let network = self.security.network();
+        let Some(mode) = metadata::mode(&*network, address).await else {
+            return Some("it is in an election, or its server does not answer");
+        };
+        page.gauges("metadata_mode", "Leader, follower or waiting.", [([("mode", &mode)], 1)]);
+        if mode == "waiting" {
+            return Some("its disk may be old, so it waits to hear from both other metadata nodes");
+        }
+        // The leader takes no clients, and so gives no figures.
+        let report = probe::ask(&*network, address, "mntr").await.unwrap_or_default();
+        for (theirs, ours, help) in ZOOKEEPER_GAUGES {
+            let value = |line: &str| line.strip_prefix(theirs)?.trim().parse::<f64>().ok();
+            if let Some(value) = report.lines().find_map(value) {
+                page.gauge(ours, help, value);
+            }
+        }
+        None
+    }
+}

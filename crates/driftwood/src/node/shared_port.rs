@@ -1,0 +1,111 @@
+//! One listening socket, held by every controller of a machine.
+//!
+//! A connection goes to whichever holder accepts it, so the port answers for as long as one of them
+//! runs. `SO_REUSEPORT` would not do: the kernel goes on dealing connections to a paused process.
+//!
+//! The first to come opens the port, and a Unix socket named after it. Later ones call there and are
+//! handed both, so the two last exactly as long as some holder does.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixListener, UnixStream};
+use std::thread;
+use std::time::Duration;
+
+use rustix::net::sockopt::socket_peercred;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+use rustix::process::geteuid;
+use tokio::sync::oneshot;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const ATTEMPTS_PER_WARNING: u32 = 200;
+const ENVELOPE_BYTES: usize = rustix::cmsg_space!(ScmRights(2));
+
+/// Becomes a holder of the port. That takes as long as all present holders are paused.
+pub(super) async fn join(address: SocketAddr) -> io::Result<tokio::net::TcpListener> {
+    let (joined, port) = oneshot::channel();
+    thread::Builder::new().name("shared-port".into()).spawn(move || {
+        let holding = Holding::await_turn(address);
+        _ = joined.send(holding.port.try_clone());
+        holding.hand_out()
+    })?;
+    tokio::net::TcpListener::from_std(port.await.map_err(io::Error::other)??)
+}
+
+struct Holding {
+    port: TcpListener,
+    door: UnixListener,
+}
+
+impl Holding {
+    fn await_turn(address: SocketAddr) -> Self {
+        let mut attempts = 0;
+        loop {
+            attempts += 1;
+            match Self::acquire(address) {
+                Ok(holding) => return holding,
+                Err(error) if attempts % ATTEMPTS_PER_WARNING == 0 => {
+                    tracing::warn!(%error, "cannot listen on {address} yet");
+                }
+                // The last holder may be halfway through dying.
+                Err(_) => {}
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    fn acquire(address: SocketAddr) -> io::Result<Self> {
+        let name = unix::SocketAddr::from_abstract_name(format!("driftwood/{address}"))?;
+        let Ok(door) = UnixListener::bind_addr(&name) else {
+            return Self::receive(&UnixStream::connect_addr(&name)?);
+        };
+        let port = TcpListener::bind(address)?;
+        port.set_nonblocking(true)?;
+        Ok(Self { port, door })
+    }
+
+    fn receive(holder: &UnixStream) -> io::Result<Self> {
+        check_owner(holder)?;
+        let mut space = [MaybeUninit::uninit(); ENVELOPE_BYTES];
+        let mut envelope = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(holder, &mut [IoSliceMut::new(&mut [0])], &mut envelope, RecvFlags::CMSG_CLOEXEC)?;
+        if let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = envelope.drain().next()
+            && let (Some(port), Some(door)) = (sockets.next(), sockets.next())
+        {
+            return Ok(Self { port: port.into(), door: door.into() });
+        }
+        Err(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn hand_out(&self) -> ! {
+        loop {
+            if self.door.accept().and_then(|(newcomer, _)| self.send(&newcomer)).is_err() {
+                thread::sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    fn send(&self, newcomer: &UnixStream) -> io::Result<()> {
+        check_owner(newcomer)?;
+        let sockets = [self.port.as_fd(), self.door.as_fd()];
+        let mut space = [MaybeUninit::uninit(); ENVELOPE_BYTES];
+        let mut envelope = SendAncillaryBuffer::new(&mut space);
+        envelope.push(SendAncillaryMessage::ScmRights(&sockets));
+        sendmsg(newcomer, &[IoSlice::new(&[0])], &mut envelope, SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+}
+
+/// An abstract name has no permissions, and whoever holds the port is sent the token.
+fn check_owner(peer: &UnixStream) -> io::Result<()> {
+    if socket_peercred(peer)?.uid == geteuid() {
+        return Ok(());
+    }
+    Err(io::Error::other("another user's process is at the other end"))
+}

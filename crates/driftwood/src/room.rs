@@ -1,0 +1,49 @@
+//! Free space on a store's disk.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{io, thread};
+
+/// BookKeeper and ZooKeeper each reserve a piece of log as they start, and exit if they cannot.
+const LEAST_FREE_BYTES: u64 = 64 << 20;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOKS_PER_WARNING: u32 = 240;
+
+/// The size of a file system.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// All of it.
+    pub bytes: u64,
+    /// What a user other than root may still fill.
+    pub free_bytes: u64,
+}
+
+impl Space {
+    /// Whether a server would not get far with what is left. Some file systems give no size.
+    pub fn is_full(self) -> bool {
+        self.bytes > 0 && self.free_bytes < LEAST_FREE_BYTES
+    }
+}
+
+/// The space on the file system that holds `dir`.
+pub fn measure(dir: &Path) -> io::Result<Space> {
+    let it = rustix::fs::statvfs(dir)?;
+    let bytes = |blocks: u64| blocks.saturating_mul(it.f_frsize);
+    Ok(Space { bytes: bytes(it.f_blocks), free_bytes: bytes(it.f_bavail) })
+}
+
+/// Returns once `dir` is not full. A server that exited for want of room, and was started again,
+/// so waits in one place, and says why, where it would have crashed once a second.
+pub fn wait(dir: &Path) -> io::Result<()> {
+    for look in (0..LOOKS_PER_WARNING).cycle() {
+        if !measure(dir)?.is_full() {
+            break;
+        }
+        if look == 0 {
+            let (dir, mib) = (dir.display(), LEAST_FREE_BYTES >> 20);
+            tracing::warn!("the disk of {dir} is full; this node starts once {mib} MiB are free");
+        }
+        thread::sleep(LOOK_EVERY);
+    }
+    Ok(())
+}
