@@ -8,6 +8,7 @@ use std::task::Poll;
 
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, channel, lobby};
 use driftwood_protocol::link::{KEEPALIVE, ToAnchor, VERSION};
+use driftwood_tls::Role;
 use tokio::time::sleep;
 
 use crate::crew::give_way;
@@ -33,9 +34,12 @@ pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
 }
 
 async fn greet(hub: Arc<Hub>, link: LinkId, socket: Socket) {
+    let roles = socket.roles;
     let (mut inbound, outbound) = channel(socket, Encoding::Compact);
     let Ok(ToAnchor::Hello { version, executor, anchor }) = inbound.recv().await else { return };
-    if version != VERSION {
+    if !roles.contains(Role::Executor) {
+        tracing::warn!("refusing a caller that acts as executor: its certificate is for {roles}");
+    } else if version != VERSION {
         tracing::warn!(%executor, "refusing link version {version}: this anchor speaks {VERSION}");
     } else if anchor == hub.boot && hub.switchboard().open_link(link, executor) {
         let carrier = hub.clone();

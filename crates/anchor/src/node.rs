@@ -19,7 +19,7 @@ use crate::crew::Crew;
 use crate::egress::Upstreams;
 use crate::hub::Hub;
 use crate::switchboard::Phase;
-use crate::{Monitor, Trust, ingress, link};
+use crate::{Avoiding, Monitor, Trust, ingress, link};
 
 /// How often to ask after programs that peers wait for.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(500);
@@ -80,6 +80,7 @@ pub struct Anchor {
     url: String,
     link_address: String,
     drain_deadline: Option<Instant>,
+    avoiding: Option<Arc<Avoiding>>,
 }
 
 impl Anchor {
@@ -106,13 +107,26 @@ impl Anchor {
         tasks.spawn(ingress::listen(hub.clone(), users));
         tasks.spawn(link::listen(hub.clone(), links));
         tracing::info!(boot = %config.boot, url, link_address, "listening");
-        Ok(Self { hub, tasks, cluster: config.cluster, url, link_address, drain_deadline: None })
+        Ok(Self {
+            hub,
+            tasks,
+            cluster: config.cluster,
+            url,
+            link_address,
+            drain_deadline: None,
+            avoiding: None,
+        })
     }
 
     /// Lets it spread over this many cores when one is not enough. Otherwise it starts no thread,
     /// and on a single-threaded runtime it is deterministic.
     pub fn spread_over(&self, cores: NonZeroUsize) -> Result<(), Error> {
         self.hub.crew.hire_helpers(cores.get() - 1).map_err(Error::Thread)
+    }
+
+    /// Has it pass on to `outside` the ports that the controller says are the cluster's own.
+    pub fn teach(&mut self, outside: Arc<Avoiding>) {
+        self.avoiding = Some(outside);
     }
 
     /// Lets others see how it is.
@@ -201,6 +215,10 @@ impl Anchor {
     fn adopt(&mut self, settings: AnchorSettings) {
         let within = settings.drain_within_ms.map(Duration::from_millis);
         self.drain_deadline = within.and_then(|within| Instant::now().checked_add(within));
+        // Before any executor is allowed in, so that no program dials unguarded.
+        if let Some(outside) = &self.avoiding {
+            outside.learn(&settings.reserved);
+        }
         let executors = settings.executors.clone();
         self.hub.adopt(settings);
 

@@ -3,9 +3,11 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use driftwood_net::{Listener, Network, Socket};
+use parking_lot::Mutex;
 use tokio::net::lookup_host;
 
 use crate::OutsideTcp;
@@ -53,16 +55,31 @@ fn is_here(ip: IpAddr) -> bool {
     ip.is_loopback() || ip.is_unspecified() || source().is_ok_and(|source| source.ip() == ip)
 }
 
-/// [`OutsideTcp`], except that it will not dial these.
+/// [`OutsideTcp`], except that it will not dial the cluster's own ports.
 #[derive(Debug)]
-pub struct Avoiding(pub Vec<Reserved>);
+pub struct Avoiding {
+    given: Vec<Reserved>,
+    learnt: Mutex<Arc<[Reserved]>>,
+}
+
+impl Avoiding {
+    /// Avoids these for good, and whatever else the controller names later.
+    pub fn new(given: Vec<Reserved>) -> Self {
+        Self { given, learnt: Mutex::default() }
+    }
+
+    pub(crate) fn learn(&self, ports: &[String]) {
+        *self.learnt.lock() = ports.iter().filter_map(|port| port.parse().ok()).collect();
+    }
+}
 
 #[async_trait]
 impl Network for Avoiding {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
         let found: Vec<_> = lookup_host(address).await?.collect();
+        let learnt = self.learnt.lock().clone();
         for &to in &found {
-            for reserved in &self.0 {
+            for reserved in self.given.iter().chain(&*learnt) {
                 if reserved.covers(to).await {
                     tracing::warn!("refusing to dial {address}: {to} is the cluster's own");
                     return Err(io::ErrorKind::PermissionDenied.into());
@@ -89,7 +106,7 @@ mod tests {
         let names =
             "127.0.0.1 localhost 127.0.0.2 0.0.0.0 2130706433 0x7f.1 [::ffff:127.0.0.1] [::]";
         for reserved in ["127.0.0.1", "localhost", "0.0.0.0", "*"] {
-            let network = Avoiding(vec![format!("{reserved}:{port}").parse().unwrap()]);
+            let network = Avoiding::new(vec![format!("{reserved}:{port}").parse().unwrap()]);
             for name in names.split(' ') {
                 let refusal = network.connect(&format!("{name}:{port}")).await.err();
                 let kind = refusal.map(|error| error.kind());
@@ -97,7 +114,7 @@ mod tests {
             }
             assert!(network.connect(&format!("localhost:{other_port}")).await.is_ok());
         }
-        let elsewhere = Avoiding(vec![format!("192.0.2.1:{port}").parse().unwrap()]);
+        let elsewhere = Avoiding::new(vec![format!("192.0.2.1:{port}").parse().unwrap()]);
         assert!(elsewhere.connect(&format!("127.0.0.1:{port}")).await.is_ok());
     }
 }

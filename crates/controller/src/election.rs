@@ -103,7 +103,10 @@ impl Candidate {
             } else {
                 tracing::info!(leader = name, term = %lease.term, "following");
                 self.may_reclaim = false;
-                self.leadership.send_replace(Leadership::Following { api_url });
+                self.leadership.send_replace(Leadership::Following {
+                    api_url,
+                    control_address: control_address.clone(),
+                });
                 let (network, name) = (self.network.clone(), self.contact.name.clone());
                 vigil.watcher.spawn(watch_leader(network, control_address, name));
             }

@@ -17,6 +17,8 @@ pub enum Leadership {
     Following {
         /// Where its API is.
         api_url: String,
+        /// Where nodes reach it.
+        control_address: String,
     },
     /// This one.
     Leading(Calls),

@@ -28,4 +28,5 @@ pub use controller::{Config, Controller, Stores};
 pub use handle::{Handle, Leadership};
 pub use manifest::{Manifest, check_name};
 pub use records::{App, Unreadable};
+pub use reign::announce;
 pub use vault::Vault;

@@ -93,6 +93,8 @@ pub struct Settings {
     pub drained: BTreeMap<String, u64>,
     /// Every controller that has been seen.
     pub controllers: BTreeSet<String>,
+    /// The cluster's own ports, as `host:port` or `*:port`.
+    pub ports: BTreeSet<String>,
     /// Whether new specs are sealed, since the store's own logs keep them after they are deleted.
     /// Earlier controllers cannot read those, so a cluster that they made has to ask for it.
     pub seals_specs: bool,

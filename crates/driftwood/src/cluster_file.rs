@@ -3,9 +3,10 @@
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs, io};
+use std::{fs, io};
 
 use anyhow::Context;
+pub use driftwood_tls::Role;
 use serde::{Deserialize, Serialize};
 
 /// The contents of `cluster.json`.
@@ -45,41 +46,10 @@ pub struct Node {
     pub metrics: Option<String>,
 }
 
-/// What a node does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// Runs programs.
-    Executor,
-    /// Holds connections.
-    Anchor,
-    /// Places programs and serves the API.
-    Controller,
-    /// A BookKeeper server.
-    Journal,
-    /// A ZooKeeper server.
-    Metadata,
-    /// An S3 server.
-    Store,
-}
-
 impl Node {
     /// The address of the node's `port`th port.
     pub fn address(&self, port: usize) -> String {
         format!("127.0.0.1:{}", self.ports.get(port).unwrap_or(&0))
-    }
-}
-
-impl Role {
-    /// Whether this is one of the servers that only `--replicated` starts.
-    pub fn is_replicated_store(self) -> bool {
-        matches!(self, Self::Journal | Self::Metadata | Self::Store)
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
     }
 }
 
@@ -124,7 +94,7 @@ impl ClusterFile {
         address.parse().ok().filter(|_| !self.apis.contains(&self.api))
     }
 
-    /// The credentials that all its nodes share, if they speak TLS. `dir` is the cluster's.
+    /// The credentials with which commands reach any node, if they speak TLS. `dir` is the cluster's.
     pub fn certs(&self, dir: &Path) -> Option<PathBuf> {
         self.has_tls().then(|| dir.join("certs/localhost"))
     }

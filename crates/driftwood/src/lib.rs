@@ -10,6 +10,7 @@ pub mod local;
 pub mod logging;
 pub mod metrics;
 pub mod node;
+pub mod ports;
 pub mod probe;
 pub mod project;
 pub mod report;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use driftwood_net::{Listener, MutualTls, Network, Tcp, with_tls};
-use driftwood_tls::Credentials;
+use driftwood_tls::{Credentials, Role};
 
 use crate::report::failure;
 
@@ -57,6 +57,17 @@ impl Security {
     /// The scheme of the API and of our S3 server.
     pub fn http_scheme(&self) -> &'static str {
         if self.tls().is_some() { "https" } else { "http" }
+    }
+
+    /// Fails if other nodes would not take this machine for one of `role`.
+    pub fn check_role(&self, role: Role) -> anyhow::Result<()> {
+        match self.tls().map(Credentials::roles) {
+            Some(roles) if !roles.contains(role) => Err(failure(
+                format!("this machine's certificate is for {roles}, and not for {role}"),
+                format!("give it another, from `driftwood certs --role {role}`"),
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Fails if listening for other nodes on `address` would let strangers in.

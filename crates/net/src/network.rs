@@ -3,6 +3,7 @@
 use std::io;
 
 use async_trait::async_trait;
+use driftwood_tls::Roles;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -36,19 +37,21 @@ pub struct Socket {
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
     /// What we say.
     pub writer: Box<dyn AsyncWrite + Send + Unpin>,
+    /// What the peer may act as. Only a listener under TLS narrows this down.
+    pub roles: Roles,
 }
 
 impl Socket {
     /// Splits any byte stream.
     pub fn new(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
         let (reader, writer) = tokio::io::split(stream);
-        Self { reader: Box::new(reader), writer: Box::new(writer) }
+        Self { reader: Box::new(reader), writer: Box::new(writer), roles: Roles::ALL }
     }
 
     fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let (reader, writer) = stream.into_split();
-        Ok(Self { reader: Box::new(reader), writer: Box::new(writer) })
+        Ok(Self { reader: Box::new(reader), writer: Box::new(writer), roles: Roles::ALL })
     }
 }
 

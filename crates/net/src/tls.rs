@@ -19,7 +19,7 @@ pub struct MutualTls(pub Credentials);
 #[async_trait]
 impl Network for MutualTls {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
-        let Socket { reader, writer } = buffered(Tcp.connect(address).await?);
+        let Socket { reader, writer, .. } = buffered(Tcp.connect(address).await?);
         Ok(Socket::new(self.0.connector().secure(address, join(reader, writer)).await?))
     }
 
@@ -38,9 +38,11 @@ pub fn with_tls(listener: Box<dyn Listener>, acceptor: Acceptor) -> Box<dyn List
 async fn shake_hands(acceptor: Acceptor, socket: Socket) -> Option<Socket> {
     let secured = acceptor.secure(join(socket.reader, socket.writer)).await;
     // Not a warning, or strangers could fill the disk with them.
-    secured.inspect_err(|error| tracing::debug!(%error, "a handshake failed")).ok().map(Socket::new)
+    let (stream, roles) =
+        secured.inspect_err(|error| tracing::debug!(%error, "a handshake failed")).ok()?;
+    Some(Socket { roles, ..Socket::new(stream) })
 }
 
-fn buffered(Socket { reader, writer }: Socket) -> Socket {
-    Socket { reader: Box::new(BufReader::with_capacity(READ_BYTES, reader)), writer }
+fn buffered(socket: Socket) -> Socket {
+    Socket { reader: Box::new(BufReader::with_capacity(READ_BYTES, socket.reader)), ..socket }
 }

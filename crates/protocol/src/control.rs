@@ -311,6 +311,8 @@ pub struct AnchorSettings {
     pub executors: Vec<Boot>,
     /// While draining: how many more milliseconds its connections may last.
     pub drain_within_ms: Option<u64>,
+    /// The cluster's own ports, which no program may reach: `host:port` or `*:port`.
+    pub reserved: Vec<String>,
 }
 
 /// From an anchor to the controller.

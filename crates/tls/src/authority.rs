@@ -1,9 +1,11 @@
-//! Makes certificates.
+//! Makes certificates, and takes them back by replacing the authority that signed them.
+//!
+//! That is the one kind of revocation that all the stores' TLS libraries honour.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -11,64 +13,132 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     date_time_ymd,
 };
+use rustls::pki_types::UnixTime;
 
-use crate::{AUTHORITY_FILE, Error, IDENTITY_FILE, blame};
+use crate::handshake::{read_certificates, read_roots};
+use crate::members::verify;
+use crate::{AUTHORITY_FILE, Error, IDENTITY_FILE, Role, Roles, blame};
 
-/// The role in every member's certificate. BookKeeper admits clients by it.
+/// What BookKeeper looks for in a client's certificate.
 pub const MEMBER_ROLE: &str = "driftwood-node";
 
 const KEY_FILE: &str = "ca.key";
 const DAY: Duration = Duration::from_hours(24);
 const LIFETIME_DAYS: u32 = 3650;
 
+/// The name of a cluster's first authority. Java tells trusted ones apart by name, so its successors
+/// each have another, which is the first line of the key's file.
+const FIRST_NAME: &str = "Driftwood cluster authority";
+
 /// The power to admit machines to a cluster.
 pub struct Authority {
-    issuer: Issuer<'static, KeyPair>,
-    certificate: String,
+    dir: PathBuf,
+    name: String,
+    key: KeyPair,
 }
 
 impl Authority {
     /// The authority in `dir`, which is made if there is none.
     pub fn open(dir: &Path) -> Result<Self, Error> {
-        let (key_file, file) = (dir.join(KEY_FILE), dir.join(AUTHORITY_FILE));
-        let mut params = params("Driftwood cluster authority", &[]).map_err(blame(&file))?;
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key_file = dir.join(KEY_FILE);
         // The certificate is written last, so it stands for both.
-        if !file.exists() {
-            let key = KeyPair::generate().map_err(blame(&key_file))?;
-            let certificate = params.self_signed(&key).map_err(blame(&file))?;
-            write(&key_file, &key.serialize_pem(), 0o600)?;
-            write(&file, &certificate.pem(), 0o644)?;
+        if !dir.join(AUTHORITY_FILE).exists() {
+            let first = Self::generate(dir, FIRST_NAME.to_owned())?;
+            write(&key_file, &first.key.serialize_pem(), 0o600)?;
+            write(&dir.join(AUTHORITY_FILE), &first.certificate()?, 0o644)?;
         }
-        let key = fs::read_to_string(&key_file).map_err(blame(&key_file))?;
-        let key = KeyPair::from_pem(&key).map_err(blame(&key_file))?;
-        let certificate = fs::read_to_string(&file).map_err(blame(&file))?;
-        Ok(Self { issuer: Issuer::new(params, key), certificate })
+        let text = fs::read_to_string(&key_file).map_err(blame(&key_file))?;
+        let name = text.lines().next().filter(|line| line.starts_with(FIRST_NAME));
+        let key = KeyPair::from_pem(&text).map_err(blame(&key_file))?;
+        Ok(Self { dir: dir.to_owned(), name: name.unwrap_or(FIRST_NAME).to_owned(), key })
     }
 
     /// Puts new [`Credentials`](crate::Credentials) in `dir`, for a machine that others dial by
     /// these names and addresses.
-    pub fn issue(&self, names: &[&str], dir: &Path) -> Result<(), Error> {
+    pub fn issue(&self, names: &[&str], roles: Roles, dir: &Path) -> Result<(), Error> {
         let file = dir.join(IDENTITY_FILE);
         let make = || -> Result<String, rcgen::Error> {
-            let mut params = params(names.first().unwrap_or(&"nameless"), names)?;
-            // BookKeeper finds roles in the organisational unit, under the number 0.
-            let unit = format!("0:{MEMBER_ROLE}");
-            params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
-            params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-            params.extended_key_usages = vec![ServerAuth, ClientAuth];
-            params.use_authority_key_identifier_extension = true;
-            let key = KeyPair::generate()?;
-            Ok(key.serialize_pem() + &params.signed_by(&key, &self.issuer)?.pem())
+            let (key, issuer) = (KeyPair::generate()?, Issuer::new(self.params()?, &self.key));
+            Ok(key.serialize_pem() + &member(names, roles)?.signed_by(&key, &issuer)?.pem())
         };
-        write(&dir.join(AUTHORITY_FILE), &self.certificate, 0o644)?;
+        write(&dir.join(AUTHORITY_FILE), &self.trusted()?, 0o644)?;
         write(&file, &make().map_err(blame(&file))?, 0o600)
+    }
+
+    /// Hands over to a new authority, and has every machine's folder trust it beside the old ones.
+    pub fn succeed(self) -> Result<Self, Error> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let next = Self::generate(&self.dir, format!("{FIRST_NAME} {}", now.as_millis()))?;
+        self.trust(&(self.trusted()? + &next.certificate()?))?;
+        let key = format!("{}\n{}", next.name, next.key.serialize_pem());
+        write(&self.dir.join(KEY_FILE), &key, 0o600)?;
+        Ok(next)
+    }
+
+    /// Has every machine's folder trust this authority alone. Returns those that are then shut out.
+    pub fn disown_predecessors(&self) -> Result<Vec<PathBuf>, Error> {
+        self.trust(&self.certificate()?)?;
+        let roots = read_roots(&self.dir.join(AUTHORITY_FILE))?;
+        let is_shut_out = |machine: &PathBuf| {
+            !read_certificates(&machine.join(IDENTITY_FILE))
+                .is_ok_and(|chain| verify(&chain[0], &roots, UnixTime::now()).is_ok())
+        };
+        Ok(self.machines()?.into_iter().filter(is_shut_out).collect())
+    }
+
+    fn generate(dir: &Path, name: String) -> Result<Self, Error> {
+        let key = KeyPair::generate().map_err(blame(&dir.join(KEY_FILE)))?;
+        Ok(Self { dir: dir.to_owned(), name, key })
+    }
+
+    fn params(&self) -> Result<CertificateParams, rcgen::Error> {
+        let mut params = params(&self.name, Vec::new())?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(params)
+    }
+
+    fn certificate(&self) -> Result<String, Error> {
+        let certificate = self.params().and_then(|params| params.self_signed(&self.key));
+        Ok(certificate.map_err(blame(&self.dir.join(AUTHORITY_FILE)))?.pem())
+    }
+
+    fn trusted(&self) -> Result<String, Error> {
+        let file = self.dir.join(AUTHORITY_FILE);
+        fs::read_to_string(&file).map_err(blame(&file))
+    }
+
+    fn trust(&self, certificates: &str) -> Result<(), Error> {
+        let mut dirs = self.machines()?.into_iter().chain([self.dir.clone()]);
+        dirs.try_for_each(|dir| write(&dir.join(AUTHORITY_FILE), certificates, 0o644))
+    }
+
+    fn machines(&self) -> Result<Vec<PathBuf>, Error> {
+        let entries = fs::read_dir(&self.dir).map_err(blame(&self.dir))?.flatten();
+        let mut machines: Vec<_> = entries.map(|entry| entry.path()).collect();
+        machines.retain(|machine| machine.join(IDENTITY_FILE).exists());
+        machines.sort();
+        Ok(machines)
     }
 }
 
-fn params(subject: &str, names: &[&str]) -> Result<CertificateParams, rcgen::Error> {
-    let names: Vec<_> = names.iter().map(ToString::to_string).collect();
+fn member(hosts: &[&str], roles: Roles) -> Result<CertificateParams, rcgen::Error> {
+    let named_roles = roles.iter().filter(|_| roles != Roles::ALL).map(Role::dns_name);
+    let names = hosts.iter().map(ToString::to_string).chain(named_roles);
+    let mut params = params(hosts.first().unwrap_or(&"nameless"), names.collect())?;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ServerAuth];
+    params.use_authority_key_identifier_extension = true;
+    // These two open the stores, which an anchor must not.
+    if roles != Role::Anchor.into() {
+        params.extended_key_usages.push(ClientAuth);
+        // BookKeeper finds its own kind of role in the organisational unit, under the number 0.
+        params.distinguished_name.push(DnType::OrganizationalUnitName, format!("0:{MEMBER_ROLE}"));
+    }
+    Ok(params)
+}
+
+fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
     let now = date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

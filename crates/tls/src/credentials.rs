@@ -5,16 +5,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustls::server::WebPkiClientVerifier;
-
-use crate::handshake::{Identity, provider, read_roots};
-use crate::{AUTHORITY_FILE, Acceptor, Connector, Error, IDENTITY_FILE, blame};
+use crate::handshake::{Identity, read_certificates, read_roots};
+use crate::members::Members;
+use crate::{AUTHORITY_FILE, Acceptor, Connector, Error, IDENTITY_FILE, Roles, blame};
 
 /// A key, a certificate for it, and the authority by which to judge others. Cheap to clone.
 #[derive(Clone)]
 pub struct Credentials {
     dir: PathBuf,
     pem: Arc<[Vec<u8>; 2]>,
+    roles: Roles,
     connector: Connector,
     members: Acceptor,
     visitors: Acceptor,
@@ -27,19 +27,24 @@ impl Credentials {
         let (authority_file, file) = (dir.join(AUTHORITY_FILE), dir.join(IDENTITY_FILE));
         let roots = read_roots(&authority_file)?;
         let identity = Identity::read(&file, &file)?;
-        let members = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
-        let visitors = members.clone().allow_unauthenticated();
-        let [members, visitors] = [members, visitors].map(|verifier| {
-            verifier.build().map(|it| Acceptor::new(it, &identity)).map_err(blame(&authority_file))
-        });
+        let acceptor = |admits_visitors| {
+            let verifier = Members::new(roots.clone(), admits_visitors);
+            verifier.map(|it| Acceptor::new(it, &identity)).map_err(blame(&authority_file))
+        };
         let read = |file: &Path| fs::read(file).map_err(blame(file));
         Ok(Self {
             pem: Arc::new([read(&authority_file)?, read(&file)?]),
+            roles: Roles::of(&read_certificates(&file)?[0]),
+            members: acceptor(false)?,
+            visitors: acceptor(true)?,
             connector: Connector::new(roots, Some(&identity)),
-            members: members?,
-            visitors: visitors?,
             dir,
         })
+    }
+
+    /// What this machine may act as.
+    pub fn roles(&self) -> Roles {
+        self.roles
     }
 
     /// Dials members, as a member.
@@ -95,10 +100,13 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
-    use crate::Authority;
+    use crate::{Authority, Role};
 
     fn member(authority: &Path, name: &str) -> Credentials {
-        Authority::open(authority).unwrap().issue(&[name], &authority.join(name)).unwrap();
+        Authority::open(authority)
+            .unwrap()
+            .issue(&[name], Roles::ALL, &authority.join(name))
+            .unwrap();
         Credentials::load(&authority.join(name)).unwrap()
     }
 
@@ -126,6 +134,29 @@ mod tests {
         let operator = Connector::trusting(ours.path()).unwrap();
         assert!(!meet(&operator, "a:1", a.for_members()).await);
         assert!(meet(&operator, "a:1", a.for_visitors()).await);
+    }
+
+    #[tokio::test]
+    async fn a_server_learns_its_callers_roles_and_no_foreigner_passes_for_an_anchor() {
+        let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let server = member(ours.path(), "s");
+        let roles_seen = async |authority: &Path, roles| {
+            let dir = authority.join("caller");
+            Authority::open(authority).unwrap().issue(&["caller"], roles, &dir).unwrap();
+            fs::copy(server.authority_file(), dir.join(AUTHORITY_FILE)).unwrap();
+            let (caller, (near, far)) =
+                (Credentials::load(&dir).unwrap(), tokio::io::duplex(1 << 16));
+            let (_, seen) = tokio::join!(
+                caller.connector().secure("s:1", near),
+                server.for_members().secure(far)
+            );
+            seen.ok().map(|(_, roles)| roles)
+        };
+        let both = [Role::Executor, Role::Journal].into_iter().collect();
+        for roles in [Role::Anchor.into(), both, Roles::ALL] {
+            assert_eq!(roles_seen(ours.path(), roles).await, Some(roles));
+            assert_eq!(roles_seen(theirs.path(), roles).await, None);
+        }
     }
 
     #[test]

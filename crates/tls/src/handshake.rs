@@ -14,7 +14,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use crate::{AUTHORITY_FILE, Error, blame};
+use crate::{AUTHORITY_FILE, Error, Roles, blame};
 
 /// The end that dials. The default trusts nobody.
 #[derive(Clone, Debug)]
@@ -78,12 +78,15 @@ impl Acceptor {
         Self(Arc::new(config))
     }
 
-    /// Answers a client's handshake.
-    pub async fn secure<S>(&self, stream: S) -> io::Result<server::TlsStream<S>>
+    /// Answers a client's handshake, and says which roles it has proved.
+    pub async fn secure<S>(&self, stream: S) -> io::Result<(server::TlsStream<S>, Roles)>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        TlsAcceptor::from(self.0.clone()).accept(stream).await
+        let stream = TlsAcceptor::from(self.0.clone()).accept(stream).await?;
+        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let roles = shown.map_or(Roles::NONE, Roles::of);
+        Ok((stream, roles))
     }
 }
 
@@ -106,7 +109,7 @@ pub(crate) fn read_roots(file: &Path) -> Result<Arc<RootCertStore>, Error> {
     Ok(Arc::new(roots))
 }
 
-fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+pub(crate) fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let found: Vec<_> =
         CertificateDer::pem_file_iter(file).and_then(Iterator::collect).map_err(blame(file))?;
     if found.is_empty() {

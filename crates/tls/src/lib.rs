@@ -1,10 +1,10 @@
 //! A cluster's certificates: making them, showing them and checking them.
 //!
 //! ```text
-//!   DIR/ca.pem           the authority's certificate: public, and all that an operator needs
+//!   DIR/ca.pem           the authority's certificate, and any that it is replacing: all that an operator needs
 //!   DIR/ca.key           its key, which no node needs
 //!   DIR/HOST/ca.pem      ┐ one machine's credentials:
-//!   DIR/HOST/node.pem    ┘ its key, and a certificate for its names
+//!   DIR/HOST/node.pem    ┘ its key, and a certificate for its names and roles
 //! ```
 //!
 //! Whoever holds a certificate from the authority is a member of the cluster. This crate must not
@@ -13,12 +13,15 @@
 mod authority;
 mod credentials;
 mod handshake;
+mod members;
+mod role;
 
 use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, MEMBER_ROLE};
 pub use credentials::Credentials;
 pub use handshake::{Acceptor, Connector};
+pub use role::{Role, Roles};
 
 const AUTHORITY_FILE: &str = "ca.pem";
 const IDENTITY_FILE: &str = "node.pem";

@@ -31,7 +31,7 @@ async fn with_certificate() -> (Rig, TlsAcceptor) {
 }
 
 async fn accept(server: &mut Server, tls: &TlsAcceptor) -> io::Result<Peer> {
-    let Socket { reader, writer } = server.accept().await.0;
+    let Socket { reader, writer, .. } = server.accept().await.0;
     Ok(Peer(Socket::new(tls.accept(tokio::io::join(reader, writer)).await?)))
 }
 

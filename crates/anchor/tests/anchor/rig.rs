@@ -27,7 +27,7 @@ pub fn settings() -> AnchorSettings {
         url_key: UrlKey(Secret("url key".into())),
         secrets: [("KEY".into(), Secret("sesame".into()))].into(),
         executors: vec![EXECUTOR],
-        drain_within_ms: None,
+        ..AnchorSettings::default()
     }
 }
 

@@ -41,7 +41,9 @@ pub(super) async fn to_leader(
             Leadership::Leading(_) => {
                 return Ok(next.run(Request::from_parts(head, body.into())).await);
             }
-            Leadership::Following { api_url } if !head.headers.contains_key(FORWARDED_HEADER) => {
+            Leadership::Following { api_url, .. }
+                if !head.headers.contains_key(FORWARDED_HEADER) =>
+            {
                 // A leader that is paused never answers, but it is soon replaced.
                 let broken = tokio::select! {
                     biased;

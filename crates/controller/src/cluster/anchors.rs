@@ -92,6 +92,7 @@ impl Cluster {
             secrets: self.secrets.values.clone(),
             executors: executors.map(|(&boot, _)| boot).collect(),
             drain_within_ms: deadline_ms.map(|at_ms| at_ms.saturating_sub(self.now_ms())),
+            reserved: self.settings.ports.iter().cloned().collect(),
         }
     }
 

@@ -21,6 +21,7 @@ mod goals;
 mod housekeeping;
 mod moves;
 mod placement;
+mod ports;
 mod program;
 mod retirements;
 mod saving;
@@ -96,6 +97,8 @@ pub enum Input {
     Disconnected(SessionId, Parting),
     /// The controller of this name is ready to take over.
     Follower(String),
+    /// These are some of the cluster's own ports.
+    Ports(Vec<String>),
     Command(RequestId, Command),
     Committed,
     Sealed(Boot, Range<Position>),
@@ -170,6 +173,8 @@ pub struct Cluster {
     anchors: BTreeMap<Boot, Anchor>,
     /// When each other controller was last heard.
     followers: BTreeMap<String, Duration>,
+    /// When each of the cluster's ports was last announced in this reign.
+    ports_heard: BTreeMap<String, Duration>,
 
     names: BTreeMap<String, ProgramId>,
     module_users: BTreeMap<ModuleHash, usize>,
@@ -219,6 +224,7 @@ impl Cluster {
             executors: BTreeMap::new(),
             anchors: BTreeMap::new(),
             followers: BTreeMap::new(),
+            ports_heard: BTreeMap::new(),
             names: BTreeMap::new(),
             module_users: BTreeMap::new(),
             rack_loads: BTreeMap::new(),
@@ -284,6 +290,7 @@ impl Cluster {
                 self.followers.insert(name.clone(), now);
                 self.know_controller(name);
             }
+            Input::Ports(ports) => self.handle_ports(ports),
             Input::Command(request, command) => self.handle_command(request, command),
             Input::Committed => self.handle_committed(),
             Input::Sealed(boot, kept) => self.handle_sealed(boot, kept),

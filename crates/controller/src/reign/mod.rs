@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-pub use self::session::Greeting;
+pub use self::session::{Greeting, announce};
 use self::session::{Heard, Outgoing};
 use crate::archive::{Archive, Deposed};
 use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};

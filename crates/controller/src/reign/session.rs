@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use driftwood_net::{Encoding, Inbound, Outbound, Socket, channel};
+use driftwood_net::{Encoding, Inbound, Network, Outbound, Socket, channel};
 use driftwood_protocol::Term;
 use driftwood_protocol::control::{AnchorOrder, Down, HEARTBEAT, Hello, Order, Role, Up};
 use serde::de::DeserializeOwned;
@@ -32,6 +32,34 @@ pub enum Greeting {
     Successor {
         successor: Term,
     },
+    /// From any node. It hangs up once it has heard that we lead.
+    Ports {
+        ports: Vec<String>,
+    },
+}
+
+impl Greeting {
+    /// The role that a caller must hold to say this, if not just any.
+    fn role(&self) -> Option<driftwood_tls::Role> {
+        match self {
+            Self::Node(Hello { role: Role::Executor, .. }) => Some(driftwood_tls::Role::Executor),
+            Self::Node(Hello { role: Role::Anchor { .. }, .. }) => {
+                Some(driftwood_tls::Role::Anchor)
+            }
+            Self::Follower { .. } | Self::Successor { .. } => Some(driftwood_tls::Role::Controller),
+            Self::Ports { .. } => None,
+        }
+    }
+}
+
+/// Tells the controller at `address` of some of the cluster's own ports. Fails unless it leads.
+pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) -> io::Result<()> {
+    let exchange = async {
+        let (mut inbound, mut outbound) = channel(network.connect(address).await?, Encoding::Json);
+        outbound.send(&Greeting::Ports { ports: ports.to_vec() }).await?;
+        inbound.recv::<Down<()>>().await.map(drop)
+    };
+    timeout(GREETING_TIMEOUT, exchange).await?
 }
 
 pub enum Heard {
@@ -55,10 +83,15 @@ pub async fn run(
     outgoing: mpsc::UnboundedReceiver<Outgoing>,
     inbox: &mpsc::Sender<Heard>,
 ) -> Parting {
+    let roles = socket.roles;
     let (mut inbound, outbound) = channel(socket, Encoding::Json);
-    let Ok(Ok(greeting)) = timeout(GREETING_TIMEOUT, inbound.recv()).await else {
+    let Ok(Ok(greeting)) = timeout(GREETING_TIMEOUT, inbound.recv::<Greeting>()).await else {
         return Parting::Deliberate;
     };
+    if let Some(role) = greeting.role().filter(|role| !roles.contains(*role)) {
+        tracing::warn!("refusing a caller that acts as {role}: its certificate is for {roles}");
+        return Parting::Deliberate;
+    }
     let listen = async {
         match greeting {
             Greeting::Node(hello) => {
@@ -75,6 +108,11 @@ pub async fn run(
             }
             Greeting::Successor { successor } => {
                 _ = inbox.send(Heard::Successor(successor)).await;
+                Parting::Deliberate
+            }
+            Greeting::Ports { ports } => {
+                _ = inbox.send(Heard::Input(Input::Ports(ports))).await;
+                _ = timeout(GREETING_TIMEOUT, inbound.recv::<()>()).await;
                 Parting::Deliberate
             }
         }

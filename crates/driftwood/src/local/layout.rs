@@ -136,12 +136,12 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     if let Some((_, address)) = node.metrics.as_ref().and_then(|url| url.split_once("://")) {
         command.args(["--metrics-listen", address]);
     }
+    if node.role != Role::Controller {
+        command.args(["--controllers", &controllers]);
+    }
     match node.role {
-        Role::Executor => command.args(["--controllers", &controllers]).args(stores),
-        Role::Anchor => {
-            command.args(["--link-listen", &node.address(1), "--controllers", &controllers]);
-            command.args(["--reserved", &reserved(cluster).join(",")])
-        }
+        Role::Executor => command.args(stores),
+        Role::Anchor => command.args(["--link-listen", &node.address(1)]),
         Role::Controller => {
             command.args(["--control-listen", &node.address(1)]).args(stores);
             command.args(cluster.shared_api().map(|address| format!("--shared-listen={address}")));
@@ -157,17 +157,12 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     // The user's own certificates are for some other cluster.
     command.env_remove("DRIFTWOOD_CERTS");
     if let Some(certs) = cluster.certs(dir) {
-        command.arg("--certs").arg(certs);
+        // In a cluster that an earlier version made, all nodes share the commands'.
+        let own = certs.with_file_name(&node.name);
+        command.arg("--certs").arg(if own.exists() { own } else { certs });
     }
     set_credentials(&mut command, &cluster.token);
     Ok(command)
-}
-
-/// Every port but those for users, through which one program may call another.
-fn reserved(cluster: &ClusterFile) -> Vec<String> {
-    let private = |node: &Node| usize::from(node.role == Role::Anchor)..node.ports.len();
-    let own = cluster.nodes.iter().flat_map(|node| private(node).map(|port| node.address(port)));
-    own.chain(cluster.shared_api().map(|address| address.to_string())).collect()
 }
 
 fn set_credentials(command: &mut Command, token: &str) {

@@ -3,7 +3,7 @@
 //! ```text
 //! DIR/cluster.json      the nodes, their ports and their pids
 //! DIR/secrets.key       what the controllers encrypt secrets with
-//! DIR/certs/            the authority and the nodes' credentials, under --tls
+//! DIR/certs/            under --tls: the authority, each node's credentials, and the commands'
 //! DIR/NODE/             each node's disk
 //! DIR/logs/NODE.log     each node's output
 //! DIR/embedded/         the three stores, unless they are replicated
@@ -23,14 +23,14 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsE
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use driftwood_tls::Authority;
+use driftwood_tls::{Authority, Roles};
 use rustix::process::{Signal, geteuid};
 
 pub use self::layout::Shape;
 use self::ports::Ports;
 pub use self::process::{Lifetime, Started, State, state};
 pub use self::readiness::wait_until_serving;
-use crate::cluster_file::{ClusterFile, Node};
+use crate::cluster_file::{ClusterFile, Node, Role};
 use crate::report::failure;
 use crate::servers;
 
@@ -78,7 +78,12 @@ impl Locked {
         let mut ports = Ports::reserve_for(&self.dir)?;
         let mut cluster = layout::plan(shape, &self.dir, &mut ports)?;
         if let Some(certs) = cluster.certs(&self.dir) {
-            Authority::open(&self.dir.join("certs"))?.issue(&["localhost", "127.0.0.1"], &certs)?;
+            let (authority, names) =
+                (Authority::open(&self.dir.join("certs"))?, ["localhost", "127.0.0.1"]);
+            authority.issue(&names, Roles::ALL, &certs)?;
+            for node in &cluster.nodes {
+                authority.issue(&names, node.role.into(), &certs.with_file_name(&node.name))?;
+            }
         }
         let started = self.start(&mut cluster, |_| true, lifetime)?;
         Ok((cluster, started))
@@ -108,7 +113,8 @@ impl Locked {
         let due = |node: &Node| chosen(node) && process::settled_state(node) == State::Gone;
         let due: Vec<usize> =
             (0..cluster.nodes.len()).filter(|i| due(&cluster.nodes[*i])).collect();
-        if due.iter().any(|i| cluster.nodes[*i].role.is_replicated_store()) {
+        let is_store = |role| matches!(role, Role::Journal | Role::Metadata | Role::Store);
+        if due.iter().any(|i| is_store(cluster.nodes[*i].role)) {
             servers::java().and(servers::s3())?;
         }
         let mut started = Vec::new();

@@ -4,7 +4,7 @@
 //! own providers would each need a web server, a key store and a port of their own, and none of them
 //! can say that its server hangs.
 
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::{CommandExt, parent_id};
 use std::path::{Path, PathBuf};
@@ -18,23 +18,44 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use super::stores::{Examiner, Server};
 use super::{Metrics, answer};
 use crate::commands::block_on;
+use crate::ports::{self, spellings};
 use crate::security::Security;
 
 /// The exporter of the node's last life has been killed by now, but may not have run since.
 const PREDECESSOR_LIMIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
-impl Metrics {
-    /// Starts an exporter for the server that this process is about to become. Only the main thread
-    /// may call this: the exporter is killed when its caller ends.
-    pub fn export(&self, server: &Server, dir: &Path, security: &Security) -> anyhow::Result<()> {
-        let Some(address) = &self.metrics_listen else { return Ok(()) };
+/// The flags that give a store an exporter.
+#[derive(Debug, clap::Args)]
+pub struct Exporter {
+    #[command(flatten)]
+    metrics: Metrics,
+    /// With --metrics-listen: the controllers, who are told this node's ports, for anchors to avoid
+    #[arg(long, env = "DRIFTWOOD_CONTROLLERS", value_name = "HOST:PORT", value_delimiter = ',')]
+    controllers: Vec<String>,
+}
+
+impl Exporter {
+    /// Starts it, for the server that this process is about to become. Only the main thread may call
+    /// this: the exporter is killed when its caller ends.
+    pub fn start(
+        &self,
+        server: &Server,
+        listen: SocketAddr,
+        dir: &Path,
+        security: &Security,
+    ) -> anyhow::Result<()> {
+        let Some(address) = &self.metrics.metrics_listen else { return Ok(()) };
         security.check_listener(address)?;
         let port = bind(address).with_context(|| format!("cannot listen on {address}"))?;
 
         let mut exporter = Command::new(env::current_exe().context("cannot find this binary")?);
         exporter.args(["node", "exporter", "--server", &serde_json::to_string(server)?]);
         exporter.arg("--dir").arg(dir).stdin(OwnedFd::from(port));
+        exporter.args(self.controllers.iter().map(|it| format!("--controller={it}")));
+        let host = server.address().rsplit_once(':').map(|(host, _)| host);
+        let ports = [self.metrics.ports(host), spellings(&listen.to_string(), host)].concat();
+        exporter.args(ports.iter().map(|it| format!("--port={it}")));
         if let Some(tls) = security.tls() {
             exporter.arg("--certs").arg(tls.dir());
         }
@@ -66,6 +87,10 @@ pub struct Args {
     server: Server,
     #[arg(long)]
     dir: PathBuf,
+    #[arg(long = "controller")]
+    controllers: Vec<String>,
+    #[arg(long = "port")]
+    ports: Vec<String>,
 }
 
 impl Args {
@@ -75,6 +100,7 @@ impl Args {
         port.set_nonblocking(true)?;
         block_on(async {
             let port = security.for_visitors(Box::new(tokio::net::TcpListener::from_std(port)?));
+            ports::announce(security.network(), self.controllers, self.ports);
             let examiner = Examiner::new(self.server, parent_id(), self.dir, security.clone());
             match answer(port, examiner).await {}
         })

@@ -20,8 +20,10 @@ use axum::routing::get;
 use driftwood_controller::api::{self, Access};
 use driftwood_net::Listener;
 
+pub use self::exporter::Exporter;
 pub use self::page::Page;
 pub use self::stores::Server;
+use crate::ports::spellings;
 use crate::security::Security;
 
 /// A node that can be asked how it is.
@@ -47,6 +49,11 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    /// The [`spellings`] of its port, if it has one.
+    pub fn ports(&self, advertise: Option<&str>) -> Vec<String> {
+        self.metrics_listen.iter().flat_map(|listen| spellings(listen, advertise)).collect()
+    }
+
     /// Serves in the background, for as long as the runtime lasts.
     pub async fn serve<S: Subject>(&self, security: &Security, subject: S) -> anyhow::Result<()> {
         let Some(address) = &self.metrics_listen else { return Ok(()) };

@@ -39,6 +39,14 @@ pub enum Server {
     Store { address: String },
 }
 
+impl Server {
+    pub(super) fn address(&self) -> &str {
+        let (Self::Journal { address, .. } | Self::Metadata { address } | Self::Store { address }) =
+            self;
+        address
+    }
+}
+
 /// What one examination found.
 #[derive(Clone, Default)]
 struct Findings {

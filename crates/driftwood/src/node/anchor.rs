@@ -13,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::flags::{Controllers, Identity};
 use crate::metrics::Metrics;
+use crate::ports;
 use crate::security::Security;
 
 /// Hold programs' connections, so that they outlive executors
@@ -42,8 +43,8 @@ pub struct Args {
     /// Also trust upstream servers that the certificates in this PEM file vouch for
     #[arg(long, env = "DRIFTWOOD_UPSTREAM_CA", value_name = "FILE")]
     upstream_ca: Vec<PathBuf>,
-    /// The cluster's ports, which no egress rule may lead to: HOST:PORT or *:PORT, with commas
-    /// between. --controllers and --link-listen are always among them
+    /// Ports that no egress rule may lead to, beside the cluster's own: HOST:PORT or *:PORT, with
+    /// commas between
     #[arg(long, env = "DRIFTWOOD_RESERVED", value_name = "HOST:PORT", value_delimiter = ',')]
     reserved: Vec<Reserved>,
     /// The most cores to use. All but one rest until that one falls behind
@@ -75,6 +76,10 @@ impl Args {
         for address in self.controllers.controllers.iter().chain([&self.link_listen]) {
             reserved.push(address.parse().map_err(anyhow::Error::msg)?);
         }
+        let outside = Arc::new(Avoiding::new(reserved));
+        let advertise = self.advertise.as_deref();
+        let own = [ports::spellings(&self.link_listen, advertise), self.metrics.ports(advertise)];
+        ports::announce(security.network(), self.controllers.controllers.clone(), own.concat());
         let files = self.user_cert.zip(self.user_key);
         let user_tls = files.map(|(chain, key)| Acceptor::public(&chain, &key)).transpose()?;
         let config = Config {
@@ -83,10 +88,11 @@ impl Args {
             link_listen: self.link_listen,
             advertise: self.advertise,
             cluster: security.network(),
-            outside: Arc::new(Avoiding(reserved)),
+            outside: outside.clone(),
             trust: Trust::system_and(&self.upstream_ca)?,
         };
-        let anchor = Anchor::bind_with(config, user_tls).await?;
+        let mut anchor = Anchor::bind_with(config, user_tls).await?;
+        anchor.teach(outside);
         anchor.spread_over(self.threads.min(std::thread::available_parallelism()?))?;
         self.metrics.serve(security, anchor.monitor()).await?;
         let Identity { name, rack, .. } = self.identity;

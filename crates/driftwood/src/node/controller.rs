@@ -21,6 +21,7 @@ use rand::rngs::StdRng;
 use super::flags::{Identity, Stores};
 use super::shared_port;
 use crate::metrics::Metrics;
+use crate::ports;
 use crate::report::failure;
 use crate::security::{Security, is_loopback};
 
@@ -70,7 +71,7 @@ impl Args {
     pub fn run(self, security: &Security, token: Option<&str>) -> anyhow::Result<()> {
         security.check_listener(&self.control_listen)?;
         let mut is_local = true;
-        for api in self.shared_listen.iter().map(ToString::to_string).chain([self.listen.clone()]) {
+        for api in self.apis() {
             security.check_listener(&api)?;
             is_local &= is_loopback(&api)?;
         }
@@ -130,11 +131,26 @@ impl Args {
             let port = security.for_visitors(Box::new(port));
             match api::serve(port, router.clone(), access.clone()).await {}
         };
+        let leader = (controller.handle(), controller.control_address());
         tokio::select! {
+            never = ports::announce_with_stores(leader, self.ports(), &self.stores, security) => {
+                match never {}
+            }
             failure = serve_shared => failure,
             Err(error) = controller.run() => Err(error.into()),
             never = api::serve(listener, router.clone(), access.clone()) => match never {},
         }
+    }
+
+    fn apis(&self) -> impl Iterator<Item = String> {
+        self.shared_listen.iter().map(ToString::to_string).chain([self.listen.clone()])
+    }
+
+    fn ports(&self) -> Vec<String> {
+        let advertise = self.advertise.as_deref();
+        let listeners = self.apis().chain([self.control_listen.clone()]);
+        let ports = listeners.flat_map(|listen| ports::spellings(&listen, advertise));
+        ports.chain(self.metrics.ports(advertise)).collect()
     }
 
     /// The host that others must dial to reach a listener on `address`.

@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::flags::{Controllers, Identity, Stores};
 use crate::metrics::Metrics;
+use crate::ports;
 use crate::security::Security;
 
 /// Run programs. On SIGTERM, move them away first
@@ -73,6 +74,7 @@ impl Args {
             monitor: Monitor::default(),
         };
         self.metrics.serve(security, executor.monitor.clone()).await?;
+        ports::announce(security.network(), executor.controllers.clone(), self.metrics.ports(None));
 
         let leave = CancellationToken::new();
         let mut terminate = signal(SignalKind::terminate())?;

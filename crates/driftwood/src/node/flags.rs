@@ -1,7 +1,6 @@
 //! Flags that several roles share.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -79,11 +78,10 @@ impl Stores {
     }
 }
 
-/// The `host:port` at which others find a listener, given the node's `--advertise`.
-pub fn public_address(listen: SocketAddr, advertise: Option<&str>) -> String {
-    match advertise.map(|host| host.trim_matches(['[', ']'])) {
-        Some(host) if host.contains(':') => format!("[{host}]:{}", listen.port()),
-        Some(host) => format!("{host}:{}", listen.port()),
-        None => listen.to_string(),
+/// `host:port`, with brackets around an IPv6 address.
+pub fn join_address(host: &str, port: u16) -> String {
+    match host.trim_matches(['[', ']']) {
+        host if host.contains(':') => format!("[{host}]:{port}"),
+        host => format!("{host}:{port}"),
     }
 }

@@ -10,6 +10,7 @@ mod shared_port;
 pub mod store;
 
 use clap::builder::FalseyValueParser;
+use driftwood_tls::Role;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 
@@ -22,7 +23,7 @@ use crate::security::Security;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    role: Role,
+    launcher: Launcher,
     #[command(flatten)]
     logging: Logging,
     /// Listen beyond loopback without TLS. Whoever reaches this node can then read and change all
@@ -31,7 +32,7 @@ pub struct Args {
 }
 
 #[derive(Debug, clap::Subcommand)]
-enum Role {
+enum Launcher {
     Anchor(anchor::Args),
     Controller(controller::Args),
     Journal(journal::Args),
@@ -52,14 +53,15 @@ impl Args {
         // Heaps and journals hold private conversations. The servers that we become inherit this.
         umask(Mode::RWXG | Mode::RWXO);
         let security = &Security::load(cluster.certs(), self.insecure)?;
-        match self.role {
-            Role::Anchor(args) => args.run(security),
-            Role::Controller(args) => args.run(security, cluster.token()),
-            Role::Journal(args) => args.run(security),
-            Role::Executor(args) => args.run(security),
-            Role::Metadata(args) => args.run(security),
-            Role::Store(args) => args.run(security),
-            Role::Exporter(args) => args.run(security),
+        let acting_as = |role| security.check_role(role).map(|()| security);
+        match self.launcher {
+            Launcher::Anchor(args) => args.run(acting_as(Role::Anchor)?),
+            Launcher::Controller(args) => args.run(acting_as(Role::Controller)?, cluster.token()),
+            Launcher::Journal(args) => args.run(acting_as(Role::Journal)?),
+            Launcher::Executor(args) => args.run(acting_as(Role::Executor)?),
+            Launcher::Metadata(args) => args.run(acting_as(Role::Metadata)?),
+            Launcher::Store(args) => args.run(acting_as(Role::Store)?),
+            Launcher::Exporter(args) => args.run(security),
         }
     }
 }

@@ -6,8 +6,8 @@ use std::{env, io};
 
 use anyhow::Context;
 
-use super::flags::{Identity, public_address};
-use crate::metrics::{Metrics, Server};
+use super::flags::{Identity, join_address};
+use crate::metrics::{Exporter, Server};
 use crate::report::failure;
 use crate::security::Security;
 use crate::servers;
@@ -22,7 +22,7 @@ pub struct Args {
     #[command(flatten)]
     identity: Identity,
     #[command(flatten)]
-    metrics: Metrics,
+    exporter: Exporter,
     /// Where to serve S3
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -44,8 +44,9 @@ impl Args {
         }
         let mut server = servers::s3()?;
         let dir = self.identity.create_dir()?;
-        let address = public_address(self.listen, self.advertise.as_deref());
-        self.metrics.export(&Server::Store { address }, &dir, security)?;
+        let host = self.advertise.unwrap_or_else(|| self.listen.ip().to_string());
+        let address = join_address(&host, self.listen.port());
+        self.exporter.start(&Server::Store { address }, self.listen, &dir, security)?;
         let buckets = dir.join("buckets");
         let create = || -> io::Result<()> {
             fs::create_dir_all(buckets.join(BUCKET))?;

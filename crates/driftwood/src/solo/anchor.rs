@@ -55,8 +55,12 @@ impl OwnAnchor {
         let url_key = UrlKey(Secret(format!("{:032x}", rand::random::<u128>())));
         let url = Some(format!("{}/{}", anchor.url(), url_key.credential(spec.id)));
         let socket = Tcp.connect(anchor.link_address()).await.context(LINK_BROKE)?;
-        let settings =
-            AnchorSettings { url_key, secrets, executors: vec![executor], drain_within_ms: None };
+        let settings = AnchorSettings {
+            url_key,
+            secrets,
+            executors: vec![executor],
+            ..AnchorSettings::default()
+        };
         let (stop, stopped) = oneshot::channel();
         let served = tokio::spawn(anchor.serve_alone(settings, async { _ = stopped.await }));
         // It refuses every link until it has adopted its settings.

@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use driftwood::cluster_file::Role;
+use driftwood_lab::wait;
 
 use crate::courier::{Courier, PLAIN_REQUEST, server};
 use crate::{cluster, file_of};
@@ -37,8 +38,9 @@ fn a_rule_whose_name_resolves_to_one_of_the_clusters_own_ports_leads_nowhere() -
     let file = file_of(&cluster)?;
     let private =
         file.nodes.iter().flat_map(|it| &it.ports[usize::from(it.role == Role::Anchor)..]);
-    let private: Vec<_> = private.map(|port| format!("localhost:{port}")).collect();
-    assert_eq!(private.len(), 30);
+    let mut private: Vec<_> = private.map(|port| format!("localhost:{port}")).collect();
+    private.extend(file.shared_api().map(|api| format!("localhost:{}", api.port())));
+    assert_eq!(private.len(), 31);
     let (ordinary, _heads) = server(OK.into())?;
     let rules =
         private.iter().chain([&ordinary]).map(|to| format!("[[egress]]\nto = 'tcp://{to}'\n"));
@@ -46,10 +48,19 @@ fn a_rule_whose_name_resolves_to_one_of_the_clusters_own_ports_leads_nowhere() -
 
     assert!(courier.send_to(&ordinary)?.starts_with("HTTP/1.1 204"));
     for address in private {
-        assert!(!courier.send_to(&address)?.contains("200 OK"));
-        // Most of them would not have answered HTTP anyway.
-        let log = fs::read_to_string(cluster.dir().join("logs/anchor-0.log"))?;
-        assert!(log.contains(&format!("refusing to dial {address}:")), "{address} was dialled");
+        // No flag names them: the anchor has to learn each. Most would not answer HTTP anyway.
+        wait::until(&format!("{address} to be refused"), || {
+            courier.send_to(&address)?;
+            let log = fs::read_to_string(cluster.dir().join("logs/anchor-0.log"))?;
+            Ok(log.contains(&format!("refusing to dial {address}:")))
+        })?;
     }
+
+    // A new anchor knows them from its first moment.
+    cluster.kill_all(&["anchor-0", "controller-1"])?;
+    cluster.restart("anchor-0")?;
+    let executor = file.with_role(Role::Executor).next().expect("there are three");
+    assert!(!courier.send_to(&format!("localhost:{}", executor.ports[0]))?.contains("HTTP"));
+    assert!(courier.send_to(&ordinary)?.starts_with("HTTP/1.1 204"));
     Ok(())
 }

@@ -7,12 +7,17 @@ use driftwood::cluster_file::{ClusterFile, Role};
 use driftwood::commands::block_on;
 use driftwood::probe;
 use driftwood_bookkeeper::transport;
-use driftwood_lab::{Client, Cluster, Load, Workload, wait};
-use driftwood_net::{MutualTls, Network, Tcp};
-use driftwood_tls::{Authority, Connector, Credentials};
+use driftwood_lab::{Client, Cluster, Load, Workload, guest, wait};
+use driftwood_net::{Encoding, MutualTls, Network, Tcp, channel};
+use driftwood_protocol::Boot;
+use driftwood_protocol::link::{ToAnchor, VERSION};
+use driftwood_tls::{Authority, Connector, Credentials, Roles};
+use rustls::{ClientConnection, StreamOwned};
+use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tungstenite::Message;
 
 use crate::courier::{Courier, PLAIN_REQUEST, server};
 use crate::{DRIFTWOOD, cluster, file_of, restart_with};
@@ -46,7 +51,7 @@ fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Res
     let (file, member) = (file_of(&cluster)?, credentials(&cluster)?);
     let foreign = tempfile::tempdir()?;
     let forged = foreign.path().join("node");
-    Authority::open(foreign.path())?.issue(&["127.0.0.1"], &forged)?;
+    Authority::open(foreign.path())?.issue(&["127.0.0.1"], Roles::ALL, &forged)?;
     // It believes the cluster, so that any refusal is the cluster's.
     std::fs::copy(member.authority_file(), forged.join("ca.pem"))?;
     let impostor = Credentials::load(&forged)?;
@@ -103,6 +108,128 @@ fn an_anchor_with_a_certificate_serves_users_over_tls_only() -> Result<()> {
     assert!(courier.url.starts_with("wss://"), "{}", courier.url);
     assert!(courier.send_over(&MutualTls(member), &address)?.starts_with("HTTP/1.1 204"));
     assert!(!courier.send_to(&address)?.contains("HTTP"));
+    Ok(())
+}
+
+#[test]
+fn a_websocket_over_tls_outlives_a_move_and_its_executor() -> Result<()> {
+    let cluster = cluster().tls(true).up()?;
+    let member = credentials(&cluster)?;
+    let pem = member.identity_file().display().to_string();
+    restart_with(&cluster, &[("DRIFTWOOD_USER_CERT", &pem), ("DRIFTWOOD_USER_KEY", &pem)])?;
+    let module = guest::build_wasm("crates/lab/probe")?;
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}"))?;
+    let url = &cluster.start("probe", "a", &[])?.urls["anchor-0"];
+
+    let address = url.strip_prefix("wss://").and_then(|rest| rest.split('/').next());
+    let stream = std::net::TcpStream::connect(address.context("it is not wss://")?)?;
+    stream.set_read_timeout(Some(wait::PATIENCE))?;
+    let user = Connector::trusting(member.dir())?.config();
+    let stream = StreamOwned::new(ClientConnection::new(user, "127.0.0.1".try_into()?)?, stream);
+    let (mut socket, _) = tungstenite::client(url, stream)?;
+    let mut count = || {
+        socket.send(Message::text("count"))?;
+        anyhow::Ok(socket.read()?.into_text()?.to_string())
+    };
+    assert_eq!(count()?, "1");
+    cluster.migrate("a", None)?;
+    assert_eq!(count()?, "2");
+    cluster.kill(&cluster.executor_of("a")?)?;
+    assert_eq!(count()?, "3");
+
+    // The end of the anchor must not look like the end of the conversation.
+    cluster.kill("anchor-0")?;
+    assert!(!matches!(socket.read(), Ok(_) | Err(tungstenite::Error::ConnectionClosed)));
+    Ok(())
+}
+
+#[test]
+fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<()> {
+    let cluster = cluster().replicated(true).tls(true).up()?;
+    let file = file_of(&cluster)?;
+    let key_of = |node: &str| Credentials::load(&cluster.dir().join("certs").join(node));
+    let (anchor, executor) = (key_of("anchor-0")?, key_of("executor-0")?);
+    let hello = |role: &str| format!(r#"{{"name":"spy","rack":"r","boot":1,"role":{role}}}"#);
+    let as_executor = hello(r#""Executor""#);
+    let as_anchor = hello(r#"{"Anchor":{"link_address":"h:1","url":"ws://h:2"}}"#);
+    let as_controller = r#"{"follower":"spy"}"#;
+    let is_heard = async |key: &Credentials, greeting: &str| {
+        let mut is_heard = false;
+        for controller in file.with_role(Role::Controller) {
+            let socket = MutualTls(key.clone()).connect(&controller.address(1)).await?;
+            let (mut inbound, mut outbound) = channel(socket, Encoding::Json);
+            _ = outbound.send(&serde_json::from_str::<Value>(greeting)?).await;
+            is_heard |= inbound.recv::<Value>().await.is_ok();
+        }
+        anyhow::Ok(is_heard)
+    };
+
+    block_on(async {
+        assert!(is_heard(&anchor, &as_anchor).await? && is_heard(&executor, &as_executor).await?);
+        assert!(!is_heard(&anchor, &as_executor).await? && !is_heard(&executor, &as_anchor).await?);
+        assert!(!is_heard(&anchor, as_controller).await?);
+        assert!(!is_heard(&executor, as_controller).await?);
+        assert_stores_refuse(&file, &anchor).await?;
+
+        let link = file.with_role(Role::Anchor).next().context("no anchor")?.address(1);
+        let (mut inbound, mut outbound) =
+            channel(MutualTls(anchor.clone()).connect(&link).await?, Encoding::Compact);
+        outbound
+            .send(&ToAnchor::Hello { version: VERSION, executor: Boot(1), anchor: Boot(2) })
+            .await?;
+        assert!(inbound.recv::<()>().await.is_err());
+        Ok(())
+    })?;
+    let log = std::fs::read_to_string(cluster.dir().join("logs/anchor-0.log"))?;
+    assert!(log.contains("acts as executor: its certificate is for anchor"));
+    Ok(())
+}
+
+#[test]
+fn the_authority_is_replaced_under_load_and_a_key_that_was_left_behind_then_opens_nothing()
+-> Result<()> {
+    let cluster = cluster().replicated(true).tls(true).executors(2).up()?;
+    let (file, certs) = (file_of(&cluster)?, cluster.dir().join("certs"));
+    let run = |args: &[&str]| cluster.cli(&[&["certs", &certs.to_string_lossy()], args].concat());
+    run(&["stolen"])?;
+    run(&["--new-authority"])?;
+    restart_with(&cluster, &[])?;
+
+    // Half of the nodes change their keys, and work with the half that have not yet.
+    let load = Load::start(&cluster, Workload::light(2))?;
+    run(&["localhost,127.0.0.1"])?;
+    for node in &file.nodes {
+        run(&[&format!("{},127.0.0.1", node.name), "--role", &node.role.to_string()])?;
+    }
+    for node in ["metadata-0", "journal-0", "store-0", "controller-0", "executor-0"] {
+        cluster.kill(node)?;
+        cluster.restart(node)?;
+    }
+    cluster.migrate(&load.program(0), None)?;
+    load.wait_until_served()?;
+    load.finish()?;
+
+    assert_eq!(run(&["--revoke-old"])?.trim(), format!("{}/stolen is revoked", certs.display()));
+    restart_with(&cluster, &[])?;
+    let stolen = Credentials::load(&certs.join("stolen"))?;
+    block_on(async {
+        for controller in file.with_role(Role::Controller) {
+            assert!(is_rejected(stolen.connector(), &controller.address(1)).await?);
+        }
+        assert_stores_refuse(&file, &stolen).await
+    })
+}
+
+async fn assert_stores_refuse(file: &ClusterFile, key: &Credentials) -> Result<()> {
+    for (role, port, address) in open_ports(file).await {
+        match (role, port) {
+            (Role::Journal, 0) => assert!(read_from_bookie(Some(key), &address).await.is_err()),
+            (Role::Metadata, 0..3) | (Role::Store, 0) => {
+                assert!(is_rejected(key.connector(), &address).await?, "{role} {port}");
+            }
+            _ => {}
+        }
+    }
     Ok(())
 }
 

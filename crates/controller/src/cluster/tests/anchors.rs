@@ -181,3 +181,17 @@ fn an_anchor_that_the_leader_cannot_reach_hears_of_an_ending_through_an_executor
         assert_eq!(world.node("e1").surroundings.retirements, errand);
     }
 }
+
+#[test]
+fn announced_ports_reach_anchors_outlive_a_leader_and_are_forgotten_once_nobody_repeats_them() {
+    let mut world = World::new(1, 1);
+    world.input(Input::Ports(vec!["gone:1".into(), "kept:2".into(), "no\"host:3".into()]));
+    assert_eq!(world.nodes["a0"].settings.reserved, ["gone:1", "kept:2"]);
+    world.elect();
+    world.input(Input::Ports(vec!["kept:2".into()]));
+    world.boot("a2", "r0");
+    assert_eq!(world.nodes["a2"].settings.reserved, ["gone:1", "kept:2"]);
+    world.now += secs(3_600);
+    world.input(Input::Ports(vec!["kept:2".into()]));
+    assert_eq!(world.nodes["a2"].settings.reserved, ["kept:2"]);
+}

@@ -20,7 +20,7 @@ use tracing::{info, warn};
 use self::disk::Disk;
 use super::flags::Identity;
 use crate::commands::block_on;
-use crate::metrics::{Metrics, Server};
+use crate::metrics::{Exporter, Server};
 use crate::report::failure;
 use crate::security::Security;
 use crate::{room, servers};
@@ -33,7 +33,7 @@ pub struct Args {
     #[command(flatten)]
     identity: Identity,
     #[command(flatten)]
-    metrics: Metrics,
+    exporter: Exporter,
     /// Where to serve executors and controllers
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -71,7 +71,7 @@ impl Args {
             .with_context(|| format!("cannot listen on {}", self.listen))?;
         let address = format!("{host}:{}", self.listen.port());
         let server = Server::Journal { address: address.clone(), catalog: ensemble.to_owned() };
-        self.metrics.export(&server, &dir, security)?;
+        self.exporter.start(&server, self.listen, &dir, security)?;
         block_on(self.enrol(&catalog, &address, &dir))
             .with_context(|| format!("cannot start BookKeeper in {}", dir.display()))?;
         config::apply(&mut java, &self, &host, &catalog, security.tls(), &dir)?;

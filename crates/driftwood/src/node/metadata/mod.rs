@@ -24,7 +24,7 @@ pub use self::mode::mode;
 use self::witness::Witness;
 use super::flags::Identity;
 use crate::commands::block_on;
-use crate::metrics::{Metrics, Server};
+use crate::metrics::{Exporter, Server};
 use crate::security::Security;
 use crate::{room, servers};
 
@@ -34,7 +34,7 @@ pub struct Args {
     #[command(flatten)]
     identity: Identity,
     #[command(flatten)]
-    metrics: Metrics,
+    exporter: Exporter,
     /// Where to serve clients; the next two ports are used among the three servers
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -65,7 +65,12 @@ impl Args {
         security.check_listener(&ensemble.own())?;
         let mut java = servers::java()?;
         let dir = self.identity.create_dir()?;
-        self.metrics.export(&Server::Metadata { address: ensemble.own() }, &dir, security)?;
+        self.exporter.start(
+            &Server::Metadata { address: ensemble.own() },
+            self.listen,
+            &dir,
+            security,
+        )?;
         room::wait(&dir)?;
         block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;

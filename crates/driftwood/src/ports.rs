@@ -1,0 +1,124 @@
+//! Tells the leading controller which ports are the cluster's own, so that anchors hear of them.
+
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_bookkeeper::{Catalog, ZooKeeper};
+use driftwood_controller::{Handle, Leadership};
+use driftwood_net::Network;
+use futures::future::select_ok;
+use tokio::time::sleep;
+use url::Url;
+
+use crate::node::flags::{Stores, join_address};
+use crate::security::Security;
+
+const REPEAT_EVERY: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// Every way to write the address of a listener on `listen`, a `host:port`.
+///
+/// A wildcard answers at each of the machine's addresses. On a machine with no name in the cluster,
+/// it is written `*:port`, which keeps the list short however many executors there are.
+pub fn spellings(listen: &str, advertise: Option<&str>) -> Vec<String> {
+    let Some((host, port)) = listen.rsplit_once(':') else { return Vec::new() };
+    let Ok(port) = port.parse() else { return Vec::new() };
+    let is_wildcard =
+        host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
+    let hosts = match advertise {
+        _ if !is_wildcard => vec![host.to_owned()],
+        None => vec!["*".to_owned()],
+        Some(_) => {
+            let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+            interfaces.filter(|it| !it.is_loopback()).map(|it| it.ip().to_string()).collect()
+        }
+    };
+    hosts.iter().map(String::as_str).chain(advertise).map(|host| join_address(host, port)).collect()
+}
+
+/// Keeps announcing `ports`, if there are any, to whichever of `controllers` leads.
+pub fn announce(network: Arc<dyn Network>, controllers: Vec<String>, ports: Vec<String>) {
+    if ports.is_empty() || controllers.is_empty() {
+        return;
+    }
+    tokio::spawn(async move {
+        loop {
+            let tell = |to| Box::pin(driftwood_controller::announce(&*network, to, &ports));
+            let is_heard =
+                select_ok(controllers.iter().map(String::as_str).map(tell)).await.is_ok();
+            sleep(if is_heard { REPEAT_EVERY } else { RETRY_PAUSE }).await;
+        }
+    });
+}
+
+/// A controller's announcements: its `own` ports, and the stores', which may not speak for
+/// themselves. `control_address` is where it leads, when it does.
+pub async fn announce_with_stores(
+    (controller, control_address): (Handle, String),
+    own: Vec<String>,
+    stores: &Stores,
+    security: &Security,
+) -> Infallible {
+    let catalog = stores.journal.strip_prefix("bk://").and_then(ZooKeeper::new);
+    let catalog = catalog.map(|catalog| catalog.with_tls(security.tls()));
+    let (known, network) = ([own, named_by(stores)].concat(), security.network());
+    loop {
+        let mut ports = known.clone();
+        if let Some(catalog) = &catalog {
+            ports.extend(catalog.bookies().await.into_iter().flatten().map(|it| it.address));
+        }
+        let leader = match &*controller.leadership().borrow() {
+            Leadership::Following { control_address, .. } => control_address.clone(),
+            Leadership::Leading(_) | Leadership::Unknown => control_address.clone(),
+        };
+        let is_heard = driftwood_controller::announce(&*network, &leader, &ports).await.is_ok();
+        sleep(if is_heard { REPEAT_EVERY } else { RETRY_PAUSE }).await;
+    }
+}
+
+/// The ports that the stores' URLs give away.
+fn named_by(stores: &Stores) -> Vec<String> {
+    let ensembles = [stores.metadata.strip_prefix("zk://"), stores.journal.strip_prefix("bk://")];
+    let servers = ensembles.into_iter().flatten().flat_map(|servers| servers.split(','));
+    let mut ports = Vec::new();
+    for (host, port) in servers.filter_map(|server| server.rsplit_once(':')) {
+        // A metadata node uses the next two as well.
+        let own = port.parse::<u16>().into_iter().flat_map(|port| port..=port.saturating_add(2));
+        ports.extend(own.map(|port| join_address(host, port)));
+    }
+    ports.extend(endpoint(&stores.store));
+    ports
+}
+
+/// An endpoint on port 80 or 443 is left out: it may share its address with half the web.
+fn endpoint(store: &str) -> Option<String> {
+    let store = Url::parse(store).ok()?;
+    let endpoint = Url::parse(&store.query_pairs().find(|(name, _)| name == "endpoint")?.1).ok()?;
+    Some(join_address(endpoint.host_str()?, endpoint.port()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stores_urls_give_away_their_ports_but_a_public_bucket_reserves_none() {
+        let ports = |store: &str| {
+            let [metadata, journal] = ["zk://[::1]:10", "bk://m:20"].map(String::from);
+            named_by(&Stores { metadata, journal, store: store.into() }).join(" ")
+        };
+        let zookeepers = "[::1]:10 [::1]:11 [::1]:12 m:20 m:21 m:22";
+        assert_eq!(ports("s3://b?endpoint=https://s:9000"), format!("{zookeepers} s:9000"));
+        assert_eq!(ports("s3://b?endpoint=https://storage.example"), zookeepers);
+    }
+
+    #[test]
+    fn a_wildcard_is_spelt_as_the_machine_or_as_every_host() {
+        assert_eq!(spellings("10.0.0.1:7", Some("c1")), ["10.0.0.1:7", "c1:7"]);
+        assert_eq!(spellings("[::]:7", None), ["*:7"]);
+        let named = spellings("0.0.0.0:7", Some("c1"));
+        assert!(named.contains(&"c1:7".into()) && !named.contains(&"*:7".into()));
+    }
+}
