@@ -9,9 +9,15 @@ trouble is that the ends are rustls, Netty with BoringSSL, the JDK and Go.
 A machine gets `ca.pem`, and a `node.pem` that holds its key and its certificate. All four libraries
 read that as it is, so there are no keystores and no passwords.
 
-Certificates could carry roles, so that an executor could not pose as an anchor. We left that out:
-an executor already needs to write to all three stores, ZooKeeper would need access lists to make
-roles mean anything, and a machine often plays several. [SECURITY.md](../SECURITY.md) says so.
+At first certificates carried no role, since ZooKeeper would need access lists to make one mean anything.
+But the key most likely to be stolen is an anchor's, and an anchor needs no store. So a certificate for that
+role alone is marked as good for servers only. Netty, the JDK and Go all refuse such a client without being
+told to, and our own ports make an exception. Roles themselves are names under `.invalid`, which rustls can
+check with no parser of ours; a certificate with none has them all, so the old ones still work.
+
+Revocation lists would have had to be taught to three servers that are not ours. All of them already read a
+file of several authorities, so a key is revoked by replacing the authority. Successive authorities have
+different names, because ZooKeeper files the ones that it trusts by name.
 
 The API is the one port that does not demand a certificate. An operator's would be signed by the same
 authority, and so would open ZooKeeper too; and a browser could not show the dashboard without one.
@@ -47,9 +53,10 @@ or network is the usual case here. So an anchor is given a list of ports, resolv
 compares, and dials the addresses that it compared. On one machine, `localhost`, `0.0.0.0`,
 `2130706433` and `::ffff:127.0.0.1` all count as the same host.
 
-The controller could gather that list, but a new anchor would be unguarded until it arrived, and no one
-node knows every bookie, follower and link. A flag has no such moment. Its price is that an operator can
-forget a port, which matters only under `--insecure`.
+The list was first a flag, and an operator could forget a port. Now each node announces its own to the
+leader, which adds the stores', saves the list, and puts it in an anchor's settings. An anchor admits no
+executor before its first settings, so it is never unguarded. The ports are not part of a node's `Hello`,
+because a controller compares that with the stored one, and an older controller would have stored it short.
 
 ## What it costs
 
