@@ -17,7 +17,7 @@ use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tungstenite::Message;
+use tungstenite::{ClientRequestBuilder, Message};
 
 use crate::courier::{Courier, PLAIN_REQUEST, server};
 use crate::{DRIFTWOOD, cluster, file_of, restart_with};
@@ -126,7 +126,8 @@ fn a_websocket_over_tls_outlives_a_move_and_its_executor() -> Result<()> {
     stream.set_read_timeout(Some(wait::PATIENCE))?;
     let user = Connector::trusting(member.dir())?.config();
     let stream = StreamOwned::new(ClientConnection::new(user, "127.0.0.1".try_into()?)?, stream);
-    let (mut socket, _) = tungstenite::client(url, stream)?;
+    let upgrade = ClientRequestBuilder::new(url.parse()?).with_sub_protocol("obey");
+    let (mut socket, _) = tungstenite::client(upgrade, stream)?;
     let mut count = || {
         socket.send(Message::text("count"))?;
         anyhow::Ok(socket.read()?.into_text()?.to_string())
@@ -199,7 +200,7 @@ fn the_authority_is_replaced_under_load_and_a_key_that_was_left_behind_then_open
     let load = Load::start(&cluster, Workload::light(2))?;
     run(&["localhost,127.0.0.1"])?;
     for node in &file.nodes {
-        run(&[&format!("{},127.0.0.1", node.name), "--role", &node.role.to_string()])?;
+        run(&[&format!("{},localhost,127.0.0.1", node.name), "--role", &node.role.to_string()])?;
     }
     for node in ["metadata-0", "journal-0", "store-0", "controller-0", "executor-0"] {
         cluster.kill(node)?;
