@@ -19,7 +19,7 @@ lint:
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 test: lint deps componentizers browser
-	cargo test --workspace --locked
+	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked
 
 # The servers that `driftwood up --replicated` starts.
 deps: jars .deps/driftwood-s3
