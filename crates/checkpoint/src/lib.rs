@@ -5,6 +5,7 @@
 
 mod backend;
 mod cache;
+#[cfg(feature = "contract")]
 pub mod contract;
 mod disk;
 mod inventory;

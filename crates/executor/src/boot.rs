@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_journal::LogWriter;
 use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals};
+use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals, millis};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval};
@@ -22,7 +22,7 @@ use crate::monitor::Probe;
 use crate::services::{News, Services};
 use crate::shelf::Shelf;
 use crate::slicer::Slicer;
-use crate::supervisor::{Supervisor, TICK, millis};
+use crate::supervisor::{Supervisor, TICK};
 
 const ORDERS_QUEUED_MAX: usize = 256;
 const STORE_CALLS_MAX: usize = 6;

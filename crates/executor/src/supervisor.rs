@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::Network;
-use driftwood_protocol::control::{AnchorContact, Assignment, Incarnation, Order, Report, Vitals};
+use driftwood_protocol::control::{
+    AnchorContact, Assignment, Incarnation, Order, Report, Vitals, millis,
+};
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::{Boot, ModuleHash, Offset, ProgramId};
 use futures::FutureExt;
@@ -315,10 +317,6 @@ impl Supervisor {
     fn now(&self) -> Duration {
         self.services.clock.uptime()
     }
-}
-
-pub fn millis(duration: Duration) -> u64 {
-    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
 }
 
 fn spawn<T: Send + 'static>(

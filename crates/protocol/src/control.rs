@@ -22,6 +22,11 @@ use crate::{
 /// How often each end of a control connection shows that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 
+/// A duration as messages and records carry it.
+pub fn millis(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
+}
+
 /// The first message on a control connection. A controller that does not lead just hangs up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

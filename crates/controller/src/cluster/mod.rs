@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report, Role};
-use driftwood_protocol::control::{Secret, UrlKey};
+use driftwood_protocol::control::{Secret, UrlKey, millis};
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -336,10 +336,6 @@ impl Cluster {
     fn since(&self, earlier: Duration) -> Duration {
         self.now.saturating_sub(earlier)
     }
-}
-
-fn millis(duration: Duration) -> u64 {
-    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
 }
 
 /// Lowers a count, and forgets it at zero. Returns whether it did.

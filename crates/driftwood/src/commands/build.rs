@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use super::client::spinner;
+use super::print::spinner;
 use crate::project;
 
 /// Turn a Go, Python or TypeScript project into the module that its driftwood.toml names

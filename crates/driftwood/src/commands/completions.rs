@@ -4,7 +4,7 @@ use clap::CommandFactory;
 use clap_complete::Shell;
 
 use super::Cli;
-use super::client::emit;
+use super::print::emit;
 
 /// Print a script that completes commands and flags: source <(driftwood completions bash)
 #[derive(Debug, clap::Args)]

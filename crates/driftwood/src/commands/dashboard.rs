@@ -1,6 +1,6 @@
 //! `driftwood dashboard`.
 
-use super::client::emit;
+use super::print::emit;
 use crate::discovery::Discovery;
 
 /// The token goes in the fragment, which a browser sends to no server.

@@ -7,6 +7,7 @@ mod completions;
 mod dashboard;
 mod down;
 mod new;
+mod print;
 mod replay;
 mod run;
 mod up;
@@ -67,6 +68,13 @@ impl Cli {
 /// Runs a command that has I/O to wait for, on this thread alone.
 pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// Reads the value of an `--env`.
+fn assignment(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) =
+        text.split_once('=').filter(|(key, _)| !key.is_empty()).ok_or("write it as KEY=VALUE")?;
+    Ok((key.into(), value.into()))
 }
 
 #[cfg(test)]

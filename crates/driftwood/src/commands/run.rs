@@ -10,6 +10,8 @@ use driftwood_protocol::control::Secret;
 use driftwood_protocol::{EgressRule, Retry, Spec, Target};
 use driftwood_runtime::Program;
 
+use super::assignment;
+use crate::project;
 use crate::report::Help;
 use crate::solo::recording::Recorder;
 use crate::solo::{self, OwnAnchor, compile};
@@ -86,30 +88,17 @@ impl Args {
 
     /// With paths that work from here.
     fn manifest(&self) -> anyhow::Result<Manifest> {
-        let path = self.file.display();
         if self.file.extension().is_none_or(|extension| extension != "toml") {
             let name = self.file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
             let (files, args, journal, env, egress) = Default::default();
             let (module, memory_bytes) = (self.file.clone(), 4 << 30);
             return Ok(Manifest { name, module, files, args, memory_bytes, journal, env, egress });
         }
-        let text =
-            std::fs::read_to_string(&self.file).with_context(|| format!("cannot read {path}"))?;
-        let mut manifest: Manifest = text.parse().with_context(|| path.to_string())?;
-        let dir = self.file.parent().unwrap_or(&self.file);
-        manifest.module = dir.join(manifest.module);
-        manifest.files = manifest.files.map(|files| dir.join(files));
-        Ok(manifest)
+        Ok(project::read_manifest(&self.file)?.1)
     }
 }
 
 fn secret(name: &str) -> anyhow::Result<(String, Secret)> {
     let value = std::env::var(name).with_context(|| format!("cannot read the secret {name}"));
     Ok((name.into(), Secret(value.help(format!("export {name}=..."))?)))
-}
-
-fn assignment(text: &str) -> Result<(String, String), &'static str> {
-    let (key, value) =
-        text.split_once('=').filter(|(key, _)| !key.is_empty()).ok_or("write it as KEY=VALUE")?;
-    Ok((key.into(), value.into()))
 }

@@ -8,7 +8,7 @@ use clap::builder::RangedU64ValueParser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
-use super::client::{counted, spinner};
+use super::print::{counted, spinner};
 use crate::cluster_file::{ClusterFile, Node};
 use crate::discovery::Discovery;
 use crate::local::{self, Lifetime, Locked, Shape, Started, State};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use driftwood_checkpoint::Cache;
 use driftwood_executor::{Computer, Executor, Monitor, Pace};
+use driftwood_protocol::control::millis;
 use driftwood_runtime::Engine;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -32,10 +33,10 @@ pub struct Args {
     cache_gib: u32,
     /// Checkpoint a program at the latest this long after it has changed
     #[arg(long, env = "DRIFTWOOD_CHECKPOINT_AFTER_MS", default_value_t = millis(Pace::default().tail_age))]
-    checkpoint_after_ms: u32,
+    checkpoint_after_ms: u64,
     /// Put a program to sleep once it has been idle this long
     #[arg(long, env = "DRIFTWOOD_SLEEP_AFTER_MS", default_value_t = millis(Pace::default().sleep_after))]
-    sleep_after_ms: u32,
+    sleep_after_ms: u64,
     /// After SIGTERM, exit this much later even if programs remain; they then fail over
     #[arg(long, env = "DRIFTWOOD_LEAVE_WITHIN_S", default_value_t = 60)]
     leave_within_s: u32,
@@ -50,7 +51,7 @@ impl Args {
     async fn serve(self, security: &Security) -> anyhow::Result<()> {
         let machine = Arc::new(Computer::new().context("cannot start the executor's threads")?);
         let dir = self.identity.create_dir()?;
-        let tail_age = Duration::from_millis(self.checkpoint_after_ms.into());
+        let tail_age = Duration::from_millis(self.checkpoint_after_ms);
         let executor = Executor {
             name: self.identity.name,
             rack: self.identity.rack,
@@ -59,7 +60,7 @@ impl Args {
             pace: Pace {
                 tail_age,
                 checkpoint_gap: Pace::default().checkpoint_gap.min(tail_age),
-                sleep_after: Duration::from_millis(self.sleep_after_ms.into()),
+                sleep_after: Duration::from_millis(self.sleep_after_ms),
                 ..Pace::default()
             },
             engine: Engine::new(),
@@ -89,8 +90,4 @@ impl Args {
             () = deadline => anyhow::bail!("programs could not be moved away in time; they will fail over"),
         }
     }
-}
-
-fn millis(duration: Duration) -> u32 {
-    u32::try_from(duration.as_millis()).unwrap_or(u32::MAX)
 }

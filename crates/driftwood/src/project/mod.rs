@@ -58,14 +58,22 @@ pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
     Ok(name)
 }
 
+/// The manifest at or in `path`: its text, and what it says, with paths that work from here.
+pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
+    let path = if path.is_dir() { path.join(MANIFEST) } else { path.to_owned() };
+    let text = fs::read_to_string(&path)
+        .with_context(|| format!("cannot read {}", path.display()))
+        .help("`driftwood new` starts a project")?;
+    let mut manifest: Manifest = text.parse().with_context(|| path.display().to_string())?;
+    let dir = path.with_file_name("");
+    manifest.module = dir.join(manifest.module);
+    manifest.files = manifest.files.map(|files| dir.join(files));
+    Ok((text, manifest))
+}
+
 /// Builds the project in `dir`, and returns the module's path, which its manifest gives.
 pub fn build(dir: &Path) -> anyhow::Result<PathBuf> {
-    let manifest = dir.join(MANIFEST);
-    let text = fs::read_to_string(&manifest)
-        .with_context(|| format!("cannot read {}", manifest.display()))
-        .help("`driftwood new` starts a project")?;
-    let Manifest { module, .. } = text.parse().with_context(|| manifest.display().to_string())?;
-    let module = dir.join(module);
+    let (_, Manifest { module, .. }) = read_manifest(dir)?;
     let Some((marker, language)) = MARKERS.into_iter().find(|(name, _)| dir.join(name).exists())
     else {
         let problem = format!("{} has no go.mod, main.py, main.ts or main.js", dir.display());

@@ -3,7 +3,7 @@
 use driftwood_controller::view::{Event, Failover};
 use driftwood_protocol::control::Recovery;
 
-use super::print::{self, ago};
+use crate::commands::print::{self, ago};
 
 pub fn text(events: &[Event]) -> String {
     let mut rows = Vec::new();

@@ -9,8 +9,8 @@ use indicatif::HumanBytes;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::print::{self, ago, counted, or_dash};
 use super::{events, programs};
+use crate::commands::print::{self, ago, counted, or_dash};
 
 /// A program that is stuck is the one most worth inspecting, so its executor is not waited for.
 const STREAMS_PATIENCE: Duration = Duration::from_secs(2);

@@ -6,7 +6,7 @@ use driftwood_controller::api::{Client, Console};
 use driftwood_controller::view::RefusalKind;
 use driftwood_protocol::Offset;
 
-use super::print::emit;
+use crate::commands::print::emit;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 

@@ -5,14 +5,12 @@ mod events;
 mod inspect;
 mod logs;
 mod nodes;
-mod print;
 mod programs;
 mod secret;
 
 use std::path::PathBuf;
 
-use self::print::Format;
-pub use self::print::{counted, emit, spinner};
+use super::print::Format;
 use crate::discovery::Discovery;
 
 #[derive(Debug, clap::Subcommand)]
@@ -61,7 +59,7 @@ impl Command {
     pub async fn run(self, cluster: &Discovery) -> anyhow::Result<()> {
         let client = &cluster.endpoints()?.client();
         match self {
-            Self::Deploy { manifest, format } => deploy::run(client, manifest, format).await,
+            Self::Deploy { manifest, format } => deploy::run(client, &manifest, format).await,
             Self::Start(args) => args.run(client).await,
             Self::Ps(format) => format.print(&client.programs().await?, |it| programs::table(it)),
             Self::Inspect(it) => inspect::run(client, it).await,

@@ -7,7 +7,7 @@ use driftwood_controller::api::Client;
 use driftwood_controller::view::{self, NodeRole, NodeView, StatusView};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::print::{self, emit, or_dash};
+use crate::commands::print::{self, emit, or_dash};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 

@@ -4,7 +4,8 @@ use driftwood_controller::api::Client;
 use driftwood_controller::view::{self, ProgramView};
 use driftwood_protocol::control::Outcome;
 
-use super::print::{self, Format, or_dash};
+use crate::commands::assignment;
+use crate::commands::print::{self, Format, or_dash, spinner};
 
 #[derive(Debug, clap::Args)]
 pub struct Named {
@@ -23,22 +24,20 @@ pub struct Start {
     #[arg(long)]
     name: String,
     /// Set a variable, over those in the manifest
-    #[arg(long, value_name = "KEY=VALUE", value_parser = variable)]
+    #[arg(long, value_name = "KEY=VALUE", value_parser = assignment)]
     env: Vec<(String, String)>,
     #[command(flatten)]
     format: Format,
-}
-
-fn variable(text: &str) -> Result<(String, String), &'static str> {
-    let (key, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
-    Ok((key.to_owned(), value.to_owned()))
 }
 
 impl Start {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let Self { app, name, env, format } = self;
         let start = view::Start { app, name, env: env.into_iter().collect(), request: None };
-        format.print(&client.start(start).await?, |program| {
+        let progress = spinner(format!("starting {}", start.name));
+        let program = client.start(start).await;
+        drop(progress);
+        format.print(&program?, |program| {
             let urls = program.urls.iter().filter(|_| program.outcome.is_none());
             let urls = urls.map(|(anchor, url)| [format!("  {anchor}"), url.clone()]);
             sentence(program) + &print::columns(urls)
@@ -58,7 +57,10 @@ pub struct Migrate {
 
 impl Migrate {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        self.program.format.print(&client.migrate(&self.program.name, self.to).await?, sentence)
+        let progress = spinner(format!("moving {}", self.program.name));
+        let program = client.migrate(&self.program.name, self.to).await;
+        drop(progress);
+        self.program.format.print(&program?, sentence)
     }
 }
 

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use anyhow::Context;
 use driftwood_controller::api::Client;
 
-use super::print::Format;
+use crate::commands::print::Format;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

@@ -11,7 +11,7 @@ use driftwood_protocol::{Lineage, ProgramId};
 use driftwood_runtime::Program;
 use futures::future::try_join_all;
 
-use crate::commands::client::spinner;
+use crate::commands::print::spinner;
 use crate::discovery::Discovery;
 use crate::report::Help;
 use crate::solo::{self, compile};
