@@ -92,6 +92,8 @@ impl Args {
         let journal = self.stores.open_journal(metadata.clone(), security)?;
         let store = self.stores.open_store(security)?;
 
+        // First, so that a controller whose own port is open can stand in for the others.
+        let shared = self.shared_listen.map(shared_port::join);
         let listener = security.listen_for_visitors(&self.listen).await?;
         let api_url = format!(
             "{}://{}:{}",
@@ -125,10 +127,8 @@ impl Args {
         let router =
             api::router(controller.handle(), stores, Arc::new(Compiler), access.clone(), &tls);
         let serve_shared = async {
-            let Some(address) = self.shared_listen else { return pending().await };
-            let port = shared_port::join(address).await;
-            let port = port.with_context(|| format!("cannot listen on {address}"))?;
-            let port = security.for_visitors(Box::new(port));
+            let Some(port) = shared else { return pending().await };
+            let port = security.for_visitors(Box::new(port.await.context("cannot share a port")?));
             match api::serve(port, router.clone(), access.clone()).await {}
         };
         let leader = (controller.handle(), controller.control_address());

@@ -24,18 +24,25 @@ use rustix::process::geteuid;
 use tokio::sync::oneshot;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
 const ATTEMPTS_PER_WARNING: u32 = 200;
 const ENVELOPE_BYTES: usize = rustix::cmsg_space!(ScmRights(2));
 
-/// Becomes a holder of the port. That takes as long as all present holders are paused.
-pub(super) async fn join(address: SocketAddr) -> io::Result<tokio::net::TcpListener> {
-    let (joined, port) = oneshot::channel();
-    thread::Builder::new().name("shared-port".into()).spawn(move || {
-        let holding = Holding::await_turn(address);
+/// Becomes a holder of the port before it returns, unless all present holders are paused. Then the
+/// future waits for one to resume or die.
+pub(super) fn join(
+    address: SocketAddr,
+) -> impl Future<Output = io::Result<tokio::net::TcpListener>> {
+    let (first_try, (joined, port)) = (Holding::acquire(address), oneshot::channel());
+    let holder = thread::Builder::new().name("shared-port".into()).spawn(move || {
+        let holding = first_try.unwrap_or_else(|_| Holding::await_turn(address));
         _ = joined.send(holding.port.try_clone());
         holding.hand_out()
-    })?;
-    tokio::net::TcpListener::from_std(port.await.map_err(io::Error::other)??)
+    });
+    async {
+        holder?;
+        tokio::net::TcpListener::from_std(port.await.map_err(io::Error::other)??)
+    }
 }
 
 struct Holding {
@@ -72,6 +79,7 @@ impl Holding {
 
     fn receive(holder: &UnixStream) -> io::Result<Self> {
         check_owner(holder)?;
+        holder.set_read_timeout(Some(HANDOVER_LIMIT))?;
         let mut space = [MaybeUninit::uninit(); ENVELOPE_BYTES];
         let mut envelope = RecvAncillaryBuffer::new(&mut space);
         recvmsg(holder, &mut [IoSliceMut::new(&mut [0])], &mut envelope, RecvFlags::CMSG_CLOEXEC)?;
@@ -85,8 +93,10 @@ impl Holding {
 
     fn hand_out(&self) -> ! {
         loop {
-            if self.door.accept().and_then(|(newcomer, _)| self.send(&newcomer)).is_err() {
-                thread::sleep(RETRY_PAUSE);
+            match self.door.accept() {
+                // One that has given up will call again.
+                Ok((newcomer, _)) => _ = self.send(&newcomer),
+                Err(_) => thread::sleep(RETRY_PAUSE),
             }
         }
     }
