@@ -58,6 +58,9 @@ leader, which adds the stores', saves the list, and puts it in an anchor's setti
 executor before its first settings, so it is never unguarded. The ports are not part of a node's `Hello`,
 because a controller compares that with the stored one, and an older controller would have stored it short.
 
+We followed the deployment guide by hand in thirteen network namespaces, each with a second address that no name
+leads to. The anchor refused all ten of the cluster's ports that we tried, eight of them by that second address.
+
 ## What it costs
 
 About 19 µs of CPU per event, or 9%, at 12,500 events a second on a shared 32-core VM; nearly half is in

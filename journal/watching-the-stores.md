@@ -27,3 +27,13 @@ process that watches, and there is none. `SO_REUSEPORT` survives a kill but not 
 on dealing connections to a stopped process. So the controllers of a local cluster hold one and the same
 socket, passed over a Unix socket, and whichever is running accepts. The gap that remains: a controller that
 starts while the only holder is paused cannot be handed the socket until that one resumes or dies.
+
+## Full disks
+
+Tried by hand on real file systems, since mounting one needs root and the tests must not.
+
+| What was filled | What happened | Once there was room |
+|---|---|---|
+| A bookie's 20 GB of ext4, to within 120 MB | It turned read-only, and also started so after a kill. | It took entries again. |
+| A bookie's 400 MB of tmpfs, to the last byte | It exited at its next write. Started again, the launcher waited. | It served. |
+| A ZooKeeper follower's, likewise | It did not exit, but dropped out and rejoined every 20–30 ms, and logged 17 MB in 40 s. | It served. |

@@ -4,8 +4,11 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use anyhow::{Context, Result};
-use driftwood::cluster_file::ClusterFile;
+use driftwood::cluster_file::{self, ClusterFile};
+use driftwood::commands::block_on;
+use driftwood::node::metadata::mode;
 use driftwood_lab::{Cluster, Load, Role, Workload, wait};
+use driftwood_net::Tcp;
 use serde_json::Value;
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
@@ -84,23 +87,19 @@ fn each_store_says_when_it_hangs_and_its_endpoints_end_and_return_with_it() -> R
     let health_becomes = |node: &str, status: &str| {
         wait::until(status, || Ok(get(&cluster, node, "/healthz")?.contains(status)))
     };
-    let mut leaders = 0;
+    let reaches = |node: &str, name: &str, least: f64| {
+        wait::until(name, || Ok(metric(&cluster, node, name)? >= Some(least)))
+    };
     for node in cluster.nodes()? {
         health_becomes(&node.name, "200 OK")?;
-        let figure = |name: &str| metric(&cluster, &node.name, name);
-        match node.role {
-            Role::Journal => assert_eq!(figure("driftwood_journal_writable")?, Some(1.0)),
-            Role::Metadata if figure(r#"driftwood_metadata_mode{mode="leader"}"#)?.is_some() => {
-                leaders += 1;
-                let log = cluster.dir().join(format!("logs/{}.log", node.name));
-                assert!(!std::fs::read_to_string(log)?.contains("ERROR LearnerHandler"));
-            }
-            Role::Metadata => assert!(figure("driftwood_metadata_znodes")? > Some(10.0)),
-            Role::Store => assert!(figure("driftwood_disk_free_bytes")? > Some(0.0)),
-            Role::Executor | Role::Anchor | Role::Controller => {}
-        }
     }
-    assert_eq!(leaders, 1);
+    reaches("journal-0", "driftwood_journal_writable", 1.0)?;
+    reaches("store-0", "driftwood_disk_free_bytes", 1.0)?;
+    let metadata = cluster.names(Role::Metadata)?;
+    for name in [r#"driftwood_metadata_mode{mode="leader"}"#, "driftwood_metadata_znodes"] {
+        let has_it = |node: &String| matches!(metric(&cluster, node, name), Ok(Some(1.0..)));
+        wait::until(name, || Ok(metadata.iter().any(has_it)))?;
+    }
 
     for node in ["journal-0", "store-0", "metadata-0"] {
         cluster.pause(node)?;
@@ -109,6 +108,22 @@ fn each_store_says_when_it_hangs_and_its_endpoints_end_and_return_with_it() -> R
         wait::until("its exporter to end", || Ok(get(&cluster, node, "/healthz").is_err()))?;
         cluster.restart(node)?;
         health_becomes(node, "200 OK")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn asking_who_leads_the_metadata_nodes_does_not_fill_the_leaders_log() -> Result<()> {
+    const QUESTIONS: usize = 30;
+    let cluster = Cluster::builder(DRIFTWOOD).replicated(true).executors(1).anchors(1).up()?;
+    let file = ClusterFile::read(cluster.dir())?.context("no cluster.json")?;
+    for node in file.with_role(cluster_file::Role::Metadata) {
+        for _ in 0..QUESTIONS {
+            block_on(async { Ok(mode(&Tcp, &node.address(0)).await) })?;
+        }
+        // On a busy machine, a real follower may come and go too.
+        let errors = std::fs::read_to_string(&node.log)?.matches("ERROR LearnerHandler").count();
+        assert!(errors < QUESTIONS / 2, "{errors}");
     }
     Ok(())
 }

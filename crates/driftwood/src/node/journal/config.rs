@@ -52,6 +52,8 @@ majorCompactionThreshold=0.5
 isThrottleByBytes=true
 compactionRateByBytes=20000000
 isForceGCAllowWhenNoSpace=true
+# It turns read-only if it sees the disk fill in time, and otherwise exits.
+diskCheckInterval=1000
 diskUsageThreshold=0.99
 diskUsageWarnThreshold=0.98
 diskUsageLwmThreshold=0.98
