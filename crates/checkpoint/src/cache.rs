@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard, Semaphore};
 
-use crate::disk::{CHECKSUM_BYTES, Copy, Disk};
+use crate::disk::{CHECKSUM_BYTES, Copy, Disk, Stamp};
 use crate::inventory::Inventory;
 use crate::trickle::trickle;
 use crate::{Error, Store};
@@ -18,12 +18,22 @@ const DOWNLOADS_MAX: usize = 2;
 
 /// Keeps objects near, so that a failover need not fetch them.
 ///
-/// A key must always name the same bytes. A copy is never trusted and never needed: a disk that is
+/// A key must always name the same bytes. A copy is never used unchecked and never needed: a disk that is
 /// full, broken or wiped only makes the cache miss.
 #[derive(Clone)]
 pub struct Cache {
     store: Store,
     local: Option<Arc<Local>>,
+}
+
+/// What is known about a copy's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// They were sound when they were downloaded. They are still in the page cache, and nothing has
+    /// written to their file.
+    Verified,
+    /// They may be anything.
+    Unknown,
 }
 
 struct Local {
@@ -83,41 +93,38 @@ impl Cache {
 
     /// Reads an object from disk, or else from the store. It leaves no new copy.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
-        match self.read(key, |key, copy| copy.is_intact(key).then_some(copy.object)).await {
+        let intact = |key: &str, copy: Copy| copy.is_intact(key).then_some(copy.object);
+        match self.read(&[key.to_owned()], intact).await.remove(0) {
             Some(object) => Ok(object),
             None => self.store.get(key).await,
         }
     }
 
-    /// Like [`Cache::get`], for an object with checksums of its own: `verify` stands in for the
-    /// cache's, which saves a pass over the bytes. It runs on a blocking thread, unless this is
-    /// [`Cache::none`]. A local copy that it refuses is discarded, so the inner error is always
-    /// about the store's.
-    pub async fn get_verified<T: Send + 'static, E: Send + 'static>(
+    /// The local copies of objects that have checksums of their own, which `open` checks in place of
+    /// the cache's, on a blocking thread. A copy that it refuses is discarded.
+    pub async fn open_copies<T: Send + 'static>(
         &self,
-        key: &str,
-        verify: fn(Bytes) -> Result<T, E>,
-    ) -> Result<Result<T, E>, Error> {
-        if let Some(verified) = self.read(key, move |_, copy| verify(copy.object).ok()).await {
-            return Ok(Ok(verified));
-        }
-        let object = self.store.get(key).await?;
-        Ok(match self.local {
-            Some(_) => blocking(move || verify(object)).await,
-            None => verify(object),
-        })
+        keys: &[String],
+        open: fn(Bytes, Trust) -> Option<T>,
+    ) -> Vec<Option<T>> {
+        self.read(keys, move |_, copy| open(copy.object, copy.trust)).await
     }
 
     /// Copies an object from the store to disk, unless it is there. Callers that ask at the same
     /// time share one download. It is unhurried, so that it delays nothing else on that disk.
-    pub async fn warm(&self, key: &str) -> Result<(), Error> {
+    ///
+    /// If `is_sound` says so, the copy is [`Trust::Verified`].
+    pub async fn warm(&self, key: &str, is_sound: fn(Bytes) -> bool) -> Result<(), Error> {
         let Some(local) = &self.local else { return Ok(()) };
         // Before the turn, which readers wait for.
         let _download = local.downloads.acquire().await;
         let turn = local.turn(key).await;
         if !local.on_disk(key, Local::holds).await {
             let object = self.store.get(key).await?;
-            local.on_disk(key, move |local, key| local.write(key, &object, turn)).await;
+            let write = move |local: &Local, key: &str| {
+                local.write(key, &object, is_sound(object.clone()), turn);
+            };
+            local.on_disk(key, write).await;
         }
         Ok(())
     }
@@ -126,7 +133,12 @@ impl Cache {
     pub async fn insert(&self, key: &str, object: Bytes) {
         let Some(local) = &self.local else { return };
         let turn = local.turn(key).await;
-        local.on_disk(key, move |local, key| local.write(key, &object, turn)).await;
+        local.on_disk(key, move |local, key| local.write(key, &object, false, turn)).await;
+    }
+
+    /// Takes no copy under `prefix` for [`Trust::Verified`] any more. Returns whether there was one.
+    pub fn distrust(&self, prefix: &str) -> bool {
+        self.local.as_ref().is_some_and(|local| local.inventory.lock().distrust(prefix))
     }
 
     /// Discards the copies whose keys start with `prefix`, except those in `keep`. Bytes already
@@ -139,19 +151,21 @@ impl Cache {
         }
     }
 
-    /// The local copy of `key`, if there is one that `accept` likes.
+    /// The local copy of each key, if there is one that `accept` likes. One thread reads them all: a
+    /// failover would otherwise start hundreds.
     async fn read<T: Send + 'static>(
         &self,
-        key: &str,
-        accept: impl FnOnce(&str, Copy) -> Option<T> + Send + 'static,
-    ) -> Option<T> {
-        let local = self.local.as_ref()?;
-        // A download that is under way will finish sooner than a new one.
-        drop(local.turn(key).await);
-        if !local.inventory.lock().touch(key) {
-            return None;
+        keys: &[String],
+        accept: impl Fn(&str, Copy) -> Option<T> + Send + 'static,
+    ) -> Vec<Option<T>> {
+        let Some(local) = self.local.clone() else { return keys.iter().map(|_| None).collect() };
+        let mut held = Vec::new();
+        for key in keys {
+            // A download that is under way will finish sooner than a new one.
+            drop(local.turn(key).await);
+            held.push(local.inventory.lock().touch(key).then(|| key.clone()));
         }
-        local.on_disk(key, |local, key| local.read(key, accept)).await
+        blocking(move || held.into_iter().map(|key| local.read(&key?, &accept)).collect()).await
     }
 }
 
@@ -178,7 +192,8 @@ impl Local {
     }
 
     fn read<T>(&self, key: &str, accept: impl FnOnce(&str, Copy) -> Option<T>) -> Option<T> {
-        let accepted = self.disk.read(key).ok().and_then(|copy| accept(key, copy));
+        let verified = self.inventory.lock().verified(key);
+        let accepted = self.disk.read(key, verified).ok().and_then(|copy| accept(key, copy));
         if accepted.is_none() {
             tracing::warn!(key, "a cached copy is damaged or gone; using the store's");
             self.discard(key);
@@ -197,7 +212,7 @@ impl Local {
     }
 
     /// Takes the turn, so that it lasts as long as the write even if the caller gives up.
-    fn write(&self, key: &str, object: &[u8], turn: OwnedMutexGuard<()>) {
+    fn write(&self, key: &str, object: &[u8], is_sound: bool, turn: OwnedMutexGuard<()>) {
         if !self.make_room(key, (object.len() + CHECKSUM_BYTES) as u64) {
             return;
         }
@@ -205,6 +220,7 @@ impl Local {
             // It was evicted meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),
             Ok(file) => {
+                self.inventory.lock().vouch(key, Stamp::of(&file).filter(|_| is_sound));
                 drop(turn);
                 trickle(&file);
             }

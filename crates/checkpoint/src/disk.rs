@@ -10,6 +10,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes};
@@ -17,19 +18,39 @@ use memmap2::{Advice, Mmap};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::Trust;
+
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 /// Dots are escaped, so only an unfinished file's name starts with one.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+/// Populating holds the lock on the address space, which every guest needs now and then.
+const POPULATE_BYTES: usize = 4 << 20;
 const UNFINISHED: &str = ".unfinished-";
 
 pub(crate) struct Disk {
     dir: PathBuf,
 }
 
-/// A file's contents, not yet verified.
+/// Changes whenever a file is written to or replaced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Stamp {
+    inode: u64,
+    bytes: u64,
+    changed_at: (i64, i64),
+}
+
+impl Stamp {
+    pub fn of(file: &File) -> Option<Self> {
+        let it = file.metadata().ok()?;
+        Some(Self { inode: it.ino(), bytes: it.len(), changed_at: (it.ctime(), it.ctime_nsec()) })
+    }
+}
+
+/// A file's contents.
 pub(crate) struct Copy {
     pub object: Bytes,
+    pub trust: Trust,
     checksum: u64,
 }
 
@@ -62,21 +83,21 @@ impl Disk {
     }
 
     /// Maps a file, so that reading it copies nothing and its memory is the kernel's to reclaim.
-    pub fn read(&self, key: &str) -> io::Result<Copy> {
+    /// `verified` is the file as it was when its bytes were known to be sound.
+    pub fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<Copy> {
         let file = File::open(self.path(key))?;
         // SAFETY: the directory is the cache's own, and a file in it is only ever unlinked or
         // renamed over, neither of which changes a mapping.
         let map = unsafe { Mmap::map(&file) }?;
-        // A read error met through a mapping is a SIGBUS, so meet it here instead. Kernels before
-        // 5.14 do not know this advice.
-        match map.advise(Advice::PopulateRead) {
-            Err(error) if error.kind() != io::ErrorKind::InvalidInput => return Err(error),
-            _ => {}
+        let is_same = verified.is_some() && verified == Stamp::of(&file);
+        let trust = if is_same && is_resident(&map) { Trust::Verified } else { Trust::Unknown };
+        if trust == Trust::Unknown {
+            populate(&map)?;
         }
         let length = map.len().checked_sub(CHECKSUM_BYTES).ok_or(io::ErrorKind::UnexpectedEof)?;
         let mut object = Bytes::from_owner(map);
         let checksum = object.split_off(length).get_u64_le();
-        Ok(Copy { object, checksum })
+        Ok(Copy { object, trust, checksum })
     }
 
     pub fn write(&self, key: &str, object: &[u8]) -> io::Result<File> {
@@ -99,6 +120,28 @@ impl Disk {
     fn path(&self, key: &str) -> PathBuf {
         self.dir.join(utf8_percent_encode(key, ESCAPED).to_string())
     }
+}
+
+/// Whether using `map` would read nothing from the disk.
+fn is_resident(map: &Mmap) -> bool {
+    // No page is smaller. If they are larger, the flags left over say "resident".
+    let mut flags = vec![1; map.len().div_ceil(4096)];
+    // SAFETY: the range is mapped, and there is a flag for each of its pages.
+    let result =
+        unsafe { libc::mincore(map.as_ptr().cast_mut().cast(), map.len(), flags.as_mut_ptr()) };
+    result == 0 && flags.iter().all(|flag| flag & 1 == 1)
+}
+
+/// A read error met through a mapping is a `SIGBUS`, so meet it here instead.
+fn populate(map: &Mmap) -> io::Result<()> {
+    (0..map.len()).step_by(POPULATE_BYTES).try_for_each(|offset| {
+        let bytes = POPULATE_BYTES.min(map.len() - offset);
+        match map.advise_range(Advice::PopulateRead, offset, bytes) {
+            // Kernels before 5.14 do not know this advice.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            result => result,
+        }
+    })
 }
 
 fn checksum(key: &str, object: &[u8]) -> u64 {

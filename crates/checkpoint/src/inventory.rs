@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use crate::disk::Stamp;
+
 pub(crate) struct Inventory {
     entries: BTreeMap<String, Entry>,
     budget_bytes: u64,
@@ -13,6 +15,8 @@ pub(crate) struct Inventory {
 struct Entry {
     bytes: u64,
     last_use: u64,
+    /// Its file as it was when its bytes were known to be sound.
+    verified: Option<Stamp>,
 }
 
 impl Inventory {
@@ -48,7 +52,7 @@ impl Inventory {
         }
         self.uses += 1;
         self.used_bytes += bytes;
-        self.entries.insert(key.to_owned(), Entry { bytes, last_use: self.uses });
+        self.entries.insert(key.to_owned(), Entry { bytes, last_use: self.uses, verified: None });
         Some(evicted)
     }
 
@@ -58,16 +62,31 @@ impl Inventory {
         }
     }
 
+    pub fn vouch(&mut self, key: &str, stamp: Option<Stamp>) {
+        if let Some(entry) = self.entries.get_mut(key) {
+            entry.verified = stamp;
+        }
+    }
+
+    pub fn verified(&self, key: &str) -> Option<Stamp> {
+        self.entries.get(key)?.verified
+    }
+
+    /// Returns whether any key that starts with `prefix` had been vouched for.
+    pub fn distrust(&mut self, prefix: &str) -> bool {
+        self.under(prefix).filter_map(|(_, entry)| entry.verified.take()).count() > 0
+    }
+
     /// Removes and returns the keys that start with `prefix` and are not in `keep`.
     pub fn retain(&mut self, prefix: &str, keep: &[String]) -> Vec<String> {
-        let unwanted: Vec<String> = (self.entries)
-            .range::<str, _>((Bound::Included(prefix), Bound::Unbounded))
-            .map(|(key, _)| key)
-            .take_while(|key| key.starts_with(prefix))
-            .filter(|key| !keep.contains(key))
-            .cloned()
-            .collect();
+        let keys = self.under(prefix).map(|(key, _)| key);
+        let unwanted: Vec<String> = keys.filter(|key| !keep.contains(key)).cloned().collect();
         unwanted.iter().for_each(|key| self.remove(key));
         unwanted
+    }
+
+    fn under(&mut self, prefix: &str) -> impl Iterator<Item = (&String, &mut Entry)> {
+        let from = self.entries.range_mut::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        from.take_while(move |(key, _)| key.starts_with(prefix))
     }
 }

@@ -12,6 +12,6 @@ mod inventory;
 mod store;
 mod trickle;
 
-pub use cache::Cache;
+pub use cache::{Cache, Trust};
 pub use object_store;
 pub use store::{Error, Store};

@@ -8,17 +8,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_checkpoint::object_store::memory::InMemory;
 use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStore};
-use driftwood_checkpoint::{Cache, Error, Store};
+use driftwood_checkpoint::{Cache, Error, Store, Trust};
 use tempfile::{TempDir, tempdir};
 
 const KEY: &str = "programs/1/base.layer";
 const OBJECT: Bytes = Bytes::from_static(b"the object");
 
+fn is_sound(object: Bytes) -> bool {
+    object == OBJECT
+}
+
+async fn trust(cache: &Cache) -> Option<Trust> {
+    cache.open_copies(&[KEY.to_owned()], |_, trust| Some(trust)).await[0]
+}
+
 async fn warmed() -> (TempDir, Store, Cache) {
     let (dir, store) = (tempdir().unwrap(), Store::memory());
     store.put(KEY, OBJECT).await.unwrap();
     let cache = Cache::open(dir.path(), store.clone(), 1000);
-    cache.warm(KEY).await.unwrap();
+    cache.warm(KEY, is_sound).await.unwrap();
     (dir, store, cache)
 }
 
@@ -46,19 +54,42 @@ async fn a_copy_with_any_byte_changed_or_missing_is_not_served() {
             fs::write(&file, damaged).unwrap();
             assert_eq!(cache.get(KEY).await, Ok(OBJECT));
             assert!(!cache.contains(KEY));
-            cache.warm(KEY).await.unwrap();
+            cache.warm(KEY, is_sound).await.unwrap();
         }
     }
 }
 
 #[tokio::test]
-async fn a_copy_that_its_reader_refuses_is_replaced_by_the_stores() {
-    let (_dir, store, cache) = warmed().await;
-    let verify = |object: Bytes| if object == OBJECT { Ok(object) } else { Err(object) };
-    cache.insert(KEY, "spoiled here".into()).await;
-    assert_eq!(cache.get_verified(KEY, verify).await, Ok(Ok(OBJECT)));
+async fn a_copy_that_its_reader_refuses_is_discarded() {
+    let (_dir, _, cache) = warmed().await;
+    cache.insert("spoiled", "nonsense".into()).await;
+    let keys = [KEY, "absent", "spoiled"].map(String::from);
+    let open = |object, _| Some(object).filter(|object| *object == OBJECT);
+    assert_eq!(cache.open_copies(&keys, open).await, [Some(OBJECT), None, None]);
+    assert!(!cache.contains("spoiled"));
+}
+
+#[tokio::test]
+async fn a_download_is_trusted_until_its_file_is_touched_or_somebody_doubts_it() {
+    let (dir, store, cache) = warmed().await;
+    assert_eq!(trust(&cache).await, Some(Trust::Verified));
+    assert_eq!(trust(&Cache::open(dir.path(), store, 1000)).await, Some(Trust::Unknown));
+    let file = files(dir.path()).remove(0);
+    fs::write(&file, fs::read(&file).unwrap()).unwrap();
+    assert_eq!(trust(&cache).await, Some(Trust::Unknown));
+
+    let (_dir, _, cache) = warmed().await;
+    assert!(!cache.distrust("programs/2/") && cache.distrust("programs/1/"));
+    assert_eq!(trust(&cache).await, Some(Trust::Unknown));
+}
+
+#[tokio::test]
+async fn what_is_unsound_in_the_store_is_not_trusted_on_disk() {
+    let (dir, store) = (tempdir().unwrap(), Store::memory());
     store.put(KEY, "spoiled there".into()).await.unwrap();
-    assert_eq!(cache.get_verified(KEY, verify).await, Ok(Err("spoiled there".into())));
+    let cache = Cache::open(dir.path(), store, 1000);
+    cache.warm(KEY, is_sound).await.unwrap();
+    assert_eq!(trust(&cache).await, Some(Trust::Unknown));
 }
 
 #[tokio::test]
@@ -66,7 +97,7 @@ async fn warming_repairs_a_copy_that_a_power_cut_spoiled() {
     let (dir, store, _) = warmed().await;
     fs::write(files(dir.path()).remove(0), [0; 18]).unwrap();
     let cache = Cache::open(dir.path(), store.clone(), 1000);
-    cache.warm(KEY).await.unwrap();
+    cache.warm(KEY, is_sound).await.unwrap();
     store.delete(KEY).await.unwrap();
     assert_eq!(cache.get(KEY).await, Ok(OBJECT));
 }
@@ -75,7 +106,7 @@ async fn warming_repairs_a_copy_that_a_power_cut_spoiled() {
 async fn warming_refills_a_disk_that_was_wiped() {
     let (dir, store, cache) = warmed().await;
     fs::remove_dir_all(dir.path()).unwrap();
-    cache.warm(KEY).await.unwrap();
+    cache.warm(KEY, is_sound).await.unwrap();
     store.delete(KEY).await.unwrap();
     assert_eq!(cache.get(KEY).await, Ok(OBJECT));
 }
@@ -84,7 +115,7 @@ async fn warming_refills_a_disk_that_was_wiped() {
 async fn an_unusable_directory_only_makes_it_miss() {
     let (_dir, store, _) = warmed().await;
     let cache = Cache::open("/dev/null/cache", store, 1000);
-    cache.warm(KEY).await.unwrap();
+    cache.warm(KEY, is_sound).await.unwrap();
     assert!(!cache.contains(KEY));
     assert_eq!(cache.get(KEY).await, Ok(OBJECT));
     assert_eq!(cache.get("absent").await, Err(Error::NotFound("absent".into())));
@@ -131,10 +162,10 @@ async fn callers_join_a_download_that_is_under_way() {
     // A second download, begun halfway through the first, would find the object gone.
     let latecomers = async {
         tokio::time::sleep(download / 2).await;
-        tokio::join!(cache.warm(KEY), cache.get(KEY))
+        tokio::join!(cache.warm(KEY, is_sound), cache.get(KEY))
     };
     let first = async {
-        cache.warm(KEY).await.unwrap();
+        cache.warm(KEY, is_sound).await.unwrap();
         store.delete(KEY).await.unwrap();
     };
     assert_eq!(tokio::join!(first, latecomers).1, (Ok(()), Ok(OBJECT)));

@@ -65,7 +65,8 @@ function failover({ subject, text, at_ms, failover: { programs, recovered, ...ma
     ["detect", marks.detected_ms],
     ["seal", marks.sealed_ms],
     ["assign", marks.committed_ms],
-    ["restore", last && attach - (replay_us + read_us) / 1000],
+    // Standbys start on suspicion, so this may have been over before they were assigned.
+    ["restore", last && Math.max(marks.committed_ms, attach - (replay_us + read_us) / 1000)],
     ["replay", attach],
     ["attach", last?.running_ms],
   ].filter(([, end]) => end != null);

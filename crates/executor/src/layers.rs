@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_checkpoint::Error;
+use driftwood_checkpoint::{Error, Trust};
 use driftwood_image::{Corrupt, Image, Snapshot};
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{History, Layer, Lineage, ProgramId};
@@ -41,10 +41,15 @@ impl Services {
 
     /// Gets and verifies a checkpoint.
     pub async fn fetch_image(&self, program: ProgramId, layers: &[Layer]) -> Result<Image, Rot> {
-        let layers = layers.iter().map(|layer| async move {
-            let key = layer.key(program);
-            let get = || self.cache.get_verified(&key, driftwood_image::Layer::open);
-            Ok::<_, Rot>(self.insist(get).await??)
+        let keys: Vec<_> = layers.iter().map(|layer| layer.key(program)).collect();
+        let copies = self.cache.open_copies(&keys, open).await;
+        let layers = keys.iter().zip(copies).map(|(key, copy)| async move {
+            let Some(layer) = copy else {
+                let object = self.insist(|| self.cache.store().get(key)).await?;
+                let open = move || driftwood_image::Layer::open(object);
+                return Ok::<_, Rot>(self.machine.offload(Urgency::Stalling, open).await?);
+            };
+            Ok(layer)
         });
         Ok(Image::chain(try_join_all(layers).await?)?)
     }
@@ -117,6 +122,18 @@ impl Services {
             .machine
             .offload(Urgency::Background, move || driftwood_image::merge(&objects))
             .await?)
+    }
+}
+
+/// Verifies a layer while nobody is waiting for it, so that a restore need not.
+pub fn is_sound(object: Bytes) -> bool {
+    driftwood_image::Layer::open(object).is_ok()
+}
+
+fn open(object: Bytes, trust: Trust) -> Option<driftwood_image::Layer> {
+    match trust {
+        Trust::Verified => driftwood_image::Layer::reopen(object).ok(),
+        Trust::Unknown => driftwood_image::Layer::open(object).ok(),
     }
 }
 

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval_at};
 
+use crate::layers::is_sound;
+
 const DOWNLOADS_MAX: usize = 4;
 const SWEEP: Duration = Duration::from_secs(20);
 
@@ -90,7 +92,7 @@ impl Shelf {
         let layers = self.wanted.lock().fetched.get(&program).cloned().unwrap_or_default();
         for key in layers.iter().map(|layer| layer.key(program)) {
             if !self.cache.contains(&key)
-                && matches!(self.cache.warm(&key).await, Err(Error::Unavailable { .. }))
+                && matches!(self.cache.warm(&key, is_sound).await, Err(Error::Unavailable { .. }))
             {
                 // What is on disk may be the fallback, and the only copy within reach.
                 return;

@@ -34,6 +34,11 @@ impl Buffer {
         self.len += bytes.len();
     }
 
+    /// How many more bytes fit.
+    pub fn room(&self) -> usize {
+        self.map.len() - self.len
+    }
+
     pub fn freeze(self) -> Bytes {
         if self.len <= SMALL_BYTES {
             return Bytes::copy_from_slice(&self);

@@ -64,7 +64,7 @@ impl Header {
     }
 }
 
-/// One layer, every byte of which has been verified. Cheap to clone.
+/// One layer that has been verified. Cheap to clone.
 #[derive(Clone)]
 pub struct Layer {
     pub(crate) header: Header,
@@ -76,6 +76,14 @@ pub struct Layer {
 impl Layer {
     /// Verifies `bytes`, without copying or decompressing them.
     pub fn open(bytes: Bytes) -> Result<Self, Corrupt> {
+        let layer = Self::reopen(bytes)?;
+        layer.blocks.iter().try_for_each(|block| block.verified(&layer.bytes).map(drop))?;
+        Ok(layer)
+    }
+
+    /// Reads only the index, of bytes that [`Layer::open`] has accepted before. A block that has
+    /// gone bad since is found out when it is used.
+    pub fn reopen(bytes: Bytes) -> Result<Self, Corrupt> {
         let (block_area, mut index) = split(&bytes)?;
         let header = read_header(&mut index)?;
         let stored_state_bytes = index.try_get_u32_le().map_err(short)? as usize;
@@ -89,12 +97,11 @@ impl Layer {
         let mut entries = &index[..];
         while !entries.is_empty() {
             let block = read_entry(&mut entries, offset, &header)?;
-            block.verified(&bytes[..block_area.end])?;
             offset = block.stored.end;
             blocks.push(block);
         }
         if offset != block_area.end {
-            return Err(Corrupt::Malformed("it has bytes that belong to no block"));
+            return Err(Corrupt::Malformed("its blocks do not fill the space before its index"));
         }
         Ok(Self { header, blocks: blocks.into(), stored_state, bytes })
     }

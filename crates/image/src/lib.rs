@@ -1,8 +1,8 @@
 //! Incremental, checksummed images of a linear memory.
 //!
 //! ```text
-//! Tracker::capture ─▶ Snapshot::encode ─▶ layer ─┬─▶ Image::open ─▶ Image::load ─▶ Tracker
-//! (guest paused)      (any thread)               └─▶ merge, when `compaction` says so
+//! Precopy::run ─▶ Tracker::capture ─▶ Snapshot::encode ─▶ layer ─┬─▶ Image::load ─▶ Tracker
+//! (any thread)    (guest paused)      (any thread)               └─▶ merge, if `compaction` says so
 //! ```
 //!
 //! A *layer* holds the pages that changed since the layer before it, and an opaque state. The
@@ -13,6 +13,7 @@
 
 mod block;
 mod buffer;
+mod changes;
 mod compaction;
 mod corrupt;
 mod eager;
@@ -29,6 +30,7 @@ mod tracker;
 mod userfault;
 mod writer;
 
+pub use changes::Precopy;
 pub use compaction::compaction;
 pub use corrupt::Corrupt;
 pub use image::Image;

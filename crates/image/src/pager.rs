@@ -6,7 +6,6 @@
 //! kernel installs a page only while it is missing, so neither can undo what the guest wrote.
 
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -15,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::block::{BLOCK_BYTES, Inflater};
 use crate::plan::Plan;
 use crate::table::Table;
-use crate::userfault::Watch;
+use crate::userfault::{Scanner, Watch};
 use crate::writer::narrow;
 use crate::{Corrupt, PAGE_BYTES, fault, filler};
 
@@ -75,9 +74,8 @@ impl Paging {
         Some(Self(pager))
     }
 
-    pub fn take_written(&self, memory_bytes: usize) -> Vec<Range<usize>> {
-        let watch = self.0.watch.read();
-        watch.as_ref().expect("only dropping ends the watch").take_written(memory_bytes)
+    pub fn scanner(&self) -> Scanner {
+        self.0.watch.read().as_ref().expect("only dropping ends the watch").scanner()
     }
 
     pub fn check(&self) -> Result<(), Corrupt> {

@@ -1,50 +1,71 @@
 //! Changed pages, copied out of a memory so that its guest can carry on.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
 use crate::PAGE_BYTES;
 use crate::buffer::Buffer;
 use crate::layer::{Header, Id, MAX_STATE_BYTES};
 use crate::writer::{Writer, ZSTD_LEVEL, narrow};
 
-pub(crate) struct Change<'a> {
-    pub page: usize,
-    pub contents: &'a [u8],
-    pub hash: u64,
+/// Room to spare, so that the pass during the pause seldom has to map any.
+const SPARE_PAGES: usize = 2048;
+
+/// Pages in the order that they were copied. Of two copies of a page, the later counts.
+#[derive(Default)]
+pub(crate) struct Copies {
+    pages: Vec<u32>,
+    buffers: Vec<Buffer>,
+    /// Of every page's number and hash so far.
+    digest: u128,
+}
+
+impl Copies {
+    /// Makes room for `pages` more.
+    pub fn reserve(&mut self, pages: usize) {
+        if self.buffers.last().map_or(0, Buffer::room) < pages * PAGE_BYTES {
+            self.buffers.push(Buffer::with_capacity((pages + SPARE_PAGES) * PAGE_BYTES));
+        }
+    }
+
+    pub fn push(&mut self, page: usize, contents: &[u8], hash: u64) {
+        self.pages.push(narrow(page));
+        self.buffers.last_mut().expect("room was reserved").extend(contents);
+        let step = [self.digest, (page as u128) << 64 | u128::from(hash)].map(u128::to_le_bytes);
+        self.digest = xxh3_128(step.as_flattened());
+    }
+
+    fn newest(&self) -> BTreeMap<u32, &[u8]> {
+        let contents = self.buffers.iter().flat_map(|buffer| buffer.chunks(PAGE_BYTES));
+        let mut newest = BTreeMap::new();
+        newest.extend(self.pages.iter().copied().zip(contents));
+        newest
+    }
 }
 
 /// A layer that has not been compressed yet.
 pub struct Snapshot {
     header: Header,
     state: Vec<u8>,
-    pages: Vec<u32>,
-    contents: Buffer,
+    copies: Copies,
 }
 
 impl Snapshot {
-    pub(crate) fn copy<'a>(
+    pub(crate) fn new(
         parent: Id,
         baseline_bytes: usize,
         memory_bytes: usize,
         state: Vec<u8>,
-        changes: impl Iterator<Item = Change<'a>>,
-        most_pages: usize,
+        copies: Copies,
     ) -> Self {
         assert!(state.len() <= MAX_STATE_BYTES, "a state of {} bytes is too large", state.len());
         let mut digest = Xxh3Default::new();
         digest.update(&parent.0.to_le_bytes());
         digest.update(&memory_bytes.to_le_bytes());
         digest.update(&xxh3_64(&state).to_le_bytes());
-
-        let mut pages = Vec::new();
-        let mut contents = Buffer::with_capacity(most_pages * PAGE_BYTES);
-        for change in changes {
-            pages.push(narrow(change.page));
-            contents.extend(change.contents);
-            digest.update(&change.page.to_le_bytes());
-            digest.update(&change.hash.to_le_bytes());
-        }
+        digest.update(&copies.digest.to_le_bytes());
         let header = Header {
             id: Id(digest.digest128()),
             parent,
@@ -52,7 +73,7 @@ impl Snapshot {
             memory_bytes,
             state_bytes: state.len(),
         };
-        Self { header, state, pages, contents }
+        Self { header, state, copies }
     }
 
     pub(crate) fn id(&self) -> Id {
@@ -66,7 +87,7 @@ impl Snapshot {
 
     /// How many bytes of changed pages this holds.
     pub fn changed_bytes(&self) -> usize {
-        self.contents.len()
+        self.copies.newest().len() * PAGE_BYTES
     }
 
     /// Compresses this into a layer. That takes milliseconds per megabyte, so do it where no guest
@@ -74,9 +95,10 @@ impl Snapshot {
     pub fn encode(&self) -> Bytes {
         let stored_state =
             zstd::bulk::compress(&self.state, ZSTD_LEVEL).expect("any bytes can be compressed");
-        let mut writer = Writer::new(self.header, &stored_state, self.pages.len(), 0);
-        for (page, contents) in self.pages.iter().zip(self.contents.chunks(PAGE_BYTES)) {
-            writer.push_page(*page, contents);
+        let pages = self.copies.newest();
+        let mut writer = Writer::new(self.header, &stored_state, pages.len(), 0);
+        for (page, contents) in pages {
+            writer.push_page(page, contents);
         }
         writer.finish()
     }

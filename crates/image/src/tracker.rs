@@ -1,35 +1,23 @@
-//! Finds the pages of a memory that changed.
-//!
-//! A page has changed if its hash has. The kernel's part is to say which pages were written, so that
-//! only those need hashing. They still need it: a collector may rewrite a fifth of a heap with the
-//! bytes that were there already.
+//! Follows a memory from one capture to the next.
 
-use std::ops::Range;
+use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
+use crate::changes::{Changes, Precopy, Shared};
 use crate::layer::{Id, MAX_MEMORY_BYTES};
 use crate::pager::Paging;
-use crate::snapshot::Change;
-use crate::table::Table;
-use crate::userfault::Watch;
+use crate::userfault::{Scanner, Watch};
 use crate::{Corrupt, Mode, PAGE_BYTES, Snapshot};
-
-/// Stands for the hash of a page that has not been read.
-const UNKNOWN: u64 = 0;
 
 /// Follows one linear memory, and cuts its history into layers.
 pub struct Tracker {
     detector: Detector,
-    /// The hash of each page at the last capture.
-    hashes: Table<u64>,
-    address: usize,
+    changes: Shared,
     reserved_bytes: usize,
     baseline_bytes: usize,
     /// The layer that the next one builds on.
     tip: Id,
-    /// Whether the next capture must hold every page, changed or not.
-    rebasing: bool,
 }
 
 /// Narrows down the pages that may have changed.
@@ -52,6 +40,14 @@ impl Detector {
             return Self::Kernel(watch);
         }
         Self::Blind
+    }
+
+    fn scanner(&self) -> Option<Scanner> {
+        match self {
+            Self::Kernel(watch) => Some(watch.scanner()),
+            Self::Paged(paging) => Some(paging.scanner()),
+            Self::Blind => None,
+        }
     }
 }
 
@@ -80,27 +76,25 @@ impl Tracker {
         baseline_bytes: usize,
         tip: Id,
     ) -> Self {
-        let hashes = Table(match detector {
-            Detector::Blind => memory.chunks(PAGE_BYTES).map(xxh3_64).collect(),
-            Detector::Kernel(_) | Detector::Paged(_) => vec![UNKNOWN; memory.len() / PAGE_BYTES],
-        });
-        Self {
-            detector,
-            hashes,
-            address: memory.as_ptr().addr(),
-            reserved_bytes,
-            baseline_bytes,
-            tip,
-            rebasing: false,
-        }
+        let changes = Arc::new(Mutex::new(Some(Changes::new(memory, detector.scanner()))));
+        Self { detector, changes, reserved_bytes, baseline_bytes, tip }
     }
 
     /// Gives up the chain, because part of it was lost: the next capture is the base of a new one.
     pub fn rebase(&mut self) {
-        (self.tip, self.rebasing) = (Id::BASELINE, true);
+        self.tip = Id::BASELINE;
+        self.changes().want_all();
     }
 
-    /// Copies the pages that changed since the last capture. This is all of the guest's pause.
+    /// Work that makes the next capture short, and can be done while the guest runs. It covers the
+    /// first `memory_bytes`. There is none if the capture will read every page regardless.
+    pub fn precopy(&self, memory_bytes: usize) -> Option<Precopy> {
+        assert!(memory_bytes <= self.reserved_bytes);
+        let is_of_use = self.changes().is_selective();
+        is_of_use.then(|| Precopy { changes: self.changes.clone(), memory_bytes })
+    }
+
+    /// Copies the changed pages that no [`Precopy`] has. This is all of the guest's pause.
     ///
     /// The next snapshot builds on this one, so none may be lost while the chain is in use.
     ///
@@ -108,29 +102,10 @@ impl Tracker {
     ///
     /// If `memory` is not the memory being tracked.
     pub fn capture(&mut self, memory: &[u8], state: Vec<u8>) -> Snapshot {
-        assert_eq!(memory.as_ptr().addr(), self.address, "a tracked memory moved");
         assert!(memory.len() <= self.reserved_bytes.min(MAX_MEMORY_BYTES));
         assert!(memory.len().is_multiple_of(PAGE_BYTES));
-        let pages = memory.len() / PAGE_BYTES;
-        self.hashes.resize(pages, xxh3_64(&[0; PAGE_BYTES]));
-        let mut suspects = match &self.detector {
-            Detector::Kernel(watch) => watch.take_written(memory.len()),
-            Detector::Paged(paging) => paging.take_written(memory.len()),
-            Detector::Blind => std::iter::once(0..pages).collect(),
-        };
-        let rebasing = std::mem::take(&mut self.rebasing);
-        if rebasing {
-            suspects = std::iter::once(0..pages).collect();
-        }
-        let most_pages = suspects.iter().map(Range::len).sum();
-        let changes = suspects.into_iter().flatten().filter_map(|page| {
-            let contents = &memory[page * PAGE_BYTES..][..PAGE_BYTES];
-            let hash = xxh3_64(contents);
-            let old = std::mem::replace(&mut self.hashes[page], hash);
-            (hash != old || rebasing).then_some(Change { page, contents, hash })
-        });
-        let snapshot =
-            Snapshot::copy(self.tip, self.baseline_bytes, memory.len(), state, changes, most_pages);
+        let copies = self.changes().take(memory);
+        let snapshot = Snapshot::new(self.tip, self.baseline_bytes, memory.len(), state, copies);
         self.tip = snapshot.id();
         snapshot
     }
@@ -159,5 +134,15 @@ impl Tracker {
     /// Whether the kernel reports writes. If not, every capture reads the whole memory.
     pub fn is_kernel_assisted(&self) -> bool {
         !matches!(self.detector, Detector::Blind)
+    }
+
+    fn changes(&self) -> MappedMutexGuard<'_, Changes> {
+        MutexGuard::map(self.changes.lock(), |it| it.as_mut().expect("only dropping takes them"))
+    }
+}
+
+impl Drop for Tracker {
+    fn drop(&mut self) {
+        *self.changes.lock() = None;
     }
 }

@@ -122,12 +122,8 @@ impl Watch {
         Some(watch)
     }
 
-    /// The pages among the first `memory_bytes` that were written since the last call.
-    pub fn take_written(&self, memory_bytes: usize) -> Vec<Range<usize>> {
-        self.scan(memory_bytes).unwrap_or_else(|error| {
-            tracing::warn!(%error, "could not scan for written pages; capturing all of them");
-            std::iter::once(0..memory_bytes / PAGE_BYTES).collect()
-        })
+    pub fn scanner(&self) -> Scanner {
+        Scanner { kernel: self.kernel, address: self.address }
     }
 
     /// Discards `bytes` of the memory, so that touching them faults.
@@ -168,34 +164,6 @@ impl Watch {
         unsafe { ioctl(&self.kernel.userfault, UFFDIO_COPY, &mut argument) }.map(drop)
     }
 
-    fn scan(&self, memory_bytes: usize) -> io::Result<Vec<Range<usize>>> {
-        let page_at = |address: usize| (address - self.address) / PAGE_BYTES;
-        let mut written = Vec::new();
-        // Each is a `struct page_region`. The kernel gathers up to 512 before copying them out.
-        let mut regions = [[0usize; 3]; 512];
-        let mut scan = Scan {
-            size: size_of::<Scan>(),
-            flags: SCAN_WP_MATCHING | SCAN_CHECK_WPASYNC,
-            start: self.address,
-            end: self.address + memory_bytes,
-            vec_len: regions.len(),
-            category_mask: PAGE_IS_WRITTEN,
-            // Otherwise a page that was never touched would count as written.
-            category_anyof_mask: PAGE_IS_PRESENT | PAGE_IS_SWAPPED,
-            return_mask: PAGE_IS_WRITTEN,
-            ..Scan::default()
-        };
-        while scan.start < scan.end {
-            scan.vec = regions.as_mut_ptr().expose_provenance();
-            // SAFETY: `vec` points to `vec_len` regions.
-            let found = unsafe { ioctl(&self.kernel.pagemap, PAGEMAP_SCAN, &mut scan) }?;
-            let found = regions[..found].iter();
-            written.extend(found.map(|[start, end, _]| page_at(*start)..page_at(*end)));
-            scan.start = scan.walk_end;
-        }
-        Ok(written)
-    }
-
     fn register(&self, bytes: Range<usize>, mode: u64) -> io::Result<()> {
         let [start, length] = self.span(bytes);
         // SAFETY: a `struct uffdio_register`.
@@ -225,6 +193,50 @@ impl Drop for Watch {
         let mut span = self.span(0..self.reserved_bytes);
         // SAFETY: a `struct uffdio_range`. If this fails, unmapping the memory has the same effect.
         let _ = unsafe { ioctl(&self.kernel.userfault, UFFDIO_UNREGISTER, &mut span) };
+    }
+}
+
+/// Lists a [`Watch`]'s written pages, for as long as that lasts.
+#[derive(Clone, Copy)]
+pub(crate) struct Scanner {
+    kernel: &'static Kernel,
+    address: usize,
+}
+
+impl Scanner {
+    /// The pages among the first `memory_bytes` that were written since the last call.
+    pub fn take_written(&self, memory_bytes: usize) -> io::Result<Vec<Range<usize>>> {
+        self.scan(memory_bytes).inspect_err(|error| {
+            tracing::warn!(%error, "could not scan for written pages; capturing all of them");
+        })
+    }
+
+    fn scan(&self, memory_bytes: usize) -> io::Result<Vec<Range<usize>>> {
+        let page_at = |address: usize| (address - self.address) / PAGE_BYTES;
+        let mut written = Vec::new();
+        // Each is a `struct page_region`. The kernel gathers up to 512 before copying them out.
+        let mut regions = [[0usize; 3]; 512];
+        let mut scan = Scan {
+            size: size_of::<Scan>(),
+            flags: SCAN_WP_MATCHING | SCAN_CHECK_WPASYNC,
+            start: self.address,
+            end: self.address + memory_bytes,
+            vec_len: regions.len(),
+            category_mask: PAGE_IS_WRITTEN,
+            // Otherwise a page that was never touched would count as written.
+            category_anyof_mask: PAGE_IS_PRESENT | PAGE_IS_SWAPPED,
+            return_mask: PAGE_IS_WRITTEN,
+            ..Scan::default()
+        };
+        while scan.start < scan.end {
+            scan.vec = regions.as_mut_ptr().expose_provenance();
+            // SAFETY: `vec` points to `vec_len` regions.
+            let found = unsafe { ioctl(&self.kernel.pagemap, PAGEMAP_SCAN, &mut scan) }?;
+            let found = regions[..found].iter();
+            written.extend(found.map(|[start, end, _]| page_at(*start)..page_at(*end)));
+            scan.start = scan.walk_end;
+        }
+        Ok(written)
     }
 }
 

@@ -28,6 +28,9 @@ pub struct Recovery {
     pub read_us: u64,
     pub replay_us: u64,
     pub attach_us: u64,
+    /// How much of all that came before the assignment.
+    #[serde(default)]
+    pub ahead_us: u64,
 }
 
 #[derive(Deserialize)]

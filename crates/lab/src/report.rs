@@ -205,15 +205,17 @@ impl Report {
     fn write_failovers(&self, f: &mut Formatter) -> fmt::Result {
         if !self.failovers.is_empty() {
             writeln!(f, "\n{:32}ms since last heard              ms spent by the slowest", "")?;
-            let steps = "detected  sealed assigned    live   fetch    load    read  replay  attach";
+            let steps =
+                "detected  sealed assigned    live   fetch    load    read  replay  attach   ahead";
             writeln!(f, "{:22}programs  {steps}", "failover")?;
         }
         for failover in &self.failovers {
             let Failover { executor, at_s, programs, detected_ms, sealed_ms, .. } = failover;
             write!(f, "{at_s:6.1} s  {executor:12}{programs:8}{detected_ms:10}{sealed_ms:8}")?;
             write!(f, "{:9}{:8}", failover.assigned_ms, failover.live_ms)?;
-            let Recovery { fetch_us, load_us, read_us, replay_us, attach_us } = failover.recovery;
-            for us in [fetch_us, load_us, read_us, replay_us, attach_us] {
+            let Recovery { fetch_us, load_us, read_us, replay_us, attach_us, ahead_us } =
+                failover.recovery;
+            for us in [fetch_us, load_us, read_us, replay_us, attach_us, ahead_us] {
                 write!(f, "{:8}", us / 1000)?;
             }
             writeln!(f)?;

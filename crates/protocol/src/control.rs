@@ -264,7 +264,7 @@ pub enum Status {
     Ended(Position, Outcome),
 }
 
-/// Where the time went between `Assign` and going live.
+/// Where the time went in rebuilding a program.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Recovery {
@@ -278,6 +278,16 @@ pub struct Recovery {
     pub replay_us: u64,
     /// Agreeing with the anchors.
     pub attach_us: u64,
+    /// How much of all that was done before `Assign`, on suspicion or for a planned move.
+    pub ahead_us: u64,
+}
+
+impl Recovery {
+    /// All the steps together.
+    pub fn total_us(&self) -> u64 {
+        let steps = [self.fetch_us, self.load_us, self.read_us, self.replay_us, self.attach_us];
+        steps.into_iter().fold(0, u64::saturating_add)
+    }
 }
 
 /// How a program ended.

@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 
 use driftwood_component::Parcel;
 use driftwood_continuation::{self as continuation, Continuation, Stack};
-use driftwood_image::{Image, Snapshot, Tracker};
+use driftwood_image::{Image, Precopy, Snapshot, Tracker};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrace};
@@ -163,6 +163,10 @@ impl Guest {
 
     pub fn finish_loading(&self) {
         self.tracker.finish_loading();
+    }
+
+    pub fn precopy(&self, memory_bytes: usize) -> Option<Precopy> {
+        self.tracker.precopy(memory_bytes)
     }
 
     pub fn rebase(&mut self) {

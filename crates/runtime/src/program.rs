@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_image::{Image, Snapshot};
+use driftwood_image::{Image, Precopy, Snapshot};
 use driftwood_protocol::link::{Holdings, Seen};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
@@ -182,6 +182,11 @@ impl Program {
     /// Whether all output has been acknowledged.
     pub fn is_drained(&self) -> bool {
         self.machine.lock().state.host.net.streams.is_drained()
+    }
+
+    /// Most of the next checkpoint's work, if it can be done while the guest runs.
+    pub fn precopy(&self) -> Option<Precopy> {
+        self.guest.as_ref()?.precopy(self.memory_bytes())
     }
 
     /// The next layer of this program's image. It covers exactly the chunks taken or replayed so far.

@@ -21,7 +21,7 @@ use super::guest::Guest;
 use super::replica::{Lap, Replica, Setback};
 use super::streak::Streak;
 use super::{End, Life, Mail};
-use crate::layers::Rot;
+use crate::layers::{Rot, is_sound};
 use crate::log::Output;
 use crate::machine::{Clock, Urgency};
 use crate::services::News;
@@ -67,6 +67,8 @@ pub struct Live<'a> {
     streak: Streak,
     absorption: Option<Box<Absorption>>,
     exit: Option<Exit>,
+    /// Whether the next checkpoint's pages have been copied, all but the last few.
+    is_precopied: bool,
     /// A chore's slow half, which ends with mail. One at a time bounds the snapshots in memory.
     errand: Option<AbortOnDropHandle<()>>,
     /// Dropped when the guest runs again, so that no checkpoint waits behind a needless download.
@@ -92,6 +94,7 @@ impl<'a> Live<'a> {
             streak: Streak::default(),
             absorption: None,
             exit: None,
+            is_precopied: false,
             errand: None,
             drowsiness: None,
             alarm: Box::pin(sleep(Duration::ZERO)),
@@ -237,6 +240,7 @@ impl<'a> Live<'a> {
             Mail::ListStreams { request } => {
                 self.life.answer(Report::Streams { request, streams: self.guest.streams() });
             }
+            Mail::Precopied => (self.errand, self.is_precopied) = (None, true),
             Mail::Stored(layers) => {
                 self.errand = None;
                 self.life.services.shelf.keep(self.life.id.program, layers.clone());
@@ -384,13 +388,24 @@ impl<'a> Live<'a> {
         self.cadence.next(self.timer).filter(|(_, chore)| is_free && !is_moot(*chore))
     }
 
-    /// The guest pauses only while its changed pages are copied.
+    /// Changed pages are copied beside the guest, which pauses only for those it changes meanwhile.
     async fn checkpoint(&mut self) -> Result<(), End> {
         if self.guest.is_asleep() {
             self.wake().await?;
         }
         let mut lap = Lap::start();
-        let snapshot = self.guest.offload(Urgency::Stalling, Program::checkpoint).await;
+        let snapshot = match self.guest.precopy() {
+            Some(_) if self.is_precopied => self.guest.checkpoint(),
+            Some(precopy) => {
+                let machine = self.life.services.machine.clone();
+                self.send_on_errand(async move {
+                    machine.offload(Urgency::Background, || precopy.run()).await;
+                    Ok(Mail::Precopied)
+                });
+                return Ok(());
+            }
+            None => self.guest.offload(Urgency::Stalling, Program::checkpoint).await,
+        };
         let Some(snapshot) = snapshot.map_err(|fault| self.setback(&fault))? else {
             // It is in the middle of a computation, and will stop at its next host call.
             self.runnable = true;
@@ -407,7 +422,7 @@ impl<'a> Live<'a> {
         let (services, id) = (self.life.services.clone(), self.life.id);
         self.cadence.handle_checkpoint(services.clock.uptime());
         let (below, chunks, from) = (self.layers.clone(), self.chunks, services.log.next());
-        self.captures += 1;
+        (self.captures, self.is_precopied) = (self.captures + 1, false);
         let serial = self.captures;
         self.send_on_errand(async move {
             let layers = services.store_layer(id, serial, below, snapshot).await?;
@@ -436,7 +451,7 @@ impl<'a> Live<'a> {
         let roused = CancellationToken::new();
         self.drowsiness = Some(roused.clone().drop_guard());
         self.send_on_errand(async move {
-            let warm = try_join_all(keys.iter().map(|key| services.cache.warm(key)));
+            let warm = try_join_all(keys.iter().map(|key| services.cache.warm(key, is_sound)));
             match roused.run_until_cancelled(warm).await {
                 Some(Err(lost @ driftwood_checkpoint::Error::NotFound(_))) => Err(lost.into()),
                 warmed => Ok(Mail::Shelved(matches!(warmed, Some(Ok(_))))),

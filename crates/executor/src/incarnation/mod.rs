@@ -58,6 +58,8 @@ pub enum Mail {
     ListStreams {
         request: u64,
     },
+    /// Its checkpoint can be taken with next to no pause.
+    Precopied,
     /// Its checkpoint is durable, and consists of these layers.
     Stored(Vec<Layer>),
     /// Whether its checkpoint could be put on local disk.
@@ -94,7 +96,7 @@ impl From<Setback> for End {
     fn from(setback: Setback) -> Self {
         tracing::error!(%setback, "the incarnation cannot go on");
         match setback {
-            Setback::Unfaithful(why) => Self::Ended(Outcome::Diverged(why)),
+            Setback::Unfaithful(why) | Setback::Corrupt(why) => Self::Ended(Outcome::Diverged(why)),
             Setback::Trap(why) => Self::Ended(Outcome::Failed(why)),
             Setback::Host(_) => Self::Released,
         }
@@ -154,6 +156,8 @@ impl Life {
         let life = AssertUnwindSafe(self.live(assignment, preparation)).catch_unwind();
         let end = life.await.unwrap_or(End::Released);
         self.gauges.memory_bytes.set(0);
+        // In case a copy that has gone bad is why.
+        self.services.cache.distrust(&self.id.program.prefix());
         let status = match end {
             End::Released => Status::Released(self.services.log.sync().await),
             End::Ended(outcome) => {
@@ -208,8 +212,17 @@ impl Life {
     ) -> Result<Replica, End> {
         let services = self.services.clone();
         let build = async {
-            let earlier = finish(preparation).await;
-            Replica::build(&services, &assignment.spec, lineage, earlier).await
+            let (spec, earlier) = (&assignment.spec, finish(preparation).await);
+            let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.recovery.total_us());
+            let mut replica = match Replica::build(&services, spec, lineage, earlier).await {
+                Err(Setback::Corrupt(why)) if services.cache.distrust(&spec.id.prefix()) => {
+                    tracing::warn!(why, "a local copy may have gone bad; verifying them afresh");
+                    return Replica::build(&services, spec, lineage, None).await;
+                }
+                built => built?,
+            };
+            replica.recovery.ahead_us = ahead_us.min(replica.recovery.total_us());
+            Ok(replica)
         };
         Ok(self.unless_halted(build).await??)
     }

@@ -28,6 +28,9 @@ pub enum Setback {
     /// It is damaged, or the program does not follow it. Another lineage may do better.
     #[error("{0}")]
     Unfaithful(String),
+    /// It, or this machine's copy of it, turned out to be damaged once it was in use.
+    #[error("{0}")]
+    Corrupt(String),
     /// Another machine may do better.
     #[error("{0}")]
     Host(String),
@@ -41,9 +44,8 @@ impl Setback {
         match fault {
             Fault::Trap { .. } => Self::Trap(fault.to_string()),
             Fault::Host(_) => Self::Host(fault.to_string()),
-            Fault::Diverged { .. } | Fault::Corrupt(_) => {
-                Self::Unfaithful(format!("{place}: {fault}"))
-            }
+            Fault::Diverged { .. } => Self::Unfaithful(format!("{place}: {fault}")),
+            Fault::Corrupt(_) => Self::Corrupt(format!("{place}: {fault}")),
         }
     }
 }
@@ -79,7 +81,7 @@ impl Replica {
         _ = futures::poll!(tail.as_mut().peek());
 
         let mut replica = match earlier {
-            Some(earlier) => Self { recovery: Recovery::default(), ..earlier },
+            Some(earlier) => earlier,
             None => Self::restore(services, spec, &lineage.checkpoint).await?,
         };
         let mut lap = Lap::start();

@@ -98,11 +98,10 @@ impl Bench<'_> {
 
     fn restore(&self, program: usize) -> Restored {
         let started = Instant::now();
-        let layer = |layer: usize| {
-            let key = format!("{}/{layer}", program % COPIES);
-            self.runtime.block_on(self.cache.get_verified(&key, Layer::open)).unwrap().unwrap()
-        };
-        let image = Image::chain((0..LAYERS).map(layer).collect()).unwrap();
+        let keys = (0..LAYERS).map(|layer| format!("{}/{layer}", program % COPIES));
+        let (keys, open): (Vec<_>, _) = (keys.collect(), |bytes, _| Layer::open(bytes).ok());
+        let layers = self.runtime.block_on(self.cache.open_copies(&keys, open));
+        let image = Image::chain(layers.into_iter().flatten().collect()).unwrap();
         let verified = started.elapsed();
         let mut memory = Memory::restore(&self.data, &image, self.shape.mode).unwrap();
         let loaded = started.elapsed();

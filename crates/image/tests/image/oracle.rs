@@ -1,7 +1,7 @@
 //! Random lives of a memory, compared with a plain vector.
 
 use bytes::Bytes;
-use driftwood_image::{Image, Mode, PAGE_BYTES, merge};
+use driftwood_image::{Image, Mode, PAGE_BYTES, Precopy, merge};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use rand::rngs::SmallRng;
@@ -16,6 +16,7 @@ enum Step {
     Scramble { at: Index, bytes: usize, seed: u64 },
     Read { at: Index },
     Grow { pages: usize },
+    Precopy,
     Capture,
     Merge { from: Index, length: Index },
     Restore(Mode),
@@ -29,6 +30,7 @@ fn step() -> impl Strategy<Value = Step> {
             .prop_map(|((at, bytes), seed)| Step::Scramble { at, bytes, seed }),
         2 => any::<Index>().prop_map(|at| Step::Read { at }),
         1 => (1..200usize).prop_map(|pages| Step::Grow { pages }),
+        2 => Just(Step::Precopy),
         2 => Just(Step::Capture),
         1 => any::<(Index, Index)>().prop_map(|(from, length)| Step::Merge { from, length }),
         1 => select(&MODES).prop_map(Step::Restore),
@@ -62,6 +64,9 @@ fn live(data_pages: usize, mode: Mode, steps: Vec<Step>) {
             Step::Grow { pages } => {
                 memory.grow(pages * PAGE_BYTES);
                 oracle.resize(memory.len(), 0);
+            }
+            Step::Precopy => {
+                memory.tracker().precopy(memory.len()).into_iter().for_each(Precopy::run)
             }
             Step::Capture => layers.push(memory.capture(&state).encode()),
             Step::Merge { from, length } => {

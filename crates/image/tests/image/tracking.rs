@@ -61,6 +61,34 @@ fn loading_and_reading_do_not_count_as_writing() {
 }
 
 #[test]
+fn pages_copied_while_they_are_being_written_are_copied_again() {
+    let data = module_data(1);
+    let mut memory = Memory::start(&data, Mode::Fastest);
+    memory.grow(3000 * PAGE_BYTES);
+    let (mut layers, mut pages) = (Vec::new(), (0..3000).cycle().step_by(7));
+    for _ in 0..30 {
+        let precopy = memory.tracker().precopy(memory.len()).unwrap();
+        let copying = std::thread::spawn(|| precopy.run());
+        while !copying.is_finished() {
+            let page = &mut memory[pages.next().unwrap() * PAGE_BYTES..][..PAGE_BYTES];
+            page.iter_mut().for_each(|byte| *byte = byte.wrapping_add(1));
+        }
+        layers.push(memory.capture(&[]).encode());
+        let image = Image::open(layers.clone()).unwrap();
+        assert!(*Memory::restore(&data, &image, Mode::Eager).unwrap() == *memory);
+    }
+}
+
+#[test]
+fn a_precopy_that_outlives_its_memory_touches_nothing() {
+    let mut memory = Memory::start(&module_data(1), Mode::Fastest);
+    stamp(&mut memory, 1);
+    let precopy = memory.tracker().precopy(memory.len()).unwrap();
+    drop(memory);
+    precopy.run();
+}
+
+#[test]
 fn a_write_by_the_kernel_is_tracked() {
     let mut memory = Memory::start(&module_data(2), Mode::Fastest);
     File::open("/dev/zero").unwrap().read_exact(&mut memory[..1]).unwrap();

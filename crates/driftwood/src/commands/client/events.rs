@@ -28,8 +28,10 @@ fn timeline(failover: &Failover) -> Vec<String> {
 }
 
 pub fn recovery(recovery: &Recovery) -> String {
-    let &Recovery { fetch_us, load_us, read_us, replay_us, attach_us } = recovery;
-    let [fetch, load, read, replay, attach] =
-        [fetch_us, load_us, read_us, replay_us, attach_us].map(|us| us.saturating_add(500) / 1_000);
-    format!("fetch {fetch}, load {load}, read {read}, replay {replay}, attach {attach} ms")
+    let &Recovery { fetch_us, load_us, read_us, replay_us, attach_us, ahead_us } = recovery;
+    let times = [fetch_us, load_us, read_us, replay_us, attach_us, ahead_us];
+    let [fetch, load, read, replay, attach, ahead] = times.map(|us| us.saturating_add(500) / 1_000);
+    let steps =
+        format!("fetch {fetch}, load {load}, read {read}, replay {replay}, attach {attach} ms");
+    if ahead == 0 { steps } else { format!("{steps}, {ahead} of it ahead of time") }
 }

@@ -1,0 +1,144 @@
+//! Gathers the pages of a memory that changed, most of them while its guest is still running.
+//!
+//! A page has changed if its hash has. The kernel's part is to say which pages were written, so that
+//! only those need hashing. They still need it: a collector may rewrite a fifth of a heap with the
+//! bytes that were there already.
+//!
+//! A page is protected again *before* it is read. If the guest writes to it meanwhile, the copy may
+//! be torn, but the next pass then finds the page written and copies it again. The last pass is made
+//! while the guest is paused, so no torn copy is the newest.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::PAGE_BYTES;
+use crate::snapshot::Copies;
+use crate::table::Table;
+use crate::userfault::Scanner;
+
+/// Stands for the hash of a page that has not been read.
+const UNKNOWN: u64 = 0;
+
+/// A pass over this few pages is so quick that the guest leaves few for the next.
+const FEW_PAGES: usize = 1024;
+/// A guest may write as fast as we copy.
+const PASSES_MAX: usize = 4;
+
+/// What has changed since the last capture.
+pub(crate) struct Changes {
+    address: usize,
+    /// Without one, every page is suspect every time.
+    scanner: Option<Scanner>,
+    /// The hash of each page when it was last read.
+    hashes: Table<u64>,
+    copies: Copies,
+    /// Whether the next capture must hold every page, changed or not.
+    wants_all: bool,
+}
+
+/// `None` once the tracker is gone, when the addresses may belong to another memory.
+pub(crate) type Shared = Arc<Mutex<Option<Changes>>>;
+
+/// The bulk of a capture's work, which needs no pause. See [`Tracker::precopy`](crate::Tracker::precopy).
+pub struct Precopy {
+    pub(crate) changes: Shared,
+    pub(crate) memory_bytes: usize,
+}
+
+impl Precopy {
+    /// Copies what has changed so far, on any thread. Its tracker waits for it, should it be asked
+    /// to capture or be dropped meanwhile.
+    pub fn run(self) {
+        let mut changes = self.changes.lock();
+        let Some(changes) = changes.as_mut() else { return };
+        for _ in 0..PASSES_MAX {
+            if changes.pass_beside_guest(self.memory_bytes) <= FEW_PAGES {
+                break;
+            }
+        }
+    }
+}
+
+impl Changes {
+    /// Nothing, so far.
+    pub fn new(memory: &[u8], scanner: Option<Scanner>) -> Self {
+        let hashes = Table(match scanner {
+            None => memory.chunks(PAGE_BYTES).map(xxh3_64).collect(),
+            Some(_) => vec![UNKNOWN; memory.len() / PAGE_BYTES],
+        });
+        let address = memory.as_ptr().expose_provenance();
+        Self { address, scanner, hashes, copies: Copies::default(), wants_all: false }
+    }
+
+    /// Counts every page as changed.
+    pub fn want_all(&mut self) {
+        (self.copies, self.wants_all) = (Copies::default(), true);
+    }
+
+    /// Whether the next pass will read only pages that were written.
+    pub fn is_selective(&self) -> bool {
+        self.scanner.is_some() && !self.wants_all
+    }
+
+    /// Makes the last pass, and starts afresh.
+    pub fn take(&mut self, memory: &[u8]) -> Copies {
+        assert_eq!(memory.as_ptr().addr(), self.address, "a tracked memory moved");
+        for page in self.begin_pass(memory.len()).into_iter().flatten() {
+            self.consider(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES]);
+        }
+        self.wants_all = false;
+        std::mem::take(&mut self.copies)
+    }
+
+    /// Returns how many pages it read.
+    fn pass_beside_guest(&mut self, memory_bytes: usize) -> usize {
+        let scanner = self.scanner.filter(|_| !self.wants_all);
+        let Some(Ok(written)) = scanner.map(|it| it.take_written(memory_bytes)) else {
+            // A scan that failed half-way has forgotten what it had found, so the last pass reads all.
+            self.want_all();
+            return 0;
+        };
+        let pages = self.make_room(&written, memory_bytes);
+        let mut contents = [0; PAGE_BYTES];
+        for page in written.into_iter().flatten() {
+            let start = std::ptr::with_exposed_provenance(self.address + page * PAGE_BYTES);
+            // SAFETY: the kernel has just found the page in the memory, which outlives us. The guest
+            // writes with plain machine stores, against which atomic loads merely tear.
+            let words: &[AtomicU64] = unsafe { std::slice::from_raw_parts(start, PAGE_BYTES / 8) };
+            for (bytes, word) in contents.chunks_exact_mut(8).zip(words) {
+                bytes.copy_from_slice(&word.load(Ordering::Relaxed).to_ne_bytes());
+            }
+            self.consider(page, &contents);
+        }
+        pages
+    }
+
+    /// The pages that may have changed.
+    fn begin_pass(&mut self, memory_bytes: usize) -> Vec<Range<usize>> {
+        let written = self.scanner.and_then(|scanner| scanner.take_written(memory_bytes).ok());
+        let all = || std::iter::once(0..memory_bytes / PAGE_BYTES).collect();
+        let suspects: Vec<_> = written.filter(|_| !self.wants_all).unwrap_or_else(all);
+        self.make_room(&suspects, memory_bytes);
+        suspects
+    }
+
+    /// Returns how many suspects there are.
+    fn make_room(&mut self, suspects: &[Range<usize>], memory_bytes: usize) -> usize {
+        let known = self.hashes.len().max(memory_bytes / PAGE_BYTES);
+        self.hashes.resize(known, xxh3_64(&[0; PAGE_BYTES]));
+        let pages = suspects.iter().map(Range::len).sum();
+        self.copies.reserve(pages);
+        pages
+    }
+
+    fn consider(&mut self, page: usize, contents: &[u8]) {
+        let hash = xxh3_64(contents);
+        if std::mem::replace(&mut self.hashes[page], hash) != hash || self.wants_all {
+            self.copies.push(page, contents, hash);
+        }
+    }
+}
