@@ -14,6 +14,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Executor;
+use crate::drafts::{Couriers, Tray};
+use crate::layers::STORE_CALLS_MAX;
 use crate::log::Log;
 use crate::log::tail::Tails;
 use crate::machine::Clock;
@@ -25,9 +27,7 @@ use crate::slicer::Slicer;
 use crate::supervisor::{Supervisor, TICK};
 
 const ORDERS_QUEUED_MAX: usize = 256;
-const STORE_CALLS_MAX: usize = 6;
 const COMPACTIONS_MAX: usize = 2;
-const LARGE_UPLOADS_MAX: usize = 2;
 /// An executor is overloaded if its tasks' turns come this late on average.
 const OVERLOADED_LAG: Duration = Duration::from_millis(40);
 
@@ -44,6 +44,9 @@ pub enum Farewell {
 pub struct Fixtures {
     pub modules: Arc<Modules>,
     pub slicer: Arc<Slicer>,
+    pub tray: Arc<Tray>,
+    /// Where other executors can fill it.
+    pub tray_address: Option<String>,
     pub leave: CancellationToken,
 }
 
@@ -63,6 +66,8 @@ pub async fn run(
         tails: Tails::new(executor.journal.clone(), executor.machine.clone()),
         cache: executor.cache.clone(),
         shelf: Shelf::new(executor.cache.clone()),
+        tray: fixtures.tray.clone(),
+        couriers: Couriers::new(executor.network.clone()),
         modules: fixtures.modules.clone(),
         slicer: fixtures.slicer.clone(),
         meters: Default::default(),
@@ -70,11 +75,11 @@ pub async fn run(
         restores: Semaphore::new(executor.machine.cores()),
         store_calls: Semaphore::new(STORE_CALLS_MAX),
         compactions: Semaphore::new(COMPACTIONS_MAX),
-        uploads: Semaphore::new(LARGE_UPLOADS_MAX),
         reports,
         news,
     });
-    let vitals = Arc::default();
+    let address = fixtures.tray_address.clone();
+    let vitals = Arc::new(Mutex::new(Vitals { address, ..Vitals::default() }));
     let (orders, _uplink) = connect(executor, boot, &services, &vitals, outgoing);
 
     let writing = services.clone();

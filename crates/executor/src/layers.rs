@@ -4,22 +4,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_checkpoint::{Error, Trust};
-use driftwood_image::{Corrupt, Image, Snapshot};
-use driftwood_protocol::control::Incarnation;
+use driftwood_image::{Corrupt, Image};
 use driftwood_protocol::{History, Layer, Lineage, ProgramId};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
+use crate::drafts::Draft;
 use crate::machine::Urgency;
 use crate::meters::Meters;
 use crate::services::Services;
 
-/// Layers above this size take turns to be uploaded.
+/// Makes checkpoints queue here when the store is slow, rather than time out and be sent again.
+pub const STORE_CALLS_MAX: usize = 8;
+/// A layer above this size counts as several calls, which leaves room for two at a time.
 const LARGE_BYTES: u64 = 8 << 20;
+const LARGE_WEIGHT: u32 = 3;
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(1);
-/// How often a program makes sure that the store still has what it is building on.
-const AUDIT_EVERY_LAYERS: u64 = 8;
 
 /// The store has lost or damaged part of a checkpoint.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +42,14 @@ impl Services {
 
     /// Gets and verifies a checkpoint.
     pub async fn fetch_image(&self, program: ProgramId, layers: &[Layer]) -> Result<Image, Rot> {
+        Ok(Image::chain(self.fetch_layers(program, layers).await?)?)
+    }
+
+    pub async fn fetch_layers(
+        &self,
+        program: ProgramId,
+        layers: &[Layer],
+    ) -> Result<Vec<driftwood_image::Layer>, Rot> {
         let keys: Vec<_> = layers.iter().map(|layer| layer.key(program)).collect();
         let copies = self.cache.open_copies(&keys, open).await;
         let layers = keys.iter().zip(copies).map(|(key, copy)| async move {
@@ -51,7 +60,7 @@ impl Services {
             };
             Ok(layer)
         });
-        Ok(Image::chain(try_join_all(layers).await?)?)
+        try_join_all(layers).await
     }
 
     /// Returns once the store is down, if the fallback can be had without it and the latest
@@ -68,30 +77,30 @@ impl Services {
         }
     }
 
-    /// Stores `snapshot` on top of `layers`, merged with some of them if it is time for that, and
-    /// returns the new chain once it is durable. `serial` counts the incarnation's calls from 1.
-    pub async fn store_layer(
+    /// Stores `drafts` as one layer on top of `layers`, merged with some of them if it is time for
+    /// that, and returns the new chain once it is durable.
+    pub async fn store_drafts(
         &self,
-        Incarnation { program, epoch }: Incarnation,
-        serial: u64,
+        program: ProgramId,
         mut layers: Vec<Layer>,
-        snapshot: Snapshot,
+        drafts: &[Draft],
+        memory_bytes: usize,
     ) -> Result<Vec<Layer>, Rot> {
-        let memory_bytes = snapshot.memory_bytes();
-        let mut object = self.machine.offload(Urgency::Background, move || snapshot.encode()).await;
-        if serial % AUDIT_EVERY_LAYERS == 1 && !layers.is_empty() {
+        let Layer { epoch, serial, .. } = drafts.last().expect("there is a draft").label.layer;
+        let objects = drafts.iter().map(|draft| draft.object.clone());
+        let mut object = self.merge(objects.collect()).await?;
+        if !layers.is_empty() {
             self.audit(program, &layers).await?;
         }
         let sizes = layers.iter().map(|layer| layer.bytes).chain([object.len() as u64]);
         if let Some(kept) = driftwood_image::compaction(&sizes.collect::<Vec<_>>(), memory_bytes) {
-            object = self.merge(program, &layers.split_off(kept), object).await?;
+            object = self.compact(program, &layers.split_off(kept), object).await?;
         }
 
         let layer = Layer { epoch, serial, bytes: object.len() as u64 };
         let key = layer.key(program);
-        let _turn =
-            if layer.bytes > LARGE_BYTES { self.uploads.acquire().await.ok() } else { None };
-        let _call = self.store_calls.acquire().await;
+        let weight = if layer.bytes > LARGE_BYTES { LARGE_WEIGHT } else { 1 };
+        let _call = self.store_calls.acquire_many(weight).await;
         while let Err(error) = self.insist(|| self.cache.store().put(&key, object.clone())).await {
             tracing::error!(%error, "the store refuses the checkpoint");
             sleep(RETRY_MAX).await;
@@ -102,6 +111,7 @@ impl Services {
         Ok(layers)
     }
 
+    /// Makes sure that the store still has what a program is building on.
     async fn audit(&self, program: ProgramId, layers: &[Layer]) -> Result<(), Rot> {
         let (prefix, _call) = (program.prefix(), self.store_calls.acquire().await);
         let stored = self.insist(|| self.cache.store().list(&prefix)).await?;
@@ -110,7 +120,7 @@ impl Services {
             .map_or(Ok(()), |key| Err(Error::NotFound(key).into()))
     }
 
-    async fn merge(&self, program: ProgramId, below: &[Layer], top: Bytes) -> Result<Bytes, Rot> {
+    async fn compact(&self, program: ProgramId, below: &[Layer], top: Bytes) -> Result<Bytes, Rot> {
         let _turn = self.compactions.acquire().await;
         let gets = below.iter().map(|layer| async {
             let key = layer.key(program);
@@ -118,10 +128,15 @@ impl Services {
         });
         let mut objects = try_join_all(gets).await?;
         objects.push(top);
-        Ok(self
-            .machine
-            .offload(Urgency::Background, move || driftwood_image::merge(&objects))
-            .await?)
+        self.merge(objects).await
+    }
+
+    async fn merge(&self, mut objects: Vec<Bytes>) -> Result<Bytes, Rot> {
+        if objects.len() == 1 {
+            return Ok(objects.remove(0));
+        }
+        let merge = move || driftwood_image::merge(&objects);
+        Ok(self.machine.offload(Urgency::Background, merge).await?)
     }
 }
 

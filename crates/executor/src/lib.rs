@@ -5,15 +5,17 @@
 //!   anchors ─▶ link ─▶ incarnation ─▶ log ─▶ journal        controller ─▶ supervisor
 //!      ▲                  │    ▲       │ gate                                │ starts, halts
 //!      └────── link ◀─────┼────┼───────┘                                     ▼
-//!                  layers ▼    └─ replica ◀─ tails of other logs        incarnations
-//!                       store ─▶ shelf ──┘
+//!                  keeper ▼    └─ replica ◀─ tails of other logs        incarnations
+//!        store ◀──────────┤          ▲ ▲
+//!        standby ◀─ drafts┘   shelf ─┘ └─ tray         (layers from the store, others' drafts)
 //! ```
 //!
-//! An executor does only what it is told. It must not know about other executors, nor decide where
-//! a program runs or what may be deleted.
+//! An executor does only what it is told. It must not know more of other executors than where to
+//! send drafts, nor decide where a program runs or what may be deleted.
 
 mod boot;
 mod crew;
+mod drafts;
 mod incarnation;
 mod layers;
 mod link;
@@ -34,15 +36,17 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Cache;
 use driftwood_journal::{Journal, LogWriter};
-use driftwood_net::Network;
+use driftwood_net::{Listener, Network};
 use driftwood_protocol::Boot;
 use driftwood_runtime::Engine;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use self::boot::{Farewell, Fixtures};
-pub use self::incarnation::Pace;
+use self::drafts::Tray;
+pub use self::incarnation::{Limit, Pace};
 pub use self::log::batch::{Chunk, Unreadable, decode as decode_entry};
 pub use self::machine::{Computer, Machine, Urgency};
 use self::modules::Modules;
@@ -68,7 +72,7 @@ pub struct Executor {
     pub journal: Journal,
     /// The checkpoint store, behind this executor's disk.
     pub cache: Cache,
-    /// Reaches controllers and anchors.
+    /// Reaches other nodes.
     pub network: Arc<dyn Network>,
     /// The computer.
     pub machine: Arc<dyn Machine>,
@@ -76,13 +80,26 @@ pub struct Executor {
     pub monitor: Monitor,
 }
 
+/// Where an executor is sent drafts of the programs that it is the standby of.
+pub struct Door {
+    /// Its end.
+    pub listener: Box<dyn Listener>,
+    /// The name or address by which other executors reach this machine.
+    pub host: String,
+}
+
 impl Executor {
     /// Runs until `leave` is cancelled and its programs have moved away.
     ///
     /// An executor that was taken for dead drops all that it has and joins again as a new boot.
-    pub async fn run(self, leave: CancellationToken) {
+    /// Without a `door` it neither takes drafts nor sends any, and failovers replay more.
+    pub async fn run(self, door: Option<Door>, leave: CancellationToken) {
+        let tray = Arc::<Tray>::default();
+        let tray_address = door.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
+        let receive = door.map(|door| drafts::receive(door.listener, tray.clone()));
+        let _receiving = receive.map(tokio::spawn).map(AbortOnDropHandle::new);
         let modules = Arc::new(Modules::new(self.engine.clone(), self.module_dir.clone()));
-        let fixtures = Fixtures { modules, slicer: Arc::default(), leave };
+        let fixtures = Fixtures { modules, slicer: Arc::default(), tray, tray_address, leave };
 
         let (slicer, engine, over) =
             (fixtures.slicer.clone(), self.engine.clone(), CancellationToken::new());

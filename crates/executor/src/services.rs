@@ -7,6 +7,7 @@ use driftwood_protocol::control::{Incarnation, Report, Status};
 use driftwood_protocol::{Boot, Checkpoint, Position};
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::drafts::{Couriers, Tray};
 use crate::incarnation::Pace;
 use crate::link::Link;
 use crate::log::Log;
@@ -24,18 +25,17 @@ pub struct Services {
     pub tails: Tails,
     pub cache: Cache,
     pub shelf: Shelf,
+    pub tray: Arc<Tray>,
+    pub couriers: Couriers,
     pub modules: Arc<Modules>,
     pub slicer: Arc<Slicer>,
     pub meters: Arc<Meters>,
     pub pace: Pace,
     /// Admits restores in turn, so that the first finish early rather than all of them late.
     pub restores: Semaphore,
-    /// Makes checkpoints queue here when the store is slow, rather than time out and be sent again.
     pub store_calls: Semaphore,
     /// Bounds the memory spent on merging layers.
     pub compactions: Semaphore,
-    /// Keeps whole heaps from crowding the store, until all time out and are sent again.
-    pub uploads: Semaphore,
     /// Straight to the controller, for reports that need not be repeated.
     pub reports: mpsc::UnboundedSender<Report>,
     /// To the supervisor. Each task has at most a few items under way.

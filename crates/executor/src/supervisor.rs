@@ -89,16 +89,18 @@ impl Supervisor {
             Order::Release(id) => self.halt(id, Halt::Release),
             Order::Stop(id) => self.halt(id, Halt::Stop),
             Order::Forget(id) => self.forget(id),
-            Order::Warm(program, layers) => self.services.shelf.fetch(program, layers),
+            Order::Warm(program, layers) => {
+                self.services.tray.handle_checkpoint(program, &layers);
+                self.services.shelf.fetch(program, layers);
+            }
+            Order::Standby(program, standby) => self.post(program, Mail::Standby(standby)),
             Order::Prepare(assignment) => self.prepare(assignment),
             Order::Abandon(program) => _ = self.preparations.remove(&program),
             Order::ReadConsole { request, program, from } => {
                 self.read_console(request, program, from)
             }
             Order::ListStreams { request, program } => {
-                if let Some(slot) = self.slots.get(&program) {
-                    slot.mailbox.post(Mail::ListStreams { request });
-                }
+                self.post(program, Mail::ListStreams { request });
             }
             // These end the boot, which is our owner's business.
             Order::Evicted | Order::Dismissed => {}
@@ -139,6 +141,7 @@ impl Supervisor {
         self.report(reports);
         self.services.tails.expire();
         self.miss_anchors();
+        self.services.tray.expire();
 
         vitals.unreachable = self.unreachable();
         vitals.memory_bytes = 0;
@@ -202,6 +205,12 @@ impl Supervisor {
             .remote_handle();
         self.services.machine.spawn_program(Box::pin(life));
         self.slots.insert(id.program, Slot { id, mailbox, gauges, _task: task });
+    }
+
+    fn post(&self, program: ProgramId, mail: Mail) {
+        if let Some(slot) = self.slots.get(&program) {
+            slot.mailbox.post(mail);
+        }
     }
 
     fn halt(&self, id: Incarnation, halt: Halt) {

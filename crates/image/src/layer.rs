@@ -106,6 +106,11 @@ impl Layer {
         Ok(Self { header, blocks: blocks.into(), stored_state, bytes })
     }
 
+    /// Whether this builds on `below`, or is a base if there is none.
+    pub fn follows(&self, below: Option<&Self>) -> bool {
+        self.header.parent == below.map_or(Id::BASELINE, |below| below.header.id)
+    }
+
     pub(crate) fn state(&self) -> Result<Vec<u8>, Corrupt> {
         zstd::bulk::decompress(&self.stored_state, self.header.state_bytes)
             .ok()

@@ -93,6 +93,9 @@ pub enum Order {
     Forget(Incarnation),
     /// Keep these layers on disk, and no others of the program's: it may come here in a hurry.
     Warm(ProgramId, Vec<Layer>),
+    /// Where one of its programs has its standby. Said only to an executor with a
+    /// [`Vitals::address`], as older versions do not know this order.
+    Standby(ProgramId, Standby),
     /// Build a replica of another executor's incarnation, or bring it up to date. The history is a
     /// copy, [closed](History::close) at a position known to be durable. A later `Assign` goes on
     /// from the replica if its latest checkpoint is the same.
@@ -119,6 +122,17 @@ pub enum Order {
     Evicted,
     /// After `Leaving`: nothing runs here any more, so the process may exit.
     Dismissed,
+}
+
+/// Where to send a program's drafts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standby {
+    /// To this address.
+    At(String),
+    /// Its standby takes none.
+    Unreachable,
+    /// It has no standby.
+    Nobody,
 }
 
 /// One life of a program on one executor.
@@ -222,6 +236,8 @@ pub enum Report {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Vitals {
+    /// Where it takes drafts. This is not in [`Hello`], which must read the same to every version.
+    pub address: Option<String>,
     /// Every entry of its log before this is durable.
     pub durable: Position,
     /// Where open spans on its log really start.
@@ -280,6 +296,8 @@ pub struct Recovery {
     pub attach_us: u64,
     /// How much of all that was done before `Assign`, on suspicion or for a planned move.
     pub ahead_us: u64,
+    /// How many drafts it had on top of its checkpoint.
+    pub drafts: u64,
 }
 
 impl Recovery {

@@ -7,8 +7,9 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Membership, Trust};
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_controller::{Controller, Handle, Leadership, Policy, Stores, Vault};
-use driftwood_executor::{Executor, Machine, Pace, Urgency};
+use driftwood_executor::{Door, Executor, Limit, Machine, Pace, Urgency};
 use driftwood_journal::{BookKeeper, Journal, Rolling};
+use driftwood_net::Network;
 use driftwood_protocol::Boot;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
@@ -71,12 +72,7 @@ impl Cluster {
             objects: Objects::new(store_service.clone()),
             metadata_service,
             store_service,
-            pace: Pace {
-                tail_age: chance::millis(0..chance::pick(&[300, 2_000, 20_000])),
-                checkpoint_gap: chance::millis(50..500),
-                sleep_after: chance::millis(100..chance::pick(&[300, 3_000])),
-                ..Pace::default()
-            },
+            pace: pace(),
             tempo_ms,
             flawed: (may_be_flawed && chance::one_in(12)).then_some(Host::Executor(0)),
             rolling: Rolling {
@@ -176,7 +172,7 @@ impl Cluster {
         self.on(host, |computer| computer.terminate = terminate.clone());
         let pid = world::spawn(host, async move {
             match host {
-                Host::Executor(_) => cluster.executor(host).run(terminate).await,
+                Host::Executor(_) => cluster.executor(host).run(door(host).await, terminate).await,
                 Host::Anchor(_) => cluster.run_anchor(host, terminate).await,
                 Host::Controller(_) => cluster.run_controller(host).await,
                 _ => {
@@ -321,4 +317,26 @@ impl Machine for Hardware {
     fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
+}
+
+/// Far quicker than life, and as likely to be lopsided.
+fn pace() -> Pace {
+    let limit = |usual: Limit, oldest_ms: &[u64]| Limit {
+        age: chance::millis(0..chance::pick(oldest_ms)),
+        gap: chance::millis(50..500),
+        ..usual
+    };
+    let usual = Pace::default();
+    Pace {
+        draft: limit(usual.draft, &[100, 1_000]),
+        checkpoint: limit(usual.checkpoint, &[300, 2_000, 20_000]),
+        sole_checkpoint: limit(usual.sole_checkpoint, &[300, 2_000, 20_000]),
+        sleep_after: chance::millis(100..chance::pick(&[300, 3_000])),
+    }
+}
+
+/// Some executors do without, as those of an older version would.
+async fn door(host: Host) -> Option<Door> {
+    let listener = Tcp.listen(&format!("{host}:1")).await.expect("the port is free");
+    (!chance::one_in(6)).then(|| Door { listener, host: host.to_string() })
 }

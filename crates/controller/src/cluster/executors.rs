@@ -210,6 +210,9 @@ impl Cluster {
         for id in self.executors[&boot].standing_by.clone() {
             self.warm(id);
         }
+        for id in &self.executors[&boot].standing_by | &self.executors[&boot].assigned {
+            self.introduce_standby(id);
+        }
         if self.executors[&boot].departure == Departure::Dismissed {
             self.order(boot, Order::Dismissed);
         }

@@ -231,6 +231,7 @@ impl Cluster {
         if std::mem::replace(&mut self.program(id).activity, activity) == Activity::Dormant {
             self.note_recovered(owner, id);
             self.reviews.request(id);
+            self.introduce_standby(id);
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Order, Standby};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::executors::Executor;
@@ -96,7 +96,18 @@ impl Cluster {
         if old != standby {
             // Saved so that a new leader does not shuffle the whole fleet's disks.
             self.unsaved.routinely(Key::Program(id));
+            self.introduce_standby(id);
         }
+    }
+
+    /// Tells the owner where to send drafts.
+    pub(super) fn introduce_standby(&mut self, id: ProgramId) {
+        let record = &self.programs[&id].record;
+        let address = |boot| self.executors.get(&boot).and_then(|it| it.vitals.address.clone());
+        let Some(owner) = record.owner().filter(|&owner| address(owner).is_some()) else { return };
+        let standby =
+            record.standby.map(|it| address(it).map_or(Standby::Unreachable, Standby::At));
+        self.order(owner, Order::Standby(id, standby.unwrap_or(Standby::Nobody)));
     }
 
     pub(super) fn inherit_standby(&mut self, id: ProgramId, standby: Option<Boot>) {

@@ -66,7 +66,7 @@ const ROLES: [(Role, u16); 6] = [
     (Role::Store, 2),
     (Role::Controller, 3),
     (Role::Anchor, 3),
-    (Role::Executor, 1),
+    (Role::Executor, 2),
 ];
 
 /// A cluster of which no node has been started.
@@ -130,7 +130,8 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     let mut command = Command::new(std::env::current_exe().context("cannot find this binary")?);
     command.args(["node", &node.role.to_string(), "--name", &node.name]);
     command.args(["--rack", &node.rack, "--dir"]).arg(&node.dir);
-    if node.role != Role::Executor {
+    // An older version gave executors a port for metrics at most.
+    if node.role != Role::Executor || node.ports.len() > 1 {
         command.args(["--listen", &node.address(0)]);
     }
     if let Some((_, address)) = node.metrics.as_ref().and_then(|url| url.split_once("://")) {

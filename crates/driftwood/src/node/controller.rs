@@ -18,7 +18,7 @@ use driftwood_runtime::Engine;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::flags::{Identity, Stores};
+use super::flags::{Identity, Stores, public_host};
 use super::shared_port;
 use crate::metrics::Metrics;
 use crate::ports;
@@ -98,13 +98,13 @@ impl Args {
         let api_url = format!(
             "{}://{}:{}",
             security.http_scheme(),
-            self.public_host(&self.listen)?,
+            public_host(self.advertise.as_deref(), &self.listen)?,
             listener.port()
         );
         let config = Config {
             name: self.identity.name.clone(),
             control_listen: self.control_listen.clone(),
-            advertise: self.public_host(&self.control_listen)?,
+            advertise: public_host(self.advertise.as_deref(), &self.control_listen)?,
             api_url: api_url.clone(),
             policy: Policy {
                 evict_after: Duration::from_millis(self.evict_after_ms),
@@ -151,18 +151,6 @@ impl Args {
         let listeners = self.apis().chain([self.control_listen.clone()]);
         let ports = listeners.flat_map(|listen| ports::spellings(&listen, advertise));
         ports.chain(self.metrics.ports(advertise)).collect()
-    }
-
-    /// The host that others must dial to reach a listener on `address`.
-    fn public_host(&self, address: &str) -> anyhow::Result<String> {
-        match &self.advertise {
-            Some(host) if host.contains(':') && !host.starts_with('[') => Ok(format!("[{host}]")),
-            Some(host) => Ok(host.clone()),
-            None if address.parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified()) => Err(
-                failure(format!("nobody can dial {address}"), "name this machine with --advertise"),
-            ),
-            None => Ok(address.rsplit_once(':').map_or(address, |(host, _)| host).to_owned()),
-        }
     }
 }
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::Cache;
-use driftwood_executor::{Computer, Executor, Monitor, Pace};
+use driftwood_executor::{Computer, Door, Executor, Monitor, Pace};
 use driftwood_protocol::control::millis;
 use driftwood_runtime::Engine;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use super::flags::{Controllers, Identity, Stores};
+use super::flags::{Controllers, Identity, Stores, public_host};
 use crate::metrics::Metrics;
 use crate::ports;
 use crate::security::Security;
@@ -27,12 +27,19 @@ pub struct Args {
     controllers: Controllers,
     #[command(flatten)]
     stores: Stores,
+    /// Where other executors keep this one abreast of the programs that would fail over to it.
+    /// Without this, failovers take about three times as long
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// The name or address by which others reach this machine, if it listens on a wildcard
+    #[arg(long, value_name = "HOST", requires = "listen")]
+    advertise: Option<String>,
     /// Disk space for checkpoints of sleeping programs, and of those that would fail over to here.
     /// With 0, every wake and failover reads the store
     #[arg(long, env = "DRIFTWOOD_CACHE_GIB", default_value_t = 64)]
     cache_gib: u32,
     /// Checkpoint a program at the latest this long after it has changed
-    #[arg(long, env = "DRIFTWOOD_CHECKPOINT_AFTER_MS", default_value_t = millis(Pace::default().tail_age))]
+    #[arg(long, env = "DRIFTWOOD_CHECKPOINT_AFTER_MS", default_value_t = millis(Pace::default().checkpoint.age))]
     checkpoint_after_ms: u64,
     /// Put a program to sleep once it has been idle this long
     #[arg(long, env = "DRIFTWOOD_SLEEP_AFTER_MS", default_value_t = millis(Pace::default().sleep_after))]
@@ -51,17 +58,15 @@ impl Args {
     async fn serve(self, security: &Security) -> anyhow::Result<()> {
         let machine = Arc::new(Computer::new().context("cannot start the executor's threads")?);
         let dir = self.identity.create_dir()?;
-        let tail_age = Duration::from_millis(self.checkpoint_after_ms);
+        let door = self.open_door(security).await?;
         let executor = Executor {
             name: self.identity.name,
             rack: self.identity.rack,
             controllers: self.controllers.controllers,
             module_dir: Some(dir.join("modules")),
             pace: Pace {
-                tail_age,
-                checkpoint_gap: Pace::default().checkpoint_gap.min(tail_age),
                 sleep_after: Duration::from_millis(self.sleep_after_ms),
-                ..Pace::default()
+                ..Pace::default().within(Duration::from_millis(self.checkpoint_after_ms))
             },
             engine: Engine::new(),
             journal: self.stores.open_journal(self.stores.open_metadata(security)?, security)?,
@@ -75,7 +80,9 @@ impl Args {
             monitor: Monitor::default(),
         };
         self.metrics.serve(security, executor.monitor.clone()).await?;
-        ports::announce(security.network(), executor.controllers.clone(), self.metrics.ports(None));
+        let own = self.listen.iter().flat_map(|listen| ports::spellings(listen, None));
+        let own = own.chain(self.metrics.ports(None)).collect();
+        ports::announce(security.network(), executor.controllers.clone(), own);
 
         let leave = CancellationToken::new();
         let mut terminate = signal(SignalKind::terminate())?;
@@ -86,8 +93,17 @@ impl Args {
             tokio::time::sleep(Duration::from_secs(self.leave_within_s.into())).await;
         };
         tokio::select! {
-            () = executor.run(leave.clone()) => Ok(()),
+            () = executor.run(door, leave.clone()) => Ok(()),
             () = deadline => anyhow::bail!("programs could not be moved away in time; they will fail over"),
         }
+    }
+
+    async fn open_door(&self, security: &Security) -> anyhow::Result<Option<Door>> {
+        let Some(address) = &self.listen else { return Ok(None) };
+        security.check_listener(address)?;
+        let host = public_host(self.advertise.as_deref(), address)?;
+        let listener = security.network().listen(address).await;
+        let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Some(Door { listener, host }))
     }
 }

@@ -1,6 +1,7 @@
 //! Flags that several roles share.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 
+use crate::report::failure;
 use crate::security::Security;
 
 /// Who a node is, and where its disk is.
@@ -83,5 +85,17 @@ pub fn join_address(host: &str, port: u16) -> String {
     match host.trim_matches(['[', ']']) {
         host if host.contains(':') => format!("[{host}]:{port}"),
         host => format!("{host}:{port}"),
+    }
+}
+
+/// The host by which others reach a listener on `address`.
+pub fn public_host(advertise: Option<&str>, address: &str) -> anyhow::Result<String> {
+    match advertise {
+        Some(host) if host.contains(':') && !host.starts_with('[') => Ok(format!("[{host}]")),
+        Some(host) => Ok(host.to_owned()),
+        None if address.parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified()) => {
+            Err(failure(format!("nobody can dial {address}"), "name this machine with --advertise"))
+        }
+        None => Ok(address.rsplit_once(':').map_or(address, |(host, _)| host).to_owned()),
     }
 }

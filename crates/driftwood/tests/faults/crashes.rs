@@ -7,7 +7,7 @@ use driftwood_controller::view::Inspection;
 use driftwood_lab::{Cluster, Load, Options, Role, Workload, wait};
 use driftwood_protocol::{Layer, ProgramId};
 
-use crate::{cluster, listing, restless};
+use crate::{cluster, inspect, listing, restless};
 
 #[test]
 fn streams_go_on_after_every_executor_is_killed_at_once_and_loses_its_disk() -> Result<()> {
@@ -117,8 +117,7 @@ fn a_program_whose_checkpoint_the_store_loses_writes_a_whole_new_one() -> Result
     let cluster = cluster().up()?;
     let load = Load::start(&cluster, restless())?;
     let base = || -> Result<Option<Layer>> {
-        let inspection = cluster.cli(&["inspect", &load.program(0), "--json"])?;
-        let Inspection { history, .. } = serde_json::from_str(&inspection)?;
+        let Inspection { history, .. } = inspect(&cluster, &load.program(0))?;
         Ok(history.latest.checkpoint.layers.first().copied())
     };
     let lost = wait::for_value("a checkpoint", wait::PATIENCE, base)?;

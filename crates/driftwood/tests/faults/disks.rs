@@ -1,14 +1,13 @@
 //! Disks that are full, and stored bytes that have changed.
 
 use anyhow::Result;
-use driftwood_controller::view::Inspection;
 use driftwood_lab::{Cluster, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::History;
 
-use crate::{cluster, restless};
+use crate::{cluster, inspect, restless};
 
 fn history(cluster: &Cluster, program: &str) -> Result<History> {
-    Ok(serde_json::from_str::<Inspection>(&cluster.cli(&["inspect", program, "--json"])?)?.history)
+    Ok(inspect(cluster, program)?.history)
 }
 
 #[test]

@@ -13,15 +13,21 @@ mod moves;
 mod rudeness;
 mod sleep;
 mod smoke;
+mod standbys;
 mod stores;
 mod zombies;
 
+use driftwood_controller::view::Inspection;
 use driftwood_lab::{Cluster, ClusterBuilder, Range, Workload};
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 
 fn cluster() -> ClusterBuilder {
     Cluster::builder(DRIFTWOOD)
+}
+
+fn inspect(cluster: &Cluster, program: &str) -> anyhow::Result<Inspection> {
+    Ok(serde_json::from_str(&cluster.cli(&["inspect", program, "--json"])?)?)
 }
 
 /// One harness that rewrites much of its heap in every turn. Its tail is slow to replay, so its

@@ -1,34 +1,80 @@
-//! When a program is checkpointed, and when it sleeps.
+//! When a program is captured, when its drafts become a checkpoint, and when it sleeps.
 
 use std::time::Duration;
 
 /// How many times its limit a tail may cost before a new incarnation checkpoints at once.
 const OVERDUE: u32 = 4;
+/// Drafts may hold a guest up for one part in this many of its time.
+const TIME_PER_PAUSE: u32 = 200;
+/// Drafts this heavy are stored without waiting for any other limit...
+const DRAFT_BYTES_TO_STORE: u64 = 8 << 20;
+/// ...and while the store cannot take them, no more are made beyond these.
+const DRAFT_BYTES_MAX: u64 = 32 << 20;
+const DRAFTS_MAX: usize = 128;
 
 /// The limits that [`Cadence`] keeps.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
-    /// Checkpoint once replaying the tail would take this long...
-    pub replay_time: Duration,
-    /// ...or would read this many bytes of the program's own records...
-    pub replay_bytes: usize,
-    /// ...or would start this far back in the log, all of which a successor has to read.
-    pub tail_age: Duration,
-    /// But no more often than this.
-    pub checkpoint_gap: Duration,
+    /// For what a standby has to replay after its last draft.
+    pub draft: Limit,
+    /// For what anyone else has to replay after the last checkpoint.
+    pub checkpoint: Limit,
+    /// The same, while the standby gets no drafts and would start from there too.
+    pub sole_checkpoint: Limit,
     /// Leave memory after being idle for this long, unless a timer is as near.
     pub sleep_after: Duration,
 }
 
+/// How much of a tail may build up.
+#[derive(Clone, Copy, Debug)]
+pub struct Limit {
+    /// Until it has taken this long to run...
+    pub time: Duration,
+    /// ...or has this many bytes of records...
+    pub bytes: usize,
+    /// ...or starts this far back in the log, all of which a successor has to read.
+    pub age: Duration,
+    /// But it is not cut short more often than this.
+    pub gap: Duration,
+}
+
 impl Default for Pace {
     fn default() -> Self {
+        let limit = |time_ms, bytes, age_ms, gap_ms| {
+            let [time, age, gap] = [time_ms, age_ms, gap_ms].map(Duration::from_millis);
+            Limit { time, bytes, age, gap }
+        };
         Self {
-            replay_time: Duration::from_millis(150),
-            replay_bytes: 2 << 20,
-            tail_age: Duration::from_secs(15),
-            checkpoint_gap: Duration::from_secs(2),
+            draft: limit(30, 512 << 10, 2_000, 500),
+            checkpoint: limit(1_500, 16 << 20, 40_000, 2_000),
+            sole_checkpoint: limit(150, 2 << 20, 15_000, 2_000),
             sleep_after: Duration::from_secs(20),
         }
+    }
+}
+
+impl Pace {
+    /// The same, but with no tail older than `age`.
+    #[must_use]
+    pub fn within(self, age: Duration) -> Self {
+        self.map(|limit| Limit { age: limit.age.min(age), gap: limit.gap.min(age), ..limit })
+    }
+
+    fn map(self, change: impl Fn(Limit) -> Limit) -> Self {
+        let [draft, checkpoint, sole_checkpoint] =
+            [self.draft, self.checkpoint, self.sole_checkpoint].map(change);
+        Self { draft, checkpoint, sole_checkpoint, ..self }
+    }
+}
+
+impl Limit {
+    fn is_reached_by(&self, cost: Cost) -> bool {
+        cost.time >= self.time || cost.bytes >= self.bytes
+    }
+
+    /// When a tail that began at `since` is due, but for the gap.
+    fn due_at(&self, cost: Cost, since: Duration) -> Duration {
+        if self.is_reached_by(cost) { since } else { since + self.age }
     }
 }
 
@@ -39,69 +85,130 @@ pub struct Cost {
     pub bytes: usize,
 }
 
+impl std::ops::Add for Cost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { time: self.time + other.time, bytes: self.bytes + other.bytes }
+    }
+}
+
 /// Something to do when the time comes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Chore {
-    Checkpoint,
+    /// Make a draft.
+    Capture,
+    /// Make a checkpoint of the drafts.
+    Store,
     Sleep,
+}
+
+/// Who would take the program over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Successor {
+    /// A standby that gets drafts.
+    Abreast,
+    /// A standby that has only checkpoints, for all that we know.
+    Behind,
+    /// There is no other executor, so a long tail holds up nothing but a restart.
+    Nobody,
+}
+
+/// Some records in a row.
+#[derive(Clone, Copy, Default)]
+struct Tail {
+    cost: Cost,
+    /// When the first was written.
+    since: Option<Duration>,
 }
 
 /// Follows what a failover would cost right now. Times are the executor's uptime.
 pub struct Cadence {
     pace: Pace,
-    tail: Cost,
-    /// When the first record after the last checkpoint was written.
-    tail_since: Option<Duration>,
-    checkpointed_at: Option<Duration>,
-    /// When a checkpoint first found the guest in the middle of its present computation.
+    /// From the last checkpoint to the last draft, and from there on.
+    drafted: Tail,
+    recent: Tail,
+    /// How many drafts no checkpoint has taken, and their size.
+    drafts: (usize, u64),
+    captured_at: Option<Duration>,
+    /// How long the last two captures held the guest up. One slow one may have been bad luck.
+    pauses: [Duration; 2],
+    stored_at: Option<Duration>,
+    is_storing: bool,
+    /// When a capture first found the guest in the middle of its present computation.
     unsavable_since: Option<Duration>,
     active_at: Duration,
 }
 
 impl Cadence {
     /// `tail` was replayed to get here. Programs that start together are spread out by `random`.
-    pub fn new(mut pace: Pace, tail: Cost, random: u64) -> Self {
+    pub fn new(pace: Pace, tail: Cost, random: u64) -> Self {
         let percent = 70 + u8::try_from(random % 31).expect("it is below 31");
-        pace.replay_time = pace.replay_time * percent.into() / 100;
-        pace.replay_bytes = pace.replay_bytes / 100 * usize::from(percent);
-        pace.tail_age = pace.tail_age * percent.into() / 100;
+        let pace = pace.map(|limit| Limit {
+            time: limit.time * percent.into() / 100,
+            bytes: limit.bytes / 100 * usize::from(percent),
+            age: limit.age * percent.into() / 100,
+            ..limit
+        });
         Self {
             pace,
-            tail,
-            tail_since: None,
-            checkpointed_at: None,
+            drafted: Tail::default(),
+            recent: Tail { cost: tail, since: None },
+            drafts: (0, 0),
+            captured_at: None,
+            pauses: Default::default(),
+            stored_at: None,
+            is_storing: false,
             unsavable_since: None,
             active_at: Duration::ZERO,
         }
     }
 
     pub fn handle_run(&mut self, took: Duration) {
-        self.tail.time += took;
+        self.recent.cost.time += took;
     }
 
-    /// A checkpoint must wait for the guest's next host call. Returns whether it has waited so long
-    /// that the log should not be kept waiting too.
+    /// A capture must wait for the guest's next host call. Returns whether it has waited so long that
+    /// the log should not be kept waiting too.
+    ///
+    /// Its span is then split, and a checkpoint from before a split would undo that after floors have
+    /// risen. So none may be under way, and none is begun until a capture has succeeded.
     pub fn handle_unsavable(&mut self, now: Duration) -> bool {
-        now >= *self.unsavable_since.get_or_insert(now) + self.pace.tail_age
+        let since = *self.unsavable_since.get_or_insert(now);
+        now >= since + self.pace.sole_checkpoint.age && !self.is_storing
     }
 
     pub fn handle_chunk(&mut self, now: Duration, bytes: usize) {
-        self.tail.bytes += bytes;
-        self.tail_since.get_or_insert(now);
+        self.recent.cost.bytes += bytes;
+        self.recent.since.get_or_insert(now);
         self.active_at = now;
     }
 
-    pub fn handle_checkpoint(&mut self, now: Duration) {
-        self.tail = Cost::default();
-        self.tail_since = None;
-        self.checkpointed_at = Some(now);
-        self.unsavable_since = None;
+    pub fn handle_capture(&mut self, now: Duration, pause: Duration) {
+        let Tail { cost, since } = std::mem::take(&mut self.recent);
+        self.drafted = Tail { cost: self.drafted.cost + cost, since: self.drafted.since.or(since) };
+        (self.captured_at, self.unsavable_since) = (Some(now), None);
+        self.pauses = [self.pauses[1], pause];
     }
 
-    /// Asks for a checkpoint as soon as may be, because the last cannot be restored.
+    pub fn handle_draft(&mut self, bytes: u64) {
+        self.drafts = (self.drafts.0 + 1, self.drafts.1 + bytes);
+    }
+
+    pub fn handle_storing(&mut self, now: Duration) {
+        (self.drafted, self.drafts) = Default::default();
+        (self.stored_at, self.is_storing) = (Some(now), true);
+    }
+
+    pub fn handle_stored(&mut self) {
+        self.is_storing = false;
+    }
+
+    /// Asks for a capture and a checkpoint as soon as may be, because the last cannot be restored.
     pub fn handle_rot(&mut self, now: Duration) {
-        self.tail.time = self.pace.replay_time;
-        self.tail_since = Some(now);
+        (self.drafted, self.drafts, self.is_storing) = Default::default();
+        self.recent.cost.time = self.pace.checkpoint.time.max(self.pace.sole_checkpoint.time);
+        self.recent.since = Some(now);
     }
 
     /// Puts sleep off, because it did not work out.
@@ -110,20 +217,44 @@ impl Cadence {
     }
 
     /// The next chore and its time, for a guest whose next timer is at `timer`.
-    pub fn next(&self, timer: Option<Duration>) -> Option<(Duration, Chore)> {
-        let Some(tail_since) = self.tail_since else {
+    pub fn next(&self, timer: Option<Duration>, successor: Successor) -> Option<(Duration, Chore)> {
+        let draft = self.draft_at().filter(|_| successor == Successor::Abreast);
+        let draft = draft.map(|at| (at, Chore::Capture));
+        if self.is_storing {
+            return draft;
+        }
+        let Some(store_at) = self.store_at(successor) else {
             let at = self.active_at + self.pace.sleep_after;
             let worthwhile = timer.is_none_or(|timer| timer >= at + self.pace.sleep_after);
             return worthwhile.then_some((at, Chore::Sleep));
         };
-        let costly =
-            self.tail.time >= self.pace.replay_time || self.tail.bytes >= self.pace.replay_bytes;
-        let wanted = if costly { tail_since } else { tail_since + self.pace.tail_age };
-        // A user who has just sat through a move is spared the pause, unless moves never let up.
-        let is_overdue = self.tail.time >= self.pace.replay_time * OVERDUE;
-        let disturbed_at = self.checkpointed_at.or((!is_overdue).then_some(tail_since));
-        let allowed = disturbed_at.map(|last| last + self.pace.checkpoint_gap);
-        Some((wanted.max(allowed.unwrap_or_default()), Chore::Checkpoint))
+        let may_store = self.drafted.since.is_some() && self.unsavable_since.is_none();
+        let first_step = if may_store { Chore::Store } else { Chore::Capture };
+        draft.filter(|(at, _)| *at < store_at).or(Some((store_at, first_step)))
+    }
+
+    fn draft_at(&self) -> Option<Duration> {
+        let (limit, (count, bytes)) = (self.pace.draft, self.drafts);
+        let since = self.recent.since.filter(|_| count < DRAFTS_MAX && bytes < DRAFT_BYTES_MAX)?;
+        let gap = limit.gap.max(self.pauses[0].min(self.pauses[1]) * TIME_PER_PAUSE);
+        let allowed = self.captured_at.map(|last| last + gap);
+        Some(limit.due_at(self.recent.cost, since).max(allowed.unwrap_or_default()))
+    }
+
+    fn store_at(&self, successor: Successor) -> Option<Duration> {
+        let since = self.drafted.since.or(self.recent.since)?;
+        let cost = self.drafted.cost + self.recent.cost;
+        // An incarnation's first checkpoint lets go of the logs of those before it.
+        let is_sole = successor == Successor::Behind || self.stored_at.is_none();
+        let limit = if is_sole { self.pace.sole_checkpoint } else { self.pace.checkpoint };
+        let is_heavy = self.drafts.1 >= DRAFT_BYTES_TO_STORE;
+        let wanted = if is_heavy { since } else { limit.due_at(cost, since) };
+        // Only a program with a checkpoint can sleep.
+        let wanted = wanted.min(self.active_at + self.pace.sleep_after * 3 / 4);
+        // The survivors of a failover are spared the work for a moment, unless failures never let up.
+        let is_overdue = cost.time >= limit.time * OVERDUE;
+        let disturbed_at = self.stored_at.or((!is_overdue).then_some(since));
+        Some(wanted.max(disturbed_at.map(|last| last + limit.gap).unwrap_or_default()))
     }
 }
 
@@ -132,44 +263,102 @@ mod tests {
     use super::*;
 
     const NO_JITTER: u64 = 30;
+    const TICK: Duration = Duration::from_millis(5);
 
     fn seconds(count: u64) -> Duration {
         Duration::from_secs(count)
     }
 
+    /// It has stored a checkpoint at ten seconds.
+    fn settled() -> Cadence {
+        let mut cadence = Cadence::new(Pace::default(), Cost::default(), NO_JITTER);
+        cadence.handle_storing(seconds(10));
+        cadence.handle_stored();
+        cadence
+    }
+
+    /// How many captures and checkpoints two minutes of streaming bring.
+    fn stream(successor: Successor, pause: Duration, is_store_up: bool) -> (usize, usize) {
+        let (mut cadence, mut chores) = (settled(), Vec::new());
+        for now in (0..24_000).map(|tick| seconds(10) + TICK * tick) {
+            cadence.handle_run(Duration::from_micros(150));
+            cadence.handle_chunk(now, 200);
+            let chore = cadence.next(None, successor).filter(|(at, _)| *at <= now);
+            chores.extend(chore.map(|(_, chore)| chore));
+            match chore {
+                Some((_, Chore::Capture)) => {
+                    cadence.handle_capture(now, pause);
+                    cadence.handle_draft(if is_store_up { 100_000 } else { 1 << 20 });
+                }
+                Some((_, Chore::Store)) => cadence.handle_storing(now),
+                _ if is_store_up => cadence.handle_stored(),
+                _ => {}
+            }
+        }
+        let count = |wanted| chores.iter().filter(|chore| **chore == wanted).count();
+        (count(Chore::Capture), count(Chore::Store))
+    }
+
     #[test]
-    fn a_cheap_tail_waits_until_it_is_old_and_a_costly_one_only_for_the_gap() {
-        let pace = Pace::default();
-        let mut cadence = Cadence::new(pace, Cost::default(), NO_JITTER);
-        cadence.handle_checkpoint(seconds(10));
-        cadence.handle_chunk(seconds(11), 100);
-        assert_eq!(cadence.next(None), Some((seconds(11) + pace.tail_age, Chore::Checkpoint)));
-        cadence.handle_run(pace.replay_time);
-        assert_eq!(
-            cadence.next(None),
-            Some((seconds(10) + pace.checkpoint_gap, Chore::Checkpoint))
-        );
+    fn a_standby_is_kept_within_a_second_or_else_the_store_within_five() {
+        assert_eq!(stream(Successor::Abreast, Duration::ZERO, true), (120, 2));
+        assert_eq!(stream(Successor::Behind, Duration::ZERO, true), (24, 23));
+        assert_eq!(stream(Successor::Nobody, Duration::ZERO, true), (2, 2));
+    }
+
+    #[test]
+    fn slow_captures_are_made_less_often() {
+        assert_eq!(stream(Successor::Abreast, Duration::from_millis(40), true).0, 16);
+    }
+
+    #[test]
+    fn drafts_go_on_without_the_store_but_not_for_ever() {
+        assert_eq!(stream(Successor::Abreast, Duration::ZERO, false), (8 + 32, 1));
     }
 
     #[test]
     fn a_tail_inherited_from_earlier_incarnations_counts() {
-        let pace = Pace::default();
-        for (times, wait) in [(1, pace.checkpoint_gap), (OVERDUE, Duration::ZERO)] {
-            let tail = Cost { time: pace.replay_time * times, bytes: 0 };
-            let mut cadence = Cadence::new(pace, tail, NO_JITTER);
+        let limit = Pace::default().sole_checkpoint;
+        for (times, wait) in [(1, limit.gap), (OVERDUE, Duration::ZERO)] {
+            let tail = Cost { time: limit.time * times, bytes: 0 };
+            let mut cadence = Cadence::new(Pace::default(), tail, NO_JITTER);
             cadence.handle_chunk(seconds(5), 1);
-            assert_eq!(cadence.next(None), Some((seconds(5) + wait, Chore::Checkpoint)));
+            let next = cadence.next(None, Successor::Nobody);
+            assert_eq!(next, Some((seconds(5) + wait, Chore::Capture)));
+        }
+    }
+
+    #[test]
+    fn no_checkpoint_from_before_a_long_computation_ends_after_its_span_is_split() {
+        let mut cadence = settled();
+        let chore = |cadence: &Cadence| cadence.next(None, Successor::Nobody).map(|next| next.1);
+        for is_storing in [true, false] {
+            cadence.handle_chunk(seconds(11), 100);
+            cadence.handle_capture(seconds(12), Duration::ZERO);
+            assert_eq!(chore(&cadence), Some(Chore::Store));
+            if is_storing {
+                cadence.handle_storing(seconds(12));
+            }
+            cadence.handle_chunk(seconds(13), 100);
+            assert!(!cadence.handle_unsavable(seconds(14)));
+            assert_eq!(cadence.handle_unsavable(seconds(99)), !is_storing);
+            cadence.handle_stored();
+            assert_eq!(chore(&cadence), Some(Chore::Capture));
         }
     }
 
     #[test]
     fn only_a_checkpointed_program_with_no_timer_near_sleeps() {
-        let pace = Pace::default();
-        let mut cadence = Cadence::new(pace, Cost::default(), NO_JITTER);
-        cadence.handle_chunk(seconds(1), 100);
-        cadence.handle_checkpoint(seconds(16));
-        let bedtime = seconds(1) + pace.sleep_after;
-        assert_eq!(cadence.next(Some(seconds(3600))), Some((bedtime, Chore::Sleep)));
-        assert_eq!(cadence.next(Some(bedtime + seconds(1))), None);
+        let mut cadence = settled();
+        let next = |cadence: &Cadence, timer| cadence.next(timer, Successor::Abreast);
+        cadence.handle_chunk(seconds(11), 100);
+        cadence.handle_capture(seconds(13), Duration::ZERO);
+        assert_eq!(next(&cadence, None), Some((seconds(26), Chore::Store)));
+        cadence.handle_storing(seconds(26));
+        assert_eq!(next(&cadence, None), None);
+        cadence.handle_stored();
+        let bedtime = seconds(11) + Pace::default().sleep_after;
+        assert_eq!(next(&cadence, Some(seconds(3600))), Some((bedtime, Chore::Sleep)));
+        assert_eq!(next(&cadence, Some(bedtime + seconds(1))), None);
     }
 }

@@ -6,22 +6,18 @@ use std::time::Duration;
 use driftwood_protocol::control::{Incarnation, Outcome, Recovery, Report, Status};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{Checkpoint, Frame, Layer, Offset, Serial, StreamId};
+use driftwood_protocol::{Frame, Offset, Serial, StreamId};
 use driftwood_runtime::{Fault, Input, Program, Step};
-use futures::future::try_join_all;
 use tokio::time::{Sleep, sleep, sleep_until, timeout};
-use tokio_util::sync::{CancellationToken, DropGuard};
-use tokio_util::task::AbortOnDropHandle;
-use tracing::Instrument;
 
 use super::allowance::Allowance;
 use super::attachments::{Anchors, Attachments};
-use super::cadence::{Cadence, Chore};
+use super::cadence::Chore;
 use super::guest::Guest;
+use super::keeper::Keeper;
 use super::replica::{Lap, Replica, Setback};
 use super::streak::Streak;
 use super::{End, Life, Mail};
-use crate::layers::{Rot, is_sound};
 use crate::log::Output;
 use crate::machine::{Clock, Urgency};
 use crate::services::News;
@@ -53,11 +49,7 @@ pub struct Live<'a> {
     guest: Guest,
     attachments: Attachments,
     allowance: Allowance,
-    cadence: Cadence,
-    /// The last durable checkpoint's layers.
-    layers: Vec<Layer>,
-    /// How many checkpoints this incarnation has begun.
-    captures: u64,
+    keeper: Keeper,
     /// The sequence number of the next chunk.
     chunks: u64,
     /// Whether running the guest might do anything.
@@ -67,36 +59,25 @@ pub struct Live<'a> {
     streak: Streak,
     absorption: Option<Box<Absorption>>,
     exit: Option<Exit>,
-    /// Whether the next checkpoint's pages have been copied, all but the last few.
-    is_precopied: bool,
-    /// A chore's slow half, which ends with mail. One at a time bounds the snapshots in memory.
-    errand: Option<AbortOnDropHandle<()>>,
-    /// Dropped when the guest runs again, so that no checkpoint waits behind a needless download.
-    drowsiness: Option<DropGuard>,
     alarm: Pin<Box<Sleep>>,
 }
 
 impl<'a> Live<'a> {
     /// Returns an error if the program never went live, so that another lineage may still be tried.
     pub async fn run(life: &'a mut Life, replica: Replica) -> Result<End, End> {
-        let Replica { guest, base, chunks, tail, stopped_at, mut recovery, .. } = replica;
+        let Replica { guest, base, drafts, chunks, tail, stopped_at, mut recovery, .. } = replica;
         let mut live = Self {
             attachments: Attachments::new(life.id.program.0),
-            cadence: Cadence::new(life.services.pace, tail, life.services.machine.random()),
+            keeper: Keeper::new(life, base.layers, drafts, tail),
             life,
             guest,
             allowance: Allowance::default(),
-            layers: base.layers,
-            captures: 0,
             chunks,
             runnable: true,
             timer: None,
             streak: Streak::default(),
             absorption: None,
             exit: None,
-            is_precopied: false,
-            errand: None,
-            drowsiness: None,
             alarm: Box::pin(sleep(Duration::ZERO)),
         };
 
@@ -105,6 +86,7 @@ impl<'a> Live<'a> {
         recovery.attach_us = lap.take_us();
         live.guest.go_live(live.life.services.clock.clone(), stopped_at);
         live.runnable = true;
+        live.life.services.tray.discard(live.life.id.program);
         tracing::info!(?recovery, "live");
         live.life.report(Status::Running(recovery));
 
@@ -147,10 +129,14 @@ impl<'a> Live<'a> {
 
             let now = self.life.services.clock.uptime();
             self.linger(now).await?;
-            match self.next_chore() {
-                Some((at, Chore::Checkpoint)) if at <= now => Box::pin(self.checkpoint()).await?,
-                Some((at, Chore::Sleep)) if at <= now => self.shelve(),
-                _ => {}
+            if self.keeper.poll_rebase() {
+                self.guest.rebase();
+            }
+            match self.next_chore().filter(|(at, _)| *at <= now) {
+                Some((_, Chore::Capture)) => Box::pin(self.capture()).await?,
+                Some((_, Chore::Store)) => self.keeper.store(self.guest.memory_bytes()),
+                Some((_, Chore::Sleep)) => self.keeper.shelve(),
+                None => {}
             }
             self.wait().await?;
         }
@@ -240,14 +226,13 @@ impl<'a> Live<'a> {
             Mail::ListStreams { request } => {
                 self.life.answer(Report::Streams { request, streams: self.guest.streams() });
             }
-            Mail::Precopied => (self.errand, self.is_precopied) = (None, true),
-            Mail::Stored(layers) => {
-                self.errand = None;
-                self.life.services.shelf.keep(self.life.id.program, layers.clone());
-                self.layers = layers;
+            Mail::Standby(standby) => self.keeper.handle_standby(standby),
+            Mail::Done(done) => {
+                if self.keeper.handle_done(*done) && !self.runnable && self.guest.sleep() {
+                    self.life.gauges.memory_bytes.set(0);
+                    self.life.report(Status::Sleeping);
+                }
             }
-            Mail::Shelved(shelved) => self.fall_asleep(shelved),
-            Mail::Rotten(rot) => self.rebase(&rot),
             Mail::Halt(halt) => return Err(halt.into()),
         }
         Ok(())
@@ -341,7 +326,7 @@ impl<'a> Live<'a> {
                 self.guest.offload(urgency, move |program| timed(program, &clock)).await
             }
         };
-        self.cadence.handle_run(took);
+        self.keeper.cadence.handle_run(took);
         self.life.gauges.busy_us.add(took.as_micros());
         self.life.gauges.memory_bytes.set(self.guest.memory_bytes());
         (step, took)
@@ -353,8 +338,7 @@ impl<'a> Live<'a> {
         let records = self.guest.take_chunk();
         let chunk = records.as_deref().map(|records| {
             self.allowance.spend(records.len());
-            self.cadence.handle_chunk(services.clock.uptime(), records.len());
-            self.drowsiness = None;
+            self.keeper.handle_chunk(records.len());
             self.chunks += 1;
             // Before the append, so that no floor is ever raised over this chunk.
             gauges.chunks.set(self.chunks);
@@ -383,54 +367,39 @@ impl<'a> Live<'a> {
     }
 
     fn next_chore(&self) -> Option<(Duration, Chore)> {
-        let is_free = self.errand.is_none() && self.exit.is_none();
-        let is_moot = |chore| chore == Chore::Sleep && (self.runnable || self.guest.is_asleep());
-        self.cadence.next(self.timer).filter(|(_, chore)| is_free && !is_moot(*chore))
+        let is_asleep = self.guest.is_asleep();
+        let is_moot = |chore| chore == Chore::Sleep && (self.runnable || is_asleep);
+        let next = self.keeper.next_chore(self.timer, is_asleep);
+        next.filter(|(_, chore)| self.exit.is_none() && !is_moot(*chore))
     }
 
     /// Changed pages are copied beside the guest, which pauses only for those it changes meanwhile.
-    async fn checkpoint(&mut self) -> Result<(), End> {
+    async fn capture(&mut self) -> Result<(), End> {
         if self.guest.is_asleep() {
             self.wake().await?;
         }
-        let mut lap = Lap::start();
+        let began = self.life.services.clock.uptime();
         let snapshot = match self.guest.precopy() {
-            Some(_) if self.is_precopied => self.guest.checkpoint(),
+            Some(_) if self.keeper.is_precopied() => self.guest.checkpoint(),
             Some(precopy) => {
-                let machine = self.life.services.machine.clone();
-                self.send_on_errand(async move {
-                    machine.offload(Urgency::Background, || precopy.run()).await;
-                    Ok(Mail::Precopied)
-                });
+                self.keeper.precopy(precopy);
                 return Ok(());
             }
             None => self.guest.offload(Urgency::Stalling, Program::checkpoint).await,
         };
+        let pause = self.life.services.clock.uptime() - began;
         let Some(snapshot) = snapshot.map_err(|fault| self.setback(&fault))? else {
             // It is in the middle of a computation, and will stop at its next host call.
             self.runnable = true;
-            if self.cadence.handle_unsavable(self.life.services.clock.uptime()) {
+            if self.keeper.cadence.handle_unsavable(began) {
                 self.absorb().await;
             }
             return Ok(());
         };
+        self.keeper.draft(snapshot, self.chunks, pause);
         for (stream, frame) in self.absorption.take().into_iter().flat_map(|it| it.withheld) {
             self.deliver(Input::Frame(stream, frame));
         }
-        tracing::debug!(pause_us = lap.take_us(), "captured a checkpoint");
-
-        let (services, id) = (self.life.services.clone(), self.life.id);
-        self.cadence.handle_checkpoint(services.clock.uptime());
-        let (below, chunks, from) = (self.layers.clone(), self.chunks, services.log.next());
-        (self.captures, self.is_precopied) = (self.captures + 1, false);
-        let serial = self.captures;
-        self.send_on_errand(async move {
-            let layers = services.store_layer(id, serial, below, snapshot).await?;
-            services.log.sync().await;
-            let checkpoint = Checkpoint { layers: layers.clone(), chunks };
-            services.tell(News::Checkpointed(id, checkpoint, from));
-            Ok(Mail::Stored(layers))
-        });
         Ok(())
     }
 
@@ -444,43 +413,9 @@ impl<'a> Live<'a> {
         }
     }
 
-    /// Puts the checkpoint on local disk, so that waking does not depend on the store.
-    fn shelve(&mut self) {
-        let (services, program) = (self.life.services.clone(), self.life.id.program);
-        let keys: Vec<_> = self.layers.iter().map(|layer| layer.key(program)).collect();
-        let roused = CancellationToken::new();
-        self.drowsiness = Some(roused.clone().drop_guard());
-        self.send_on_errand(async move {
-            let warm = try_join_all(keys.iter().map(|key| services.cache.warm(key, is_sound)));
-            match roused.run_until_cancelled(warm).await {
-                Some(Err(lost @ driftwood_checkpoint::Error::NotFound(_))) => Err(lost.into()),
-                warmed => Ok(Mail::Shelved(matches!(warmed, Some(Ok(_))))),
-            }
-        });
-    }
-
-    /// Memory is the only whole copy of the program now, so it must not sleep.
-    fn rebase(&mut self, rot: &Rot) {
-        tracing::error!(%rot, "writing a whole new checkpoint");
-        self.errand = None;
-        self.layers.clear();
-        self.guest.rebase();
-        self.cadence.handle_rot(self.life.services.clock.uptime());
-    }
-
-    fn fall_asleep(&mut self, shelved: bool) {
-        self.errand = None;
-        if shelved && !self.runnable && self.guest.sleep() {
-            self.life.gauges.memory_bytes.set(0);
-            self.life.report(Status::Sleeping);
-        } else {
-            self.cadence.stay_awake(self.life.services.clock.uptime());
-        }
-    }
-
     async fn wake(&mut self) -> Result<(), End> {
         let (services, mut lap) = (self.life.services.clone(), Lap::start());
-        let fetch = services.fetch_image(self.life.id.program, &self.layers);
+        let fetch = services.fetch_image(self.life.id.program, self.keeper.layers());
         // If the checkpoint has rotted, the next incarnation will try the fallback or say so.
         let image = self.life.unless_halted(fetch).await?;
         let image = image.map_err(|rot| Setback::Host(rot.to_string()))?;
@@ -490,12 +425,6 @@ impl<'a> Live<'a> {
         let recovery = Recovery { fetch_us, load_us: lap.take_us(), ..Default::default() };
         self.life.report(Status::Running(recovery));
         Ok(())
-    }
-
-    fn send_on_errand(&mut self, errand: impl Future<Output = Result<Mail, Rot>> + Send + 'static) {
-        let mailbox = self.life.mailbox();
-        let errand = async move { mailbox.post(errand.await.unwrap_or_else(Mail::Rotten)) };
-        self.errand = Some(AbortOnDropHandle::new(tokio::spawn(errand.in_current_span())));
     }
 
     fn setback(&self, fault: &Fault) -> Setback {

@@ -12,6 +12,7 @@ mod allowance;
 mod attachments;
 mod cadence;
 mod guest;
+mod keeper;
 mod live;
 mod replica;
 mod streak;
@@ -21,9 +22,9 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Assignment, Incarnation, Outcome, Report, Status};
+use driftwood_protocol::control::{Assignment, Incarnation, Outcome, Report, Standby, Status};
 use driftwood_protocol::link::{Retirement, Seen, ToAnchor};
-use driftwood_protocol::{Boot, Epoch, Frame, Layer, Lineage, Offset, StreamId};
+use driftwood_protocol::{Boot, Epoch, Frame, Lineage, Offset, StreamId};
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -31,10 +32,10 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::attachments::{Anchor, Anchors};
-pub use self::cadence::Pace;
+pub use self::cadence::{Limit, Pace};
+use self::keeper::Done;
 use self::live::Live;
 pub use self::replica::{Replica, Setback};
-use crate::layers::Rot;
 use crate::log::Output;
 use crate::meters::Gauges;
 use crate::services::{News, Services};
@@ -45,27 +46,12 @@ const CONSOLE_PATIENCE: Duration = Duration::from_secs(3);
 /// What an incarnation is told. The streams' windows bound how much can queue up.
 pub enum Mail {
     Frame(StreamId, Frame),
-    Attached {
-        anchor: Boot,
-        epoch: Epoch,
-        seen: Vec<Seen>,
-    },
+    Attached { anchor: Boot, epoch: Epoch, seen: Vec<Seen> },
     Anchors(Anchors),
-    ReadConsole {
-        request: u64,
-        from: Offset,
-    },
-    ListStreams {
-        request: u64,
-    },
-    /// Its checkpoint can be taken with next to no pause.
-    Precopied,
-    /// Its checkpoint is durable, and consists of these layers.
-    Stored(Vec<Layer>),
-    /// Whether its checkpoint could be put on local disk.
-    Shelved(bool),
-    /// Its checkpoint is no use any more, so it must write a whole new one.
-    Rotten(Rot),
+    ReadConsole { request: u64, from: Offset },
+    ListStreams { request: u64 },
+    Standby(Standby),
+    Done(Box<Done>),
     Halt(Halt),
 }
 
@@ -196,7 +182,12 @@ impl Life {
             match attempt {
                 Err(End::Ended(Outcome::Diverged(why))) => {
                     self.services.tell(News::Diverged(self.id, why.clone()));
-                    divergences.push(why);
+                    // Before its drafts, a lineage has a checkpoint of its own to try.
+                    if self.services.tray.discard(program) {
+                        lineages.push_front(lineage);
+                    } else {
+                        divergences.push(why);
+                    }
                 }
                 Ok(end) | Err(end) => return end,
             }

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_image::Image;
 use driftwood_protocol::control::{Incarnation, Recovery};
 use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
 use driftwood_runtime::{Fault, Program};
@@ -15,12 +16,14 @@ use tokio::time::Instant;
 
 use super::cadence::Cost;
 use super::guest::Guest;
+use crate::drafts::Draft;
+use crate::layers::Rot;
 use crate::log::tail::{Lost, Stretch};
 use crate::machine::Urgency;
 use crate::services::Services;
 
-/// What reading one more span is reckoned to cost, so that many quick moves bring on a checkpoint.
-const SPAN_COST: Duration = Duration::from_millis(10);
+/// What each span of a lineage is reckoned to cost, so that many quick moves bring on a checkpoint.
+const SPAN_COST: Duration = Duration::from_millis(40);
 
 /// Why a lineage did not lead to a running program.
 #[derive(Debug, thiserror::Error)]
@@ -54,13 +57,17 @@ impl Setback {
 pub struct Replica {
     pub guest: Guest,
     pub base: Checkpoint,
+    /// What was restored on top of `base`.
+    pub drafts: Vec<Draft>,
     /// The sequence number of the next chunk.
     pub chunks: u64,
-    /// What was replayed on top of `base`.
+    /// What was replayed on top of that.
     pub tail: Cost,
     /// When the last incarnation that went live was last heard of, by its executor's uptime.
     pub stopped_at: Option<Duration>,
     pub recovery: Recovery,
+    /// How many chunks were before the moment that was restored.
+    restored_chunks: u64,
     last_live: Epoch,
     /// Everything before this position in this epoch's span has been replayed.
     cursor: (Epoch, Position),
@@ -74,16 +81,11 @@ impl Replica {
         lineage: &Lineage,
         earlier: Option<Self>,
     ) -> Result<Self, Setback> {
-        let earlier = earlier.filter(|earlier| earlier.base == lineage.checkpoint);
-        let cursor = earlier.as_ref().map(|earlier| earlier.cursor).unwrap_or_default();
-        let mut tail = pin!(read(services, spec, lineage, cursor).peekable());
-        // Looking at the tail sets its reads going, to overlap with the restore.
-        _ = futures::poll!(tail.as_mut().peek());
-
-        let mut replica = match earlier {
+        let mut replica = match earlier.filter(|earlier| earlier.base == lineage.checkpoint) {
             Some(earlier) => earlier,
-            None => Self::restore(services, spec, &lineage.checkpoint).await?,
+            None => Self::restore(services, spec, lineage).await?,
         };
+        let mut tail = pin!(read(services, spec, lineage, replica.cursor));
         let mut lap = Lap::start();
         while let Some((span, stretch)) = tail.next().await {
             let stretch = stretch.map_err(|lost| Setback::Unfaithful(lost.to_string()))?;
@@ -91,6 +93,8 @@ impl Replica {
             replica.replay(services, span, stretch).await?;
             replica.recovery.replay_us += lap.take_us();
         }
+        let spans = u32::try_from(lineage.spans.len()).unwrap_or(u32::MAX);
+        replica.tail.time = replica.tail.time.max(SPAN_COST.saturating_mul(spans - spans.min(1)));
         Ok(replica)
     }
 
@@ -101,18 +105,25 @@ impl Replica {
     async fn restore(
         services: &Services,
         spec: &Arc<Spec>,
-        base: &Checkpoint,
+        lineage: &Lineage,
     ) -> Result<Self, Setback> {
-        let mut lap = Lap::start();
-        let image = async {
-            match &base.layers[..] {
-                [] => Ok(None),
-                layers => services.fetch_image(spec.id, layers).await.map(Some),
-            }
-        };
-        let (code, image) = tokio::join!(services.code(&spec.module), image);
+        let (base, mut lap) = (&lineage.checkpoint, Lap::start());
+        let mut drafts = services.tray.drafts(spec.id, lineage);
+        // Looking at the likely tail sets its reads going, to overlap with the restore.
+        let mut tail = pin!(read(services, spec, lineage, cursor_after(&drafts)));
+        _ = futures::poll!(tail.next());
+
+        let layers = services.fetch_layers(spec.id, &base.layers);
+        let (code, layers) = tokio::join!(services.code(&spec.module), layers);
         let code = code.map_err(Setback::Host)?;
-        let image = image.map_err(|rot| Setback::Unfaithful(rot.to_string()))?;
+        let mut layers = layers.map_err(|rot| Setback::Unfaithful(rot.to_string()))?;
+        drafts.retain(|draft| {
+            let layer = driftwood_image::Layer::reopen(draft.object.clone()).ok();
+            let next = layer.filter(|layer| layer.follows(layers.last()));
+            next.map(|layer| layers.push(layer)).is_some()
+        });
+        let image = (!layers.is_empty()).then(|| Image::chain(layers)).transpose();
+        let image = image.map_err(|why| Setback::Unfaithful(Rot::from(why).to_string()))?;
         let fetch_us = lap.take_us();
 
         let spec = spec.clone();
@@ -124,15 +135,25 @@ impl Replica {
         let program = services.machine.offload(Urgency::Stalling, load).await;
         drop(turn);
         let program = program.map_err(|fault| Setback::new(&fault, "restoring the checkpoint"))?;
+        let load_us = lap.take_us();
+        let top = drafts.last().map(|draft| &draft.label.layer).or(base.layers.last());
+        let restored_chunks = drafts.last().map_or(base.chunks, |draft| draft.label.chunks);
         Ok(Self {
             guest: Guest::new(program, services.machine.clone()),
             base: base.clone(),
-            chunks: base.chunks,
+            chunks: restored_chunks,
+            restored_chunks,
             tail: Cost::default(),
             stopped_at: None,
-            recovery: Recovery { fetch_us, load_us: lap.take_us(), ..Recovery::default() },
-            last_live: base.layers.last().map(|layer| layer.epoch).unwrap_or_default(),
-            cursor: Default::default(),
+            recovery: Recovery {
+                fetch_us,
+                load_us,
+                drafts: drafts.len() as u64,
+                ..Recovery::default()
+            },
+            last_live: top.map(|layer| layer.epoch).unwrap_or_default(),
+            cursor: cursor_after(&drafts),
+            drafts,
         })
     }
 
@@ -144,7 +165,7 @@ impl Replica {
     ) -> Result<(), Setback> {
         let Stretch { mut chunks, end, written_at } = stretch;
         // A checkpoint can fall between two chunks of one entry.
-        chunks.retain(|(_, chunk)| chunk.sequence >= self.base.chunks);
+        chunks.retain(|(_, chunk)| chunk.sequence >= self.restored_chunks);
         let place =
             move |position| format!("epoch {}, log {}, position {position}", span.epoch, span.log);
 
@@ -174,12 +195,13 @@ impl Replica {
         if span.epoch == self.last_live {
             self.stopped_at = Some(written_at);
         }
-        if span.epoch != self.cursor.0 {
-            self.tail.time += SPAN_COST;
-        }
         self.cursor = (span.epoch, end);
         Ok(())
     }
+}
+
+fn cursor_after(drafts: &[Draft]) -> (Epoch, Position) {
+    drafts.last().map(|Draft { label, .. }| (label.layer.epoch, label.from)).unwrap_or_default()
 }
 
 /// What the closed spans of `lineage` hold from `cursor` on.

@@ -53,7 +53,7 @@ impl Rig {
         let disk = tempfile::tempdir().unwrap();
         let cache = Cache::open(disk.path(), Store::memory(), u64::MAX);
         let spec = Arc::new(deploy(cache.store()).await);
-        tokio::spawn(executor(&cables, &journal, &cache).run(Default::default()));
+        tokio::spawn(executor(&cables, &journal, &cache).run(None, Default::default()));
 
         let (mut reports, mut outbound) = channel(control.accept().await.unwrap(), Encoding::Json);
         let Hello { boot, .. } = reports.recv().await.unwrap();
@@ -193,7 +193,7 @@ fn executor(cables: &Arc<Cables>, journal: &Journal, cache: &Cache) -> Executor 
         rack: "rack".into(),
         controllers: vec![Cables::CONTROLLER.into()],
         module_dir: None,
-        pace: Pace { tail_age: Duration::from_secs(1), ..Pace::default() },
+        pace: Pace::default().within(Duration::from_secs(1)),
         machine: Arc::new(SlowMachine::new(engine.clone())),
         engine,
         journal: journal.clone(),

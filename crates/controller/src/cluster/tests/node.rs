@@ -102,7 +102,7 @@ impl Node {
             Order::Warm(id, layers) => _ = self.warm.insert(id, layers),
             Order::Abandon(id) => _ = self.replicas.remove(&id),
             Order::Evicted => self.is_evicted = true,
-            Order::Saved(..) | Order::Dismissed => {}
+            Order::Saved(..) | Order::Standby(..) | Order::Dismissed => {}
         }
         Vec::new()
     }

@@ -28,7 +28,7 @@ fn timeline(failover: &Failover) -> Vec<String> {
 }
 
 pub fn recovery(recovery: &Recovery) -> String {
-    let &Recovery { fetch_us, load_us, read_us, replay_us, attach_us, ahead_us } = recovery;
+    let &Recovery { fetch_us, load_us, read_us, replay_us, attach_us, ahead_us, .. } = recovery;
     let times = [fetch_us, load_us, read_us, replay_us, attach_us, ahead_us];
     let [fetch, load, read, replay, attach, ahead] = times.map(|us| us.saturating_add(500) / 1_000);
     let steps =

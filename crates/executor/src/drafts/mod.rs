@@ -1,0 +1,83 @@
+//! Layers that go straight from a program's owner to its standby, about once a second.
+//!
+//! ```text
+//!   captures      d1  d2  d3 … d35      d36  d37  ✝
+//!   the standby   ─── has each at once ─────────▶ restores c1 + d36 + d37, and replays a second
+//!   the store                 c1 = d1 + … + d35   anyone else restores c1, and replays the rest
+//! ```
+//!
+//! A draft is sent only once the records that led to it are durable, so it is a moment of the
+//! program's true past whatever becomes of its owner. No lineage names it, and losing it costs
+//! nothing but a longer replay.
+
+mod courier;
+mod tray;
+
+use std::io;
+
+use bytes::{Bytes, BytesMut};
+use driftwood_net::{Inbound, Outbound};
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::{Layer, Position};
+use serde::{Deserialize, Serialize};
+
+pub use self::courier::{Couriers, Route};
+pub use self::tray::{Tray, receive};
+
+/// The first message on a connection. A standby hangs up on any other.
+const VERSION: u32 = 1;
+/// A larger draft is not sent. It brings on a checkpoint, which the standby gets from the store.
+const DRAFT_BYTES_MAX: u64 = 16 << 20;
+/// The connection's task shares a thread with those that carry events, so it works in small turns.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// A layer that the store does not have.
+#[derive(Clone)]
+pub struct Draft {
+    pub label: Label,
+    pub object: Bytes,
+}
+
+/// Which moment a draft holds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Label {
+    /// A stored layer is named after the last draft that went into it.
+    pub layer: Layer,
+    /// How many chunks the program had journaled.
+    pub chunks: u64,
+    /// No later record lies before this, in the log of the incarnation that captured it.
+    pub from: Position,
+}
+
+impl Draft {
+    /// Whether it was captured after the last draft in `layer`.
+    fn is_after(&self, layer: &Layer) -> bool {
+        let Layer { epoch, serial, .. } = self.label.layer;
+        (epoch, serial) > (layer.epoch, layer.serial)
+    }
+
+    /// `sender` may have inherited it from an earlier incarnation.
+    async fn send(&self, sender: Incarnation, outbound: &mut Outbound) -> io::Result<()> {
+        outbound.push(&(sender, self.label));
+        for piece in self.object.chunks(PIECE_BYTES) {
+            outbound.send(&self.object.slice_ref(piece)).await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn recv(inbound: &mut Inbound) -> io::Result<(Incarnation, Self)> {
+        let (sender, label): (Incarnation, Label) = inbound.recv().await?;
+        let bytes = Some(label.layer.bytes).filter(|bytes| *bytes <= DRAFT_BYTES_MAX);
+        let bytes = bytes.and_then(|bytes| usize::try_from(bytes).ok());
+        let bytes = bytes.ok_or_else(|| io::Error::other("a draft is too large"))?;
+        let mut object = BytesMut::with_capacity(bytes);
+        while object.len() < bytes {
+            object.extend_from_slice(&inbound.recv::<Bytes>().await?);
+            tokio::task::yield_now().await;
+        }
+        let object = object.freeze();
+        driftwood_image::Layer::open(object.clone()).map_err(io::Error::other)?;
+        Ok((sender, Self { label, object }))
+    }
+}

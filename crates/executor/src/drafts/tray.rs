@@ -1,0 +1,165 @@
+//! The standby's end: the drafts that it has been sent, in memory.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_net::lobby::Lobby;
+use driftwood_net::{Encoding, Inbound, Listener, Socket, channel};
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::{Epoch, Layer, Lineage, ProgramId};
+use driftwood_tls::Role;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use super::{Draft, VERSION};
+
+const BYTES_MAX: u64 = 4 << 30;
+const PILE_BYTES_MAX: u64 = 128 << 20;
+/// By now a pile is in a checkpoint, or its program has another standby.
+const STALE_AFTER: Duration = Duration::from_secs(120);
+
+/// Every program's drafts, oldest first.
+#[derive(Default)]
+pub struct Tray {
+    piles: Mutex<BTreeMap<ProgramId, Pile>>,
+}
+
+struct Pile {
+    sender: Epoch,
+    drafts: Vec<Draft>,
+    bytes: u64,
+    added_at: Instant,
+}
+
+impl Tray {
+    /// The drafts from the time that `lineage` covers. Those of any other epoch are of a life that
+    /// it does not know, or that it has a checkpoint of.
+    pub fn drafts(&self, program: ProgramId, lineage: &Lineage) -> Vec<Draft> {
+        let is_within =
+            |draft: &&Draft| lineage.spans.iter().any(|span| span.epoch == draft.label.layer.epoch);
+        let piles = self.piles.lock();
+        let drafts = piles.get(&program).into_iter().flat_map(|pile| &pile.drafts);
+        drafts.filter(is_within).cloned().collect()
+    }
+
+    /// Drops the drafts that `layers` hold, or all if there are no layers.
+    pub fn handle_checkpoint(&self, program: ProgramId, layers: &[Layer]) {
+        let Some(last) = layers.last() else {
+            self.discard(program);
+            return;
+        };
+        if let Some(pile) = self.piles.lock().get_mut(&program) {
+            pile.drafts.retain(|draft| draft.is_after(last));
+            pile.bytes = pile.drafts.iter().map(|draft| draft.label.layer.bytes).sum();
+        }
+    }
+
+    /// Returns whether there were any.
+    pub fn discard(&self, program: ProgramId) -> bool {
+        self.piles.lock().remove(&program).is_some_and(|pile| !pile.drafts.is_empty())
+    }
+
+    pub fn expire(&self) {
+        self.piles.lock().retain(|_, pile| pile.added_at.elapsed() < STALE_AFTER);
+    }
+
+    fn add(&self, Incarnation { program, epoch }: Incarnation, draft: Draft) {
+        let mut piles = self.piles.lock();
+        let is_full = piles.values().map(|pile| pile.bytes).sum::<u64>() >= BYTES_MAX;
+        let empty =
+            || Pile { sender: epoch, drafts: Vec::new(), bytes: 0, added_at: Instant::now() };
+        let pile = piles.entry(program).or_insert_with(empty);
+        // A new owner sends afresh whatever it has inherited.
+        if pile.sender < epoch {
+            *pile = empty();
+        }
+        let is_news = pile.drafts.last().is_none_or(|last| draft.is_after(&last.label.layer));
+        if pile.sender == epoch && is_news && pile.bytes < PILE_BYTES_MAX && !is_full {
+            (pile.bytes, pile.added_at) = (pile.bytes + draft.label.layer.bytes, Instant::now());
+            pile.drafts.push(draft);
+        }
+    }
+}
+
+/// Fills `tray` with what owners send.
+pub async fn receive(listener: Box<dyn Listener>, tray: Arc<Tray>) -> Infallible {
+    let greet = |socket: Socket| async {
+        socket.roles.contains(Role::Executor).then_some(())?;
+        let (mut inbound, mut outbound) = channel(socket, Encoding::Compact);
+        inbound.recv::<u32>().await.ok().filter(|version| *version == VERSION)?;
+        outbound.send(&()).await.ok()?;
+        Some((inbound, outbound))
+    };
+    let (mut lobby, mut owners) = (Lobby::new(listener, greet), JoinSet::new());
+    loop {
+        let ((inbound, outbound), tray) = (lobby.next().await, tray.clone());
+        while owners.try_join_next().is_some() {}
+        owners.spawn(async move {
+            let (Err(error), _open) = (fill(inbound, &tray).await, outbound);
+            tracing::debug!(%error, "an owner has stopped sending drafts");
+        });
+    }
+}
+
+/// An owner that has vanished without a word is hung up on. One that was merely idle dials again.
+async fn fill(mut inbound: Inbound, tray: &Tray) -> io::Result<Infallible> {
+    loop {
+        let (sender, draft) = timeout(STALE_AFTER * 5, Draft::recv(&mut inbound)).await??;
+        tray.add(sender, draft);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::{Boot, History, Position};
+
+    use super::super::Label;
+    use super::*;
+
+    const PROGRAM: ProgramId = ProgramId(1);
+
+    fn layer(epoch: u64, serial: u64) -> Layer {
+        Layer { epoch: Epoch(epoch), serial, bytes: 1 }
+    }
+
+    fn send(tray: &Tray, sender: u64, layers: &[Layer]) {
+        for &layer in layers {
+            let label = Label { layer, chunks: 0, from: Position(0) };
+            let sender = Incarnation { program: PROGRAM, epoch: Epoch(sender) };
+            tray.add(sender, Draft { label, object: "x".into() });
+        }
+    }
+
+    fn held(tray: &Tray, epochs: &[u64]) -> Vec<Layer> {
+        let mut history = History::default();
+        for &epoch in epochs {
+            history.open(Epoch(epoch), Boot(epoch), Position(0));
+            history.close(Position(0)..Position(9), Default::default());
+        }
+        tray.drafts(PROGRAM, &history.latest).iter().map(|draft| draft.label.layer).collect()
+    }
+
+    #[test]
+    fn a_new_connection_repeats_nothing_and_a_checkpoint_takes_what_it_holds() {
+        let tray = Tray::default();
+        send(&tray, 1, &[layer(1, 1), layer(1, 2)]);
+        send(&tray, 1, &[layer(1, 1), layer(1, 2), layer(1, 3)]);
+        assert_eq!(held(&tray, &[1]), [layer(1, 1), layer(1, 2), layer(1, 3)]);
+        tray.handle_checkpoint(PROGRAM, &[Layer { bytes: 0, ..layer(1, 2) }]);
+        assert_eq!(held(&tray, &[1]), [layer(1, 3)]);
+    }
+
+    #[test]
+    fn a_new_owners_drafts_replace_the_old_ones_and_a_zombie_adds_none() {
+        let tray = Tray::default();
+        send(&tray, 1, &[layer(1, 1), layer(1, 2)]);
+        send(&tray, 2, &[layer(1, 1), layer(2, 1)]);
+        send(&tray, 1, &[layer(1, 3)]);
+        assert_eq!(held(&tray, &[1, 2]), [layer(1, 1), layer(2, 1)]);
+        assert_eq!(held(&tray, &[1]), [layer(1, 1)]);
+    }
+}

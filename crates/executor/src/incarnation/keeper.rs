@@ -1,0 +1,229 @@
+//! Keeps a live program's state somewhere other than its memory: drafts with its standby, and
+//! checkpoints in the store.
+//!
+//! ```text
+//!   precopy ─▶ capture ─▶ compress, sync ─▶ draft ─▶ … ─▶ merge, upload ─▶ checkpoint ─▶ shelve
+//!              (the pause)                  └─▶ standby
+//! ```
+//!
+//! Each step but the capture is an errand, which runs beside the guest and ends with a [`Done`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_checkpoint::Error;
+use driftwood_image::{Precopy, Snapshot};
+use driftwood_protocol::control::{Incarnation, Standby};
+use driftwood_protocol::{Checkpoint, Layer};
+use futures::future::try_join_all;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use super::cadence::{Cadence, Chore, Cost, Successor};
+use super::{Life, Mail, Mailbox};
+use crate::drafts::{Draft, Label, Route};
+use crate::layers::{Rot, is_sound};
+use crate::machine::Urgency;
+use crate::services::{News, Services};
+
+/// How an errand went.
+pub enum Done {
+    Precopied,
+    /// The records before it are durable.
+    Drafted(Draft),
+    /// The new checkpoint's layers, which hold this many of the drafts.
+    Stored(Result<Vec<Layer>, Rot>, usize),
+    /// Whether the checkpoint could be put on local disk.
+    Shelved(Result<bool, Rot>),
+}
+
+pub struct Keeper {
+    pub cadence: Cadence,
+    services: Arc<Services>,
+    id: Incarnation,
+    mailbox: Mailbox,
+    /// The last durable checkpoint's layers, and what has been captured since.
+    layers: Vec<Layer>,
+    drafts: Vec<Draft>,
+    captures: u64,
+    /// `Err` says why no drafts are sent.
+    route: Result<Route, Successor>,
+    /// Whether the next capture's pages have been copied, all but the last few.
+    is_precopied: bool,
+    /// Whether the store has lost some of `layers`.
+    is_rotten: bool,
+    /// One at a time bounds the snapshots in memory. A slow store must not hold drafts up, so an
+    /// upload does not count.
+    errand: Option<AbortOnDropHandle<()>>,
+    upload: Option<AbortOnDropHandle<()>>,
+    /// Dropped when the guest runs again, so that no capture waits behind a needless download.
+    drowsiness: Option<DropGuard>,
+}
+
+impl Keeper {
+    /// For a program that was rebuilt from `layers`, `drafts` and a `tail`.
+    pub fn new(life: &Life, layers: Vec<Layer>, drafts: Vec<Draft>, tail: Cost) -> Self {
+        let services = life.services.clone();
+        Self {
+            cadence: Cadence::new(services.pace, tail, services.machine.random()),
+            services,
+            id: life.id,
+            mailbox: life.mailbox(),
+            layers,
+            drafts,
+            captures: 0,
+            route: Err(Successor::Behind),
+            is_precopied: false,
+            is_rotten: false,
+            errand: None,
+            upload: None,
+            drowsiness: None,
+        }
+    }
+
+    pub fn layers(&self) -> &[Layer] {
+        &self.layers
+    }
+
+    pub fn handle_chunk(&mut self, bytes: usize) {
+        self.cadence.handle_chunk(self.services.clock.uptime(), bytes);
+        self.drowsiness = None;
+    }
+
+    pub fn handle_standby(&mut self, standby: Standby) {
+        // First, as the new route may well share its entry in a courier's outbox.
+        self.route = Err(Successor::Behind);
+        match standby {
+            Standby::At(address) => self.route = Ok(self.services.couriers.route(self.id, address)),
+            Standby::Unreachable => {}
+            Standby::Nobody => self.route = Err(Successor::Nobody),
+        }
+        self.offer_drafts();
+    }
+
+    /// Returns whether the program may sleep now.
+    pub fn handle_done(&mut self, done: Done) -> bool {
+        let finished =
+            if let Done::Stored(..) = done { &mut self.upload } else { &mut self.errand };
+        *finished = None;
+        match done {
+            Done::Precopied => self.is_precopied = true,
+            Done::Drafted(draft) => {
+                self.cadence.handle_draft(draft.label.layer.bytes);
+                self.drafts.push(draft);
+                self.offer_drafts();
+            }
+            Done::Stored(Ok(layers), drafts) => {
+                self.cadence.handle_stored();
+                self.services.shelf.keep(self.id.program, layers.clone());
+                self.layers = layers;
+                self.drafts = self.drafts.split_off(drafts);
+                self.offer_drafts();
+            }
+            Done::Shelved(Ok(is_shelved)) => {
+                self.cadence.stay_awake(self.services.clock.uptime());
+                return is_shelved;
+            }
+            Done::Stored(Err(rot), _) | Done::Shelved(Err(rot)) => {
+                tracing::error!(%rot, "writing a whole new checkpoint");
+                self.is_rotten = true;
+            }
+        }
+        false
+    }
+
+    /// Whether the guest must start a new chain now. Its memory is the only whole copy until then.
+    pub fn poll_rebase(&mut self) -> bool {
+        let is_due = self.is_rotten && self.errand.is_none();
+        if is_due {
+            (self.layers, self.drafts, self.is_precopied, self.is_rotten) = Default::default();
+            self.cadence.handle_rot(self.services.clock.uptime());
+        }
+        is_due
+    }
+
+    /// The next chore and its time, for a guest whose next timer is at `timer`.
+    pub fn next_chore(
+        &self,
+        timer: Option<Duration>,
+        is_asleep: bool,
+    ) -> Option<(Duration, Chore)> {
+        let successor = match &self.route {
+            Ok(route) if route.is_open() && !is_asleep => Successor::Abreast,
+            Ok(_) => Successor::Behind,
+            Err(successor) => *successor,
+        };
+        self.cadence.next(timer, successor).filter(|_| self.errand.is_none())
+    }
+
+    pub fn is_precopied(&self) -> bool {
+        self.is_precopied
+    }
+
+    pub fn precopy(&mut self, precopy: Precopy) {
+        let machine = self.services.machine.clone();
+        self.errand = Some(self.spawn(async move {
+            machine.offload(Urgency::Background, || precopy.run()).await;
+            Done::Precopied
+        }));
+    }
+
+    /// Makes a draft of a `snapshot` that covers so many `chunks`, and took this `pause`.
+    pub fn draft(&mut self, snapshot: Snapshot, chunks: u64, pause: Duration) {
+        tracing::debug!(pause_us = pause.as_micros(), "captured");
+        self.cadence.handle_capture(self.services.clock.uptime(), pause);
+        (self.captures, self.is_precopied) = (self.captures + 1, false);
+        let (services, epoch, serial) = (self.services.clone(), self.id.epoch, self.captures);
+        let from = services.log.next();
+        self.errand = Some(self.spawn(async move {
+            let encode = move || snapshot.encode();
+            let object = services.machine.offload(Urgency::Background, encode).await;
+            services.log.sync().await;
+            let layer = Layer { epoch, serial, bytes: object.len() as u64 };
+            Done::Drafted(Draft { label: Label { layer, chunks, from }, object })
+        }));
+    }
+
+    /// Makes a checkpoint of the drafts, of which the last is this incarnation's own.
+    pub fn store(&mut self, memory_bytes: usize) {
+        self.cadence.handle_storing(self.services.clock.uptime());
+        let (services, id) = (self.services.clone(), self.id);
+        let (below, drafts) = (self.layers.clone(), self.drafts.clone());
+        let Label { layer, chunks, from } = drafts.last().expect("a capture came first").label;
+        assert_eq!(layer.epoch, id.epoch, "a checkpoint must lie in the open span");
+        self.upload = Some(self.spawn(async move {
+            let stored = services.store_drafts(id.program, below, &drafts, memory_bytes).await;
+            if let Ok(layers) = &stored {
+                let checkpoint = Checkpoint { layers: layers.clone(), chunks };
+                services.tell(News::Checkpointed(id, checkpoint, from));
+            }
+            Done::Stored(stored, drafts.len())
+        }));
+    }
+
+    /// Puts the checkpoint on local disk, so that waking does not depend on the store.
+    pub fn shelve(&mut self) {
+        let (services, program) = (self.services.clone(), self.id.program);
+        let keys: Vec<_> = self.layers.iter().map(|layer| layer.key(program)).collect();
+        let roused = CancellationToken::new();
+        self.drowsiness = Some(roused.clone().drop_guard());
+        self.errand = Some(self.spawn(async move {
+            let warm = try_join_all(keys.iter().map(|key| services.cache.warm(key, is_sound)));
+            Done::Shelved(match roused.run_until_cancelled(warm).await {
+                Some(Err(lost @ Error::NotFound(_))) => Err(lost.into()),
+                warmed => Ok(matches!(warmed, Some(Ok(_)))),
+            })
+        }));
+    }
+
+    fn offer_drafts(&self) {
+        self.route.iter().for_each(|route| route.offer(&self.drafts));
+    }
+
+    fn spawn(&self, errand: impl Future<Output = Done> + Send + 'static) -> AbortOnDropHandle<()> {
+        let mailbox = self.mailbox.clone();
+        let errand = async move { mailbox.post(Mail::Done(Box::new(errand.await))) };
+        AbortOnDropHandle::new(tokio::spawn(errand.in_current_span()))
+    }
+}
