@@ -36,7 +36,7 @@ pub struct Rig {
     /// As the metadata store would hold it.
     pub program: Assignment,
     surroundings: Surroundings,
-    anchors: Vec<(String, AbortOnDropHandle<()>)>,
+    anchors: Vec<AbortOnDropHandle<()>>,
     orders: mpsc::UnboundedSender<Order>,
     reports: Inbound,
     _disk: tempfile::TempDir,
@@ -84,15 +84,12 @@ impl Rig {
         }
     }
 
-    /// With the program running, and a user at the last of some anchors.
-    pub async fn with_user(anchors: usize) -> (Self, User) {
+    /// With the program running, and a user at the only anchor.
+    pub async fn with_user() -> (Self, User) {
         let mut rig = Self::new().await;
-        for _ in 0..anchors {
-            rig.start_anchor().await;
-        }
+        let address = rig.start_anchor().await;
         rig.assign();
-        let address = &rig.anchors[anchors - 1].0;
-        let mut user = User(rig.cables.pipes.connect(address).await.unwrap());
+        let mut user = User(rig.cables.pipes.connect(&address).await.unwrap());
         let credential = UrlKey::default().credential(PROGRAM);
         let request = format!("GET /{credential}/ HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
         user.0.writer.write_all(request.as_bytes()).await.unwrap();
@@ -100,7 +97,8 @@ impl Rig {
         (rig, user)
     }
 
-    pub async fn start_anchor(&mut self) {
+    /// Returns its address for users.
+    pub async fn start_anchor(&mut self) -> String {
         let (boot, pipes) = (Boot(rand::random()), self.cables.pipes.clone());
         let (listen, link_listen) = ("127.0.0.1:0".to_owned(), "127.0.0.1:0".to_owned());
         let (cluster, outside, trust) = (pipes.clone(), pipes, Trust::nobody());
@@ -110,8 +108,14 @@ impl Rig {
             (anchor.url()["ws://".len()..].into(), anchor.link_address().into());
         let settings = AnchorSettings { executors: vec![self.boot], ..Default::default() };
         let serve = async { anchor.serve_alone(settings, pending()).await.unwrap() };
-        self.anchors.push((address, AbortOnDropHandle::new(tokio::spawn(serve))));
+        self.anchors.push(AbortOnDropHandle::new(tokio::spawn(serve)));
         self.surroundings.anchors.insert(boot, AnchorContact { link_address, draining: false });
+        self.order(Order::Surroundings(self.surroundings.clone()));
+        address
+    }
+
+    pub fn drain_anchors(&mut self) {
+        self.surroundings.anchors.values_mut().for_each(|anchor| anchor.draining = true);
         self.order(Order::Surroundings(self.surroundings.clone()));
     }
 

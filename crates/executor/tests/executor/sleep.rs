@@ -7,12 +7,15 @@ use crate::rig::{MINUTE, Rig};
 
 #[tokio::test(start_paused = true)]
 async fn a_sleeper_sleeps_through_broken_links() {
-    let (mut rig, mut user) = Rig::with_user(4).await;
+    let (mut rig, mut user) = Rig::with_user().await;
     // Some of its output has been acknowledged, and some has not.
     user.say(b'b').await;
     user.read(40_004).await;
     assert_eq!(user.ask(b'a').await, b'a');
     rig.until_status(|status| *status == Status::Sleeping).await;
+    // Its route has changed since, which it need not know yet.
+    rig.drain_anchors();
+    rig.start_anchor().await;
 
     for _ in 0..3 {
         rig.cables.break_links();
@@ -24,7 +27,7 @@ async fn a_sleeper_sleeps_through_broken_links() {
 
 #[tokio::test(start_paused = true)]
 async fn a_sleeper_whose_effect_has_lost_the_only_anchor_sends_it_through_the_next() {
-    let (mut rig, mut user) = Rig::with_user(1).await;
+    let (mut rig, mut user) = Rig::with_user().await;
     user.ask(b'e').await;
     let _unanswered = rig.server.accept().await.unwrap();
     rig.kill_anchors();

@@ -12,7 +12,7 @@ use crate::rig::{MINUTE, PROGRAM, Rig};
 
 #[tokio::test(start_paused = true)]
 async fn a_program_that_exits_while_the_journal_is_down_has_its_last_word() {
-    let (mut rig, mut user) = Rig::with_user(1).await;
+    let (mut rig, mut user) = Rig::with_user().await;
     let bookies = rig.bookies.clone();
     bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
     user.say(b'x').await;
@@ -24,7 +24,7 @@ async fn a_program_that_exits_while_the_journal_is_down_has_its_last_word() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_computation_lets_the_log_be_trimmed_and_survives_a_move() {
-    let (mut rig, mut user) = Rig::with_user(1).await;
+    let (mut rig, mut user) = Rig::with_user().await;
     user.say(b'c').await;
     rig.until(|report| matches!(report, Report::Absorbed(..))).await;
     user.say(b'a').await;
@@ -68,7 +68,7 @@ async fn a_standby_that_became_the_owner_keeps_no_layer_of_a_program_that_has_go
 
 #[tokio::test(start_paused = true)]
 async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said() {
-    let (mut rig, mut user) = Rig::with_user(1).await;
+    let (mut rig, mut user) = Rig::with_user().await;
     user.ask(b'f').await;
     rig.until_status(|status| *status == Status::Sleeping).await;
     rig.release().await;
