@@ -18,6 +18,7 @@ mod cluster;
 mod faults;
 mod guest;
 mod history;
+mod nemesis;
 mod operator;
 mod peers;
 mod scenario;

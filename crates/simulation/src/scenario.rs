@@ -7,8 +7,9 @@ use driftwood_controller::view::{NodeRole, NodeState, RefusalKind};
 use futures::future::{join, join_all};
 
 use crate::cluster::Cluster;
-use crate::faults::{self, Fault, Nemesis};
+use crate::faults::{self, Fault};
 use crate::history::STALL_MAX;
+use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::peers::server;
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
@@ -38,7 +39,7 @@ impl Plot {
             0..4 => Self::StormOf(chance::pick(&faults::ALL)),
             // Partitions have by far the most shapes.
             4..6 => Self::Siege(Fault::Partition),
-            6..9 => Self::Siege(chance::pick(&faults::BEARABLE)),
+            6..10 => Self::Siege(chance::pick(&faults::BEARABLE)),
             _ => Self::Storm,
         }
     }

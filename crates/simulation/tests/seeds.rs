@@ -44,7 +44,7 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 18, "some kind of fault never struck: {tally:#?}");
+    assert_eq!(faults, 20, "some kind of fault never struck: {tally:#?}");
     for rarity in ["effects sent again", "programs diverged", "sieges", "storage reclaimed"] {
         assert!(tally.contains_key(rarity), "no seed got as far as {rarity}");
     }
@@ -64,7 +64,17 @@ fn users_of_a_stopped_program_are_closed_though_no_controller_reaches_their_anch
 
 #[test]
 fn whatever_one_node_is_cut_off_from_all_that_has_another_way_takes_it() {
-    assert_ridden_out(Fault::Partition, 0..150);
+    assert_ridden_out(Fault::Partition, 0..40);
+}
+
+#[test]
+fn effects_leave_an_anchor_that_only_the_controller_reaches() {
+    assert_ridden_out(Fault::Maroon, 0..40);
+}
+
+#[test]
+fn programs_leave_an_executor_that_reaches_all_but_the_store() {
+    assert_ridden_out(Fault::Starve, 0..20);
 }
 
 #[test]

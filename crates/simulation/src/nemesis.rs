@@ -1,0 +1,223 @@
+//! Deals faults, and tells the history what each of them excuses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::ProgramId;
+
+use crate::cluster::{Cluster, rack};
+use crate::faults::Fault::{self, *};
+use crate::faults::{ALL, SUDDEN};
+use crate::world::moments::{self, Moment};
+use crate::world::{self, Host, chance, net, now, sleep, tally, timeout};
+
+pub struct Nemesis {
+    cluster: Arc<Cluster>,
+    /// When the last fault so far ends.
+    healed_at: Duration,
+    /// Two lost disks could hold the only copies of an entry.
+    has_lost_disk: bool,
+}
+
+impl Nemesis {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, healed_at: now(), has_lost_disk: false }
+    }
+
+    /// Overlapping faults until `end`. Each storm draws on a few kinds only, which then meet far
+    /// more often than they would among all.
+    /// Returns whether a disk was lost.
+    pub async fn storm(mut self, end: Duration, only: Option<Fault>) -> bool {
+        let mut kinds: Vec<_> = (0..chance::within(1..7)).map(|_| chance::pick(&ALL)).collect();
+        kinds.push(chance::pick(&SUDDEN));
+        let kinds = only.map_or(kinds, |only| vec![only]);
+        let (gap_ms, longest_ms) =
+            (chance::pick(&[500, 1_500, 4_000]), chance::pick(&[500, 3_000, 8_000]));
+        while now() < end {
+            let gap = chance::millis(0..gap_ms);
+            let ambushed = match chance::one_in(2) {
+                true => timeout(2 * gap, moments::next(chance::pick(&Moment::ALL))).await.flatten(),
+                false => None,
+            };
+            sleep(if ambushed.is_some() { chance::millis(0..6) } else { gap }).await;
+            let victim = ambushed.filter(|_| !chance::one_in(4)).unwrap_or_else(|| self.victim());
+            let length = chance::millis(0..if chance::one_in(40) { 28_000 } else { longest_ms });
+            self.strike(chance::pick(&kinds), victim, length);
+        }
+        sleep(self.healed_at.saturating_sub(now())).await;
+        self.has_lost_disk
+    }
+
+    /// Takes a disk from the journal, and makes every program depend on what is left.
+    pub async fn aftershock(mut self) {
+        self.strike(DiskLoss, Host::Outside, chance::millis(0..500));
+        self.strike(Blackout, Host::Outside, chance::millis(0..500));
+        sleep(self.healed_at - now()).await;
+    }
+
+    /// One fault that the cluster must ride out, and that lasts longer than any stall may.
+    pub async fn siege(mut self, fault: Fault) {
+        sleep(chance::millis(0..4_000)).await;
+        let victim = self.victim();
+        self.strike(fault, victim, Duration::from_secs(40));
+        sleep(self.healed_at - now()).await;
+    }
+
+    fn victim(&self) -> Host {
+        let leaders = self.cluster.leaders();
+        match chance::within(0..5) {
+            0 if !leaders.is_empty() => chance::pick(&leaders).0,
+            1 | 2 => self.any(Host::Executor),
+            _ => chance::pick(&self.cluster.hosts),
+        }
+    }
+
+    fn strike(&mut self, fault: Fault, host: Host, length: Duration) {
+        tracing::warn!("FAULT {fault:?} of {host} for {length:.3?}");
+        tally(fault.name());
+        let (cluster, until) = (self.cluster.clone(), now() + length);
+        self.healed_at = self.healed_at.max(until);
+        let hosts = cluster.hosts.iter().copied();
+        let others = hosts.clone().chain([Host::Metadata, Host::Store]).filter(|it| *it != host);
+        match fault {
+            Kill => {
+                self.excuse(host, now(), Duration::ZERO);
+                cluster.kill(host, until);
+            }
+            PowerCut => self.cut_power(host, until),
+            Pause => {
+                self.excuse(host, until, length);
+                cluster.process(host).inspect(|pid| world::pause(*pid, until, chance::one_in(3)));
+            }
+            Terminate => {
+                cluster.history().ordeal(host).was_doomed |= matches!(host, Host::Anchor(_));
+                cluster.terminate(host);
+            }
+            Isolate => {
+                cluster.history().ordeal(host).isolated_until = self.healed_at;
+                others.for_each(|other| self.block(host, other, [true, true], length));
+            }
+            Partition => {
+                self.partition(host, others.filter(|_| chance::one_in(2)).collect(), length)
+            }
+            Strand => self.strand(length),
+            Maroon => self.partition(self.any(Host::Anchor), cluster.all(Host::Executor), length),
+            Starve => self.partition(self.any(Host::Executor), vec![Host::Store], length),
+            HoldUp => {
+                let [executor, anchor] = [Host::Executor, Host::Anchor].map(|role| self.any(role));
+                self.block(
+                    executor,
+                    anchor,
+                    [true, false],
+                    length.min(Duration::from_millis(2_500)),
+                );
+            }
+            Slow => {
+                self.burden(host, length);
+                if let Host::Executor(_) = host {
+                    for anchor in cluster.all(Host::Anchor) {
+                        cluster.history().ordeal(anchor).estrangement += length;
+                    }
+                }
+                net::slow_down(host, chance::millis(10..chance::pick(&[100, 1_500])), until);
+            }
+            ResetConnections => net::sever(host),
+            ClockJump => cluster.set_wall_clock(host),
+            RackLoss => {
+                hosts.filter(|it| rack(*it) == rack(host)).for_each(|it| self.cut_power(it, until))
+            }
+            Blackout => hosts.for_each(|it| self.cut_power(it, chance::within(now()..=until))),
+            DiskLoss => self.lose_disk(until),
+            DiskFull => cluster.disk(self.any(Host::Bookie)).fill(until),
+            Outage => net::silence(chance::pick(&[Host::Metadata, Host::Store]), until),
+            Flakiness => {
+                chance::pick(&[&cluster.metadata_service, &cluster.store_service])
+                    .make_flaky(until);
+            }
+            Rot => self.rot(),
+        }
+    }
+
+    fn any(&self, role: fn(u8) -> Host) -> Host {
+        chance::pick(&self.cluster.all(role))
+    }
+
+    fn partition(&self, host: Host, others: Vec<Host>, length: Duration) {
+        for &other in &others {
+            let ways = chance::pick(&[[true, true], [true, false], [false, true]]);
+            self.block(host, other, ways, length);
+        }
+        if self.cluster.all(Host::Executor).iter().all(|executor| others.contains(executor)) {
+            self.cluster.history().maroon(host, now()..now() + length);
+        }
+    }
+
+    fn strand(&self, length: Duration) {
+        let anchor = chance::one_in(2).then(|| self.any(Host::Anchor));
+        for host in anchor.into_iter().chain([self.any(Host::Executor)]) {
+            for controller in self.cluster.all(Host::Controller) {
+                self.block(host, controller, [true, true], length);
+            }
+        }
+    }
+
+    fn cut_power(&self, host: Host, until: Duration) {
+        self.excuse(host, until, Duration::ZERO);
+        self.cluster.cut_power(host, until);
+    }
+
+    fn block(&self, host: Host, other: Host, [out, back]: [bool; 2], length: Duration) {
+        for (from, to) in
+            [out.then_some((host, other)), back.then_some((other, host))].into_iter().flatten()
+        {
+            net::block(from, to, now() + length);
+        }
+        // An anchor that the controller hears is never taken for dead.
+        for (anchor, node) in [(host, other), (other, host)] {
+            match node {
+                Host::Controller(_) => self.burden(anchor, length),
+                Host::Executor(_) => self.cluster.history().ordeal(anchor).estrangement += length,
+                _ => {}
+            }
+        }
+    }
+
+    fn lose_disk(&mut self, until: Duration) {
+        if !std::mem::replace(&mut self.has_lost_disk, true) {
+            let bookie = self.any(Host::Bookie);
+            self.cut_power(bookie, until);
+            let disk = self.cluster.disk(bookie);
+            match chance::within(0..3) {
+                0 => disk.revert_to(Duration::ZERO),
+                1 => disk.revert_to(now().saturating_sub(chance::millis(0..2_000))),
+                _ => disk.scratch(),
+            }
+        }
+    }
+
+    fn rot(&self) {
+        let mut layers = self.cluster.objects.keys("programs");
+        layers.retain(|key| key.contains("layer"));
+        if !layers.is_empty() && chance::one_in(3) {
+            let key = chance::pick(&layers);
+            let program = key.split('/').nth(1).and_then(|id| id.parse().ok()).map(ProgramId);
+            self.cluster.history().subject(program.expect("a layer has a program")).may_diverge =
+                true;
+            self.cluster.objects.rot(&key);
+        }
+    }
+
+    /// Notes that, if it is an anchor, it serves nobody before `until`.
+    fn excuse(&self, host: Host, until: Duration, hardship: Duration) {
+        if let Host::Anchor(_) = host {
+            let mut history = self.cluster.history();
+            let ordeal = history.ordeal(host);
+            ordeal.absent_until = ordeal.absent_until.max(until);
+            ordeal.hardship += hardship;
+        }
+    }
+
+    fn burden(&self, host: Host, hardship: Duration) {
+        self.excuse(host, Duration::ZERO, hardship);
+    }
+}
