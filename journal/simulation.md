@@ -17,7 +17,7 @@ compute for long, and races between threads.
 
 A seed draws a cluster of 8 to 14 machines and gives up to three programs users. Then comes one of:
 
-- a *storm* of overlapping faults, from 18 kinds, while an operator moves, drains, stops and retries.
+- a *storm* of overlapping faults, from 20 kinds, while an operator moves, drains, stops and retries.
   About half the faults lie in wait for a delicate moment, such as a fence or the saving of a program;
 - a *siege*: one machine or rack is out for 40 s, and nobody may wait for more than 30 s.
 
