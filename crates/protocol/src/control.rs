@@ -13,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::link::Retirement;
+pub use crate::secret::{Secret, UrlKey};
 use crate::stream::Summary;
 use crate::{
     Boot, Checkpoint, Epoch, Floors, History, Layer, ModuleHash, Offset, Position, ProgramId, Spec,
@@ -361,59 +362,4 @@ pub enum AnchorReport {
     /// Have any of these ended? Asked about programs that users wait for, and after connecting
     /// about all that it knows. Answered by `Retire` for those that have.
     Inquire(Vec<ProgramId>),
-}
-
-/// Text that must not reach a log.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Secret(pub String);
-
-impl std::fmt::Debug for Secret {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("<secret>")
-    }
-}
-
-/// The cluster's key for the credentials in programs' URLs, which any anchor can check by itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct UrlKey(pub Secret);
-
-impl UrlKey {
-    const TAG_BYTES: usize = 16;
-
-    /// The first path segment of the program's URLs: its id, and a tag that only this key makes.
-    pub fn credential(&self, program: ProgramId) -> String {
-        let tag = hmac::Mac::finalize(self.mac(program)).into_bytes();
-        format!("{program}-{}", hex::encode(&tag[..Self::TAG_BYTES]))
-    }
-
-    /// The program that `credential` opens, if it is genuine.
-    pub fn verify(&self, credential: &str) -> Option<ProgramId> {
-        let (program, tag) = credential.split_once('-')?;
-        let program = ProgramId(program.parse().ok()?);
-        let tag = hex::decode(tag).ok().filter(|tag| tag.len() == Self::TAG_BYTES)?;
-        hmac::Mac::verify_truncated_left(self.mac(program), &tag).ok().map(|()| program)
-    }
-
-    fn mac(&self, program: ProgramId) -> hmac::Hmac<sha2::Sha256> {
-        let mac: hmac::Hmac<_> =
-            hmac::Mac::new_from_slice(self.0.0.as_bytes()).expect("HMAC takes any key");
-        hmac::Mac::chain_update(mac, program.0.to_be_bytes())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_credential_opens_its_own_program_only() {
-        let key = UrlKey(Secret("one".into()));
-        let credential = key.credential(ProgramId(7));
-        assert_eq!(key.verify(&credential), Some(ProgramId(7)));
-        assert_eq!(key.verify(&credential.replacen('7', "8", 1)), None);
-        assert_eq!(key.verify(&credential[..4]), None);
-        assert_eq!(UrlKey(Secret("two".into())).verify(&credential), None);
-    }
 }

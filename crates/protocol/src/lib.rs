@@ -8,6 +8,7 @@ mod id;
 mod lineage;
 pub mod link;
 pub mod sabotage;
+mod secret;
 mod spec;
 pub mod stream;
 
