@@ -103,24 +103,8 @@ impl Nemesis {
             Strand => self.strand(length),
             Maroon => self.partition(self.any(Host::Anchor), cluster.all(Host::Executor), length),
             Starve => self.partition(self.any(Host::Executor), vec![Host::Store], length),
-            HoldUp => {
-                let [executor, anchor] = [Host::Executor, Host::Anchor].map(|role| self.any(role));
-                self.block(
-                    executor,
-                    anchor,
-                    [true, false],
-                    length.min(Duration::from_millis(2_500)),
-                );
-            }
-            Slow => {
-                self.burden(host, length);
-                if let Host::Executor(_) = host {
-                    for anchor in cluster.all(Host::Anchor) {
-                        cluster.history().ordeal(anchor).estrangement += length;
-                    }
-                }
-                net::slow_down(host, chance::millis(10..chance::pick(&[100, 1_500])), until);
-            }
+            HoldUp => self.hold_up(length.min(Duration::from_millis(2_500))),
+            Slow => self.slow_down(host, length),
             ResetConnections => net::sever(host),
             ClockJump => cluster.set_wall_clock(host),
             RackLoss => {
@@ -159,6 +143,21 @@ impl Nemesis {
                 self.block(host, controller, [true, true], length);
             }
         }
+    }
+
+    fn hold_up(&self, length: Duration) {
+        let [executor, anchor] = [Host::Executor, Host::Anchor].map(|role| self.any(role));
+        self.block(executor, anchor, [true, false], length);
+    }
+
+    fn slow_down(&self, host: Host, length: Duration) {
+        self.burden(host, length);
+        if let Host::Executor(_) = host {
+            for anchor in self.cluster.all(Host::Anchor) {
+                self.cluster.history().ordeal(anchor).estrangement += length;
+            }
+        }
+        net::slow_down(host, chance::millis(10..chance::pick(&[100, 1_500])), now() + length);
     }
 
     fn cut_power(&self, host: Host, until: Duration) {

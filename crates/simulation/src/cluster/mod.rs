@@ -1,27 +1,21 @@
-//! The machines, and the real nodes that run on them.
+//! The machines, which are started, killed and started again.
+
+mod nodes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_anchor::{Anchor, Membership, Trust};
-use driftwood_checkpoint::{Cache, Store};
-use driftwood_controller::{Controller, Handle, Leadership, Policy, Stores, Vault};
-use driftwood_executor::{Door, Executor, Limit, Machine, Pace, Urgency};
-use driftwood_journal::{BookKeeper, Journal, Rolling};
-use driftwood_net::Network;
-use driftwood_protocol::Boot;
-use futures::future::BoxFuture;
+use driftwood_controller::{Handle, Leadership};
+use driftwood_executor::{Limit, Pace};
+use driftwood_journal::Rolling;
 use parking_lot::{Mutex, MutexGuard};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 use tokio_util::sync::CancellationToken;
 
-use crate::guest::{self, BUILD};
+use crate::guest::BUILD;
 use crate::history::History;
 use crate::stores::{Catalog, Disk, Metadata, Objects, Service};
-use crate::world::net::Tcp;
-use crate::world::{self, Host, Pid, chance, now, sleep, tally};
+use crate::world::{self, Host, Pid, chance, now};
 
 const RACKS: u8 = 3;
 /// Longer than a stall may be, so that the kill hides none.
@@ -171,93 +165,11 @@ impl Cluster {
         let (cluster, terminate) = (self.clone(), CancellationToken::new());
         self.on(host, |computer| computer.terminate = terminate.clone());
         let pid = world::spawn(host, async move {
-            match host {
-                Host::Executor(_) => cluster.executor(host).run(door(host).await, terminate).await,
-                Host::Anchor(_) => cluster.run_anchor(host, terminate).await,
-                Host::Controller(_) => cluster.run_controller(host).await,
-                _ => {
-                    cluster.catalog.register(bookie_address(host), rack(host));
-                    cluster.disk(host).serve(bookie_address(host)).await;
-                }
-            }
+            cluster.run_node(host, terminate).await;
             tracing::info!("the process has ended");
             cluster.kill(host, now() + chance::millis(10..500));
         });
         self.on(host, |computer| computer.process = Some(pid));
-    }
-
-    fn executor(self: &Arc<Self>, host: Host) -> Executor {
-        let objects = match self.flawed == Some(host) {
-            true => self.objects.mixing_up(&BUILD.artifact_key, FLAWED_ARTIFACT_KEY),
-            false => self.objects.clone(),
-        };
-        Executor {
-            name: host.to_string(),
-            rack: rack(host),
-            controllers: self.control_addresses(),
-            module_dir: None,
-            pace: self.pace,
-            engine: guest::engine(),
-            journal: self.journal(),
-            cache: Cache::none(Store::new(Arc::new(objects))),
-            network: Arc::new(Tcp),
-            machine: Arc::new(Hardware { cluster: self.clone(), host }),
-            monitor: Default::default(),
-        }
-    }
-
-    async fn run_anchor(&self, host: Host, terminate: CancellationToken) {
-        thread_local!(static TRUST: Trust = Trust::nobody());
-        let config = driftwood_anchor::Config {
-            boot: Boot(chance::bits()),
-            listen: user_address(host),
-            link_listen: format!("{host}:2"),
-            advertise: None,
-            cluster: Arc::new(Tcp),
-            outside: Arc::new(Tcp),
-            trust: TRUST.with(Trust::clone),
-        };
-        let (name, controllers) = (host.to_string(), self.control_addresses());
-        let anchor = Anchor::bind(config).await.expect("its addresses are free");
-        let membership = Membership { name, rack: rack(host), controllers };
-        if anchor.serve(membership, terminate.cancelled()).await.is_err() {
-            tally("anchors evicted");
-            self.history().handle_eviction(host);
-        }
-    }
-
-    async fn run_controller(&self, host: Host) {
-        let config = driftwood_controller::Config {
-            name: host.to_string(),
-            control_listen: format!("{host}:1"),
-            advertise: host.to_string(),
-            api_url: format!("http://{host}"),
-            policy: Policy::default(),
-            vault: Vault::new(b"key"),
-            network: Arc::new(Tcp),
-            rng: StdRng::seed_from_u64(chance::bits()),
-            wall: self.wall(host),
-        };
-        let stores = Stores {
-            metadata: Arc::new(self.metadata.clone()),
-            journal: self.journal(),
-            store: Store::new(Arc::new(self.objects.clone())),
-        };
-        let controller = Controller::bind(config, stores).await.expect("its address is free");
-        self.on(host, |computer| computer.controller = Some(controller.handle()));
-        let Err(error) = controller.run().await;
-        world::violate(error);
-    }
-
-    fn journal(&self) -> Journal {
-        let client =
-            driftwood_bookkeeper::Client::new(Arc::new(self.catalog.clone()), Arc::new(Tcp));
-        Journal::new(Arc::new(BookKeeper::new(client)), Arc::new(self.metadata.clone()))
-            .with_rolling(self.rolling)
-    }
-
-    fn control_addresses(&self) -> Vec<String> {
-        self.all(Host::Controller).iter().map(|host| format!("{host}:1")).collect()
     }
 
     fn wall(&self, host: Host) -> Duration {
@@ -285,40 +197,6 @@ fn bookie_address(bookie: Host) -> String {
     format!("{bookie}:3181")
 }
 
-struct Hardware {
-    cluster: Arc<Cluster>,
-    host: Host,
-}
-
-impl Machine for Hardware {
-    fn wall(&self) -> Duration {
-        self.cluster.wall(self.host)
-    }
-
-    fn entropy(&self, out: &mut [u8]) {
-        chance::fill(out);
-    }
-
-    fn cores(&self) -> usize {
-        2
-    }
-
-    fn is_short_of_memory(&self) -> bool {
-        false
-    }
-
-    fn compute(&self, _: Urgency, job: Box<dyn FnOnce() + Send>) {
-        tokio::spawn(async {
-            sleep(chance::millis(0..if chance::one_in(30) { 400 } else { 3 })).await;
-            job();
-        });
-    }
-
-    fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-}
-
 /// Far quicker than life, and as likely to be lopsided.
 fn pace() -> Pace {
     let limit = |usual: Limit, oldest_ms: &[u64]| Limit {
@@ -333,10 +211,4 @@ fn pace() -> Pace {
         sole_checkpoint: limit(usual.sole_checkpoint, &[300, 2_000, 20_000]),
         sleep_after: chance::millis(100..chance::pick(&[300, 3_000])),
     }
-}
-
-/// Some executors do without, as those of an older version would.
-async fn door(host: Host) -> Option<Door> {
-    let listener = Tcp.listen(&format!("{host}:1")).await.expect("the port is free");
-    (!chance::one_in(6)).then(|| Door { listener, host: host.to_string() })
 }

@@ -1,0 +1,150 @@
+//! The real nodes, wired to the simulated world.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_anchor::{Anchor, Membership, Trust};
+use driftwood_checkpoint::{Cache, Store};
+use driftwood_controller::{Controller, Policy, Stores, Vault};
+use driftwood_executor::{Door, Executor, Machine, Urgency};
+use driftwood_journal::{BookKeeper, Journal};
+use driftwood_net::Network;
+use driftwood_protocol::Boot;
+use futures::future::BoxFuture;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio_util::sync::CancellationToken;
+
+use super::{Cluster, FLAWED_ARTIFACT_KEY, bookie_address, rack, user_address};
+use crate::guest::{self, BUILD};
+use crate::world::net::Tcp;
+use crate::world::{self, Host, chance, sleep, tally};
+
+impl Cluster {
+    /// Is the node that belongs on `host`, until that ends by itself.
+    pub(super) async fn run_node(self: &Arc<Self>, host: Host, terminate: CancellationToken) {
+        match host {
+            Host::Executor(_) => self.executor(host).run(door(host).await, terminate).await,
+            Host::Anchor(_) => self.run_anchor(host, terminate).await,
+            Host::Controller(_) => self.run_controller(host).await,
+            _ => {
+                self.catalog.register(bookie_address(host), rack(host));
+                self.disk(host).serve(bookie_address(host)).await;
+            }
+        }
+    }
+
+    fn executor(self: &Arc<Self>, host: Host) -> Executor {
+        let objects = match self.flawed == Some(host) {
+            true => self.objects.mixing_up(&BUILD.artifact_key, FLAWED_ARTIFACT_KEY),
+            false => self.objects.clone(),
+        };
+        Executor {
+            name: host.to_string(),
+            rack: rack(host),
+            controllers: self.control_addresses(),
+            module_dir: None,
+            pace: self.pace,
+            engine: guest::engine(),
+            journal: self.journal(),
+            cache: Cache::none(Store::new(Arc::new(objects))),
+            network: Arc::new(Tcp),
+            machine: Arc::new(Hardware { cluster: self.clone(), host }),
+            monitor: Default::default(),
+        }
+    }
+
+    async fn run_anchor(&self, host: Host, terminate: CancellationToken) {
+        thread_local!(static TRUST: Trust = Trust::nobody());
+        let config = driftwood_anchor::Config {
+            boot: Boot(chance::bits()),
+            listen: user_address(host),
+            link_listen: format!("{host}:2"),
+            advertise: None,
+            cluster: Arc::new(Tcp),
+            outside: Arc::new(Tcp),
+            trust: TRUST.with(Trust::clone),
+        };
+        let (name, controllers) = (host.to_string(), self.control_addresses());
+        let anchor = Anchor::bind(config).await.expect("its addresses are free");
+        let membership = Membership { name, rack: rack(host), controllers };
+        if anchor.serve(membership, terminate.cancelled()).await.is_err() {
+            tally("anchors evicted");
+            self.history().handle_eviction(host);
+        }
+    }
+
+    async fn run_controller(&self, host: Host) {
+        let config = driftwood_controller::Config {
+            name: host.to_string(),
+            control_listen: format!("{host}:1"),
+            advertise: host.to_string(),
+            api_url: format!("http://{host}"),
+            policy: Policy::default(),
+            vault: Vault::new(b"key"),
+            network: Arc::new(Tcp),
+            rng: StdRng::seed_from_u64(chance::bits()),
+            wall: self.wall(host),
+        };
+        let stores = Stores {
+            metadata: Arc::new(self.metadata.clone()),
+            journal: self.journal(),
+            store: Store::new(Arc::new(self.objects.clone())),
+        };
+        let controller = Controller::bind(config, stores).await.expect("its address is free");
+        self.on(host, |computer| computer.controller = Some(controller.handle()));
+        let Err(error) = controller.run().await;
+        world::violate(error);
+    }
+
+    fn journal(&self) -> Journal {
+        let client =
+            driftwood_bookkeeper::Client::new(Arc::new(self.catalog.clone()), Arc::new(Tcp));
+        Journal::new(Arc::new(BookKeeper::new(client)), Arc::new(self.metadata.clone()))
+            .with_rolling(self.rolling)
+    }
+
+    fn control_addresses(&self) -> Vec<String> {
+        self.all(Host::Controller).iter().map(|host| format!("{host}:1")).collect()
+    }
+}
+
+/// Some executors do without, as those of an older version would.
+async fn door(host: Host) -> Option<Door> {
+    let listener = Tcp.listen(&format!("{host}:1")).await.expect("the port is free");
+    (!chance::one_in(6)).then(|| Door { listener, host: host.to_string() })
+}
+
+struct Hardware {
+    cluster: Arc<Cluster>,
+    host: Host,
+}
+
+impl Machine for Hardware {
+    fn wall(&self) -> Duration {
+        self.cluster.wall(self.host)
+    }
+
+    fn entropy(&self, out: &mut [u8]) {
+        chance::fill(out);
+    }
+
+    fn cores(&self) -> usize {
+        2
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+
+    fn compute(&self, _: Urgency, job: Box<dyn FnOnce() + Send>) {
+        tokio::spawn(async {
+            sleep(chance::millis(0..if chance::one_in(30) { 400 } else { 3 })).await;
+            job();
+        });
+    }
+
+    fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
