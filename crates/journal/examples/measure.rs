@@ -1,4 +1,5 @@
-//! Measures a journal: appends at a fixed rate, reads of a live log, sealing, and reading it all.
+//! Measures a journal: appends at a fixed rate, reads of a live log, and then a rack's failover, in
+//! which every log is sealed while twelve heirs read all of it.
 //!
 //! ```text
 //! cargo run --release -p driftwood-journal --example measure -- \
@@ -20,14 +21,20 @@ use futures::future::try_join_all;
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 const LIVE_READS: usize = 100;
+const HEIRS: usize = 12;
+/// An executor asks for this many entries at a time.
+const SEGMENT_ENTRIES: u64 = 1024;
+/// From the suspicion, on which heirs start to read, to the verdict.
+const SEAL_AFTER: Duration = Duration::from_millis(20);
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 async fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [metadata, journal, writers, per_ms, bytes, seconds] = &args[..] else {
         return Err("see the top of examples/measure.rs for the arguments".into());
     };
-    let journal = Journal::open(journal, driftwood_metadata::open(metadata, None)?, None)?;
+    let open = || -> Result<_> { Ok(Journal::open(journal, driftwood_metadata::open(metadata, None)?, None)?) };
+    let journal = open()?;
     let entry = Bytes::from(vec![7; bytes.parse()?]);
     let (per_ms, ticks) = (per_ms.parse()?, seconds.parse::<usize>()? * 1000);
     let random = RandomState::new();
@@ -48,17 +55,24 @@ async fn main() -> Result<()> {
     }
     report("live read", latencies);
 
-    let mut latencies = Vec::new();
-    for &log in &logs {
-        latencies.push(timed(journal.seal(log)).await?);
-    }
-    report("seal", latencies);
-
-    let took = timed(journal.read(logs[0], Position(0)..Position(end))).await?;
-    let megabytes = (per_ms * ticks * entry.len()) as f64 / 1e6;
-    println!("read        {megabytes:.0} MB at {:.0} MB/s", megabytes / took.as_secs_f64());
+    let heirs = logs.iter().flat_map(|&log| [log; HEIRS]).map(|log| Ok((open()?, log)));
+    let heirs: Vec<_> = heirs.collect::<Result<_>>()?;
+    try_join_all(heirs.iter().map(|(heir, _)| heir.logs())).await?;
+    let reads = heirs.into_iter().map(|(heir, log)| tokio::spawn(inherit(heir, log, end)));
+    let reads: Vec<_> = reads.collect();
+    tokio::time::sleep(SEAL_AFTER).await;
+    report("seal", try_join_all(logs.iter().map(|&log| timed(journal.seal(log)))).await?);
+    report("heirs' read", try_join_all(reads).await?.into_iter().collect::<Result<_>>()?);
     try_join_all(logs.iter().map(|&log| journal.delete(log))).await?;
     Ok(())
+}
+
+async fn inherit(journal: Journal, log: Boot, end: u64) -> Result<Duration> {
+    let segments = (0..end.div_ceil(SEGMENT_ENTRIES)).map(|segment| {
+        let start = segment * SEGMENT_ENTRIES;
+        journal.read(log, Position(start)..Position(end.min(start + SEGMENT_ENTRIES)))
+    });
+    timed(try_join_all(segments)).await
 }
 
 async fn load(
