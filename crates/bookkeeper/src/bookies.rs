@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::connection::Connection;
 use crate::proto::entry::Entry;
 use crate::proto::recovery::Reading;
-use crate::proto::wire::{Request, Response, Status};
+use crate::proto::wire::{Lane, Request, Response, Status};
 use crate::{Address, LedgerId, Transport};
 
 /// The most entries that one read asks for.
@@ -44,7 +44,8 @@ impl Bookies {
     /// A new connection on which the bookie has answered. The kernel accepts for a stopped process.
     pub async fn greet(&self, bookie: &str, ledger: LedgerId) -> io::Result<Connection> {
         let mut connection = self.connect(bookie).await?;
-        exchange(&mut connection, &[Request::Read { first: 0, most: 1 }.encode(ledger)]).await?;
+        let request = Request::Read { first: 0, most: 1, lane: Lane::Express };
+        exchange(&mut connection, &[request.encode(ledger)]).await?;
         Ok(connection)
     }
 
@@ -64,9 +65,10 @@ impl Bookies {
         bookie: &str,
         ledger: LedgerId,
         wanted: Range<u64>,
+        lane: Lane,
     ) -> io::Result<Reading> {
         let most = u32::try_from(wanted.end - wanted.start).unwrap_or(u32::MAX).min(BATCH_ENTRIES);
-        let request = Request::Read { first: wanted.start, most }.encode(ledger);
+        let request = Request::Read { first: wanted.start, most, lane }.encode(ledger);
         let response = self.call(bookie, &[request]).await?;
         let check = |(stored, id)| Entry::decode(ledger, stored).filter(|entry| entry.id == id);
         let intact: Vec<_> = response.entries.into_iter().zip(wanted).map_while(check).collect();

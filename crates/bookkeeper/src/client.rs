@@ -8,8 +8,8 @@ use tokio::time::Instant;
 
 use crate::bookies::Bookies;
 use crate::proto::ledger::Ledger;
-use crate::read::Hedging;
-use crate::{Bookie, Catalog, Error, LedgerId, Transport, Version};
+use crate::read::{Hedging, Source};
+use crate::{Bookie, Catalog, Error, LedgerId, Recent, Transport, Version};
 
 const ROSTER_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -19,6 +19,7 @@ pub struct Client {
     pub(crate) catalog: Arc<dyn Catalog>,
     pub(crate) bookies: Arc<Bookies>,
     pub(crate) hedging: Arc<Mutex<Hedging>>,
+    pub(crate) sources: Arc<Recent<LedgerId, Source>>,
     roster: Arc<Mutex<Option<Roster>>>,
 }
 
@@ -31,7 +32,8 @@ impl Client {
     /// A client that connects when it first needs to.
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
-        Self { catalog, bookies, hedging: Arc::default(), roster: Arc::default() }
+        let (hedging, sources, roster) = Default::default();
+        Self { catalog, bookies, hedging, sources, roster }
     }
 
     /// Deletes a ledger if it exists. Bookies free its space at their next collection.

@@ -25,6 +25,7 @@ mod create;
 mod error;
 mod proto;
 mod read;
+mod recent;
 mod recover;
 mod repair;
 #[cfg(feature = "simulated")]
@@ -41,6 +42,7 @@ pub use error::Error;
 pub use proto::LedgerId;
 pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
+pub use recent::Recent;
 pub use repair::Repairs;
 pub use start_tls::transport;
 pub use writer::Writer;

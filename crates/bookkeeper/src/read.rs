@@ -2,39 +2,54 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::bookies::BATCH_ENTRIES;
 use crate::proto::entry::Entry;
 use crate::proto::ledger::{Ledger, Witness};
 use crate::proto::recovery::Reading;
+use crate::proto::wire::Lane;
 use crate::{Address, Client, Error, LedgerId};
 
+/// For each ledger, whoever asks. More would only queue at the bookies, and look like silence.
 const BATCHES_IN_FLIGHT: usize = 6;
+const EXPRESS_ENTRIES_MAX: u64 = 32;
 const SHORTEST_HEDGE: Duration = Duration::from_millis(10);
-const LONGEST_HEDGE: Duration = Duration::from_millis(200);
+/// Other readers' batches may be ahead, and a bookie finishes even those that were cancelled.
+const SHORTEST_BULK_HEDGE: Duration = Duration::from_millis(80);
+const LONGEST_HEDGE: Duration = Duration::from_millis(500);
 /// How long the last bookie is awaited once the others say that an open ledger ends. It can know
 /// better only if one of them lost its disk.
 const LAST_CHANCE: Duration = Duration::from_millis(40);
 /// How long a bookie that failed or was overtaken is asked last.
 const SUSPICION: Duration = Duration::from_secs(10);
 
+/// A ledger that is being read.
+pub struct Source {
+    ledger: Ledger,
+    turns: Semaphore,
+}
+
 /// What recent reads have taught about whom to ask, and how soon to ask another.
 #[derive(Default)]
 pub struct Hedging {
     suspected: BTreeMap<Address, Instant>,
-    /// A moving average. A fixed delay would triple the traffic just when the network is busiest.
-    usual_latency: Duration,
+    /// A moving average for each lane. A fixed delay would triple the traffic just when the bookies
+    /// are busiest.
+    usual_latency: [Duration; 2],
 }
 
 impl Hedging {
-    fn delay(&self) -> Duration {
-        (self.usual_latency * 3).clamp(SHORTEST_HEDGE, LONGEST_HEDGE)
+    fn delay(&self, lane: Lane) -> Duration {
+        let shortest = if lane == Lane::Bulk { SHORTEST_BULK_HEDGE } else { SHORTEST_HEDGE };
+        (self.usual_latency[lane as usize] * 3).clamp(shortest, LONGEST_HEDGE)
     }
 
     /// The bookies that hold `entry`, in the order to ask them. Successive batches take turns.
@@ -52,9 +67,10 @@ impl Hedging {
         order.into_iter().map(|(_, bookie)| bookie).collect()
     }
 
-    fn handle_win(&mut self, bookie: &str, latency: Duration) {
+    fn handle_win(&mut self, bookie: &str, lane: Lane, latency: Duration) {
         self.suspected.remove(bookie);
-        self.usual_latency = (self.usual_latency * 7 + latency) / 8;
+        let usual = &mut self.usual_latency[lane as usize];
+        *usual = (*usual * 7 + latency) / 8;
     }
 
     fn suspect(&mut self, bookie: &str) {
@@ -62,15 +78,33 @@ impl Hedging {
     }
 }
 
+fn lane(wanted: &Range<u64>) -> Lane {
+    if wanted.end - wanted.start <= EXPRESS_ENTRIES_MAX { Lane::Express } else { Lane::Bulk }
+}
+
 impl Client {
     /// The payloads of `entries`, up to the first that is not found. The ledger is not fenced, and
-    /// if it is open this may return entries that are not confirmed.
+    /// if it is open, or was a moment ago, this may return entries that are not confirmed.
     pub async fn read(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
-        let (ledger, _) = self.ledger(id).await?;
-        let end = entries.end.min(ledger.closed_at().unwrap_or(i64::MAX.cast_unsigned()));
+        let look_up = || async {
+            let (ledger, _) = self.ledger(id).await?;
+            Ok(Source { ledger, turns: Semaphore::new(BATCHES_IN_FLIGHT) })
+        };
+        let read = |source| self.read_from(id, source, entries.clone());
+        let is_whole = |found: &Vec<_>| entries.start + found.len() as u64 == entries.end;
+        self.sources.with(id, look_up, read, is_whole).await
+    }
+
+    async fn read_from(
+        &self,
+        id: LedgerId,
+        source: Arc<Source>,
+        entries: Range<u64>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let end = entries.end.min(source.ledger.closed_at().unwrap_or(i64::MAX.cast_unsigned()));
         let mut stretches = stream::iter((entries.start..end).step_by(BATCH_ENTRIES as usize))
             .map(|first| {
-                self.read_all(id, &ledger, first..end.min(first + u64::from(BATCH_ENTRIES)))
+                self.read_all(id, &source, first..end.min(first + u64::from(BATCH_ENTRIES)))
             })
             .buffered(BATCHES_IN_FLIGHT);
         let mut payloads = Vec::new();
@@ -88,9 +122,10 @@ impl Client {
     async fn read_all(
         &self,
         id: LedgerId,
-        ledger: &Ledger,
+        Source { ledger, turns }: &Source,
         mut wanted: Range<u64>,
     ) -> Result<Vec<Entry>, Error> {
+        let _turn = if lane(&wanted) == Lane::Bulk { turns.acquire().await.ok() } else { None };
         let mut found = Vec::new();
         while !wanted.is_empty() {
             let batch = self.read_batch(id, ledger, wanted.clone()).await?;
@@ -112,13 +147,14 @@ impl Client {
     ) -> Result<Vec<Entry>, Error> {
         let first = wanted.start;
         let end = wanted.end.min(ledger.members_at(first).1);
+        let lane = lane(&wanted);
         let (order, delay) = {
             let mut hedging = self.hedging.lock();
-            (hedging.order(ledger, first), hedging.delay())
+            (hedging.order(ledger, first), hedging.delay(lane))
         };
         let ask = |bookie| async move {
             let (asked_at, bookie): (_, &Address) = (Instant::now(), bookie);
-            (bookie, self.bookies.read(bookie, id, first..end).await, asked_at.elapsed())
+            (bookie, self.bookies.read(bookie, id, first..end, lane).await, asked_at.elapsed())
         };
         let (mut unasked, mut asked) = (order.iter().copied(), FuturesUnordered::new());
         let (mut silent, mut misses, mut failures) = (Vec::new(), 0, Vec::new());
@@ -142,7 +178,7 @@ impl Client {
             match reading {
                 Ok(Reading::Found(entries)) => {
                     silent[..place].iter().for_each(|overtaken| hedging.suspect(overtaken));
-                    hedging.handle_win(bookie, latency);
+                    hedging.handle_win(bookie, lane, latency);
                     return Ok(entries);
                 }
                 Ok(Reading::Missing) => {

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use crate::proto::entry::Entry;
 use crate::proto::ledger::{Ledger, Witness};
 use crate::proto::recovery::{Outcome, Reading, Recovery};
+use crate::proto::wire::Lane;
 use crate::{Address, BootCount, Client, Error, LedgerId};
 
 /// Each attempt after the first means that a bookie restarted or the metadata changed meanwhile.
@@ -110,7 +111,7 @@ impl Client {
         let answer = match read {
             None => self.bookies.fence(bookie, id).await.map(Answer::Fenced),
             Some(first) => {
-                let reading = self.bookies.read(bookie, id, first..u64::MAX).await;
+                let reading = self.bookies.read(bookie, id, first..u64::MAX, Lane::Express).await;
                 reading.map(|reading| Answer::Read(first, reading))
             }
         };

@@ -15,6 +15,7 @@ use tracing::warn;
 use crate::proto::ledger::{Ledger, Witness};
 use crate::proto::placement;
 use crate::proto::recovery::Reading;
+use crate::proto::wire::Lane;
 use crate::{Address, Bookie, Client, Error, LedgerId, Standing};
 
 const LOOKUPS_IN_FLIGHT: usize = 32;
@@ -118,7 +119,7 @@ impl<'a> Round<'a> {
         let Client { bookies, .. } = self.client;
         let mut next = 0;
         while next < entries {
-            let batch = match bookies.read(target, id, next..entries).await {
+            let batch = match bookies.read(target, id, next..entries, Lane::Bulk).await {
                 Ok(Reading::Found(present)) => present,
                 _ => {
                     let batch = self.client.read_batch(id, ledger, next..entries).await?;

@@ -33,7 +33,9 @@ async fn main() -> Result<()> {
     let [metadata, journal, writers, per_ms, bytes, seconds] = &args[..] else {
         return Err("see the top of examples/measure.rs for the arguments".into());
     };
-    let open = || -> Result<_> { Ok(Journal::open(journal, driftwood_metadata::open(metadata, None)?, None)?) };
+    let open = || -> Result<_> {
+        Ok(Journal::open(journal, driftwood_metadata::open(metadata, None)?, None)?)
+    };
     let journal = open()?;
     let entry = Bytes::from(vec![7; bytes.parse()?]);
     let (per_ms, ticks) = (per_ms.parse()?, seconds.parse::<usize>()? * 1000);

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftwood_bookkeeper::{Client, ZooKeeper, transport};
+use driftwood_bookkeeper::{Client, Recent, ZooKeeper, transport};
 use driftwood_metadata::Metadata;
 use driftwood_protocol::{Boot, Position};
 use driftwood_tls::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::chain::Chain;
 use crate::chains::Chains;
 use crate::{
     BookKeeper, Error, Files, LedgerId, Ledgers, LogWriter, Redundancy, Rolling, read, seal,
@@ -22,13 +23,20 @@ const DELETES_IN_FLIGHT: usize = 8;
 pub struct Journal {
     pub(crate) ledgers: Arc<dyn Ledgers>,
     pub(crate) chains: Chains,
+    /// Only for reads, which can tell when a chain is out of date.
+    pub(crate) recent_chains: Arc<Recent<Boot, Chain>>,
     pub(crate) rolling: Rolling,
 }
 
 impl Journal {
     /// A journal that keeps its entries in `ledgers` and its chains in `metadata`.
     pub fn new(ledgers: Arc<dyn Ledgers>, metadata: Arc<dyn Metadata>) -> Self {
-        Self { ledgers, chains: Chains(metadata), rolling: Rolling::default() }
+        Self {
+            ledgers,
+            chains: Chains(metadata),
+            recent_chains: Arc::default(),
+            rolling: Rolling::default(),
+        }
     }
 
     /// Opens the journal at `url`. It does not wait for the journal to be reachable.
@@ -69,8 +77,8 @@ impl Journal {
 
     /// Returns all of `range`, or an error.
     ///
-    /// The log may be live, but then the caller must know that the range is durable: beyond that,
-    /// this may return entries that a seal will leave out.
+    /// The log may be live. The caller must know that the range is durable: beyond that, this may
+    /// return entries that a seal leaves out.
     pub async fn read(&self, log: Boot, range: Range<Position>) -> Result<Vec<Bytes>, Error> {
         read::read(self, log, range).await
     }

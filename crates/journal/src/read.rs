@@ -1,6 +1,7 @@
 //! Reading a range of positions from whichever ledgers hold them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_protocol::{Boot, Position};
@@ -19,7 +20,17 @@ pub async fn read(
     if range.is_empty() {
         return Ok(Vec::new());
     }
-    let chain = journal.chains.get(log).await?;
+    // A position holds the same bytes in every ledger, so an old chain can only fail to find it.
+    let read = |chain| read_chain(journal, log, chain, range.clone());
+    journal.recent_chains.with(log, || journal.chains.get(log), read, |_| true).await
+}
+
+async fn read_chain(
+    journal: &Journal,
+    log: Boot,
+    chain: Arc<Chain>,
+    range: Range<Position>,
+) -> Result<Vec<Bytes>, Error> {
     let mut reader = Reader { journal, log, wanted: range, entries: Vec::new() };
     reader.read_finished(&chain).await?;
     if reader.wanted.start >= chain.frontier() {

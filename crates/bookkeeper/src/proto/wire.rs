@@ -29,6 +29,7 @@ pub const READ_ONE: u8 = 2;
 pub const READ_BATCH: u8 = 7;
 pub const FLAG_FENCE: u16 = 1;
 pub const FLAG_DESPITE_FENCE: u16 = 2;
+const FLAG_HIGH_PRIORITY: u16 = 4;
 pub const OK: u32 = 0;
 pub const NO_LEDGER: u32 = 1;
 pub const NO_ENTRY: u32 = 2;
@@ -48,7 +49,16 @@ pub enum Request<'a> {
     Read {
         first: u64,
         most: u32,
+        lane: Lane,
     },
+}
+
+/// A bookie serves a ledger's reads one after another, but has two such queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Bulk,
+    /// For a few entries that much else waits for.
+    Express,
 }
 
 impl Request<'_> {
@@ -57,7 +67,8 @@ impl Request<'_> {
             Self::Add(entry) => (ADD, 0, entry.payload.len()),
             Self::Restore(entry) => (ADD, FLAG_DESPITE_FENCE, entry.payload.len()),
             Self::Fence => (READ_ONE, FLAG_FENCE, 0),
-            Self::Read { .. } => (READ_BATCH, 0, 0),
+            Self::Read { lane: Lane::Bulk, .. } => (READ_BATCH, 0, 0),
+            Self::Read { lane: Lane::Express, .. } => (READ_BATCH, FLAG_HIGH_PRIORITY, 0),
         };
         let mut frame = Vec::with_capacity(8 + KEY.len() + entry::HEADER_BYTES + payload_bytes);
         frame.put_slice(&[0, 0, 0, 0, VERSION, op]);
@@ -72,7 +83,7 @@ impl Request<'_> {
                 frame.put_i64(-1);
                 frame.put_slice(&KEY);
             }
-            Self::Read { first, most } => {
+            Self::Read { first, most, .. } => {
                 frame.put_u64(ledger.0);
                 frame.put_u64(first);
                 frame.put_u64(0);

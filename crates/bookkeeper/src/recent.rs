@@ -1,0 +1,105 @@
+//! Answers of the last few seconds, for work that can tell when one has gone stale.
+//!
+//! When a rack dies, hundreds of readers each want a dozen pieces of a few logs. If every piece
+//! began with a question to ZooKeeper, the seals would queue behind thousands of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+/// Long enough for a failover or a move.
+const LIFETIME: Duration = Duration::from_secs(3);
+
+type Answer<V> = Arc<OnceCell<Arc<V>>>;
+
+/// What was looked up lately, or is being looked up.
+pub struct Recent<K, V>(Mutex<BTreeMap<K, (Instant, Answer<V>)>>);
+
+impl<K, V> Default for Recent<K, V> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Copy + Ord, V> Recent<K, V> {
+    /// Does `work` with a recent answer for `key`. Any outcome but a complete one comes from an
+    /// answer that was asked for during this call.
+    pub async fn with<T, E, Asking, Working>(
+        &self,
+        key: K,
+        ask: impl Fn() -> Asking,
+        work: impl Fn(Arc<V>) -> Working,
+        is_complete: impl FnOnce(&T) -> bool,
+    ) -> Result<T, E>
+    where
+        Asking: Future<Output = Result<V, E>>,
+        Working: Future<Output = Result<T, E>>,
+    {
+        let (shared, mut is_own) = (self.answer(key), false);
+        let answer = shared.get_or_try_init(|| async {
+            is_own = true;
+            ask().await.map(Arc::new)
+        });
+        let outcome = work(answer.await?.clone()).await;
+        if is_own || outcome.as_ref().is_ok_and(is_complete) {
+            return outcome;
+        }
+        let fresh = Arc::new(ask().await?);
+        self.0.lock().insert(key, (Instant::now(), Arc::new(fresh.clone().into())));
+        work(fresh).await
+    }
+
+    fn answer(&self, key: K) -> Answer<V> {
+        let mut answers = self.0.lock();
+        answers.retain(|_, (since, _)| since.elapsed() < LIFETIME);
+        answers.entry(key).or_insert_with(|| (Instant::now(), Answer::default())).1.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Its answer is how often it has been asked.
+    #[derive(Default)]
+    struct Oracle {
+        recent: Recent<(), u32>,
+        asked: Cell<u32>,
+    }
+
+    impl Oracle {
+        async fn at_least(&self, wanted: u32) -> Result<u32, ()> {
+            let ask = || async {
+                sleep(Duration::from_millis(1)).await;
+                self.asked.update(|count| count + 1);
+                Ok(self.asked.get())
+            };
+            self.recent.with((), ask, async |answer| Ok(*answer), |&it| it >= wanted).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_share_one_answer_until_it_is_old() {
+        let oracle = Oracle::default();
+        assert_eq!(join_all([1; 10].map(|wanted| oracle.at_least(wanted))).await, [Ok(1); 10]);
+        sleep(LIFETIME).await;
+        assert_eq!(oracle.at_least(1).await, Ok(2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_falls_short_only_on_an_answer_of_its_own() {
+        let oracle = Oracle::default();
+        assert_eq!(oracle.at_least(9).await, Ok(1));
+        assert_eq!(oracle.at_least(9).await, Ok(2));
+        assert_eq!(oracle.at_least(2).await, Ok(2));
+    }
+}
