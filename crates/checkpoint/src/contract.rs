@@ -15,9 +15,9 @@ pub async fn check(store: &Store) {
     deleted_objects_are_not_found(store).await;
     listing_goes_by_prefix_and_is_sorted(store).await;
     readers_never_see_a_mix_of_two_puts(store).await;
-    for key in store.list("contract/").await.unwrap() {
-        store.delete(&key).await.unwrap();
-    }
+    let mut keys = store.list("contract/").await.unwrap();
+    keys.insert(1, "contract/never-put".to_owned());
+    assert_eq!(store.delete_all(&keys).await, Ok(()));
     assert_eq!(store.list("contract/").await, Ok(Vec::new()));
 }
 

@@ -150,6 +150,19 @@ impl Store {
         }
     }
 
+    /// Deletes those of these objects that exist, with one request to S3 for each thousand.
+    pub async fn delete_all(&self, keys: &[String]) -> Result<(), Error> {
+        let Some(first) = keys.first() else { return Ok(()) };
+        let paths: Vec<_> = keys.iter().map(|key| path(key)).collect::<Result<_, _>>()?;
+        let mut outcomes = self.0.delete_stream(stream::iter(paths).map(Ok).boxed());
+        loop {
+            match next(first, &mut outcomes).await {
+                Ok(Some(_)) | Err(Error::NotFound(_)) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
     /// Every key that starts with `prefix`, in order. It costs a listing of all that lies under the
     /// prefix's last `/`.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {

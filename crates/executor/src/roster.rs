@@ -9,8 +9,9 @@ use std::time::Duration;
 use driftwood_protocol::control::{Incarnation, Report, Status};
 use driftwood_protocol::{Checkpoint, Floors, History, Lineage, Position};
 
-/// How long an unanswered report waits before it is repeated.
-const REPEAT_AFTER: Duration = Duration::from_secs(2);
+/// How long an unanswered report waits before it is repeated. The usual reason is a controller
+/// that is behind, which repeats do not help.
+const REPEAT_AFTER: Duration = Duration::from_secs(10);
 /// How long a program that writes nothing keeps its fallback, and with it a part of the log.
 const SETTLE_AFTER: Duration = Duration::from_secs(30);
 

@@ -14,7 +14,11 @@ use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId};
 use super::{Cluster, Output};
 use crate::records::{Key, ProgramRecord};
 
-const CHORES_AT_ONCE: usize = 16;
+/// Most of a round's chores go to the metadata store, where a seal may have to wait behind them.
+const ROUND_CHORES_AT_ONCE: usize = 16;
+/// Tidying a program takes two calls to the checkpoint store, and 40,000 busy ones need it about a
+/// thousand times a second.
+const TIDYINGS_AT_ONCE: usize = 128;
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 const LIST_LOGS_EVERY: Duration = Duration::from_secs(30);
 const SURVEY_EVERY: Duration = Duration::from_secs(300);
@@ -52,6 +56,12 @@ pub enum Chore {
     DeleteMachineCode(ModuleHash),
 }
 
+impl Chore {
+    fn is_tidying(&self) -> bool {
+        matches!(self, Self::Collect(..) | Self::Purge(_))
+    }
+}
+
 /// Which of a program's layers to delete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Layers {
@@ -79,6 +89,8 @@ pub struct Housekeeping {
     logs: BTreeMap<Boot, Log>,
     /// Programs whose objects need a look, by when.
     untidy: BTreeSet<(Duration, ProgramId)>,
+    /// Who is in `untidy` because of layers. One look does for any number of them.
+    littering: BTreeSet<ProgramId>,
     /// When each module that may be unused was last wanted.
     modules: BTreeMap<ModuleHash, Duration>,
     /// What is left of this round.
@@ -101,6 +113,7 @@ impl Housekeeping {
             next_store_trial_at: now,
             logs: BTreeMap::new(),
             untidy: BTreeSet::new(),
+            littering: BTreeSet::new(),
             modules: BTreeMap::new(),
             queue: VecDeque::new(),
             running: Vec::new(),
@@ -114,6 +127,12 @@ impl Housekeeping {
 
     pub fn touch_module(&mut self, module: &ModuleHash, now: Duration) {
         self.modules.insert(module.clone(), now);
+    }
+
+    fn collect_soon(&mut self, id: ProgramId, now: Duration) {
+        if self.littering.insert(id) {
+            self.untidy.insert((now + COLLECT_DELAY, id));
+        }
     }
 
     pub fn is_deleting(&self, module: &ModuleHash) -> bool {
@@ -134,7 +153,7 @@ impl Cluster {
             old.history.layers().any(|it| !new.history.layers().any(|kept| kept == it));
         let passes_epoch = newest_epoch(old) != newest_epoch(new) && new.epoch.0 > 1;
         if drops_layer || passes_epoch || old.outcome != new.outcome {
-            self.housekeeping.untidy.insert((self.now + COLLECT_DELAY, id));
+            self.housekeeping.collect_soon(id, self.now);
         }
     }
 
@@ -172,9 +191,7 @@ impl Cluster {
     }
 
     fn launch_chores(&mut self) {
-        while self.housekeeping.running.len() < CHORES_AT_ONCE
-            && let Some(chore) = self.housekeeping.queue.pop_front().or_else(|| self.next_tidying())
-        {
+        while let Some(chore) = self.next_chore() {
             if !self.housekeeping.running.contains(&chore) {
                 self.housekeeping.running.push(chore.clone());
                 self.outputs.push_back(Output::Chore(chore));
@@ -182,10 +199,18 @@ impl Cluster {
         }
     }
 
+    fn next_chore(&mut self) -> Option<Chore> {
+        let Housekeeping { running, queue, .. } = &mut self.housekeeping;
+        let tidyings = running.iter().filter(|chore| chore.is_tidying()).count();
+        let of_round = queue.pop_front_if(|_| running.len() - tidyings < ROUND_CHORES_AT_ONCE);
+        of_round.or_else(|| (tidyings < TIDYINGS_AT_ONCE).then(|| self.next_tidying())?)
+    }
+
     fn next_tidying(&mut self) -> Option<Chore> {
         loop {
             self.housekeeping.untidy.first().filter(|(due, _)| *due <= self.now)?;
             let (_, id) = self.housekeeping.untidy.pop_first()?;
+            self.housekeeping.littering.remove(&id);
             let Some(program) = self.programs.get(&id) else { return Some(Chore::Purge(id)) };
             if program.has_ended() && !program.needs_module() {
                 return Some(Chore::Collect(id, Layers::All));
@@ -335,7 +360,7 @@ impl Cluster {
                 None => id < self.next_id,
             };
             if is_untidy {
-                self.housekeeping.untidy.insert((self.now + COLLECT_DELAY, id));
+                self.housekeeping.collect_soon(id, self.now);
             }
         }
         for module in modules {

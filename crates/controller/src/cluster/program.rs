@@ -244,13 +244,15 @@ impl Cluster {
             return;
         }
         let history = &mut program.record.history;
-        if let Some((checkpoint, from)) = checkpoint {
-            history.advance(checkpoint, from);
-        }
+        let is_news =
+            checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
         if settle {
             history.fallback = None;
         }
         self.save_history(id, owner);
+        if is_news {
+            self.warm(id);
+        }
     }
 
     /// The owner hears `Saved` even if nothing has changed.

@@ -212,9 +212,6 @@ impl Cluster {
                 self.order(owner, Order::Stop(incarnation));
             }
         }
-        if old.history.latest.checkpoint != new.history.latest.checkpoint {
-            self.warm(id);
-        }
         self.collect_layers_soon(id, &old, &new);
         let has_just_ended = new.outcome.is_some() && (old.outcome.is_none() || !is_same_life);
         has_just_ended.then_some(Retirement { program: id, epoch: new.epoch })

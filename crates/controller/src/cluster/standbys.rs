@@ -145,13 +145,13 @@ impl Cluster {
         Some(standby)
     }
 
-    /// Tells the standby which layers the saved checkpoint has.
+    /// Tells the standby which layers a failover would start from. That is as decided, not as
+    /// saved: in a large fleet, pointers wait for their commit for longer than they last.
     pub(super) fn warm(&mut self, id: ProgramId) {
-        let program = &self.programs[&id];
-        if let (Some(standby), Some(saved)) = (program.record.standby, &program.saved)
-            && !saved.history.latest.checkpoint.layers.is_empty()
-        {
-            self.order(standby, Order::Warm(id, saved.history.latest.checkpoint.layers.clone()));
+        let record = &self.programs[&id].record;
+        let layers = &record.history.latest.checkpoint.layers;
+        if let Some(standby) = record.standby.filter(|_| !layers.is_empty()) {
+            self.order(standby, Order::Warm(id, layers.clone()));
         }
     }
 }

@@ -94,12 +94,9 @@ async fn perform(
 }
 
 async fn delete(store: &Store, prefix: &str, which: impl Fn(&str) -> bool) -> Result<(), Failure> {
-    for key in store.list(prefix).await? {
-        if which(&key) {
-            store.delete(&key).await?;
-        }
-    }
-    Ok(())
+    let mut keys = store.list(prefix).await?;
+    keys.retain(|key| which(key));
+    Ok(store.delete_all(&keys).await?)
 }
 
 async fn survey(store: &Store) -> Result<Finding, Failure> {

@@ -250,6 +250,14 @@ fn standbys_are_few_even_and_in_another_rack_and_keep_the_latest_checkpoint() {
 }
 
 #[test]
+fn a_standby_does_not_wait_for_a_checkpoints_pointer_to_be_saved() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.is_metadata_down = true;
+    let (id, layers) = (world.incarnation("p0").program, world.checkpoint("p0", &[1]));
+    assert_eq!(world.node("e1").warm[&id], layers);
+}
+
+#[test]
 fn standbys_move_to_another_rack_when_one_appears() {
     let mut world = World::with_programs(2, 1, 10);
     assert_eq!(world.inspect("p0").standby.unwrap(), "e1");

@@ -121,6 +121,31 @@ fn layers_are_collected_a_while_after_the_last_history_that_names_them() {
 }
 
 #[test]
+fn a_slow_store_is_asked_for_many_collections_at_once_and_holds_up_no_trimming() {
+    let mut world = World::with_programs(1, 1, 200);
+    world.is_store_stuck = true;
+    for serial in 1..=5 {
+        (0..200).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[serial]));
+        world.pass(ms(100));
+    }
+    world.pass(secs(6));
+    let collections = |world: &World| -> Vec<_> {
+        world.chores.iter().filter(|chore| matches!(chore, Chore::Collect(..))).cloned().collect()
+    };
+    assert_eq!(collections(&world).len(), 128);
+
+    let (log, floor) = (world.node("e0").hello.boot, raise_floors(&mut world, "e0"));
+    world.pass(secs(11));
+    assert_eq!(last_trim(&world, log), [Position(floor.0 - 1)..END]);
+
+    world.is_store_stuck = false;
+    for chore in collections(&world) {
+        world.input(Input::ChoreDone(chore, Some(Finding::Nothing)));
+    }
+    assert_eq!(collections(&world).len(), 200, "one for each program, whatever it has left");
+}
+
+#[test]
 fn a_removed_program_is_purged_again_and_a_survey_finds_what_is_left() {
     let mut world = World::with_programs(1, 1, 2);
     world.command(Command::Stop("p0".into())).unwrap();

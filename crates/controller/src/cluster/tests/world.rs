@@ -33,6 +33,8 @@ pub struct World {
     pub is_metadata_down: bool,
     pub is_journal_down: bool,
     pub is_store_down: bool,
+    /// Collections of layers begin, and never end.
+    pub is_store_stuck: bool,
     pub commits: Vec<Vec<Write>>,
     pub chores: Vec<Chore>,
     pub unlisted_logs: Vec<Boot>,
@@ -72,6 +74,7 @@ impl World {
             is_metadata_down: false,
             is_journal_down: false,
             is_store_down: false,
+            is_store_stuck: false,
             commits: Vec::new(),
             chores: Vec::new(),
             unlisted_logs: Vec::new(),
@@ -300,6 +303,9 @@ impl World {
             }
             Output::Chore(chore @ Chore::TryStore) if self.is_store_down => {
                 self.inputs.push_back(Input::ChoreDone(chore, None));
+            }
+            Output::Chore(chore @ Chore::Collect(..)) if self.is_store_stuck => {
+                self.chores.push(chore)
             }
             Output::Chore(chore) => {
                 let finding = match &chore {
