@@ -2,9 +2,10 @@
 //!
 //! When an executor dies, each survivor is handed several of its programs at once, and all their
 //! tails are interleaved in one log. So a log is read in segments, which are split by incarnation
-//! once and shared for a few seconds.
+//! once and shared for a few seconds. Only the readers' chunks are kept: they are a twelfth of the
+//! whole, and fresh memory for the rest would take longer than all else.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +43,7 @@ pub struct Stretch {
     pub written_at: Duration,
 }
 
-/// Consecutive entries, split by incarnation.
+/// What consecutive entries hold for some incarnations.
 #[derive(Default)]
 struct Segment {
     start: Position,
@@ -50,13 +51,21 @@ struct Segment {
     chunks: BTreeMap<Incarnation, Vec<(Position, Chunk)>>,
 }
 
-type SharedSegment = Shared<BoxFuture<'static, Result<Arc<Segment>, Lost>>>;
+type Task<T> = Shared<BoxFuture<'static, Result<Arc<T>, Lost>>>;
+
+/// Whom a segment is split for. Others may join until the split begins.
+struct Readers {
+    incarnations: BTreeSet<Incarnation>,
+    is_final: bool,
+}
 
 struct Kept {
     log: Boot,
     range: Range<Position>,
     since: Instant,
-    segment: SharedSegment,
+    entries: Task<Vec<Bytes>>,
+    readers: Arc<Mutex<Readers>>,
+    segment: Task<Segment>,
 }
 
 /// Reads logs on behalf of all of this executor's restores.
@@ -80,7 +89,8 @@ impl Tails {
     ) -> impl Stream<Item = Result<Stretch, Lost>> {
         let mut rest = range;
         let segments = std::iter::from_fn(move || {
-            let (end, segment) = (!rest.is_empty()).then(|| self.segment_at(log, &rest))?;
+            let next = || self.segment_at(incarnation, log, &rest);
+            let (end, segment) = (!rest.is_empty()).then(next)?;
             let wanted = rest.start..end.min(rest.end);
             rest.start = wanted.end;
             Some(async move { Ok(segment.await?.stretch(incarnation, wanted)) })
@@ -95,14 +105,26 @@ impl Tails {
     }
 
     /// The segment that holds the start of `range`, and where it ends.
-    fn segment_at(&self, log: Boot, range: &Range<Position>) -> (Position, SharedSegment) {
+    fn segment_at(
+        &self,
+        reader: Incarnation,
+        log: Boot,
+        range: &Range<Position>,
+    ) -> (Position, Task<Segment>) {
         let mut kept = self.kept.lock();
         // One that failed may have reached beyond what this reader needs.
         kept.retain(|kept| !matches!(kept.segment.peek(), Some(Err(_))));
 
         let mut end = range.end.min(Position(range.start.0.saturating_add(SEGMENT_ENTRIES)));
-        for other in kept.iter().filter(|other| other.log == log) {
+        // Whoever has read one part of a log is likely to come for the next.
+        let mut expected = BTreeSet::from([reader]);
+        for other in kept.iter_mut().filter(|other| other.log == log) {
+            expected.extend(&other.readers.lock().incarnations);
             if other.range.contains(&range.start) {
+                if !other.readers.lock().admit(reader) {
+                    (other.readers, other.segment) =
+                        self.split(log, other.range.start, &other.entries, expected);
+                }
                 return (other.range.end, other.segment.clone());
             } else if other.range.start > range.start {
                 end = end.min(other.range.start);
@@ -110,47 +132,88 @@ impl Tails {
         }
 
         let range = range.start..end;
-        let fetch = fetch(self.journal.clone(), self.machine.clone(), log, range.clone());
-        let task = AbortOnDropHandle::new(tokio::spawn(fetch));
-        let segment = task.map(|joined| joined.expect("reading does not panic")).boxed().shared();
+        let entries = spawn(fetch(self.journal.clone(), log, range.clone()));
+        let (readers, segment) = self.split(log, range.start, &entries, expected);
         if kept.len() == SEGMENTS_KEPT_MAX {
             kept.pop_front();
         }
-        kept.push_back(Kept { log, range, since: Instant::now(), segment: segment.clone() });
+        let since = Instant::now();
+        kept.push_back(Kept { log, range, since, entries, readers, segment: segment.clone() });
         (end, segment)
+    }
+
+    fn split(
+        &self,
+        log: Boot,
+        start: Position,
+        entries: &Task<Vec<Bytes>>,
+        incarnations: BTreeSet<Incarnation>,
+    ) -> (Arc<Mutex<Readers>>, Task<Segment>) {
+        let readers = Arc::new(Mutex::new(Readers { incarnations, is_final: false }));
+        let (machine, entries, joining) = (self.machine.clone(), entries.clone(), readers.clone());
+        let segment = spawn(async move {
+            let entries = entries.await?;
+            let split = move || {
+                let readers = joining.lock().finalise();
+                Segment::split(log, start, &entries, &readers)
+            };
+            machine.offload(Urgency::Stalling, split).await
+        });
+        (readers, segment)
     }
 }
 
+impl Readers {
+    /// Whether the segment will have `reader`'s chunks.
+    fn admit(&mut self, reader: Incarnation) -> bool {
+        self.incarnations.extend((!self.is_final).then_some(reader));
+        self.incarnations.contains(&reader)
+    }
+
+    fn finalise(&mut self) -> BTreeSet<Incarnation> {
+        self.is_final = true;
+        self.incarnations.clone()
+    }
+}
+
+/// Work that goes on for as long as anybody may want its result.
+fn spawn<T: Send + Sync + 'static>(
+    work: impl Future<Output = Result<T, Lost>> + Send + 'static,
+) -> Task<T> {
+    let task = AbortOnDropHandle::new(tokio::spawn(work));
+    task.map(|joined| joined.expect("reading does not panic").map(Arc::new)).boxed().shared()
+}
+
 /// Waits out any outage of the journal.
-async fn fetch(
-    journal: Journal,
-    machine: Arc<dyn Machine>,
-    log: Boot,
-    range: Range<Position>,
-) -> Result<Arc<Segment>, Lost> {
-    let entries = loop {
+async fn fetch(journal: Journal, log: Boot, range: Range<Position>) -> Result<Vec<Bytes>, Lost> {
+    loop {
         match journal.read(log, range.clone()).await {
-            Ok(entries) => break entries,
+            Ok(entries) => return Ok(entries),
             Err(error @ driftwood_journal::Error::Unavailable(_)) => {
                 tracing::warn!(%log, %error, "waiting for the journal");
                 sleep(RETRY).await;
             }
             Err(error) => return Err(Lost(format!("log {log} cannot be read: {error}"))),
         }
-    };
-    let split = move || Segment::split(log, range.start, &entries).map(Arc::new);
-    machine.offload(Urgency::Stalling, split).await
+    }
 }
 
 impl Segment {
-    fn split(log: Boot, start: Position, entries: &[Bytes]) -> Result<Self, Lost> {
+    fn split(
+        log: Boot,
+        start: Position,
+        entries: &[Bytes],
+        readers: &BTreeSet<Incarnation>,
+    ) -> Result<Self, Lost> {
         let mut segment = Self { start, ..Self::default() };
         for (position, entry) in (start.0..).map(Position).zip(entries) {
             let (written_at, chunks) = batch::decode(entry).map_err(|why| {
                 Lost(format!("entry {position} of log {log} is unreadable: {why}"))
             })?;
             segment.written_at.push(written_at);
-            for chunk in chunks {
+            for mut chunk in chunks.into_iter().filter(|it| readers.contains(&it.incarnation)) {
+                // A slice would keep the whole entry.
+                chunk.records = Bytes::copy_from_slice(&chunk.records);
                 segment.chunks.entry(chunk.incarnation).or_default().push((position, chunk));
             }
         }
@@ -166,5 +229,48 @@ impl Segment {
             end: range.end,
             written_at: self.written_at[last],
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::{Epoch, ProgramId};
+    use futures::TryStreamExt;
+
+    use super::*;
+    use crate::Computer;
+    use crate::log::batch::{Batch, Encoder};
+
+    const LOG: Boot = Boot(1);
+    const END: u64 = SEGMENT_ENTRIES * 2 + 10;
+
+    fn incarnation(program: u64) -> Incarnation {
+        Incarnation { program: ProgramId(program), epoch: Epoch(1) }
+    }
+
+    async fn sequences(tails: &Tails, program: u64, from: u64) -> Vec<u64> {
+        let stretches = tails.read(incarnation(program), LOG, Position(from)..Position(END));
+        let chunks = stretches.map_ok(|stretch| stretch.chunks).try_concat().await.unwrap();
+        assert!(chunks.iter().all(|(_, chunk)| chunk.records == program.to_string()));
+        chunks.iter().map(|(_, chunk)| chunk.sequence).collect()
+    }
+
+    #[tokio::test]
+    async fn a_reader_that_comes_after_the_split_gets_its_chunks_without_another_read() {
+        let metadata = Arc::new(driftwood_metadata::Memory::new());
+        let journal = Journal::new(Arc::new(driftwood_journal::Memory::new()), metadata);
+        let (mut writer, mut encoder) = (journal.create(LOG).await.unwrap(), Encoder::default());
+        for sequence in 0..END {
+            let mut batch = Batch::default();
+            (0..3).for_each(|it| batch.push(incarnation(it), sequence, it.to_string().as_bytes()));
+            writer.append(encoder.encode(batch, Duration::ZERO));
+        }
+        while writer.committed().await.unwrap() < Position(END) {}
+
+        let tails = Tails::new(journal.clone(), Arc::new(Computer::new().unwrap()));
+        let together = tokio::join!(sequences(&tails, 0, 1500), sequences(&tails, 1, 5));
+        assert_eq!(together, ((1500..END).collect(), (5..END).collect()));
+        journal.delete(LOG).await.unwrap();
+        assert_eq!(sequences(&tails, 2, 700).await, Vec::from_iter(700..END));
     }
 }
