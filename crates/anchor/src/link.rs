@@ -17,8 +17,9 @@ use crate::hub::{Hub, Port};
 use crate::switchboard::LinkId;
 
 /// How many keep-alive periods may pass in silence. Counting them, rather than reading the clock,
-/// keeps an anchor that was itself paused from hanging up on everyone.
-const SILENT_BEATS_MAX: u32 = 10;
+/// keeps an anchor that was itself paused from hanging up on everyone. An executor that still hears us
+/// learns only from this that we do not hear it, so it is as short as the executor's own limit.
+const SILENT_BEATS_MAX: u32 = 3;
 /// Frames stay in their streams until the socket has room, so a token waits behind this at most.
 const BATCH_BYTES: usize = 64 << 10;
 /// An executor that asks without reading the answers is hung up on.
