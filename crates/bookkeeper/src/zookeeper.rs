@@ -47,11 +47,7 @@ pub struct ZooKeeper {
 impl ZooKeeper {
     /// The catalog on `servers`, which is `HOST:PORT,HOST:PORT,...`; or `None` if it is not.
     pub fn new(servers: &str) -> Option<Self> {
-        let is_address = |server: &str| {
-            server.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
-        };
-        let session = Session::new(servers.split(',').map(String::from).collect());
-        servers.split(',').all(is_address).then_some(Self { session })
+        Some(Self { session: Session::new(servers.split(',').map(String::from).collect())? })
     }
 
     /// Speaks TLS, if given credentials.

@@ -20,8 +20,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Every way to write the address of a listener on `listen`, a `host:port`.
 ///
-/// A wildcard answers at each of the machine's addresses. On a machine with no name in the cluster,
-/// it is written `*:port`, which keeps the list short however many executors there are.
+/// A wildcard answers at each of the machine's addresses. With no name to `advertise`, it is
+/// written `*:port`. Executors give none, which keeps the list short however many there are.
 pub fn spellings(listen: &str, advertise: Option<&str>) -> Vec<String> {
     let Some((host, port)) = listen.rsplit_once(':') else { return Vec::new() };
     let Ok(port) = port.parse() else { return Vec::new() };

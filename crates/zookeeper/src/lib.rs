@@ -35,10 +35,13 @@ pub struct Session {
 }
 
 impl Session {
-    /// A session with one of the given `HOST:PORT`s.
-    pub fn new(servers: Vec<String>) -> Self {
-        assert!(!servers.is_empty(), "there is no server to dial");
-        Self { servers, tls: None, client: Mutex::default() }
+    /// A session with one of `servers`; or `None` if they are not a list of `HOST:PORT`.
+    pub fn new(servers: Vec<String>) -> Option<Self> {
+        let is_address = |server: &String| {
+            server.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
+        let is_list = !servers.is_empty() && servers.iter().all(is_address);
+        is_list.then(|| Self { servers, tls: None, client: Mutex::default() })
     }
 
     /// Speaks TLS, if given a connector.

@@ -1,6 +1,5 @@
 //! `driftwood node controller`.
 
-use std::collections::BTreeMap;
 use std::future::pending;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -8,16 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use bytes::Bytes;
 use clap::builder::FalseyValueParser;
 use driftwood_controller::api::{self, Access};
 use driftwood_controller::{Config, Controller, Policy, Vault};
-use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::Secret;
-use driftwood_runtime::Engine;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::compiler::Compiler;
 use super::flags::{Identity, Stores, public_host};
 use super::shared_port;
 use crate::metrics::Metrics;
@@ -101,21 +98,7 @@ impl Args {
             public_host(self.advertise.as_deref(), &self.listen)?,
             listener.port()
         );
-        let config = Config {
-            name: self.identity.name.clone(),
-            control_listen: self.control_listen.clone(),
-            advertise: public_host(self.advertise.as_deref(), &self.control_listen)?,
-            api_url: api_url.clone(),
-            policy: Policy {
-                evict_after: Duration::from_millis(self.evict_after_ms),
-                rebalance: !self.no_rebalance,
-                seal_specs: self.seal_env,
-            },
-            vault: read_key(&self.secrets_key_file)?,
-            network: security.network(),
-            rng: StdRng::from_os_rng(),
-            wall: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-        };
+        let config = self.config(api_url.clone(), security)?;
         let stores = driftwood_controller::Stores { metadata, journal, store };
         let controller = Controller::bind(config, stores.clone()).await;
         let controller =
@@ -142,6 +125,24 @@ impl Args {
         }
     }
 
+    fn config(&self, api_url: String, security: &Security) -> anyhow::Result<Config> {
+        Ok(Config {
+            name: self.identity.name.clone(),
+            control_listen: self.control_listen.clone(),
+            advertise: public_host(self.advertise.as_deref(), &self.control_listen)?,
+            api_url,
+            policy: Policy {
+                evict_after: Duration::from_millis(self.evict_after_ms),
+                rebalance: !self.no_rebalance,
+                seal_specs: self.seal_env,
+            },
+            vault: read_key(&self.secrets_key_file)?,
+            network: security.network(),
+            rng: StdRng::from_os_rng(),
+            wall: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        })
+    }
+
     fn apis(&self) -> impl Iterator<Item = String> {
         self.shared_listen.iter().map(ToString::to_string).chain([self.listen.clone()])
     }
@@ -163,44 +164,4 @@ fn read_key(path: &Path) -> anyhow::Result<Vault> {
         ));
     }
     Ok(Vault::new(&key))
-}
-
-/// Makes an engine for each use, because one that has compiled keeps its scratch space for life.
-struct Compiler;
-
-impl api::Compiler for Compiler {
-    fn prepare(
-        &self,
-        wasm: &[u8],
-        files: BTreeMap<String, Bytes>,
-    ) -> Result<(ModuleHash, Vec<u8>), String> {
-        let module = thriftily(|| driftwood_runtime::prepare(wasm, &files.into()))
-            .map_err(|it| it.to_string())?;
-        Ok((driftwood_runtime::module_hash(&module), module))
-    }
-
-    fn compile(&self, module: &[u8]) -> Result<Vec<u8>, String> {
-        thriftily(|| Engine::new().compile(module)).map_err(|error| error.to_string())
-    }
-
-    fn fingerprint(&self) -> String {
-        Engine::new().fingerprint()
-    }
-}
-
-/// Runs `work`, which takes hundreds of megabytes that glibc would otherwise keep for good.
-fn thriftily<T>(work: impl FnOnce() -> T) -> T {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it has no preconditions. Any fixed threshold keeps glibc from raising its own, and
-    // with it the slack that each thread's heap may keep.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-    }
-    let result = work();
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it has no preconditions, and takes the allocator's own locks.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-    result
 }

@@ -1,6 +1,7 @@
 //! `driftwood node ROLE`: one file per role.
 
 pub mod anchor;
+mod compiler;
 pub mod controller;
 pub mod executor;
 pub mod flags;

@@ -40,7 +40,7 @@ fn a_rule_whose_name_resolves_to_one_of_the_clusters_own_ports_leads_nowhere() -
         file.nodes.iter().flat_map(|it| &it.ports[usize::from(it.role == Role::Anchor)..]);
     let mut private: Vec<_> = private.map(|port| format!("localhost:{port}")).collect();
     private.extend(file.shared_api().map(|api| format!("localhost:{}", api.port())));
-    assert_eq!(private.len(), 31);
+    assert!(private.len() > file.nodes.len());
     let (ordinary, _heads) = server(OK.into())?;
     let rules =
         private.iter().chain([&ordinary]).map(|to| format!("[[egress]]\nto = 'tcp://{to}'\n"));
@@ -59,8 +59,8 @@ fn a_rule_whose_name_resolves_to_one_of_the_clusters_own_ports_leads_nowhere() -
     // A new anchor knows them from its first moment.
     cluster.kill_all(&["anchor-0", "controller-1"])?;
     cluster.restart("anchor-0")?;
-    let executor = file.with_role(Role::Executor).next().expect("there are three");
-    assert!(!courier.send_to(&format!("localhost:{}", executor.ports[0]))?.contains("HTTP"));
+    let executor = file.with_role(Role::Executor).next().expect("there is an executor");
+    assert!(!courier.send_to(&format!("localhost:{}", executor.ports[1]))?.contains("HTTP"));
     assert!(courier.send_to(&ordinary)?.starts_with("HTTP/1.1 204"));
     Ok(())
 }

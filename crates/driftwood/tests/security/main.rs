@@ -2,6 +2,7 @@
 
 mod courier;
 mod egress;
+mod keys;
 mod listening;
 mod secrets;
 mod strangers;

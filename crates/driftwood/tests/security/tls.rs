@@ -8,12 +8,9 @@ use driftwood::commands::block_on;
 use driftwood::probe;
 use driftwood_bookkeeper::transport;
 use driftwood_lab::{Client, Cluster, Load, Workload, guest, wait};
-use driftwood_net::{Encoding, MutualTls, Network, Tcp, channel};
-use driftwood_protocol::Boot;
-use driftwood_protocol::link::{ToAnchor, VERSION};
+use driftwood_net::{MutualTls, Network, Tcp};
 use driftwood_tls::{Authority, Connector, Credentials, Roles};
 use rustls::{ClientConnection, StreamOwned};
-use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -77,8 +74,8 @@ fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Res
                 assert!(is_rejected(&anonymous, &address).await?, "{role} {port}");
             }
         }
-        // Only ZooKeeper's leader listens for followers.
-        assert_eq!(tried, 28);
+        // All but the users' port, and two of the three on which ZooKeeper's leader takes followers.
+        assert_eq!(tried, file.nodes.iter().map(|node| node.ports.len()).sum::<usize>() - 3);
         Ok(())
     })?;
 
@@ -144,103 +141,13 @@ fn a_websocket_over_tls_outlives_a_move_and_its_executor() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<()> {
-    let cluster = cluster().replicated(true).tls(true).up()?;
-    let file = file_of(&cluster)?;
-    let key_of = |node: &str| Credentials::load(&cluster.dir().join("certs").join(node));
-    let (anchor, executor) = (key_of("anchor-0")?, key_of("executor-0")?);
-    let hello = |role: &str| format!(r#"{{"name":"spy","rack":"r","boot":1,"role":{role}}}"#);
-    let as_executor = hello(r#""Executor""#);
-    let as_anchor = hello(r#"{"Anchor":{"link_address":"h:1","url":"ws://h:2"}}"#);
-    let as_controller = r#"{"follower":"spy"}"#;
-    let is_heard = async |key: &Credentials, greeting: &str| {
-        let mut is_heard = false;
-        for controller in file.with_role(Role::Controller) {
-            let socket = MutualTls(key.clone()).connect(&controller.address(1)).await?;
-            let (mut inbound, mut outbound) = channel(socket, Encoding::Json);
-            _ = outbound.send(&serde_json::from_str::<Value>(greeting)?).await;
-            is_heard |= inbound.recv::<Value>().await.is_ok();
-        }
-        anyhow::Ok(is_heard)
-    };
-
-    block_on(async {
-        assert!(is_heard(&anchor, &as_anchor).await? && is_heard(&executor, &as_executor).await?);
-        assert!(!is_heard(&anchor, &as_executor).await? && !is_heard(&executor, &as_anchor).await?);
-        assert!(!is_heard(&anchor, as_controller).await?);
-        assert!(!is_heard(&executor, as_controller).await?);
-        assert_stores_refuse(&file, &anchor).await?;
-
-        let link = file.with_role(Role::Anchor).next().context("no anchor")?.address(1);
-        let (mut inbound, mut outbound) =
-            channel(MutualTls(anchor.clone()).connect(&link).await?, Encoding::Compact);
-        outbound
-            .send(&ToAnchor::Hello { version: VERSION, executor: Boot(1), anchor: Boot(2) })
-            .await?;
-        assert!(inbound.recv::<()>().await.is_err());
-        Ok(())
-    })?;
-    let log = std::fs::read_to_string(cluster.dir().join("logs/anchor-0.log"))?;
-    assert!(log.contains("acts as executor: its certificate is for anchor"));
-    Ok(())
-}
-
-#[test]
-fn the_authority_is_replaced_under_load_and_a_key_that_was_left_behind_then_opens_nothing()
--> Result<()> {
-    let cluster = cluster().replicated(true).tls(true).executors(2).up()?;
-    let (file, certs) = (file_of(&cluster)?, cluster.dir().join("certs"));
-    let run = |args: &[&str]| cluster.cli(&[&["certs", &certs.to_string_lossy()], args].concat());
-    run(&["stolen"])?;
-    run(&["--new-authority"])?;
-    restart_with(&cluster, &[])?;
-
-    // Half of the nodes change their keys, and work with the half that have not yet.
-    let load = Load::start(&cluster, Workload::light(2))?;
-    run(&["localhost,127.0.0.1"])?;
-    for node in &file.nodes {
-        run(&[&format!("{},localhost,127.0.0.1", node.name), "--role", &node.role.to_string()])?;
-    }
-    for node in ["metadata-0", "journal-0", "store-0", "controller-0", "executor-0"] {
-        cluster.kill(node)?;
-        cluster.restart(node)?;
-    }
-    cluster.migrate(&load.program(0), None)?;
-    load.wait_until_served()?;
-    load.finish()?;
-
-    assert_eq!(run(&["--revoke-old"])?.trim(), format!("{}/stolen is revoked", certs.display()));
-    restart_with(&cluster, &[])?;
-    let stolen = Credentials::load(&certs.join("stolen"))?;
-    block_on(async {
-        for controller in file.with_role(Role::Controller) {
-            assert!(is_rejected(stolen.connector(), &controller.address(1)).await?);
-        }
-        assert_stores_refuse(&file, &stolen).await
-    })
-}
-
-async fn assert_stores_refuse(file: &ClusterFile, key: &Credentials) -> Result<()> {
-    for (role, port, address) in open_ports(file).await {
-        match (role, port) {
-            (Role::Journal, 0) => assert!(read_from_bookie(Some(key), &address).await.is_err()),
-            (Role::Metadata, 0..3) | (Role::Store, 0) => {
-                assert!(is_rejected(key.connector(), &address).await?, "{role} {port}");
-            }
-            _ => {}
-        }
-    }
-    Ok(())
-}
-
 fn credentials(cluster: &Cluster) -> Result<Credentials> {
     let certs = file_of(cluster)?.certs(cluster.dir()).context("the cluster has no TLS")?;
     Ok(Credentials::load(&certs)?)
 }
 
 /// All but the one for users.
-async fn open_ports(file: &ClusterFile) -> Vec<(Role, usize, String)> {
+pub async fn open_ports(file: &ClusterFile) -> Vec<(Role, usize, String)> {
     let mut open = Vec::new();
     for node in &file.nodes {
         for port in usize::from(node.role == Role::Anchor)..node.ports.len() {
@@ -267,14 +174,14 @@ async fn ignores_plaintext(address: &str) -> Result<bool> {
 
 /// Whether the server answers the handshake with an alert, or a reset that overtakes one. A server
 /// that merely tires of a silent member closes in an orderly way.
-async fn is_rejected(connector: &Connector, address: &str) -> Result<bool> {
+pub async fn is_rejected(connector: &Connector, address: &str) -> Result<bool> {
     let mut stream = connector.secure(address, TcpStream::connect(address).await?).await?;
     let outcome = timeout(wait::PATIENCE, stream.read_u8()).await?.map_err(|error| error.kind());
     Ok(matches!(outcome, Err(ErrorKind::InvalidData | ErrorKind::ConnectionReset)))
 }
 
 /// The status with which a bookie answers a read of entry 0 of ledger 0.
-async fn read_from_bookie(tls: Option<&Credentials>, address: &str) -> io::Result<i32> {
+pub async fn read_from_bookie(tls: Option<&Credentials>, address: &str) -> io::Result<i32> {
     let mut stream = transport(tls).connect(address).await?;
     stream.write_all(&[&[0, 0, 0, 20, 2, 2, 0, 0][..], &[0; 16]].concat()).await?;
     stream.flush().await?;

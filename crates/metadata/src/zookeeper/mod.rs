@@ -32,13 +32,8 @@ impl ZooKeeper {
     /// A client of the given `HOST:PORT`s.
     pub fn new(servers: impl IntoIterator<Item = impl Into<String>>) -> Result<Self, Error> {
         let servers: Vec<String> = servers.into_iter().map(Into::into).collect();
-        let is_address = |server: &String| {
-            server.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
-        };
-        if servers.is_empty() || !servers.iter().all(is_address) {
-            return Err(Error::Invalid(format!("{servers:?} is not a list of HOST:PORT")));
-        }
-        Ok(Self { session: Session::new(servers) })
+        let refusal = Error::Invalid(format!("{servers:?} is not a list of HOST:PORT"));
+        Ok(Self { session: Session::new(servers).ok_or(refusal)? })
     }
 
     /// Speaks TLS, if given credentials.

@@ -1,0 +1,104 @@
+//! What a stolen key opens, and how it is taken back.
+
+use anyhow::{Context, Result};
+use driftwood::cluster_file::{ClusterFile, Role};
+use driftwood::commands::block_on;
+use driftwood_lab::{Load, Workload};
+use driftwood_net::{Encoding, MutualTls, Network, channel};
+use driftwood_protocol::Boot;
+use driftwood_protocol::link::{ToAnchor, VERSION};
+use driftwood_tls::Credentials;
+use serde_json::Value;
+
+use crate::tls::{is_rejected, open_ports, read_from_bookie};
+use crate::{cluster, file_of, restart_with};
+
+#[test]
+fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<()> {
+    let cluster = cluster().replicated(true).tls(true).up()?;
+    let file = file_of(&cluster)?;
+    let key_of = |node: &str| Credentials::load(&cluster.dir().join("certs").join(node));
+    let (anchor, executor) = (key_of("anchor-0")?, key_of("executor-0")?);
+    let hello = |role: &str| format!(r#"{{"name":"spy","rack":"r","boot":1,"role":{role}}}"#);
+    let as_executor = hello(r#""Executor""#);
+    let as_anchor = hello(r#"{"Anchor":{"link_address":"h:1","url":"ws://h:2"}}"#);
+    let as_controller = r#"{"follower":"spy"}"#;
+    let is_heard = async |key: &Credentials, greeting: &str| {
+        let mut is_heard = false;
+        for controller in file.with_role(Role::Controller) {
+            let socket = MutualTls(key.clone()).connect(&controller.address(1)).await?;
+            let (mut inbound, mut outbound) = channel(socket, Encoding::Json);
+            _ = outbound.send(&serde_json::from_str::<Value>(greeting)?).await;
+            is_heard |= inbound.recv::<Value>().await.is_ok();
+        }
+        anyhow::Ok(is_heard)
+    };
+
+    block_on(async {
+        assert!(is_heard(&anchor, &as_anchor).await? && is_heard(&executor, &as_executor).await?);
+        assert!(!is_heard(&anchor, &as_executor).await? && !is_heard(&executor, &as_anchor).await?);
+        assert!(!is_heard(&anchor, as_controller).await?);
+        assert!(!is_heard(&executor, as_controller).await?);
+        assert_stores_refuse(&file, &anchor).await?;
+
+        let link = file.with_role(Role::Anchor).next().context("no anchor")?.address(1);
+        let (mut inbound, mut outbound) =
+            channel(MutualTls(anchor.clone()).connect(&link).await?, Encoding::Compact);
+        outbound
+            .send(&ToAnchor::Hello { version: VERSION, executor: Boot(1), anchor: Boot(2) })
+            .await?;
+        assert!(inbound.recv::<()>().await.is_err());
+        Ok(())
+    })?;
+    let log = std::fs::read_to_string(cluster.dir().join("logs/anchor-0.log"))?;
+    assert!(log.contains("acts as executor: its certificate is for anchor"));
+    Ok(())
+}
+
+#[test]
+fn the_authority_is_replaced_under_load_and_a_key_that_was_left_behind_then_opens_nothing()
+-> Result<()> {
+    let cluster = cluster().replicated(true).tls(true).executors(2).up()?;
+    let (file, certs) = (file_of(&cluster)?, cluster.dir().join("certs"));
+    let run = |args: &[&str]| cluster.cli(&[&["certs", &certs.to_string_lossy()], args].concat());
+    run(&["stolen"])?;
+    run(&["--new-authority"])?;
+    restart_with(&cluster, &[])?;
+
+    // Half of the nodes change their keys, and work with the half that have not yet.
+    let load = Load::start(&cluster, Workload::light(2))?;
+    run(&["localhost,127.0.0.1"])?;
+    for node in &file.nodes {
+        run(&[&format!("{},localhost,127.0.0.1", node.name), "--role", &node.role.to_string()])?;
+    }
+    for node in ["metadata-0", "journal-0", "store-0", "controller-0", "executor-0"] {
+        cluster.kill(node)?;
+        cluster.restart(node)?;
+    }
+    cluster.migrate(&load.program(0), None)?;
+    load.wait_until_served()?;
+    load.finish()?;
+
+    assert_eq!(run(&["--revoke-old"])?.trim(), format!("{}/stolen is revoked", certs.display()));
+    restart_with(&cluster, &[])?;
+    let stolen = Credentials::load(&certs.join("stolen"))?;
+    block_on(async {
+        for controller in file.with_role(Role::Controller) {
+            assert!(is_rejected(stolen.connector(), &controller.address(1)).await?);
+        }
+        assert_stores_refuse(&file, &stolen).await
+    })
+}
+
+async fn assert_stores_refuse(file: &ClusterFile, key: &Credentials) -> Result<()> {
+    for (role, port, address) in open_ports(file).await {
+        match (role, port) {
+            (Role::Journal, 0) => assert!(read_from_bookie(Some(key), &address).await.is_err()),
+            (Role::Metadata, 0..3) | (Role::Store, 0) => {
+                assert!(is_rejected(key.connector(), &address).await?, "{role} {port}");
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
