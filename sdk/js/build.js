@@ -3,15 +3,17 @@
 //
 // Usage: node build.js MAIN WORK. It leaves WORK/component.wasm.
 
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { isBuiltin } from "node:module";
 import { dirname, join } from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { componentize } from "@bytecodealliance/componentize-js";
+import { parse } from "acorn";
 import { build, formatMessages } from "esbuild";
+import rewritePattern from "regexpu-core";
 
-import { freeWhatIsWritten, writeUnlimitedEngine } from "./repairs.js";
+import { repairBindings } from "./repairs.js";
 
 const sdk = fileURLToPath(new URL(".", import.meta.url));
 const [main, work] = process.argv.slice(2);
@@ -53,6 +55,17 @@ async function explain(errors) {
   return "\n" + (await formatMessages(errors, { kind: "error" })).join("").trimEnd();
 }
 
+/** The engine has no tables for `\p{…}`, so each becomes the list of characters that it stands for. */
+function spellOutProperties(source) {
+  const literals = [];
+  const onToken = (token) => /\\p\{/i.test(token.value?.pattern) && literals.push(token);
+  parse(source, { ecmaVersion: "latest", sourceType: "module", onToken });
+  return literals.reduceRight((text, { start, end, value: { pattern, flags } }) => {
+    const plain = rewritePattern(pattern, flags, { unicodePropertyEscapes: "transform" });
+    return `${text.slice(0, start)}/${plain}/${flags}${text.slice(end)}`;
+  }, source);
+}
+
 async function bundle(outfile) {
   await build({
     entryPoints: [join(sdk, "guest/entry.js")],
@@ -63,8 +76,6 @@ async function bundle(outfile) {
     format: "esm",
     platform: "browser",
     target: "es2022",
-    // The engine cannot parse these, so one that is never reached would still fail the build.
-    supported: { "regexp-unicode-property-escapes": false },
     loader: { ".html": "text", ".md": "text", ".txt": "text" },
     // Left to itself, the bundler would make this a constant.
     define: { "process.env.NODE_ENV": "process.env.NODE_ENV" },
@@ -72,16 +83,15 @@ async function bundle(outfile) {
     logLevel: "silent",
     outfile,
   });
+  await writeFile(outfile, spellOutProperties(await readFile(outfile, "utf8")));
 }
 
 try {
-  const [sourcePath, engine] = [join(work, "bundle.js"), join(work, "engine.wasm")];
+  const sourcePath = join(work, "bundle.js");
   await bundle(sourcePath);
-  await writeUnlimitedEngine(engine);
-  await freeWhatIsWritten();
+  await repairBindings();
   const { component } = await componentize({
     sourcePath,
-    engine,
     witPath: join(sdk, "wit"),
     worldName: "program",
     disableFeatures: ["fetch-event"],

@@ -1,36 +1,38 @@
-// Two repairs to the pinned componentize-js, which was made for calls that return within
-// milliseconds and not for one that lasts days. Each fails the build if its target has changed.
+// Repairs to the pinned componentize-js, which was made for calls that return within milliseconds
+// and not for one that lasts days. Each fails the build if its target has changed.
 
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile } from "node:fs/promises";
 
 const LIBRARY = new URL("../node_modules/@bytecodealliance/componentize-js/lib/", import.meta.url);
 
-/** Where `part` is in `whole`, which must have it exactly once. */
-function find(whole, part, what) {
-  const at = whole.indexOf(part);
-  if (at < 0 || at !== whole.lastIndexOf(part)) throw new Error(`cannot find ${what} in this componentize-js`);
-  return at;
+function replace(source, pattern, replacement, what) {
+  if (source.search(pattern) < 0) throw new Error(`cannot find ${what} in this componentize-js`);
+  return source.replace(pattern, replacement);
 }
 
-/**
- * The engine holds its collected heap to 32 MiB, and has no setting for that. This rewrites the
- * constant in the instruction that stores the limit, so that only the manifest's `memory` counts.
- */
-export async function writeUnlimitedEngine(path) {
-  const store = (constant) => Buffer.from(`4190126a41${constant}360200`, "hex");
-  const engine = await readFile(new URL("starlingmonkey_embedding.wasm", LIBRARY));
-  store("ffffff7f").copy(engine, find(engine, store("80808010"), "the heap's limit"));
-  await writeFile(path, engine);
+/** The bindings copy a list or a string to pass it, and would keep the copy until `run` returns. */
+function freeArguments(bindings) {
+  const tracked = `
+    const $arguments = [];
+    const $allocate = $realloc;
+    $realloc = (...request) => $arguments[$arguments.push($allocate(...request)) - 1];`;
+  const free = "while ($arguments.length > 0) $dealloc($arguments.pop());";
+  bindings = replace(bindings, /^delete globalThis\.\$bindings;$/m, (line) => line + tracked, "the allocator");
+  return replace(bindings, /^ *(ret = )?\$import_.*\);$/gm, (call) => call + free, "calls to the host");
 }
 
-/** The generated bindings copy the argument of `write` and keep the copy until `run` returns. */
-export async function freeWhatIsWritten() {
+/** Each call builds two objects for a log that is never written. */
+function dropLogging(bindings) {
+  return replace(bindings, /^ *_debugLog\('\[Instruction[^;]*;$/gm, "", "the bindings' logging");
+}
+
+/** Applies to every component that this process makes afterwards. */
+export async function repairBindings() {
+  const tuning = await readFile(new URL("collector.js", import.meta.url), "utf8");
   const { splicer } = await import(new URL("spidermonkey-embedding-splicer.js", LIBRARY));
   const { spliceBindings } = splicer;
   splicer.spliceBindings = (...args) => {
     const { jsBindings, ...rest } = spliceBindings(...args);
-    const call = "$write(toUint32(arg0), ptr0, len0);";
-    const end = find(jsBindings, call, "the binding of `write`") + call.length;
-    return { ...rest, jsBindings: `${jsBindings.slice(0, end)} $dealloc(ptr0, len0, 1);${jsBindings.slice(end)}` };
+    return { ...rest, jsBindings: `${dropLogging(freeArguments(jsBindings))}\n${tuning}` };
   };
 }

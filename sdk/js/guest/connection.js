@@ -6,7 +6,8 @@ import { nativeClearTimeout, nativeSetTimeout } from "./lifetime.js";
 
 const PIECE_BYTES = 64 << 10;
 
-function when(event, callback) {
+/** Returns the id of a native timer. */
+export function when(event, callback) {
   ingress.tieNextTimer(event);
   return nativeSetTimeout(callback, 0);
 }

@@ -1,9 +1,13 @@
-// What ordinary code expects, and the engine lacks.
+// What ordinary code expects, and the engine lacks or does badly.
 
 import { getArguments, getEnvironment } from "wasi:cli/environment@0.2.0";
 import { exitWithCode } from "wasi:cli/exit@0.2.0";
 import { now } from "wasi:clocks/monotonic-clock@0.2.0";
+import { URL, URLSearchParams } from "whatwg-url-minimum";
 
+import { AbortController, AbortSignal, letSignalsRemoveListeners } from "./abort.js";
+import { fetch } from "./fetch.js";
+import { cloneResponse, Request } from "./request.js";
 import { CloseEvent, MessageEvent, WebSocket } from "./websocket.js";
 
 export function installGlobals() {
@@ -15,11 +19,15 @@ export function installGlobals() {
     exit: (code = process.exitCode) => exitWithCode(code & 0xff),
   };
   Object.assign(globalThis, { process, WebSocket, CloseEvent, MessageEvent, TextDecoderStream, TextEncoderStream });
+  // Each use of the engine's own leaves memory behind for good.
+  Object.assign(globalThis, { AbortController, AbortSignal, Request, URL, URLSearchParams, fetch });
+  letSignalsRemoveListeners();
   // The engine's own has 24 bits, which after a day leaves steps of 8 ms.
   const origin = now();
   performance.now = () => Number(now() - origin) / 1e6;
   Math.random = seededRandom();
   ReadableStream.prototype[Symbol.asyncIterator] ??= chunks;
+  Response.prototype.clone ??= cloneResponse;
 }
 
 /** The engine's own generator may have been seeded during the build, alike for every program. */

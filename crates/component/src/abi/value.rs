@@ -71,6 +71,12 @@ macro_rules! integers {
 
 integers!(u8, u16, u32, u64);
 
+impl Decode<'_> for bool {
+    fn decode(value: Value<'_>) -> Result<Self, Violation> {
+        Ok(u8::decode(value)? != 0)
+    }
+}
+
 impl From<bool> for Value<'_> {
     fn from(flag: bool) -> Self {
         Self::Integer(flag.into())

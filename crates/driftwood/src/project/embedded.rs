@@ -57,12 +57,16 @@ pub const JS_TOOLCHAIN: Tree = &[file!("js", "package.json"), file!("js", "packa
 
 pub const JS_SDK: Tree = &[
     file!("js", "build.js"),
+    file!("js", "collector.js"),
+    file!("js", "guest/abort.js"),
     file!("js", "guest/connection.js"),
     file!("js", "guest/entry.js"),
+    file!("js", "guest/fetch.js"),
     file!("js", "guest/frames.js"),
     file!("js", "guest/globals.js"),
     file!("js", "guest/lifetime.js"),
     file!("js", "guest/report.js"),
+    file!("js", "guest/request.js"),
     file!("js", "guest/serve.js"),
     file!("js", "guest/websocket.js"),
     file!("js", "repairs.js"),

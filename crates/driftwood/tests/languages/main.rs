@@ -1,9 +1,15 @@
 //! Harnesses in Go, Python and TypeScript, from `driftwood new` to a stream that outlives faults.
 
+mod ageing;
 mod chat;
+mod fetch;
 mod project;
 mod refusals;
+#[allow(dead_code, reason = "shared with the runtime's tests")]
+#[path = "../../../runtime/tests/runtime/rig.rs"]
+mod rig;
 mod scripts;
+mod stage;
 mod streams;
 mod workloads;
 

@@ -13,6 +13,8 @@ let text = "";
 for await (const piece of new Response("four").body!.pipeThrough(new TextDecoderStream())) text += piece;
 check("stream", text === "four");
 
+check("Unicode properties", /^\p{Lu}\P{L}$/u.test("É1"));
+
 // More than fit in the engine as it comes.
 check("large heap", Array.from({ length: 2e6 }, (_, index) => ({ index, next: [] })).length === 2e6);
 

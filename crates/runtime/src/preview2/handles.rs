@@ -13,7 +13,7 @@ use super::streams::{Failure, Input, Output};
 use super::{Call, Outcome, functions};
 
 /// Bounds all resources together. JavaScript engines drop theirs late or never, so a count of
-/// handles that suited a heavy one would be used up by a long conversation.
+/// handles that suited a heavy one would soon be used up.
 const BUDGET_BYTES: usize = 64 << 20;
 
 const UNKNOWN: Violation = Violation("a handle is not open, or is of another type");
@@ -172,7 +172,7 @@ functions! { call;
 
 impl Call<'_> {
     /// A parent may be dropped before its children, which then find it closed.
-    fn release(&mut self, handle: Handle) -> Outcome {
+    pub(super) fn release(&mut self, handle: Handle) -> Outcome {
         let exchange = match self.handles.remove(handle)? {
             Resource::Descriptor(descriptor) => {
                 self.host.fs.close(descriptor.inode);

@@ -11,12 +11,12 @@ use super::handles::Handle;
 use super::poll::Pollable;
 use super::streams::PIECE_BYTES;
 use super::{Call, Outcome, Stop, functions};
-use crate::host::{Error, Interest, SocketId};
+use crate::host::{Error, SocketId};
 
 pub(super) const INTERFACE: &str = "driftwood:host/ingress@0.1.0";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Connection(SocketId);
+pub(super) struct Connection(pub SocketId);
 
 /// What a timer can be made to wait for in place of its deadline.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -75,16 +75,5 @@ impl Call<'_> {
     /// A pollable for `deadline`, or for the event that has been tied to it.
     pub(super) fn timer(&mut self, deadline: u64) -> Outcome<Handle> {
         self.handles.insert(self.tie.take().map_or(Pollable::At(deadline), Pollable::On))
-    }
-
-    /// Nothing is left to wait for on a connection that has been closed.
-    pub(super) fn has_happened(&mut self, event: Event) -> bool {
-        let socket = |connection| self.handles.get::<Connection>(connection).ok().map(|it| it.0);
-        let interest = match event {
-            Event::Acceptable => Some(Interest::Accept),
-            Event::Readable(connection) => socket(connection).map(Interest::Read),
-            Event::Writable(connection) => socket(connection).map(Interest::Write),
-        };
-        interest.is_none_or(|interest| self.host.poll(interest))
     }
 }

@@ -35,7 +35,7 @@ struct Binding {
 
 /// Whether `interface` belongs to WASI 0.2, or is our own.
 pub(crate) fn is_served(interface: &str) -> bool {
-    [DROP.0, ingress::INTERFACE].contains(&interface)
+    [DROP.0, ingress::INTERFACE, http::fetch::INTERFACE].contains(&interface)
         || interface.starts_with("wasi:") && interface.contains("@0.2.")
 }
 
@@ -68,7 +68,7 @@ impl Binding {
         let name = format!("{interface}#{}", import.function);
         let (package, rest) = name.split_once('/').unwrap_or(("", &name));
         let function = match package {
-            "driftwood:host" => ingress::find(rest),
+            "driftwood:host" => ingress::find(rest).or_else(|| http::fetch::find(rest)),
             "wasi:cli" => cli::find(rest),
             "wasi:clocks" => clocks::find(rest),
             "wasi:filesystem" => filesystem::find(rest),

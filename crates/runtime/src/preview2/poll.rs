@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::handles::{Handle, Kind, Resource};
 use super::http::Future;
-use super::ingress::Event;
+use super::ingress::{Connection, Event};
 use super::streams::{Input, Output};
 use super::{Call, Outcome, Stop, functions};
 use crate::host::{Instant, Interest, Timer};
@@ -51,18 +51,26 @@ impl Call<'_> {
     fn is_ready(&mut self, pollable: Pollable) -> bool {
         let resource = match pollable {
             Pollable::At(instant) => return self.host.poll_timer(Timer::At(instant)),
-            Pollable::On(event) => return self.has_happened(event),
-            Pollable::Of(handle) => self.handles.find(handle),
+            Pollable::On(Event::Acceptable) => return self.host.poll(Interest::Accept),
+            Pollable::Of(handle)
+            | Pollable::On(Event::Readable(handle) | Event::Writable(handle)) => {
+                self.handles.find(handle)
+            }
         };
         let interest = match resource {
             Some(Resource::Input(Input::Stdin)) => Interest::Stdin,
             Some(Resource::Input(Input::Socket(socket))) => Interest::Read(*socket),
             Some(Resource::Output(Output::Socket(socket))) => Interest::Write(*socket),
+            Some(Resource::Connection(Connection(socket))) => match pollable {
+                Pollable::On(Event::Writable(_)) => Interest::Write(*socket),
+                _ => Interest::Read(*socket),
+            },
             Some(Resource::Tcp(tcp)) if tcp.is_listening() => Interest::Accept,
             Some(
                 Resource::Input(Input::Body(exchange))
                 | Resource::Future(Future::Response(exchange)),
             ) => return self.exchanges.poll(*exchange, self.host),
+            // That includes what has been closed.
             _ => return true,
         };
         self.host.poll(interest)

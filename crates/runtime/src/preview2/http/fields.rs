@@ -79,7 +79,7 @@ impl Fields {
         self.iter().map(|(name, value)| name.len() + value.len() + ENTRY_OVERHEAD_BYTES).sum()
     }
 
-    fn append(&mut self, name: &str, value: &[u8]) -> Outcome {
+    pub(super) fn append(&mut self, name: &str, value: &[u8]) -> Outcome {
         if self.heap_bytes() + name.len() + value.len() > MAX_BYTES {
             return Err(Stop::code("forbidden"));
         }

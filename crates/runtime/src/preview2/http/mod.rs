@@ -10,6 +10,7 @@
 //! ```
 
 mod exchange;
+pub(super) mod fetch;
 mod fields;
 mod framing;
 mod request;

@@ -103,15 +103,8 @@ impl Call<'_> {
 
     fn new_request(&mut self, headers: Handle) -> Outcome<Handle> {
         let headers = self.handles.take::<Fields>(headers)?.frozen();
-        self.handles.insert(Box::new(Request {
-            exchange: self.exchanges.begin(headers.content_length()),
-            method: "GET".into(),
-            secure: None,
-            authority: None,
-            path: None,
-            headers,
-            has_body: false,
-        }))
+        let exchange = self.exchanges.begin(headers.content_length());
+        self.handles.insert(Box::new(Request::new(exchange, headers)))
     }
 
     /// Trailers are dropped, as any proxy may drop them.
@@ -129,7 +122,7 @@ impl Call<'_> {
         self.handles.insert(Future::Response(exchange))
     }
 
-    fn submit(&mut self, request: &Request) -> Outcome {
+    pub(super) fn submit(&mut self, request: &Request) -> Outcome {
         let authority =
             request.authority.as_deref().and_then(|text| text.parse::<Authority>().ok());
         let authority = authority.ok_or_else(|| Stop::code("HTTP-request-URI-invalid"))?;
@@ -144,23 +137,43 @@ impl Call<'_> {
 }
 
 impl Request {
+    pub(super) fn new(exchange: ExchangeId, headers: Fields) -> Self {
+        let (secure, authority, path) = Default::default();
+        Self { exchange, method: "GET".into(), secure, authority, path, headers, has_body: false }
+    }
+
+    /// Sets all of its first line at once.
+    pub(super) fn aim(
+        &mut self,
+        method: &str,
+        secure: bool,
+        authority: &str,
+        path: &str,
+    ) -> Outcome {
+        self.secure = Some(secure);
+        self.set_method_name(method)?;
+        self.set_authority(Some(authority))?;
+        self.set_path(Some(path))
+    }
+
     /// With a share for its exchange.
     pub fn heap_bytes(&self) -> usize {
         4 * MAX_WORD_BYTES + self.path.as_ref().map_or(0, String::len) + self.headers.heap_bytes()
     }
 
     fn set_method(&mut self, method: Value) -> Outcome {
-        self.method = match method.into_case()? {
-            ("other", name) => {
-                let name: &str = name.decode()?;
-                require(name.len() <= MAX_WORD_BYTES && Method::try_from(name).is_ok())?;
-                name.to_owned()
-            }
+        match method.into_case()? {
+            ("other", name) => self.set_method_name(name.decode()?),
             (known, _) => {
                 require(METHODS.contains(&known))?;
-                known.to_ascii_uppercase()
+                self.set_method_name(&known.to_ascii_uppercase())
             }
-        };
+        }
+    }
+
+    fn set_method_name(&mut self, name: &str) -> Outcome {
+        require(name.len() <= MAX_WORD_BYTES && Method::try_from(name).is_ok())?;
+        name.clone_into(&mut self.method);
         Ok(())
     }
 

@@ -1,0 +1,92 @@
+//! Neither a program's memory nor what the host keeps for it grows with the requests that it has made.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use driftwood_protocol::stream::Ending;
+
+use crate::project::Project;
+use crate::stage::Stage;
+
+/// Set it to 100000 for a run of a few minutes.
+const TURNS_VARIABLE: &str = "DRIFTWOOD_AGEING_TURNS";
+
+const UPGRADE: &[u8] =
+    b"GET / HTTP/1.1\r\nHost: agent\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+    Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+
+/// WebSocket frames, masked with zeros.
+const QUESTION: &[u8] = b"\x81\x84\0\0\0\0Why?";
+const FAREWELL: &[u8] = b"\x88\x82\0\0\0\0\x03\xe8";
+
+const EVENT: &str = r#"data: {"id":"a","choices":[{"index":0,"delta":{"content":"Because."}}]}"#;
+
+/// A user connects and asks, the model streams its answer, and the user leaves.
+fn take_turn(stage: &mut Stage) -> Result<()> {
+    let user = stage.rig.connect_user();
+    stage.send(user, UPGRADE);
+    stage.send(user, QUESTION);
+    let (model, _) = stage.next_request().with_context(|| stage.read(user))?;
+    let headers = String::from_iter((0..20).map(|index| format!("x-header-{index}: value\r\n")));
+    let head = format!("HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\n{headers}");
+    stage.send(model, format!("{head}transfer-encoding: chunked\r\n\r\n").as_bytes());
+    for event in [EVENT, EVENT, "data: [DONE]"] {
+        stage.send(model, format!("{:x}\r\n{event}\n\n\r\n", event.len() + 2).as_bytes());
+    }
+    stage.end(model, b"0\r\n\r\n", Ending::Clean);
+    let heard = stage.read(user);
+    ensure!(heard.matches("Because.").count() == 2 && heard.contains("done"), "{heard}");
+    stage.send(user, FAREWELL);
+    stage.read(user);
+    stage.end(user, b"", Ending::Clean);
+    Ok(())
+}
+
+/// Takes `turns` to reach a steady state, and then twice as many, which may add `slack_bytes` of state.
+pub fn assert_flat(
+    stage: &mut Stage,
+    turns: usize,
+    slack_bytes: usize,
+    take_turn: impl Fn(&mut Stage) -> Result<()>,
+) -> Result<()> {
+    let turns = std::env::var(TURNS_VARIABLE).map_or(Ok(turns), |text| text.parse())?;
+    let mut sizes = Vec::new();
+    for round in 1..=3 {
+        (0..turns).try_for_each(|_| take_turn(stage))?;
+        let (memory, state) = stage.sizes();
+        println!("after {} turns: {memory} bytes of memory, {state} of state", round * turns);
+        sizes.push((memory, state));
+    }
+    let (young, old) = (sizes[0], sizes[2]);
+    // A heap grows by whole chunks.
+    ensure!(old.0 <= young.0 + (2 << 20), "its memory grows: {sizes:?}");
+    ensure!(old.1 <= young.1 + slack_bytes, "its checkpoint's state grows: {sizes:?}");
+    Ok(())
+}
+
+/// The template, changed to forget its conversation after each answer.
+fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Result<()> {
+    let project = Project::new(language)?;
+    let source = fs::read_to_string(project.path(main))?;
+    ensure!(source.contains(last_step), "the template has changed");
+    project.write(main, &source.replace(last_step, forget))?;
+    let mut stage = Stage::start(&project, &[("OPENAI_BASE_URL", "http://model/v1")])?;
+    assert_flat(&mut stage, 500, 64, take_turn)
+}
+
+#[test]
+fn a_go_agent_does_not_grow_with_age() -> Result<()> {
+    let last_step = "append(conversation, openai.AssistantMessage(content.String()))";
+    age_template("go", "main.go", last_step, "nil")
+}
+
+#[test]
+fn a_python_agent_does_not_grow_with_age() -> Result<()> {
+    let last_step = r#"append({"role": "assistant", "content": "".join(pieces)})"#;
+    age_template("python", "main.py", last_step, "clear()")
+}
+
+#[test]
+fn a_typescript_agent_does_not_grow_with_age() -> Result<()> {
+    age_template("typescript", "main.ts", r#"push({ role: "assistant", content })"#, "splice(0)")
+}

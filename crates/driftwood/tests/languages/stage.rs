@@ -1,0 +1,84 @@
+//! A built project in this process, where a test plays its anchor and can see inside it.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use driftwood_protocol::stream::{Ending, Sender};
+use driftwood_protocol::{Spec, StreamId};
+use driftwood_runtime::{Engine, Files, prepare};
+
+use crate::project::Project;
+use crate::rig::{ANCHOR, Peer, Rig, Sky, egress, spec};
+
+pub struct Stage {
+    pub rig: Rig,
+    requests: u64,
+}
+
+impl Stage {
+    /// It may reach `http://model` and `https://bank`.
+    pub fn start(project: &Project, env: &[(&str, &str)]) -> Result<Self> {
+        project.build()?;
+        let module = prepare(&fs::read(project.path("agent.wasm"))?, &Files::default())?;
+        let engine = Engine::new();
+        let code = engine.load(&engine.compile(&module)?)?;
+        let env = env.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        let mut stage =
+            Self { rig: Rig::new(&code, Spec { env, ..spec() }, Sky::flowing()), requests: 0 };
+        stage.settle();
+        Ok(stage)
+    }
+
+    /// Runs it until it waits for more than a moment, and forgets the journal and the streams that have ended.
+    fn settle(&mut self) {
+        self.rig.settle();
+        self.rig.sky.pass(Duration::from_millis(2));
+        self.rig.settle();
+        self.rig.chunks.clear();
+        self.rig.peers.retain(|_, peer| peer.farewell.is_none());
+    }
+
+    pub fn send(&mut self, stream: StreamId, bytes: &[u8]) {
+        self.act(stream, |sender| sender.write(bytes));
+    }
+
+    pub fn end(&mut self, stream: StreamId, last_bytes: &[u8], ending: Ending) {
+        self.act(stream, |sender| {
+            sender.write(last_bytes);
+            sender.end(ending);
+        });
+    }
+
+    /// Does nothing if the program has given the stream up.
+    fn act(&mut self, stream: StreamId, act: impl FnOnce(&mut Sender)) {
+        if let Some(peer) = self.rig.peers.get_mut(&stream) {
+            act(&mut peer.sender);
+            self.settle();
+        }
+    }
+
+    pub fn next_request(&mut self) -> Result<(StreamId, String)> {
+        self.requests += 1;
+        let stream = egress(ANCHOR, self.requests);
+        let said = String::from_utf8_lossy(&self.rig.stderr);
+        ensure!(self.rig.peers.contains_key(&stream), "it made no request, and said: {said}");
+        Ok((stream, self.read(stream)))
+    }
+
+    /// With `?` for whatever is not UTF-8.
+    pub fn read(&mut self, stream: StreamId) -> String {
+        let Some(Peer { receiver, .. }) = self.rig.peers.get_mut(&stream) else {
+            return String::new();
+        };
+        let text = String::from_utf8_lossy(receiver.unread()).replace('\u{fffd}', "?");
+        receiver.consume(receiver.unread().len());
+        text
+    }
+
+    /// Of its linear memory, and of all else in a checkpoint.
+    pub fn sizes(&mut self) -> (usize, usize) {
+        assert!(self.rig.checkpoint());
+        (self.rig.program.memory_bytes(), self.rig.image().state().len())
+    }
+}

@@ -1,0 +1,135 @@
+// The standard `fetch`, over the host's calls. An answer is closed as soon as nobody can read more.
+
+import * as host from "driftwood:host/fetch@0.1.0";
+import { URL } from "whatwg-url-minimum";
+
+import { when } from "./connection.js";
+import { nativeClearTimeout } from "./lifetime.js";
+import { Request } from "./request.js";
+
+const MAX_REDIRECTS = 20;
+const REDIRECTS = [301, 302, 303, 307, 308];
+const BODILESS = [204, 205, 304];
+const BODY_HEADERS = ["content-type", "content-encoding", "content-language", "content-location"];
+
+/** Reading this far ahead finishes most answers whose body the project never looks at. */
+const PIECES_AHEAD = 4;
+
+export async function fetch(input, init) {
+  const request = new Request(input, init);
+  const { method, signal, redirect } = request;
+  const body = new Uint8Array(await request.arrayBuffer());
+  let attempt = { method, url: new URL(request.url), headers: request.headers, body };
+  for (let redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
+    const response = await new Answer(attempt, signal).response();
+    const location = REDIRECTS.includes(response.status) && response.headers.get("location");
+    if (!location || redirect === "manual") {
+      attempt.url.hash = "";
+      return Object.defineProperties(response, { url: { value: attempt.url.href }, redirected: { value: redirects > 0 } });
+    }
+    await response.body?.cancel();
+    if (redirect === "error") break;
+    attempt = redirected(attempt, response.status, new URL(location, attempt.url.href));
+  }
+  throw new TypeError(`cannot fetch ${request.url}: it redirects`);
+}
+
+function redirected({ method, url: from, headers: original, body }, status, url) {
+  const headers = new Headers(original);
+  if (url.origin !== from.origin) for (const name of ["authorization", "cookie"]) headers.delete(name);
+  const becomesGet = status === 303 ? method !== "HEAD" : status < 303 && method === "POST";
+  if (!becomesGet) return { method, url, headers, body };
+  for (const name of BODY_HEADERS) headers.delete(name);
+  return { method: "GET", url, headers, body: new Uint8Array() };
+}
+
+class Answer {
+  static #open = new Set();
+
+  #method;
+  #origin;
+  #handle;
+  #signal;
+  #timer;
+  #reject;
+  /** The controller of the body's stream. Once that has been collected, the project has let go. */
+  #output;
+
+  constructor({ method, url, headers, body }, signal) {
+    signal.throwIfAborted();
+    if (!["http:", "https:"].includes(url.protocol)) throw new TypeError(`cannot fetch a URL with ${url.protocol}`);
+    for (const other of Answer.#open) if (other.#output && !other.#output.deref()) other.#close();
+    this.#method = method;
+    this.#origin = url.origin;
+    const target = [url.protocol === "https:", url.host, url.pathname + url.search];
+    this.#handle = this.#attempt(() => host.send(method, target, [...headers], body));
+    Answer.#open.add(this);
+    this.#signal = signal;
+    signal.addEventListener("abort", this.#handleAbort);
+  }
+
+  response() {
+    return this.#whenReadable(() => this.#readHead());
+  }
+
+  #handleAbort = () => this.#fail(this.#signal.reason);
+
+  #readHead() {
+    const [status, statusText, headers] = host.head(this.#handle);
+    const hasBody = this.#method !== "HEAD" && !BODILESS.includes(status);
+    if (!hasBody) this.#close();
+    return new Response(hasBody ? this.#body() : null, { status, statusText, headers });
+  }
+
+  #body() {
+    const source = {
+      start: (output) => (this.#output = new WeakRef(output)),
+      pull: (output) => this.#whenReadable(() => this.#readPiece(output)),
+      cancel: () => this.#close(),
+    };
+    return new ReadableStream(source, { highWaterMark: PIECES_AHEAD });
+  }
+
+  #readPiece(output) {
+    const piece = host.read(this.#handle);
+    if (piece) return output.enqueue(piece);
+    this.#close();
+    output.close();
+  }
+
+  #whenReadable(read) {
+    return new Promise((resolve, reject) => {
+      this.#reject = reject;
+      this.#timer = when({ tag: "readable", val: this.#handle }, () => {
+        this.#timer = undefined;
+        try {
+          resolve(this.#attempt(read));
+        } catch (error) {
+          this.#fail(error);
+        }
+        this.#reject = undefined;
+      });
+    });
+  }
+
+  #attempt(call) {
+    try {
+      return call();
+    } catch (error) {
+      throw new TypeError(`cannot fetch from ${this.#origin}: ${error.message}`);
+    }
+  }
+
+  #fail(error) {
+    this.#close();
+    this.#output?.deref()?.error(error);
+    this.#reject?.(error);
+  }
+
+  #close() {
+    if (!Answer.#open.delete(this)) return;
+    if (this.#timer !== undefined) nativeClearTimeout(this.#timer);
+    this.#signal.removeEventListener("abort", this.#handleAbort);
+    host.close(this.#handle);
+  }
+}
