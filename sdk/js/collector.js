@@ -11,13 +11,12 @@
   const SETTINGS = {
     // Only the manifest's `memory` should count.
     maxHeapBytes: [0, "Uint32", 32 * MiB, 2 ** 32 - 1],
-    minNurseryBytes: [4, "Uint32", MiB / 4, MiB / 4],
-    maxNurseryBytes: [8, "Uint32", 64 * MiB, MiB],
+    maxNurseryBytes: [8, "Uint32", 64 * MiB, MiB / 4],
     // A heap smaller than these is treated as if it had their size.
-    heapBaseBytes: [12, "Uint32", 27 * MiB, 2 * MiB],
-    buffersBaseBytes: [72, "Uint32", 38 * MiB, 2 * MiB],
-    // How far the heap may grow between collections.
-    growthIfSmallAndBusy: [56, "Float64", 3, 1.5],
+    heapBaseBytes: [12, "Uint32", 27 * MiB, MiB],
+    buffersBaseBytes: [72, "Uint32", 38 * MiB, MiB],
+    // How far the heap may grow between collections that come often. Otherwise it is 1.5 already.
+    busyGrowth: [56, "Float64", 3, 1.5],
   };
 
   const fields = Object.values(SETTINGS);

@@ -17,6 +17,8 @@ import sys
 import zipfile
 from pathlib import Path
 
+from immortal import immortalize
+
 SDK = Path(__file__).parent
 
 # No wheel is built for this platform, which leaves pip with those that are pure Python.
@@ -153,6 +155,9 @@ def main(project, work):
     renew(root / "python")
     refuse_native_code(root)
     componentize(root, work / "component.wasm")
+    listing = root / "python/objects"
+    immortalize(work / "component.wasm", listing)
+    listing.unlink()
 
 
 if __name__ == "__main__":

@@ -10,7 +10,6 @@ import sys
 sys.dont_write_bytecode = True
 
 import atexit
-import gc
 import os
 import random
 import runpy
@@ -21,7 +20,7 @@ from wit_world import exports
 from wit_world.imports.exit import exit_with_code
 
 import _driftwood.adapt
-from _driftwood import preload
+from _driftwood import preload, share
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
@@ -70,6 +69,4 @@ copy_standard_library()
 preload.imports_of(PROJECT)
 sys.path.insert(0, "/app")
 sys.path_importer_cache.clear()
-# Programs of one app share these pages until they write to them, as a collection would.
-gc.collect()
-gc.freeze()
+share.seal(f"{LIBRARY_COPY}/objects")

@@ -47,8 +47,10 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/adapt.py"),
     file!("python", "guest/_driftwood/plaintext.py"),
     file!("python", "guest/_driftwood/preload.py"),
+    file!("python", "guest/_driftwood/share.py"),
     file!("python", "guest/_driftwood_main.py"),
     file!("python", "guest/jiter.py"),
+    file!("python", "immortal.py"),
     file!("python", "wit/deps/cli.wit"),
     file!("python", "wit/world.wit"),
 ];

@@ -1,0 +1,54 @@
+"""Prepares the build's heap for being shared. A program gets a copy of each page that it writes to.
+
+Left alone, Python writes all over that heap: it collects garbage there, and counts references in
+every object that it so much as reads.
+"""
+
+import array
+import collections
+import gc
+import sys
+import types
+
+PAGE_BYTES = 4096
+
+# Whatever has been listed has to stay where it is.
+_kept = []
+
+
+def seal(listing):
+    """Writes every object's address to the file `listing`, for immortal.py to act on."""
+    _simplify_pydantic()
+    gc.collect()
+    objects = _every_object()
+    with open(listing, "wb") as file:
+        array.array("I", map(id, objects)).tofile(file)
+    _kept.append(objects)
+    gc.freeze()
+
+
+def _simplify_pydantic():
+    """Models are abstract classes, so each `isinstance` that fails would leave a note in all of them."""
+    if metaclass := getattr(sys.modules.get("pydantic.main"), "ModelMetaclass", None):
+        metaclass.__instancecheck__, metaclass.__subclasscheck__ = type.__instancecheck__, type.__subclasscheck__
+
+
+def _every_object():
+    # A set of addresses would make the heap a third larger.
+    listed = collections.defaultdict(lambda: bytearray(PAGE_BYTES // 8))
+
+    def is_new(object):
+        page, offset = divmod(id(object), PAGE_BYTES)
+        marks = listed[page]
+        was_listed, marks[offset // 8] = marks[offset // 8], True
+        return not was_listed
+
+    objects = list(filter(is_new, gc.get_objects()))
+    for parent in objects:
+        objects += filter(is_new, gc.get_referents(parent))
+        # The collector has no need to look at these.
+        if type(parent) is types.CodeType:
+            objects += filter(is_new, [parent.co_consts])
+        elif type(parent) is dict:
+            objects += filter(is_new, parent)
+    return objects
