@@ -27,6 +27,8 @@ export function installGlobals() {
   performance.now = () => Number(now() - origin) / 1e6;
   Math.random = seededRandom();
   ReadableStream.prototype[Symbol.asyncIterator] ??= chunks;
+  ReadableStream.from ??= streamOf;
+  for (const { prototype } of [Blob, Request, Response]) prototype.bytes ??= bytes;
   Response.prototype.clone ??= cloneResponse;
 }
 
@@ -43,6 +45,23 @@ function seededRandom() {
     return d >>> 0;
   };
   return () => ((next() >>> 5) * 2 ** 26 + (next() >>> 6)) / 2 ** 53;
+}
+
+async function bytes() {
+  return new Uint8Array(await this.arrayBuffer());
+}
+
+function streamOf(iterable) {
+  const iterator = iterable[Symbol.asyncIterator]?.() ?? iterable[Symbol.iterator]();
+  const source = {
+    async pull(output) {
+      const { done, value } = await iterator.next();
+      if (done) output.close();
+      else output.enqueue(await value);
+    },
+    cancel: (reason) => iterator.return?.(reason),
+  };
+  return new ReadableStream(source, { highWaterMark: 0 });
 }
 
 async function* chunks() {

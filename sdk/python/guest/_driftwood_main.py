@@ -20,6 +20,7 @@ from wit_world import exports
 from wit_world.imports.exit import exit_with_code
 
 import _driftwood.adapt
+import _driftwood.libraries
 from _driftwood import preload, share
 
 # Where build.py has things mounted during the build.
@@ -30,6 +31,7 @@ class Run(exports.Run):
     def run(self):
         random.seed()
         os.chdir("/app")
+        os.environ.setdefault("HOME", "/tmp")
         sys.stdout.reconfigure(line_buffering=True)
         status = run_main()
         atexit._run_exitfuncs()

@@ -45,6 +45,7 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "build.py"),
     file!("python", "guest/_driftwood/__init__.py"),
     file!("python", "guest/_driftwood/adapt.py"),
+    file!("python", "guest/_driftwood/libraries.py"),
     file!("python", "guest/_driftwood/plaintext.py"),
     file!("python", "guest/_driftwood/preload.py"),
     file!("python", "guest/_driftwood/share.py"),

@@ -5,6 +5,9 @@ import random
 import socket
 import sys
 
+import anyio
+import openai
+import anthropic  # noqa: F401. In this order, pydantic 1 would break it.
 import urllib3  # noqa: F401. It tries a socket while it is being imported, and so during the build.
 
 assert __name__ == "__main__"
@@ -13,6 +16,7 @@ assert sys.argv[1:] == ["first"]
 assert socket.getaddrinfo("localhost", 80)[0][4] == ("127.0.0.1", 80)
 assert open("prompt.txt").read() == "Be brief."
 assert not os.path.exists(".env")
+assert sys._is_immortal(openai.OpenAI), "each program would copy the pages of what it reads"
 
 
 def load(name):
@@ -21,10 +25,13 @@ def load(name):
 
 
 async def main():
-    assert load("fractions").Fraction(2, 4).denominator == 2
-    assert load("idna").encode("ü.example") == b"xn--tda.example"
+    assert load("colorsys").rgb_to_hsv(1, 1, 1) == (0, 0, 1)
+    assert load("websockets.uri").parse_uri("wss://a.example").port == 443
     assert load("plugins.late").sibling.ANSWER == 42
     assert await asyncio.to_thread(len, "four") == 4
+    assert await anyio.to_thread.run_sync(len, "four") == 4
+    for host in (None, "::", "0.0.0.0"):
+        (await asyncio.start_server(print, host, 80, reuse_port=True)).close()
 
     from jiter import from_json
 

@@ -1,5 +1,6 @@
 //! What the SDKs promise of an ordinary script, and of a server, under `driftwood run`.
 
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Output, Stdio};
 
@@ -32,8 +33,10 @@ fn assert_script_passes(project: &Project) -> Result<()> {
 
 #[test]
 fn a_python_script_has_its_environment_its_files_and_late_imports() -> Result<()> {
-    let project = Project::bare("python", "main.py", include_str!("script.py"))?;
-    project.write("requirements.txt", "idna==3.22\nurllib3<3")?;
+    let project = Project::new("python")?;
+    project.write("main.py", include_str!("script.py"))?;
+    let requirements = fs::read_to_string(project.path("requirements.txt"))?;
+    project.write("requirements.txt", &(requirements + "urllib3<3"))?;
     project.write("plugins/late.py", "from . import sibling")?;
     project.write("plugins/sibling.py", "ANSWER = 42")?;
     project.write("prompt.txt", "Be brief.")?;

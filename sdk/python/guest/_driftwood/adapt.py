@@ -8,7 +8,9 @@ from . import plaintext
 sys.modules["ssl"] = sys.modules["truststore"] = plaintext
 
 import asyncio
+import errno
 import selectors
+import socket
 
 DAY_S = 86_400
 
@@ -38,3 +40,16 @@ class Selector(selectors.DefaultSelector):
 
 
 selectors.DefaultSelector = Selector
+
+
+def setsockopt(self, *arguments):
+    """No option changes anything here, so one that WASI lacks, like `IPV6_V6ONLY`, is no failure."""
+    try:
+        socket.SocketType.setsockopt(self, *arguments)
+    except OSError as error:
+        if error.errno != errno.ENOPROTOOPT:
+            raise
+
+
+socket.socket.setsockopt = setsockopt
+socket.SO_REUSEPORT = 15

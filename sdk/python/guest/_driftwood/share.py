@@ -7,7 +7,6 @@ every object that it so much as reads.
 import array
 import collections
 import gc
-import sys
 import types
 
 PAGE_BYTES = 4096
@@ -18,19 +17,12 @@ _kept = []
 
 def seal(listing):
     """Writes every object's address to the file `listing`, for immortal.py to act on."""
-    _simplify_pydantic()
     gc.collect()
     objects = _every_object()
     with open(listing, "wb") as file:
         array.array("I", map(id, objects)).tofile(file)
     _kept.append(objects)
     gc.freeze()
-
-
-def _simplify_pydantic():
-    """Models are abstract classes, so each `isinstance` that fails would leave a note in all of them."""
-    if metaclass := getattr(sys.modules.get("pydantic.main"), "ModelMetaclass", None):
-        metaclass.__instancecheck__, metaclass.__subclasscheck__ = type.__instancecheck__, type.__subclasscheck__
 
 
 def _every_object():
