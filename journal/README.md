@@ -9,7 +9,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Saving a call stack](continuations.md)
 - [Interrupting a guest that spins](interruption.md)
 - [Where the boundary of record and replay lies](record-and-replay.md)
-- [Components](components.md), and [SDKs for Python and TypeScript](guest-sdks.md)
+- [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)

@@ -78,6 +78,8 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | A killed executor was noticed late: after 237 ms, at half a gigabyte. | The lab's timeline of failovers. | The kernel [frees memory before it closes sockets](noticing-a-kill.md). | 7783f4e |
 | A JavaScript harness ran out of memory whatever its manifest said. | The lab's TypeScript harness. | The engine had a limit of 32 MiB of its own. | 3fb39a8 |
 | A TypeScript harness kept every byte that it sent. | The same. | The generated bindings never freed them. | 851fe9f |
+| A TypeScript harness failed after some 20,000 requests. | Repeating one. | The engine released nothing of a `fetch`. | [The SDK has its own](interpreters-memory.md): `a_typescript_agent_does_not_grow_with_age` |
+| Python could not import Anthropic's SDK after OpenAI's. | A script that used both. | Pydantic 1 rewired a dataclass of their HTTP library. | `a_python_script_has_its_environment_its_files_and_late_imports` |
 | `performance.now` lost its precision within seconds. | The same. | It came from the engine. It now comes from the host. | f65c35c |
 | A controller kept 700 MB after one deployment, and an executor 1.6 MB for each restore. | Measuring memory. | malloc held on to what had been freed. | d6245a8, b85319a, d5276ef |
 | A test was told that a bookie it had just killed was still alive. | The first run of the whole suite. | The lab took a process for gone when a listing of its threads showed none running, and such a listing skips threads while others end. | It reads the kernel's count of threads. |
@@ -87,4 +89,4 @@ An independent review read the executor, controller and anchor, and ran nothing.
 
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
-- JavaScript [leaks a little with every `fetch`](../docs/programs.md#components), and fails after some 20,000.
+- JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`, and each rejection that nobody handles.

@@ -58,8 +58,8 @@ the host: for more than *n* unread bytes.
   caught it.
 - StarlingMonkey is made to serve one request, and never drops the handles of a `fetch`. So handles are bounded by
   their weight and not their number, a connection closes when its answer has been read and not when its handle is
-  dropped, and the oldest of 128 unread answers is discarded. The leak itself remains. With 20 response headers,
+  dropped, and the oldest of 128 unread answers is discarded. With 20 response headers,
   each `fetch` added 0.9 KB to every later checkpoint and about 4 KB to the guest's memory, and the program failed at
-  our 64 MiB bound between its 20,000th and 25,000th.
+  our 64 MiB bound between its 20,000th and 25,000th. Our SDK has since got [a `fetch` of its own](interpreters-memory.md).
 - JavaScript after a resume costs 1.12 to 1.14 times the untransformed module, close to the aim of 1.15, and one
   noisy run gave 1.16. Python stays within 1.05. We did not look into why they differ.

@@ -56,4 +56,5 @@ None of these showed in the tests that stream through faults. They came from wri
 - **Python's exit code was always 0 or 1,** which is all that its C library can say. The SDK imports `exit-with-code`.
 
 The two repairs edit someone else's binary and generated code. Building the engine ourselves would be cleaner, and
-would also let us fix its leak of `fetch` handles, but authors would need a C++ toolchain or a download from us.
+would also let us fix its leaks, but authors would need a C++ toolchain or a download from us. They were
+[fixed from outside](interpreters-memory.md) instead.

@@ -25,8 +25,8 @@ def load(name):
 
 
 async def main():
-    assert load("colorsys").rgb_to_hsv(1, 1, 1) == (0, 0, 1)
-    assert load("websockets.uri").parse_uri("wss://a.example").port == 443
+    assert load("sched").scheduler().empty()
+    assert load("websockets.utils").apply_mask(b"a", bytes(4)) == b"a"
     assert load("plugins.late").sibling.ANSWER == 42
     assert await asyncio.to_thread(len, "four") == 4
     assert await anyio.to_thread.run_sync(len, "four") == 4

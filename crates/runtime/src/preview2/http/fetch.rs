@@ -1,6 +1,6 @@
 //! `driftwood:host/fetch`: a whole request in one call, and its answer behind one handle.
 //!
-//! StarlingMonkey never drops the ten handles that it takes for a request through `wasi:http`, so
+//! StarlingMonkey never drops the handles that it takes for a request through `wasi:http`, so
 //! the TypeScript SDK brings its own `fetch`. The interface is defined in `sdk/js/wit/world.wit`.
 
 use driftwood_component::Value;
