@@ -10,7 +10,7 @@ use tokio::sync::{Mutex as Turn, OwnedMutexGuard, Semaphore};
 
 use crate::disk::{CHECKSUM_BYTES, Copy, Disk, Stamp};
 use crate::inventory::Inventory;
-use crate::trickle::trickle;
+use crate::trickle::{gently, trickle};
 use crate::{Error, Store};
 
 /// Bounds how much has been downloaded but is not yet on the disk.
@@ -41,6 +41,8 @@ struct Local {
     inventory: Mutex<Inventory>,
     /// Keys found on disk at the start, whose files a power cut may have spoiled.
     inherited: Mutex<BTreeSet<String>>,
+    /// Keys that have been discarded, but whose files are still there.
+    bin: Mutex<Vec<String>>,
     /// Keys being written or downloaded.
     busy: Mutex<BTreeMap<String, Weak<Turn<()>>>>,
     downloads: Semaphore,
@@ -54,6 +56,7 @@ impl Cache {
             disk: Disk::new(dir),
             inventory: Mutex::new(Inventory::new(budget_bytes)),
             inherited: Mutex::default(),
+            bin: Mutex::default(),
             busy: Mutex::default(),
             downloads: Semaphore::new(DOWNLOADS_MAX),
         };
@@ -142,12 +145,26 @@ impl Cache {
     }
 
     /// Discards the copies whose keys start with `prefix`, except those in `keep`. Bytes already
-    /// handed out stay valid.
-    pub async fn retain(&self, prefix: &str, keep: &[String]) {
+    /// handed out stay valid, and the files stay until [`Cache::empty_bin`].
+    pub fn retain(&self, prefix: &str, keep: &[String]) {
+        if let Some(local) = &self.local {
+            let unwanted = local.inventory.lock().retain(prefix, keep);
+            local.bin.lock().extend(unwanted);
+        }
+    }
+
+    /// Deletes discarded files, slowly: a disk that is told of every freed block is as busy
+    /// deleting as writing.
+    pub async fn empty_bin(&self) {
         let Some(local) = self.local.clone() else { return };
-        let unwanted = local.inventory.lock().retain(prefix, keep);
-        if !unwanted.is_empty() {
-            blocking(move || unwanted.iter().for_each(|key| local.disk.remove(key))).await;
+        let bin = std::mem::take(&mut *local.bin.lock());
+        if !bin.is_empty() {
+            let remove = move |key: String| {
+                if !local.inventory.lock().contains(&key) {
+                    local.disk.remove(&key);
+                }
+            };
+            blocking(move || bin.into_iter().for_each(|key| gently(|| remove(key)))).await;
         }
     }
 

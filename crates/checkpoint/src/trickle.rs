@@ -21,10 +21,17 @@ pub(crate) fn trickle(file: &File) {
     const FLAGS: libc::c_uint = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     let bytes = file.metadata().map_or(0, |metadata| metadata.len().cast_signed());
     for offset in (0..bytes).step_by(PIECE_BYTES as usize) {
-        let _turn = TURN.lock();
-        let began = Instant::now();
-        // SAFETY: the call touches no memory. If it fails, the kernel writes the file in its own time.
-        unsafe { libc::sync_file_range(file.as_raw_fd(), offset, PIECE_BYTES.into(), FLAGS) };
-        std::thread::sleep(REST_MAX.min(began.elapsed() * REST_PER_WORK));
+        gently(|| {
+            // SAFETY: the call touches no memory. If it fails, the kernel writes in its own time.
+            unsafe { libc::sync_file_range(file.as_raw_fd(), offset, PIECE_BYTES.into(), FLAGS) };
+        });
     }
+}
+
+/// Does `work` on the disk in its turn, and then leaves the disk to others for a while.
+pub(crate) fn gently(work: impl FnOnce()) {
+    let _turn = TURN.lock();
+    let began = Instant::now();
+    work();
+    std::thread::sleep(REST_MAX.min(began.elapsed() * REST_PER_WORK));
 }

@@ -144,7 +144,8 @@ async fn retain_discards_only_under_its_prefix_and_spares_readers() {
         cache.insert(key, OBJECT).await;
     }
     let in_use = cache.get("p/1/old").await;
-    cache.retain("p/1/", &["p/1/new".to_owned()]).await;
+    cache.retain("p/1/", &["p/1/new".to_owned()]);
+    cache.empty_bin().await;
     assert_eq!(keys.map(|key| cache.contains(key)), [true, false, true]);
     assert_eq!(files(dir.path()).len(), 2);
     assert_eq!(in_use, Ok(OBJECT));

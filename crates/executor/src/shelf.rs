@@ -4,6 +4,7 @@
 //! program that runs here has on disk stays too, for as long as its history names it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use driftwood_checkpoint::{Cache, Error};
@@ -11,11 +12,12 @@ use driftwood_protocol::{Layer, ProgramId};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, interval_at};
+use tokio::time::{Instant, interval_at, sleep};
 
 use crate::layers::is_sound;
 
 const DOWNLOADS_MAX: usize = 4;
+const EMPTY_BIN_EVERY: Duration = Duration::from_secs(1);
 const SWEEP: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -59,12 +61,22 @@ impl Shelf {
         self.wanted.lock().fetched.clear();
     }
 
-    pub async fn run(&self) -> std::convert::Infallible {
+    pub async fn run(&self) -> Infallible {
+        let clear_up = async {
+            loop {
+                sleep(EMPTY_BIN_EVERY).await;
+                self.cache.empty_bin().await;
+            }
+        };
+        tokio::join!(self.follow(), clear_up).0
+    }
+
+    async fn follow(&self) -> Infallible {
         let mut sweeps = interval_at(Instant::now() + SWEEP, SWEEP);
         loop {
             tokio::select! {
                 biased;
-                _ = sweeps.tick() => self.sweep().await,
+                _ = sweeps.tick() => self.sweep(),
                 () = self.changed.notified() => {}
             }
             let changed = std::mem::take(&mut self.wanted.lock().changed);
@@ -99,17 +111,17 @@ impl Shelf {
             }
         }
         let keys: Vec<_> = self.wanted.lock().keys(program).collect();
-        self.cache.retain(&program.prefix(), &keys).await;
+        self.cache.retain(&program.prefix(), &keys);
     }
 
     /// Drops what earlier boots left, and tries again whatever could not be fetched.
-    async fn sweep(&self) {
+    fn sweep(&self) {
         let keys: Vec<_> = {
             let wanted = &mut *self.wanted.lock();
             wanted.changed.extend(wanted.fetched.keys());
             let programs = wanted.fetched.keys().chain(wanted.kept.keys());
             programs.flat_map(|program| wanted.keys(*program)).collect()
         };
-        self.cache.retain("", &keys).await;
+        self.cache.retain("", &keys);
     }
 }

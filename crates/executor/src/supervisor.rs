@@ -15,9 +15,7 @@ use futures::future::RemoteHandle;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::incarnation::{
-    Anchor, Anchors, Halt, Life, Mail, Mailbox, Preparation, Replica, finish,
-};
+use crate::incarnation::{Anchor, Anchors, Halt, Life, Mail, Mailbox, Preparation};
 use crate::link::{Dialler, Directory};
 use crate::meters::Gauges;
 use crate::roster::Roster;
@@ -228,24 +226,11 @@ impl Supervisor {
         }
     }
 
-    /// Each round of preparation takes over the replica of the round before.
     fn prepare(&mut self, assignment: Assignment) {
-        let (services, id) = (self.services.clone(), assignment.incarnation());
-        let earlier = self.preparations.remove(&id.program);
-        let round = async move {
-            let Assignment { spec, history, .. } = assignment;
-            let mut earlier = finish(earlier).await;
-            // Only a planned move has a second round, and its user is not waiting yet.
-            if let Some(replica) = &mut earlier {
-                replica.finish_loading().await;
-            }
-            let built = Replica::build(&services, &spec, &history.latest, earlier).await;
-            tracing::debug!(name = spec.name, recovery = ?built.as_ref().map(|it| it.recovery), "prepared");
-            let outcome = built.as_ref().map(drop).map_err(ToString::to_string);
-            _ = services.reports.send(Report::Prepared(id, outcome));
-            built.ok()
-        };
-        self.preparations.insert(id.program, spawn(round));
+        let program = assignment.spec.id;
+        let earlier = self.preparations.remove(&program);
+        let round = Preparation::start(self.services.clone(), assignment, earlier);
+        self.preparations.insert(program, round);
     }
 
     fn read_console(&self, request: u64, program: ProgramId, from: Offset) {

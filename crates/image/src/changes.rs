@@ -74,6 +74,11 @@ impl Changes {
         Self { address, scanner, hashes, copies: Copies::default(), wants_all: false }
     }
 
+    /// Where the memory was at the last pass.
+    pub fn addresses(&self) -> Range<usize> {
+        self.address..self.address + self.hashes.len() * PAGE_BYTES
+    }
+
     /// Counts every page as changed.
     pub fn want_all(&mut self) {
         (self.copies, self.wants_all) = (Copies::default(), true);

@@ -18,7 +18,7 @@ const CORES_PER_THREAD: usize = 32;
 /// Nobody waits for a filler, and the survivors of a failover are short of time as it is. Being nice
 /// is not enough: it does not share out memory bandwidth, or the kernel's locks.
 const REST_PER_WORK: u32 = 7;
-const SHIFT: Duration = Duration::from_millis(2);
+const REST_MAX: Duration = Duration::from_millis(100);
 
 /// Not the idle class: a filler holds locks that others wait for, so it must not be starved.
 const NICENESS: libc::c_int = 10;
@@ -52,16 +52,11 @@ fn run() {
     loop {
         let (due, pager) = next();
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
-        let mut shift_began = Instant::now();
-        let rest = || {
-            if shift_began.elapsed() >= SHIFT {
-                std::thread::sleep(SHIFT * REST_PER_WORK);
-                shift_began = Instant::now();
-            }
-        };
         // Giving up is harmless: the memory is either gone, or goes on loading as it is touched.
-        if let Some(Err(error)) = pager.upgrade().map(|pager| pager.fill(&mut inflater, rest)) {
-            tracing::debug!(%error, "stopped loading a memory in the background");
+        let mut began = Instant::now();
+        while pager.upgrade().is_some_and(|it| it.fill_some(&mut inflater).unwrap_or(false)) {
+            std::thread::sleep(REST_MAX.min(began.elapsed() * REST_PER_WORK));
+            began = Instant::now();
         }
     }
 }

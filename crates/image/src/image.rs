@@ -51,7 +51,6 @@ impl Image {
     ///
     /// As for [`Tracker::new`]. Also, pages may arrive only when they are first touched, and a
     /// system call does not count as touching: copy bytes out rather than pass them to the kernel.
-    /// Once the tracker is dropped, the memory's contents are unspecified.
     pub unsafe fn load(
         &self,
         memory: &mut [u8],

@@ -6,7 +6,7 @@
 //! kernel installs a page only while it is missing, so neither can undo what the guest wrote.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
@@ -17,6 +17,9 @@ use crate::table::Table;
 use crate::userfault::{Scanner, Watch};
 use crate::writer::narrow;
 use crate::{Corrupt, PAGE_BYTES, fault, filler};
+
+/// A few milliseconds' work.
+const BLOCKS_PER_FILL: usize = 128;
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
@@ -39,6 +42,8 @@ struct Backlog {
     block_of_page: Table<u32>,
     /// For each block. This only saves the filler work.
     installed: Vec<AtomicBool>,
+    /// How many blocks fillers have taken on.
+    filled: AtomicUsize,
 }
 
 impl Paging {
@@ -82,9 +87,10 @@ impl Paging {
         self.0.damage.get().cloned().map_or(Ok(()), Err)
     }
 
-    pub fn finish(&self) {
-        // What could not be installed now is still loaded when it is touched.
-        _ = self.0.fill(&mut Inflater::new(), || ());
+    /// Returns whether there is more to do.
+    pub fn load_some(&self) -> bool {
+        // What cannot be installed now is still loaded when it is touched.
+        self.0.fill_some(&mut Inflater::new()).unwrap_or(false)
     }
 
     pub fn is_loading(&self) -> bool {
@@ -110,17 +116,24 @@ impl Pager {
         }
     }
 
-    /// Installs every block that has not been asked for, and lets go of the layers.
-    pub fn fill(&self, inflater: &mut Inflater, mut rest: impl FnMut()) -> io::Result<()> {
-        let Some(backlog) = self.backlog.lock().clone() else { return Ok(()) };
-        for (index, installed) in backlog.installed.iter().enumerate() {
-            if !installed.load(Ordering::Acquire) && !backlog.plan.get(index).0.is_zeros() {
+    /// Installs some blocks that have not been asked for, and returns whether there may be more.
+    /// After the last, it lets go of the layers.
+    pub fn fill_some(&self, inflater: &mut Inflater) -> io::Result<bool> {
+        let Some(backlog) = self.backlog.lock().clone() else { return Ok(false) };
+        let first = backlog.filled.fetch_add(BLOCKS_PER_FILL, Ordering::Relaxed);
+        let has_more = first < backlog.plan.len();
+        // The last look is at every block, since another filler may have failed or be at work.
+        let end = backlog.plan.len().min(first + BLOCKS_PER_FILL);
+        for index in if has_more { first..end } else { 0..end } {
+            let is_installed = backlog.installed[index].load(Ordering::Acquire);
+            if !is_installed && !backlog.plan.get(index).0.is_zeros() {
                 self.install_block(&backlog, index, inflater)?;
-                rest();
             }
         }
-        *self.backlog.lock() = None;
-        Ok(())
+        if !has_more {
+            *self.backlog.lock() = None;
+        }
+        Ok(has_more)
     }
 
     fn install_block(
@@ -154,7 +167,7 @@ impl Backlog {
             block.live().for_each(|(_, page)| block_of_page[page as usize] = narrow(index));
         }
         let installed = (0..plan.len()).map(|_| AtomicBool::new(false)).collect();
-        Self { plan, block_of_page, installed }
+        Self { plan, block_of_page, installed, filled: AtomicUsize::new(0) }
     }
 
     fn block_of(&self, page: usize) -> Option<usize> {

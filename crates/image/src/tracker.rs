@@ -1,5 +1,6 @@
 //! Follows a memory from one capture to the next.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -61,7 +62,8 @@ impl Tracker {
     ///
     /// `memory` is whole pages at the start of `reserved_bytes` of private mappings, which stay in
     /// place until the tracker is dropped. It grows only into anonymous, zeroed pages of that
-    /// reservation, and none of its pages is ever discarded or remapped.
+    /// reservation, and none of its pages is ever discarded or remapped. Once the tracker is dropped,
+    /// the memory's contents are unspecified.
     pub unsafe fn new(memory: &mut [u8], reserved_bytes: usize, mode: Mode) -> Self {
         // SAFETY: the caller's promise.
         let detector = unsafe { Detector::new(memory, reserved_bytes, mode) };
@@ -119,11 +121,10 @@ impl Tracker {
         }
     }
 
-    /// Loads every page that is still missing, so that the guest will wait for none.
-    pub fn finish_loading(&self) {
-        if let Detector::Paged(paging) = &self.detector {
-            paging.finish();
-        }
+    /// Spends a few milliseconds on pages that are still missing, so that the guest will not wait
+    /// for them. Returns whether to call it again.
+    pub fn load_some(&self) -> bool {
+        matches!(&self.detector, Detector::Paged(paging) if paging.load_some())
     }
 
     /// Whether some pages have yet to be loaded, so that the image's layers are still held.
@@ -143,6 +144,25 @@ impl Tracker {
 
 impl Drop for Tracker {
     fn drop(&mut self) {
-        *self.changes.lock() = None;
+        if let Some(changes) = self.changes.lock().take().filter(|_| self.is_kernel_assisted()) {
+            // SAFETY: the promise made to `new`. Nobody may rely on the memory's contents now.
+            unsafe { discard(changes.addresses()) };
+        }
+    }
+}
+
+/// Frees a memory's pages a few at a time. Unmapping them all at once would lock the address space
+/// for tens of milliseconds, and with it every guest that has a page to map.
+///
+/// # Safety
+///
+/// `addresses` are private mappings, whose contents nobody needs.
+unsafe fn discard(addresses: Range<usize>) {
+    const PIECE_BYTES: usize = 2 << 20;
+    for start in addresses.clone().step_by(PIECE_BYTES) {
+        let bytes = PIECE_BYTES.min(addresses.end - start);
+        let start = std::ptr::with_exposed_provenance_mut(start);
+        // SAFETY: the caller's promise. If it fails, the pages go when they are unmapped.
+        unsafe { libc::madvise(start, bytes, libc::MADV_DONTNEED) };
     }
 }

@@ -161,8 +161,8 @@ impl Guest {
         }
     }
 
-    pub fn finish_loading(&self) {
-        self.tracker.finish_loading();
+    pub fn load_some(&self) -> bool {
+        self.tracker.load_some()
     }
 
     pub fn precopy(&self, memory_bytes: usize) -> Option<Precopy> {

@@ -189,6 +189,20 @@ impl Program {
         self.guest.as_ref()?.precopy(self.memory_bytes())
     }
 
+    /// Whether [`Self::checkpoint`] would succeed. A guest that is in mid-computation will now yield
+    /// at its next host call: ask again then.
+    pub fn approach_checkpoint(&mut self) -> bool {
+        let mut machine = self.machine.lock();
+        let Some(guest) = self.guest.as_ref().filter(|_| machine.is_covered()) else {
+            return false;
+        };
+        let is_computing = !guest.is_parked() && machine.pause.is_none();
+        if is_computing {
+            machine.order = Some(Order::Pause);
+        }
+        !is_computing
+    }
+
     /// The next layer of this program's image. It covers exactly the chunks taken or replayed so far.
     ///
     /// `None` if the guest is in mid-computation, in which case it yields at its next host call:
@@ -208,11 +222,10 @@ impl Program {
         self.saved = false;
     }
 
-    /// Loads now whatever a restore has left to be loaded when it is touched.
-    pub fn finish_loading(&mut self) {
-        if let Some(guest) = &self.guest {
-            guest.finish_loading();
-        }
+    /// Loads some of what a restore has left to be loaded when it is touched. Returns whether there
+    /// is more.
+    pub fn load_some(&mut self) -> bool {
+        self.guest.as_ref().is_some_and(Guest::load_some)
     }
 
     /// Drops the guest's memory and files, if it has not run since its last checkpoint. Everything but
@@ -364,22 +377,15 @@ impl Program {
     }
 
     fn capture(&mut self) -> Result<Option<Snapshot>, Fault> {
-        let mut machine = self.machine.lock();
-        let Some(guest) = self.guest.as_mut().filter(|_| machine.is_covered()) else {
-            return Ok(None);
-        };
+        let is_savable = self.approach_checkpoint();
+        let Some(guest) = self.guest.as_mut().filter(|_| is_savable) else { return Ok(None) };
         if !guest.is_parked() {
-            if machine.pause.is_none() {
-                machine.order = Some(Order::Pause);
-                return Ok(None);
-            }
-            machine.order = Some(Order::Unwind);
-            drop(machine);
+            self.machine.lock().order = Some(Order::Unwind);
             while !guest.is_parked() {
                 guest.run()?;
             }
-            machine = self.machine.lock();
         }
+        let machine = self.machine.lock();
         let snapshot =
             guest.capture(|saved| checkpoint::encode(&self.owner, saved, &machine.state))?;
         self.saved = true;

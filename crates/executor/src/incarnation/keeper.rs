@@ -27,6 +27,10 @@ use crate::layers::{Rot, is_sound};
 use crate::machine::Urgency;
 use crate::services::{News, Services};
 
+/// A guest that has run for longer since a precopy, to reach a host call, may have written much.
+const PRECOPY_LASTS: Duration = Duration::from_millis(4);
+const PRECOPIES_MAX: u32 = 3;
+
 /// How an errand went.
 pub enum Done {
     Precopied,
@@ -49,8 +53,8 @@ pub struct Keeper {
     captures: u64,
     /// `Err` says why no drafts are sent.
     route: Result<Route, Successor>,
-    /// Whether the next capture's pages have been copied, all but the last few.
-    is_precopied: bool,
+    /// How often the next capture's pages have been copied, and how long the guest has run since.
+    precopied: (u32, Duration),
     /// Whether the store has lost some of `layers`.
     is_rotten: bool,
     /// One at a time bounds the snapshots in memory. A slow store must not hold drafts up, so an
@@ -74,7 +78,7 @@ impl Keeper {
             drafts,
             captures: 0,
             route: Err(Successor::Behind),
-            is_precopied: false,
+            precopied: Default::default(),
             is_rotten: false,
             errand: None,
             upload: None,
@@ -84,6 +88,11 @@ impl Keeper {
 
     pub fn layers(&self) -> &[Layer] {
         &self.layers
+    }
+
+    pub fn handle_run(&mut self, took: Duration) {
+        self.cadence.handle_run(took);
+        self.precopied.1 += took;
     }
 
     pub fn handle_chunk(&mut self, bytes: usize) {
@@ -108,7 +117,7 @@ impl Keeper {
             if let Done::Stored(..) = done { &mut self.upload } else { &mut self.errand };
         *finished = None;
         match done {
-            Done::Precopied => self.is_precopied = true,
+            Done::Precopied => self.precopied = (self.precopied.0 + 1, Duration::ZERO),
             Done::Drafted(draft) => {
                 self.cadence.handle_draft(draft.label.layer.bytes);
                 self.drafts.push(draft);
@@ -137,7 +146,7 @@ impl Keeper {
     pub fn poll_rebase(&mut self) -> bool {
         let is_due = self.is_rotten && self.errand.is_none();
         if is_due {
-            (self.layers, self.drafts, self.is_precopied, self.is_rotten) = Default::default();
+            (self.layers, self.drafts, self.precopied, self.is_rotten) = Default::default();
             self.cadence.handle_rot(self.services.clock.uptime());
         }
         is_due
@@ -157,8 +166,10 @@ impl Keeper {
         self.cadence.next(timer, successor).filter(|_| self.errand.is_none())
     }
 
+    /// Whether a capture would have few pages left to copy, or as few as it is going to.
     pub fn is_precopied(&self) -> bool {
-        self.is_precopied
+        let (times, ran) = self.precopied;
+        (times > 0 && ran < PRECOPY_LASTS) || times >= PRECOPIES_MAX
     }
 
     pub fn precopy(&mut self, precopy: Precopy) {
@@ -173,7 +184,7 @@ impl Keeper {
     pub fn draft(&mut self, snapshot: Snapshot, chunks: u64, pause: Duration) {
         tracing::debug!(pause_us = pause.as_micros(), "captured");
         self.cadence.handle_capture(self.services.clock.uptime(), pause);
-        (self.captures, self.is_precopied) = (self.captures + 1, false);
+        (self.captures, self.precopied) = (self.captures + 1, Default::default());
         let (services, epoch, serial) = (self.services.clone(), self.id.epoch, self.captures);
         let from = services.log.next();
         self.errand = Some(self.spawn(async move {

@@ -326,7 +326,7 @@ impl<'a> Live<'a> {
                 self.guest.offload(urgency, move |program| timed(program, &clock)).await
             }
         };
-        self.keeper.cadence.handle_run(took);
+        self.keeper.handle_run(took);
         self.life.gauges.busy_us.add(took.as_micros());
         self.life.gauges.memory_bytes.set(self.guest.memory_bytes());
         (step, took)
@@ -379,6 +379,13 @@ impl<'a> Live<'a> {
             self.wake().await?;
         }
         let began = self.life.services.clock.uptime();
+        if !self.guest.approach_checkpoint() {
+            self.runnable = true;
+            if self.keeper.cadence.handle_unsavable(began) {
+                self.absorb().await;
+            }
+            return Ok(());
+        }
         let snapshot = match self.guest.precopy() {
             Some(_) if self.keeper.is_precopied() => self.guest.checkpoint(),
             Some(precopy) => {
@@ -388,14 +395,7 @@ impl<'a> Live<'a> {
             None => self.guest.offload(Urgency::Stalling, Program::checkpoint).await,
         };
         let pause = self.life.services.clock.uptime() - began;
-        let Some(snapshot) = snapshot.map_err(|fault| self.setback(&fault))? else {
-            // It is in the middle of a computation, and will stop at its next host call.
-            self.runnable = true;
-            if self.keeper.cadence.handle_unsavable(began) {
-                self.absorb().await;
-            }
-            return Ok(());
-        };
+        let snapshot = snapshot.map_err(|fault| self.setback(&fault))?.expect("it was savable");
         self.keeper.draft(snapshot, self.chunks, pause);
         for (stream, frame) in self.absorption.take().into_iter().flat_map(|it| it.withheld) {
             self.deliver(Input::Frame(stream, frame));

@@ -14,6 +14,7 @@ mod cadence;
 mod guest;
 mod keeper;
 mod live;
+mod preparation;
 mod replica;
 mod streak;
 
@@ -29,13 +30,13 @@ use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 pub use self::attachments::{Anchor, Anchors};
 pub use self::cadence::{Limit, Pace};
 use self::keeper::Done;
 use self::live::Live;
-pub use self::replica::{Replica, Setback};
+pub use self::preparation::Preparation;
+use self::replica::{Replica, Setback};
 use crate::log::Output;
 use crate::meters::Gauges;
 use crate::services::{News, Services};
@@ -107,9 +108,6 @@ impl Mailbox {
         self.halted.cancel();
     }
 }
-
-/// A replica being built for a move or a suspected failure, which an assignment may take over.
-pub type Preparation = AbortOnDropHandle<Option<Replica>>;
 
 /// What stays the same through an incarnation's attempts to go live.
 pub struct Life {
@@ -203,7 +201,7 @@ impl Life {
     ) -> Result<Replica, End> {
         let services = self.services.clone();
         let build = async {
-            let (spec, earlier) = (&assignment.spec, finish(preparation).await);
+            let (spec, earlier) = (&assignment.spec, Preparation::finish(preparation).await);
             let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.recovery.total_us());
             let mut replica = match Replica::build(&services, spec, lineage, earlier).await {
                 Err(Setback::Corrupt(why)) if services.cache.distrust(&spec.id.prefix()) => {
@@ -253,9 +251,4 @@ impl Life {
     fn report(&self, status: Status) {
         self.services.tell(News::Status(self.id, status));
     }
-}
-
-/// The replica that a preparation has built, if there is one and it went well.
-pub async fn finish(preparation: Option<Preparation>) -> Option<Replica> {
-    preparation?.await.ok()?
 }

@@ -13,6 +13,7 @@ use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
 use driftwood_runtime::{Fault, Program};
 use futures::{Stream, StreamExt, stream};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::cadence::Cost;
 use super::guest::Guest;
@@ -98,8 +99,12 @@ impl Replica {
         Ok(replica)
     }
 
-    pub async fn finish_loading(&mut self) {
-        self.guest.offload(Urgency::Background, Program::finish_loading).await;
+    /// Loads the whole memory, so that no user will wait for a page, unless somebody is in a `hurry`.
+    pub async fn finish_loading(&mut self, services: &Services, hurry: &CancellationToken) {
+        let _turn = hurry.run_until_cancelled(services.loadings.acquire()).await;
+        while !hurry.is_cancelled()
+            && self.guest.offload(Urgency::Background, Program::load_some).await
+        {}
     }
 
     async fn restore(

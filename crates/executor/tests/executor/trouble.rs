@@ -77,7 +77,7 @@ async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said
     let cache = rig.cache.clone();
     let replace = async |layer| {
         cache.store().put(&key, layer).await.unwrap();
-        cache.retain("", &[]).await;
+        cache.retain("", &[]);
     };
     let sound = cache.store().get(&key).await.unwrap();
 
