@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Uplink, UplinkEvent, with_tls};
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings, Hello, Role};
+use driftwood_protocol::control::{
+    AnchorOrder, AnchorReport, AnchorSettings, HEARTBEAT, Hello, Role,
+};
 use driftwood_tls::Acceptor;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -152,7 +154,8 @@ impl Anchor {
     ) -> Result<(), Error> {
         let role = Role::Anchor { link_address: self.link_address.clone(), url: self.url.clone() };
         let hello = Hello { name, rack, boot: self.hub.boot, role };
-        let uplink = Uplink { network: self.cluster.clone(), controllers, hello };
+        let uplink =
+            Uplink { network: self.cluster.clone(), controllers, hello, heartbeat: HEARTBEAT };
         let hub = self.hub.clone();
         let vitals = move || {
             let switchboard = hub.switchboard();

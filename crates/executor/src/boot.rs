@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_journal::LogWriter;
 use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals, millis};
+use driftwood_protocol::control::{Hello, Order, QUICK_HEARTBEAT, Report, Role, Vitals, millis};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval};
@@ -81,7 +81,7 @@ pub async fn run(
         news,
     });
     let address = fixtures.tray_address.clone();
-    let vitals = Arc::new(Mutex::new(Vitals { address, ..Vitals::default() }));
+    let vitals = Arc::new(Mutex::new(Vitals { address, is_quick: true, ..Vitals::default() }));
     let (orders, _uplink) = connect(executor, boot, &services, &vitals, outgoing);
 
     let writing = services.clone();
@@ -112,6 +112,7 @@ fn connect(
         network: executor.network.clone(),
         controllers: executor.controllers.clone(),
         hello: Hello { name, rack, boot, role: Role::Executor },
+        heartbeat: QUICK_HEARTBEAT,
     };
     let (log, meters, vitals) = (services.log.clone(), services.meters.clone(), vitals.clone());
     let probe: Arc<Probe> = Arc::new(move || {

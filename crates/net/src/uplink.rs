@@ -13,9 +13,9 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::{Encoding, Inbound, Network, Outbound, channel};
 
-/// How many of our own heartbeats may pass in silence before we look for another leader. Counting
-/// them, rather than reading the clock, keeps a node that was itself paused from hanging up.
-const SILENT_BEATS_MAX: u32 = 10;
+/// How long the leader may be silent before we look for another. Counting it in our own heartbeats,
+/// rather than reading the clock, keeps a node that was itself paused from hanging up.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(50);
 const QUEUED_BYTES_MAX: usize = 64 << 20;
@@ -37,12 +37,14 @@ pub struct Uplink {
     pub controllers: Vec<String>,
     /// Who we are.
     pub hello: Hello,
+    /// How often to report our vitals.
+    pub heartbeat: Duration,
 }
 
 impl Uplink {
     /// Carries `reports` up and `events` down until the node drops its end of either.
     ///
-    /// `vitals` is reported every [`HEARTBEAT`]. Reports are dropped while there is no leader.
+    /// Reports are dropped while there is no leader.
     pub async fn run<R: Serialize, M: DeserializeOwned>(
         self,
         mut vitals: impl FnMut() -> R,
@@ -62,7 +64,13 @@ impl Uplink {
             if events.send(UplinkEvent::Connected).await.is_err() {
                 return;
             }
-            let session = converse(&mut inbound, &mut outbound, &mut vitals, &mut reports, &events);
+            let session = converse(
+                (&mut inbound, &mut outbound),
+                self.heartbeat,
+                &mut vitals,
+                &mut reports,
+                &events,
+            );
             let Err(error) = session.await else { return };
             tracing::warn!(%error, "lost the leading controller");
             _ = timeout(HEARTBEAT, outbound.send(&Up::<R>::Goodbye)).await;
@@ -100,13 +108,13 @@ impl Uplink {
 
 /// Returns an error when the connection is lost, and `Ok` when the node is done with it.
 async fn converse<R: Serialize, M: DeserializeOwned>(
-    inbound: &mut Inbound,
-    outbound: &mut Outbound,
+    (inbound, outbound): (&mut Inbound, &mut Outbound),
+    heartbeat: Duration,
     vitals: &mut impl FnMut() -> R,
     reports: &mut mpsc::UnboundedReceiver<R>,
     events: &mpsc::Sender<UplinkEvent<M>>,
 ) -> io::Result<()> {
-    let mut beats = interval(HEARTBEAT);
+    let mut beats = interval(heartbeat);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut silent_beats = 0;
     // A message that the node has no room for yet. Our heart must beat while it waits.
@@ -116,7 +124,7 @@ async fn converse<R: Serialize, M: DeserializeOwned>(
             biased;
             _ = beats.tick() => {
                 silent_beats += u32::from(undelivered.is_none());
-                if silent_beats > SILENT_BEATS_MAX || outbound.queued_bytes() > QUEUED_BYTES_MAX {
+                if heartbeat * silent_beats > SILENCE_MAX || outbound.queued_bytes() > QUEUED_BYTES_MAX {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 outbound.push(&Up::Message(vitals()));

@@ -22,6 +22,8 @@ use crate::{
 
 /// How often each end of a control connection shows that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
+/// An executor shows it more often, since its silence is most of its users' stall.
+pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(25);
 
 /// A duration as messages and records carry it.
 pub fn millis(duration: Duration) -> u64 {
@@ -188,7 +190,7 @@ pub struct AnchorContact {
 /// From an executor to the controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
-    /// Sent every [`HEARTBEAT`].
+    /// Sent every [`QUICK_HEARTBEAT`].
     Vitals(Vitals),
     /// Sent when it changes.
     Status(Incarnation, Status),
@@ -239,6 +241,8 @@ pub enum Report {
 pub struct Vitals {
     /// Where it takes drafts. This is not in [`Hello`], which must read the same to every version.
     pub address: Option<String>,
+    /// False only of older versions, whose hearts beat every [`HEARTBEAT`].
+    pub is_quick: bool,
     /// Every entry of its log before this is durable.
     pub durable: Position,
     /// Where open spans on its log really start.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::Vitals;
+use driftwood_protocol::control::{HEARTBEAT, QUICK_HEARTBEAT, Vitals};
 
 use super::executors::Executor;
 use super::{Cluster, Output, Parting, SessionId};
@@ -15,15 +15,16 @@ use crate::view::Cause;
 
 pub const TICK: Duration = Duration::from_millis(50);
 
-/// The longest that a punctual heart seems silent: one beat, and one tick.
-const PUNCTUAL: Duration = Duration::from_millis(150);
+/// The longest that a quick heart seems silent while all is well: a beat, a tick, and a little more.
+const PUNCTUAL: Duration = Duration::from_millis(100);
 /// An executor that has been late is given this many times as long again...
 const GRACE_PER_LATENESS: u32 = 3;
 const GRACE_MAX: Duration = Duration::from_millis(1_500);
 /// ...until it has gone this long without being as late.
 const GRACE_LASTS: Duration = Duration::from_secs(20);
 /// A node that has been silent for longer is no witness to anything.
-const SPEAKING_WITHIN: Duration = Duration::from_millis(300);
+/// It is less than any timeout, so that we doubt ourselves before we evict everybody.
+const SPEAKING_WITHIN: Duration = Duration::from_millis(150);
 const EVICT_WARILY_AFTER: Duration = Duration::from_secs(10);
 /// Outlasts a node's attempt to greet us, so that all that can come back have.
 const WARY_FOR: Duration = Duration::from_millis(2_500);
@@ -44,6 +45,8 @@ pub struct Presence {
     pub session: Option<SessionId>,
     pub heard_at: Duration,
     silent_ticks: u32,
+    /// How much longer its beats are than a quick heart's.
+    slowness: Duration,
     /// Whether the connection was already open when we last turned wary.
     is_doubtful: bool,
     /// Extra patience with a node on a struggling machine, and when it was last earned.
@@ -52,8 +55,14 @@ pub struct Presence {
 
 impl Presence {
     pub fn awaited(now: Duration) -> Self {
-        let grace = (Duration::ZERO, now);
-        Self { session: None, heard_at: now, silent_ticks: 0, is_doubtful: false, grace }
+        Self {
+            session: None,
+            heard_at: now,
+            silent_ticks: 0,
+            slowness: HEARTBEAT - QUICK_HEARTBEAT,
+            is_doubtful: false,
+            grace: (Duration::ZERO, now),
+        }
     }
 
     pub fn connected(session: SessionId, now: Duration) -> Self {
@@ -61,7 +70,7 @@ impl Presence {
     }
 
     pub fn hear(&mut self, now: Duration) {
-        let earned = GRACE_MAX.min(self.silence().saturating_sub(PUNCTUAL) * GRACE_PER_LATENESS);
+        let earned = GRACE_MAX.min(self.lateness() * GRACE_PER_LATENESS);
         if earned >= self.grace(now) {
             self.grace = (earned, now);
         }
@@ -74,7 +83,16 @@ impl Presence {
     }
 
     pub fn is_speaking(&self) -> bool {
-        self.session.is_some() && self.silence() <= SPEAKING_WITHIN
+        self.session.is_some() && self.silence() <= self.allow(SPEAKING_WITHIN)
+    }
+
+    /// What a quick heart's `limit` comes to for this one, which may also miss a beat.
+    fn allow(&self, limit: Duration) -> Duration {
+        limit + self.slowness * 2
+    }
+
+    fn lateness(&self) -> Duration {
+        self.silence().saturating_sub(PUNCTUAL + self.slowness)
     }
 
     fn silence(&self) -> Duration {
@@ -139,7 +157,7 @@ impl Cluster {
         let now = self.now;
         let executor = self.executor(boot);
         let gap = now.saturating_sub(executor.presence.heard_at);
-        if gap > PUNCTUAL {
+        if gap > PUNCTUAL + executor.presence.slowness {
             tracing::debug!(executor = executor.name, gap_us = gap.as_micros(), "a late heartbeat");
         }
         executor.presence.hear(now);
@@ -154,6 +172,9 @@ impl Cluster {
         let has_written = vitals.checkpoint_bytes > executor.vitals.checkpoint_bytes;
         let lost_at = executor.store_lost_at.filter(|_| !has_written).unwrap_or(now);
         executor.store_lost_at = vitals.store_down.then_some(lost_at);
+        if vitals.is_quick {
+            executor.presence.slowness = Duration::ZERO;
+        }
         executor.vitals = vitals;
         if has_written {
             self.detector.store_written_at = now;
@@ -212,7 +233,8 @@ impl Cluster {
         if is_alone {
             // Hearing nobody says nothing about any one of them.
             let cap = |presence: &mut Presence| {
-                presence.silent_ticks -= u32::from(presence.silence() > SPEAKING_WITHIN + TICK);
+                let most = presence.allow(SPEAKING_WITHIN) + TICK;
+                presence.silent_ticks -= u32::from(presence.silence() > most);
             };
             self.presences().for_each(cap);
         } else {
@@ -255,11 +277,11 @@ impl Cluster {
             let is_stalled = Duration::from_millis(executor.vitals.stalled_ms) > LAG_MAX;
             // With nowhere to go, its programs' best hope is that it comes back.
             let is_expendable = has_refuge || executor.owned.is_empty();
-            if is_expendable && silence > limit + grace {
+            if is_expendable && silence > executor.presence.allow(limit) + grace {
                 verdicts.push((boot, Cause::Silent));
             } else if is_expendable && is_stalled && others_can_write {
                 verdicts.push((boot, Cause::Stalled));
-            } else if silence > PUNCTUAL + grace && !is_wary && !executor.is_suspect {
+            } else if executor.presence.lateness() > grace && !is_wary && !executor.is_suspect {
                 executor.is_suspect = true;
                 suspects.push(boot);
             }

@@ -8,7 +8,9 @@ use driftwood_controller::{Config, Controller, Handle, Leadership, Policy, Store
 use driftwood_journal::Journal;
 use driftwood_metadata::Memory;
 use driftwood_net::{Uplink, UplinkEvent};
-use driftwood_protocol::control::{Hello, Order, Recovery, Report, Role, Status, Vitals};
+use driftwood_protocol::control::{
+    HEARTBEAT, Hello, Order, Recovery, Report, Role, Status, Vitals,
+};
 use driftwood_protocol::{Boot, Position};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -84,6 +86,7 @@ impl Rig {
             network: self.wires.clone(),
             controllers: vec!["c0:1".into(), "c1:1".into()],
             hello: Hello { rack: name.clone(), name, boot: Boot(boot), role: Role::Executor },
+            heartbeat: HEARTBEAT,
         };
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, mut orders) = mpsc::channel(16);

@@ -84,7 +84,7 @@ impl<O> GroupCommit<O> {
         self.next
     }
 
-    pub fn durable(&self) -> Position {
+    fn durable(&self) -> Position {
         self.gate.durable()
     }
 

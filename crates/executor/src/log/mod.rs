@@ -45,15 +45,16 @@ impl Output {
 /// [`Allowance`](crate::incarnation::Allowance) and by the streams' windows.
 pub struct Log {
     commit: Mutex<GroupCommit<Output>>,
-    committed_at: Mutex<Duration>,
+    /// How far it is durable, and since when. The heart reads this, and must wait for no program.
+    committed: Mutex<(Position, Duration)>,
     work: Notify,
     clock: Arc<Clock>,
 }
 
 impl Log {
     pub fn new(clock: Arc<Clock>) -> Self {
-        let committed_at = Mutex::new(clock.uptime());
-        Self { commit: Mutex::default(), committed_at, work: Notify::new(), clock }
+        let committed = Mutex::new((Position::default(), clock.uptime()));
+        Self { commit: Mutex::default(), committed, work: Notify::new(), clock }
     }
 
     /// Appends a chunk, given with its sequence number, and holds `outputs` until it is durable.
@@ -85,12 +86,12 @@ impl Log {
     }
 
     pub fn durable(&self) -> Position {
-        self.commit.lock().durable()
+        self.committed.lock().0
     }
 
     /// How long ago [`Self::durable`] last rose.
     pub fn stalled_for(&self) -> Duration {
-        self.clock.uptime().saturating_sub(*self.committed_at.lock())
+        self.clock.uptime().saturating_sub(self.committed.lock().1)
     }
 
     /// Moves batches to the journal and outputs to the world, until the log is sealed.
@@ -106,7 +107,7 @@ impl Log {
                     Ok(upto) => {
                         self.commit.lock().handle_commit(upto);
                         let now = self.clock.uptime();
-                        *self.committed_at.lock() = now;
+                        *self.committed.lock() = (upto, now);
                         while let Some((_, since)) = in_flight.pop_front_if(|(at, _)| *at < upto) {
                             meters.commit_us.add(now.saturating_sub(since).as_micros());
                         }

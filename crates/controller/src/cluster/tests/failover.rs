@@ -75,6 +75,31 @@ fn an_executor_that_has_been_late_is_waited_for_longer_but_only_for_a_while() {
 }
 
 #[test]
+fn an_executor_of_an_older_version_is_not_held_to_a_quick_hearts_timeout() {
+    for is_quick in [false, true] {
+        let mut world = World::with_programs(3, 3, 3);
+        world.node("e0").vitals.is_quick = is_quick;
+        world.pass(secs(1));
+        world.node("e0").is_paused = true;
+        world.pass(ms(300));
+        assert_eq!(world.owner("p0") != "e0", is_quick);
+    }
+}
+
+#[test]
+fn a_leader_that_stops_hearing_all_quick_hearts_at_once_evicts_nobody() {
+    let mut world = World::with_programs(3, 3, 3);
+    let executors = ["e0", "e1", "e2"];
+    executors.iter().for_each(|name| world.node(name).vitals.is_quick = true);
+    world.pass(secs(1));
+    for is_paused in [true, false] {
+        executors.iter().for_each(|name| world.node(name).is_paused = is_paused);
+        world.pass(secs(2));
+    }
+    assert!(world.cluster.programs().iter().all(|program| program.epoch == Epoch(1)));
+}
+
+#[test]
 fn no_program_of_a_silent_rack_is_sent_to_that_rack() {
     let mut world = World::with_programs(7, 2, 70);
     let rack = ["e0", "e2", "e4", "e6"];
