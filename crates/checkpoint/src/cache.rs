@@ -29,8 +29,8 @@ pub struct Cache {
 /// What is known about a copy's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
-    /// They were sound when they were downloaded. They are still in the page cache, and nothing has
-    /// written to their file.
+    /// They were sound when they were downloaded, and nothing has written to their file. Only what is
+    /// used is read from the disk, whose own faults are then still to be looked out for.
     Verified,
     /// They may be anything.
     Unknown,

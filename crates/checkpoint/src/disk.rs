@@ -90,7 +90,7 @@ impl Disk {
         // renamed over, neither of which changes a mapping.
         let map = unsafe { Mmap::map(&file) }?;
         let is_same = verified.is_some() && verified == Stamp::of(&file);
-        let trust = if is_same && is_resident(&map) { Trust::Verified } else { Trust::Unknown };
+        let trust = if is_same { Trust::Verified } else { Trust::Unknown };
         if trust == Trust::Unknown {
             populate(&map)?;
         }
@@ -120,16 +120,6 @@ impl Disk {
     fn path(&self, key: &str) -> PathBuf {
         self.dir.join(utf8_percent_encode(key, ESCAPED).to_string())
     }
-}
-
-/// Whether using `map` would read nothing from the disk.
-fn is_resident(map: &Mmap) -> bool {
-    // No page is smaller. If they are larger, the flags left over say "resident".
-    let mut flags = vec![1; map.len().div_ceil(4096)];
-    // SAFETY: the range is mapped, and there is a flag for each of its pages.
-    let result =
-        unsafe { libc::mincore(map.as_ptr().cast_mut().cast(), map.len(), flags.as_mut_ptr()) };
-    result == 0 && flags.iter().all(|flag| flag & 1 == 1)
 }
 
 /// A read error met through a mapping is a `SIGBUS`, so meet it here instead.

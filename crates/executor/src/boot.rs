@@ -28,6 +28,7 @@ use crate::supervisor::{Supervisor, TICK};
 
 const ORDERS_QUEUED_MAX: usize = 256;
 const CORES_PER_LOADING: usize = 16;
+const FETCHES_MAX: usize = 6;
 const COMPACTIONS_MAX: usize = 2;
 /// An executor is overloaded if its tasks' turns come this late on average.
 const OVERLOADED_LAG: Duration = Duration::from_millis(40);
@@ -74,6 +75,7 @@ pub async fn run(
         meters: Default::default(),
         pace: executor.pace,
         restores: Semaphore::new(executor.machine.cores()),
+        fetches: Semaphore::new(FETCHES_MAX),
         loadings: Semaphore::new(executor.machine.cores().div_ceil(CORES_PER_LOADING)),
         store_calls: Semaphore::new(STORE_CALLS_MAX),
         compactions: Semaphore::new(COMPACTIONS_MAX),

@@ -52,6 +52,9 @@ impl Services {
     ) -> Result<Vec<driftwood_image::Layer>, Rot> {
         let keys: Vec<_> = layers.iter().map(|layer| layer.key(program)).collect();
         let copies = self.cache.open_copies(&keys, open).await;
+        let missing = layers.iter().zip(&copies).filter(|(_, copy)| copy.is_none());
+        let is_large = missing.map(|(layer, _)| layer.bytes).sum::<u64>() > LARGE_BYTES;
+        let _turn = if is_large { self.fetches.acquire().await.ok() } else { None };
         let layers = keys.iter().zip(copies).map(|(key, copy)| async move {
             let Some(layer) = copy else {
                 let object = self.insist(|| self.cache.store().get(key)).await?;

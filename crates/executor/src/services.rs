@@ -33,6 +33,8 @@ pub struct Services {
     pub pace: Pace,
     /// Admits restores in turn, so that the first finish early rather than all of them late.
     pub restores: Semaphore,
+    /// The same for those that must download a heap. Programs that were awake have asked first.
+    pub fetches: Semaphore,
     /// Keeps planned moves from taking the cores of the programs that are here already.
     pub loadings: Semaphore,
     pub store_calls: Semaphore,

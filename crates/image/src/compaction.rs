@@ -1,11 +1,11 @@
 //! When to merge, and what.
 //!
-//! Merging writes bytes again, so it waits until a chain is too long or too heavy. In the long run
-//! a busy program writes each change three times: in its own layer, in one merge of recent layers,
-//! and as its share of a new base.
+//! Merging writes bytes again, so it waits until a chain is too long or too heavy. A streaming
+//! program's gets heavy first, so each change is written once, and then as its share of a new base.
+//! One that changes little has its recent layers merged in between.
 
 /// The longest chain that is left alone.
-const MAX_LAYERS: usize = 24;
+const MAX_LAYERS: usize = 48;
 
 /// A chain this short is not rebased however heavy it is.
 const YOUNG_LAYERS: usize = 5;
@@ -23,7 +23,7 @@ pub fn compaction(sizes: &[u64], memory_bytes: usize) -> Option<usize> {
     // The bulk of the memory is not in the base if the heap was built after the first capture.
     let (bulk, bulk_bytes) = sizes.iter().enumerate().rev().max_by_key(|(_, bytes)| **bytes)?;
     // A heap that was built over several layers outweighs each, with nothing to reclaim.
-    let bearable = bulk_bytes.saturating_mul(2).max(memory_bytes as u64 / 4 * 3);
+    let bearable = bulk_bytes.saturating_mul(2).max(memory_bytes as u64);
     let too_heavy = weight(sizes) > bearable.saturating_add(SLACK_BYTES);
     if too_heavy && sizes.len() > YOUNG_LAYERS {
         return Some(0);
@@ -44,12 +44,12 @@ mod tests {
     const BASE_BYTES: u64 = 45_000_000;
     const MEMORY_BYTES: usize = 110_000_000;
 
-    /// Bytes written per minute after the base, with a layer every ten seconds. It assumes the
-    /// worst: that only a new base reclaims anything.
+    /// Bytes written per minute after the base, with two layers a minute. It assumes the worst: that
+    /// only a new base reclaims anything.
     fn bytes_per_minute(layer_bytes: u64, minutes: u64) -> u64 {
         let mut sizes = vec![BASE_BYTES];
         let mut written = 0;
-        for _ in 0..minutes * 6 {
+        for _ in 0..minutes * 2 {
             sizes.push(layer_bytes);
             written += layer_bytes;
             if let Some(from) = compaction(&sizes, MEMORY_BYTES) {
@@ -62,9 +62,9 @@ mod tests {
     }
 
     #[test]
-    fn a_day_of_streaming_writes_each_change_at_most_three_times() {
-        for layer_bytes in [300_000, 500_000, 700_000] {
-            assert!(bytes_per_minute(layer_bytes, 24 * 60) <= 3 * 6 * layer_bytes);
+    fn a_day_of_streaming_writes_each_change_at_most_twice_and_of_trickling_three_times() {
+        for (layer_bytes, times) in [(2_500_000, 2), (5_000_000, 2), (300_000, 3)] {
+            assert!(bytes_per_minute(layer_bytes, 24 * 60) <= times * 2 * layer_bytes);
         }
     }
 
@@ -82,7 +82,7 @@ mod tests {
         let mut sizes = vec![BASE_BYTES / 5; 5];
         sizes.extend([500_000; 10]);
         assert_eq!(compaction(&sizes, MEMORY_BYTES), None);
-        sizes.extend([BASE_BYTES / 5; 5]);
+        sizes.extend([BASE_BYTES / 5; 8]);
         assert_eq!(compaction(&sizes, MEMORY_BYTES), Some(0));
     }
 
