@@ -196,6 +196,10 @@ impl FromStr for Target {
         if host.is_empty() {
             return Err(bad("has no host"));
         }
+        // It would be stored without them, and then read as something else or not at all.
+        if rest.contains(['[', ']']) && host.parse::<std::net::Ipv6Addr>().is_err() {
+            return Err(bad("has brackets around something other than an IPv6 address"));
+        }
         let port =
             if authority.host() == rest { scheme.default_port() } else { authority.port_u16() };
         Ok(Self { scheme, host, port: port.ok_or_else(|| bad("needs a port up to 65535"))? })
@@ -239,7 +243,8 @@ mod tests {
 
     #[test]
     fn a_target_that_would_grant_something_else_than_it_seems_is_refused() {
-        for text in ["a:80", "ftp://a", "tcp://a", "http://a/v1", "http://a@b", "http://a:70000"] {
+        let odd = ["a:80", "ftp://a", "tcp://a", "http://a/v1", "http://a@b", "http://a:70000"];
+        for text in odd.into_iter().chain(["http://[%]", "http://[a]"]) {
             assert!(text.parse::<Target>().is_err(), "{text}");
         }
     }
