@@ -97,7 +97,7 @@ impl Cache {
     /// Reads an object from disk, or else from the store. It leaves no new copy.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
         let intact = |key: &str, copy: Copy| copy.is_intact(key).then_some(copy.object);
-        match self.read(&[key.to_owned()], intact).await.remove(0) {
+        match self.read(&[key.to_owned()], Trust::Unknown, intact).await.remove(0) {
             Some(object) => Ok(object),
             None => self.store.get(key).await,
         }
@@ -110,7 +110,7 @@ impl Cache {
         keys: &[String],
         open: fn(Bytes, Trust) -> Option<T>,
     ) -> Vec<Option<T>> {
-        self.read(keys, move |_, copy| open(copy.object, copy.trust)).await
+        self.read(keys, Trust::Verified, move |_, copy| open(copy.object, copy.trust)).await
     }
 
     /// Copies an object from the store to disk, unless it is there. Callers that ask at the same
@@ -173,6 +173,7 @@ impl Cache {
     async fn read<T: Send + 'static>(
         &self,
         keys: &[String],
+        at_best: Trust,
         accept: impl Fn(&str, Copy) -> Option<T> + Send + 'static,
     ) -> Vec<Option<T>> {
         let Some(local) = self.local.clone() else { return keys.iter().map(|_| None).collect() };
@@ -182,7 +183,8 @@ impl Cache {
             drop(local.turn(key).await);
             held.push(local.inventory.lock().touch(key).then(|| key.clone()));
         }
-        blocking(move || held.into_iter().map(|key| local.read(&key?, &accept)).collect()).await
+        blocking(move || held.into_iter().map(|key| local.read(&key?, at_best, &accept)).collect())
+            .await
     }
 }
 
@@ -208,8 +210,13 @@ impl Local {
         blocking(move || work(&local, &key)).await
     }
 
-    fn read<T>(&self, key: &str, accept: impl FnOnce(&str, Copy) -> Option<T>) -> Option<T> {
-        let verified = self.inventory.lock().verified(key);
+    fn read<T>(
+        &self,
+        key: &str,
+        at_best: Trust,
+        accept: impl FnOnce(&str, Copy) -> Option<T>,
+    ) -> Option<T> {
+        let verified = self.inventory.lock().verified(key).filter(|_| at_best == Trust::Verified);
         let accepted = self.disk.read(key, verified).ok().and_then(|copy| accept(key, copy));
         if accepted.is_none() {
             tracing::warn!(key, "a cached copy is damaged or gone; using the store's");
@@ -223,7 +230,9 @@ impl Local {
             return false;
         }
         if self.inherited.lock().remove(key) {
-            return self.read(key, |key, copy| copy.is_intact(key).then_some(())).is_some();
+            return self
+                .read(key, Trust::Unknown, |key, copy| copy.is_intact(key).then_some(()))
+                .is_some();
         }
         self.disk.exists(key)
     }

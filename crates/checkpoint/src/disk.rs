@@ -91,8 +91,10 @@ impl Disk {
         let map = unsafe { Mmap::map(&file) }?;
         let is_same = verified.is_some() && verified == Stamp::of(&file);
         let trust = if is_same { Trust::Verified } else { Trust::Unknown };
-        if trust == Trust::Unknown {
-            populate(&map)?;
+        match trust {
+            // Otherwise each page that is used would bring megabytes of others with it.
+            Trust::Verified => map.advise(Advice::Random)?,
+            Trust::Unknown => populate(&map)?,
         }
         let length = map.len().checked_sub(CHECKSUM_BYTES).ok_or(io::ErrorKind::UnexpectedEof)?;
         let mut object = Bytes::from_owner(map);

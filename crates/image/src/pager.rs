@@ -6,6 +6,7 @@
 //! kernel installs a page only while it is missing, so neither can undo what the guest wrote.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -124,9 +125,14 @@ impl Pager {
         let has_more = first < backlog.plan.len();
         // The last look is at every block, since another filler may have failed or be at work.
         let end = backlog.plan.len().min(first + BLOCKS_PER_FILL);
+        let mut asked_for = 0..0;
         for index in if has_more { first..end } else { 0..end } {
             let is_installed = backlog.installed[index].load(Ordering::Acquire);
-            if !is_installed && !backlog.plan.get(index).0.is_zeros() {
+            let (block, layer) = backlog.plan.get(index);
+            if !is_installed && !block.is_zeros() {
+                if !asked_for.contains(&(layer.as_ptr().addr() + block.stored.end)) {
+                    asked_for = read_ahead(&layer[block.stored.start..]);
+                }
                 self.install_block(&backlog, index, inflater)?;
             }
         }
@@ -173,4 +179,15 @@ impl Backlog {
     fn block_of(&self, page: usize) -> Option<usize> {
         Some(self.block_of_page[page] as usize).filter(|index| *index < self.plan.len())
     }
+}
+
+/// A layer may be a mapped file that is otherwise read a page at a time. Returns the addresses at the
+/// start of `bytes` that the kernel has been asked for.
+fn read_ahead(bytes: &[u8]) -> Range<usize> {
+    const AHEAD_BYTES: usize = 1 << 20;
+    let start = bytes.as_ptr().map_addr(|address| address / PAGE_BYTES * PAGE_BYTES);
+    let end = bytes.as_ptr().addr() + bytes.len().min(AHEAD_BYTES);
+    // SAFETY: it is only advice, about pages that are mapped.
+    unsafe { libc::madvise(start.cast_mut().cast(), end - start.addr(), libc::MADV_WILLNEED) };
+    start.addr()..end
 }
