@@ -27,6 +27,7 @@ mod proto;
 mod read;
 mod recent;
 mod recover;
+mod rehearsal;
 mod repair;
 #[cfg(feature = "simulated")]
 pub mod simulated;

@@ -55,6 +55,10 @@ impl Ledgers for BookKeeper {
         let Repairs { repaired, degraded } = self.0.repair(&numbers).await?;
         Ok(Redundancy { repaired, degraded })
     }
+
+    async fn rehearse(&self, nonce: u64) {
+        match self.0.rehearse(nonce).await {}
+    }
 }
 
 impl LedgerWriter for Writer {

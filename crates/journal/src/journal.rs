@@ -138,6 +138,12 @@ impl Journal {
         self.ledgers.repair(&ids).await
     }
 
+    /// Makes the first seal and the first reads as quick as later ones, for as long as it runs.
+    /// `nonce` must differ between calls.
+    pub async fn rehearse(self, nonce: u64) {
+        self.ledgers.rehearse(nonce).await;
+    }
+
     async fn delete_ledgers(&self, log: Boot, indexes: Vec<u64>) -> Result<(), Error> {
         stream::iter(indexes)
             .map(|index| self.ledgers.delete(LedgerId { log, index }))

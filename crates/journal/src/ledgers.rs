@@ -67,6 +67,9 @@ pub trait Ledgers: Send + Sync + 'static {
     async fn repair(&self, _ids: &[LedgerId]) -> Result<Redundancy, Error> {
         Ok(Redundancy::default())
     }
+
+    /// Keeps the servers ready for a seal, if they need that. It may never return.
+    async fn rehearse(&self, _nonce: u64) {}
 }
 
 /// The writing end of a ledger. Dropping it is like a crash: the ledger stays open.

@@ -1,0 +1,67 @@
+//! Puts each new bookie through a failover's motions before a real one comes.
+//!
+//! In calm times a bookie only appends. The first fence and the first reads make its JVM load and
+//! compile their code, which takes longer than all the rest of a seal.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::bookies::BATCH_ENTRIES;
+use crate::proto::entry::Entry;
+use crate::proto::wire::Lane;
+use crate::{Bookie, Client, LedgerId, Standing};
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A JVM compiles what has run some hundreds of times.
+const ROUNDS: u64 = 300;
+const ENTRIES: u64 = 600;
+/// Longer than a bookie keeps entries in memory, as reading them from disk is other code.
+const FLUSHED_AFTER: Duration = Duration::from_millis(1_500);
+
+impl Client {
+    /// Rehearses with every bookie, once for each of its boots. `nonce` must differ between calls.
+    pub async fn rehearse(&self, nonce: u64) -> Infallible {
+        let mut done = BTreeSet::new();
+        loop {
+            let bookies = self.catalog.bookies().await.unwrap_or_default().into_iter();
+            let new = bookies.filter(|it| it.standing == Standing::Writable);
+            let new = new.filter(|it| !done.contains(&(it.address.clone(), it.boot.0)));
+            let rehearsals = new.map(|Bookie { address, boot, .. }| async move {
+                // No catalog knows this ledger, so the bookie's garbage collector takes it.
+                let ledger = xxh3_64(format!("rehearsal {nonce} {}", boot.0).as_bytes());
+                let outcome = self.rehearse_with(&address, LedgerId::new(ledger)).await;
+                outcome.is_ok().then_some((address, boot.0))
+            });
+            let rehearsed: Vec<_> = join_all(rehearsals).await;
+            done.extend(rehearsed.into_iter().flatten());
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn rehearse_with(&self, bookie: &str, ledger: LedgerId) -> io::Result<()> {
+        let payload = Bytes::from_static(&[0; 200]);
+        let entry = |id| Entry { id, confirmed: id, length: 0, payload: payload.clone() };
+        let entries: Vec<_> = (0..ENTRIES).map(entry).collect();
+        self.bookies.restore(bookie, ledger, &entries).await?;
+        for pause in [FLUSHED_AFTER, Duration::ZERO] {
+            for round in 0..ROUNDS {
+                self.bookies.fence(bookie, ledger).await?;
+                // The end of a ledger is found by reading past it.
+                self.bookies
+                    .read(bookie, ledger, ENTRIES - round % 4..u64::MAX, Lane::Express)
+                    .await?;
+                let batch = round..round + u64::from(BATCH_ENTRIES) / 16;
+                self.bookies.read(bookie, ledger, batch, Lane::Bulk).await?;
+            }
+            sleep(pause).await;
+        }
+        Ok(())
+    }
+}
