@@ -103,7 +103,7 @@ impl Cluster {
                 if self.settings.drained.remove(&name).is_some() {
                     self.drain_changed(&name, "takes work again");
                 }
-                self.role_of(&name).map(|_| Goal::Saved(Key::Settings))
+                self.role_of(&name).map(|_| Goal::Undrained(name))
             }
             Command::SetSecret(name, value) => self.set_secret(name, value),
             Command::ReadConsole(name, from) => {
@@ -288,7 +288,8 @@ impl Cluster {
             executor.departed.clear();
         }
         if let Some(anchor) = self.anchors.values_mut().find(|it| it.name == name) {
-            anchor.knows_it_drains = false;
+            // Whatever it has said so far was said before it heard of this.
+            anchor.knows_it_drains = !is_drained;
             self.tell_surroundings();
             self.tell_anchor_settings();
         }

@@ -30,6 +30,7 @@ pub enum Goal {
     Ended(ProgramId),
     Gone(ProgramId),
     Drained(String),
+    Undrained(String),
     Console(ProgramId),
     Streams(ProgramId),
 }
@@ -103,6 +104,7 @@ impl Cluster {
             }
             Goal::Gone(id) => require(!self.programs.contains_key(id), || "it is being removed")?,
             Goal::Drained(name) => self.check_drained(name)?,
+            Goal::Undrained(name) => self.check_undrained(name)?,
             &Goal::Console(id) => {
                 let program = self.surviving(id)?;
                 require(program.has_ended(), || self.describe(program))?;
@@ -183,6 +185,15 @@ impl Cluster {
             destination.ok_or_else(|| Pending.because("no destination is in working order"))?;
         self.build_replica(id, to, Purpose::Move(Ending::Migrated));
         Err(Pending.because("the move has begun"))
+    }
+
+    /// Whoever undrains an anchor may send it users at once.
+    fn check_undrained(&self, name: &str) -> Result<(), Refusal> {
+        self.check_saved(&Key::Settings)?;
+        let mut named = self.anchors.values().filter(|it| it.name == name);
+        let lags = named.any(|it| it.presence.is_speaking() && it.knows_it_drains);
+        let is_drained_again = self.settings.drained.contains_key(name);
+        require(!lags || is_drained_again, || format!("`{name}` still turns users away"))
     }
 
     fn check_drained(&self, name: &str) -> Result<(), Refusal> {

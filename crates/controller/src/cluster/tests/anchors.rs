@@ -133,7 +133,9 @@ fn a_draining_anchor_gets_no_new_users_and_is_drained_when_its_last_has_gone() {
     world.node("a0").connections = 0;
     world.wait(request).unwrap();
 
-    world.command(Command::Undrain("a0".into())).unwrap();
+    let request = world.ask(Command::Undrain("a0".into()));
+    assert!(!world.replies.contains_key(&request), "a0 has yet to say that it takes users");
+    world.wait(request).unwrap();
     assert_eq!((urls(&world).len(), world.node("a0").settings.drain_within_ms), (2, None));
 }
 
