@@ -152,7 +152,9 @@ impl<'a> Live<'a> {
             // Nothing can leave while the journal is down, so that time is not counted.
             self.life.services.log.sync().await;
             exit.round_ends = self.life.services.clock.uptime() + LINGER_ROUND;
-            exit.rounds_left -= 1;
+            // Nor is the time for which a living anchor is out of reach.
+            let is_in_touch = self.guest.anchors().all(|it| self.attachments.link(it).is_some());
+            exit.rounds_left -= u32::from(is_in_touch);
         }
         Ok(())
     }

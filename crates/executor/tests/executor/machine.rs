@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -67,10 +68,17 @@ impl Machine for SlowMachine {
 pub struct Cables {
     pub pipes: Arc<Pipes>,
     links: Mutex<JoinSet<io::Result<(u64, u64)>>>,
+    is_cut: AtomicBool,
 }
 
 impl Cables {
     pub const CONTROLLER: &str = "127.0.0.1:1";
+
+    /// While they are cut, no link can be made.
+    pub fn set_cut(&self, is_cut: bool) {
+        self.is_cut.store(is_cut, Ordering::Relaxed);
+        self.break_links();
+    }
 
     pub fn break_links(&self) {
         self.links.lock().abort_all();
@@ -83,6 +91,8 @@ impl Network for Cables {
         let socket = self.pipes.connect(address).await?;
         if address == Self::CONTROLLER {
             return Ok(socket);
+        } else if self.is_cut.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::HostUnreachable.into());
         }
         let ((near, mut far), mut socket) = (duplex(1 << 16), join(socket.reader, socket.writer));
         self.links.lock().spawn(async move { copy_bidirectional(&mut far, &mut socket).await });

@@ -23,6 +23,20 @@ async fn a_program_that_exits_while_the_journal_is_down_has_its_last_word() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_program_that_exits_while_its_anchor_is_out_of_reach_has_its_last_word() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let bookies = rig.bookies.clone();
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+    user.say(b'x').await;
+    rig.during(sleep(Duration::from_secs(1))).await;
+    rig.cables.set_cut(true);
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+    rig.during(sleep(5 * MINUTE)).await;
+    rig.cables.set_cut(false);
+    assert_eq!(rig.during(user.hear()).await, b'x');
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_computation_lets_the_log_be_trimmed_and_survives_a_move() {
     let (mut rig, mut user) = Rig::with_user().await;
     user.say(b'c').await;
