@@ -117,12 +117,14 @@ fn connect(
         heartbeat: QUICK_HEARTBEAT,
     };
     let (log, meters, vitals) = (services.log.clone(), services.meters.clone(), vitals.clone());
+    let controllers = executor.controllers.len();
     let probe: Arc<Probe> = Arc::new(move || {
         let slow_figures = vitals.lock().clone();
         Vitals {
             durable: log.durable(),
             stalled_ms: millis(log.stalled_for()),
             store_down: meters.is_store_down(),
+            controllers,
             commit_us: meters.commit_us.get(),
             journal_bytes: meters.journal_bytes.get(),
             checkpoint_bytes: meters.checkpoint_bytes.get(),

@@ -253,6 +253,8 @@ pub struct Vitals {
     pub unreachable: BTreeMap<Boot, u64>,
     /// Whether it is repeating a call that the checkpoint store has failed.
     pub store_down: bool,
+    /// How many controllers it was given. The leader may not have met them all.
+    pub controllers: usize,
     /// Whether it is too busy or too full for new programs. Failovers may still come.
     pub overloaded: bool,
     /// The linear memory of its programs that are awake.

@@ -328,7 +328,11 @@ impl Cluster {
         let is_marooned = self.metadata_outage().is_some_and(|outage| outage > RESIGN_AFTER)
             && !self.followers.keys().any(|name| self.hears_follower(name));
         let is_helpless = TICK * self.count_helpless_ticks() > RESIGN_AFTER;
-        if (is_alone || is_marooned || is_helpless) && self.settings.controllers.len() > 1 {
+        let has_rival = || {
+            self.settings.controllers.len() > 1
+                || self.executors.values().any(|executor| executor.vitals.controllers > 1)
+        };
+        if (is_alone || is_marooned || is_helpless) && has_rival() {
             self.outputs.push_back(Output::Resign);
         }
     }

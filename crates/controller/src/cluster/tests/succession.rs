@@ -118,6 +118,17 @@ fn a_leader_without_metadata_keeps_its_nodes_while_it_hears_a_follower() {
 }
 
 #[test]
+fn a_leader_that_is_cut_off_before_it_has_met_its_rival_resigns_all_the_same() {
+    for controllers in [1, 2] {
+        let mut world = World::new(1, 1);
+        world.node("e0").vitals.controllers = controllers;
+        world.is_metadata_down = true;
+        world.pass(secs(6));
+        assert_eq!(world.has_resigned, controllers > 1);
+    }
+}
+
+#[test]
 fn a_leader_that_cannot_seal_resigns_and_its_successor_does_not() {
     let mut world = World::with_programs(2, 2, 2);
     world.input(Input::Follower("c0".into()));
