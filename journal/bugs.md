@@ -25,6 +25,14 @@ The next five were first left open, and the checks narrowed to pass them. The ch
 | A living anchor's users were reset. | A reset control connection and 1.5 s out of reach counted as death. | It [gets its 20 s](failure-detection.md): `a_reset_connection_does_not_shorten_the_wait_for_an_anchor_that_may_live` |
 | An empty ledger stayed in ZooKeeper for ever. | A log's first ledger was created before anything named the log. And a zombie could create one after its log had been deleted. | The chain is written first, and deleted logs are swept for a day: `whenever_a_writer_dies_and_whenever_its_log_is_deleted_no_ledger_is_left` |
 
+With those faults back, new seeds found three more.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A program exited while no executor reached its user's anchor, and the user lost its last words (seed 4008601). | It waited 30 s for its output to be acknowledged, whether or not there was a link. | Only time with a link counts: `a_program_that_exits_while_its_anchor_is_out_of_reach_has_its_last_word` |
+| A deposed leader kept the only anchor from its successor for the whole of a partition (seed 3008736). | It was cut off before any follower had greeted it, so it took itself for the only controller, which never resigns. | Executors say how many controllers they were given: `a_leader_that_is_cut_off_before_it_has_met_its_rival_resigns_all_the_same` |
+| Programs were moved *to* an executor whose link to an anchor worked in one direction only (seed 4007180). | Users' frames kept arriving, so it took the link for sound until the anchor hung up after 10 s. | The anchor hangs up after 3 s. |
+
 ## Found by a review from outside
 
 Somebody who had written none of the code tried each [guarantee](../docs/guarantees.md) through the
@@ -72,6 +80,7 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | A module that was in use could be deleted. | Noted as a risk. | The store knows no fencing, so a deposed leader's late delete could follow a new deployment. Modules now stay. | 575b496 |
 | A read of a live log said that a durable entry did not exist. | An old disk, a lagging bookie and the third away. | Two denials were taken as final, against the word of the chain. | 1d11882 |
 | An effect could be sent 64 times instead of 8. | Noted as a risk. | Each anchor counted for itself. | [The program counts](effects.md#who-counts-the-attempts): `an_anchor_makes_no_attempt_that_the_program_has_not_counted` |
+| A user got a 503 from an anchor just after `undrain` had returned. | A test of draining failed once, at a load average of 70. | Inferred: the command waited for the metadata store, and not for the anchor. | It waits for both. |
 | A stack that fitted when it was saved overflowed when it was rebuilt. | The transform's differential fuzzer. | A resume copy's frame can be several times its original's. Stacks are now resumed 128 frames at a time. | 7c5b6d5 |
 | A guest could hold hundreds of large requests in its executor's memory. | Reading the code. | A closed connection's request no longer counted against its budget. | ea22f43 |
 | JavaScript that looks only at statuses ran out of connections after 256 fetches. | Running JavaScript guests. | It never releases a body. The oldest unread one is now discarded. | 2d4fb23 |

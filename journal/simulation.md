@@ -75,7 +75,7 @@ resume exactly where it is, so that sabotage disables both.
 
 ## What it found
 
-Twelve bugs, listed in [bugs.md](bugs.md). One fired timers early, one reset connections, one leaked, and the
+Fifteen bugs, listed in [bugs.md](bugs.md). One fired timers early, two broke connections, one leaked, and the
 rest cost time or gave a wrong message. No seed has shown a fork, a gap, a duplicate or a changed effect.
 
 The first long run had 59,500 seeds: ten processes got no further in 18
