@@ -37,6 +37,8 @@ is written when its decision is made, so its figures are of that day. Current on
 - [New owners read the dead log themselves](no-splitter.md)
 - [Restoring lazily or eagerly](lazy-or-eager-restore.md)
 - [Restore storms](restore-storms.md)
+- [Drafts: keeping a standby within a second](drafts.md)
+- [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
 - [Moving a live program](live-moves.md)
 
 **Cost and scale**

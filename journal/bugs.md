@@ -99,3 +99,8 @@ An independent review read the executor, controller and anchor, and ran nothing.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
 - JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`, and each rejection that nobody handles.
+
+## Found by a property test, late
+
+An egress rule for `http://[%]` was accepted, and stored without its brackets, in which form it could not be read back. The test had
+passed hundreds of times before it drew that. Brackets are now refused around anything but an IPv6 address.

@@ -7,6 +7,8 @@ share the survivors' cores.
 
 ## The rule
 
+*This is now the rule only for a program whose standby gets no [drafts](drafts.md).*
+
 A program is checkpointed once it has run for 150 ms since the last time, or journaled 2 MB, or its oldest uncovered record is 15 s old,
 and never within 2 s of the last. Each limit is cut by up to 30% at random, so that programs that start together drift apart.
 

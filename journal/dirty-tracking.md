@@ -55,3 +55,16 @@ was over 80 ms, for two reasons.
 first one after a restore will be worse, since no hashes are known yet and every suspect is copied. A
 program's first capture copies all that it has built, in one pause. Going lower means copying while the
 guest runs, which needs synchronous write faults; we have not tried it.
+
+## Copying beside the guest
+
+That last guess was wrong. Asynchronous faults are enough: protect the written pages again, *then* copy them on another thread, and copy
+in the pause only what was written meanwhile. A copy may be torn, but only of a page that will be copied again. Virtual machines are moved
+this way.
+
+With 100 full-size harnesses streaming on a shared VM, the pause became 0.3 ms at p50 and 0.8–1.3 at p99. `crash-at-peak` had had 4 and 33. It costs a second
+scan of the page tables, about 0.25 ms.
+
+A guest can be captured only at a host call, and one that is computing dirties pages until it gets there. With 8 MB rewritten in each turn,
+a tenth of the pauses were still 6 ms. So the copy now begins once the guest is at a host call, and is repeated, twice at most, if the
+guest then runs for long.

@@ -6,6 +6,8 @@ verdict on the whole fleet would be an outage of our own making.
 
 ## The rules
 
+*The first two timeouts have since become 100 and 200 ms, [with quicker beats](the-last-hundred-milliseconds.md#silence).*
+
 | Evidence | Verdict |
 |---|---|
 | An executor's connection drops without a goodbye | evicted at once |

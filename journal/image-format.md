@@ -63,3 +63,6 @@ harness compresses less well, and Go spreads fresh garbage over another 100 MB, 
 (78 MB). With no merging at all, its first ten minutes would come to 11.1. Letting chains grow to three
 times their base would bring the long run to about 11 (calculated, not run), but every restore would
 verify up to half as much again. We kept the faster restore.
+
+Both reasons have since gone. With [drafts](drafts.md), a layer is stored every 35 s, and a restore [no longer reads what it does not touch](lazy-or-eager-restore.md#verifying-ahead-of-time).
+So a chain may have 48 layers and weigh as much as the memory, and a streaming harness gets a new base before it needs any other merge.

@@ -72,3 +72,19 @@ miss.
 - Pages within the module's initial memory may be a mapping of a file, and are loaded eagerly.
 - `malloc` kept the tables of finished restores: 82–152 MB after 50 programs. They are now handed back, and
   24 MB remained, thread stacks and all.
+
+## Verifying ahead of time
+
+Verifying everything first turned out to be the dearest step of a real failover: 129 ms at the median for 50 programs, against 15–20 on the
+bench. Populating a mapping holds the lock on the address space, which every other restore needs, and each of a thousand layers had a
+blocking thread to itself.
+
+A standby now verifies a layer when it downloads it, and remembers the file's inode, size and time of change. If those are the same at a
+restore, only the index is read, and one thread opens all of a program's layers. The median fell to 8 ms.
+
+Anything that writes to the file ends the trust, and so does a restart. What is left is a disk that changes bytes by itself. Each block is
+still checked when it is used, so that cannot give a wrong answer: a restore starts again with every byte verified, and a live program
+fails over.
+
+At first we trusted only files that were wholly in the page cache. That is backwards: on a machine with little memory to spare, verifying
+means reading 50 whole heaps from disk. Now a cold restore reads just the blocks that it touches.

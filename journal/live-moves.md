@@ -27,3 +27,24 @@ that it went live, because it counts the tail that it inherited. It now waits tw
 
 **That still misses our aim of 100 ms.** Within the hand-over, the last read of the log took 18 ms at the median and 101 at worst, and attaching 7
 and 76. But these harnesses also pause for up to 112 ms (p99) at every checkpoint, moved or not, and we have not told the two apart.
+
+## Telling them apart
+
+Once [checkpoints no longer paused anybody](dirty-tracking.md#copying-beside-the-guest), calm times in `drain.json` were clean and moves were not, so
+the rest was ours. Sampling the stacks of blocked threads during a drain found three things:
+
+- The source unmapped each 300 MB heap in one call, and every guest that needed to map a page waited for it. Pages are now given back
+  2 MB at a time first.
+- A destination loaded as many heaps at once as it was sent. It now loads one for every 16 cores, in steps of a few milliseconds, and stops
+  at once if the source dies.
+- Deleting a standby's files is as much work as writing them on a disk that is told of freed blocks, and the bookies share that disk here.
+  Deletions now take turns with the paced writes.
+
+One run each with 60 harnesses on 18 cores of a shared VM:
+
+| | 15 migrations | A drain | Bystanders' p99 delay | Until the node is empty |
+|---|---|---|---|---|
+| Before | 160 ms | 267 ms | 75, 63 ms | 2.8 s |
+| **After** | 96 ms | 106 ms | 14, 14 ms | 3.3 s |
+
+Bystanders' worst stalls were then 103 and 91 ms. These harnesses compute for about that long when they rewrite 8 MB, moved or not.

@@ -37,3 +37,7 @@ Standbys. They cost a second copy of every checkpoint and one download of every 
 [our worst stall](sharing-a-disk.md) until they were paced.
 
 Programs that were running are restored from the moment of suspicion, and sleepers only once they are assigned. There is no finer order than that.
+
+Later, downloads of whole heaps were admitted too, six at a time and in that order, so that those who have users waiting are not all kept
+until the last byte has come. "Awake" stands in for "has input waiting": only anchors know the latter, and a program must be restored
+before it can ask them. Standbys also went on to get [drafts](drafts.md).

@@ -1,0 +1,41 @@
+# The last hundred milliseconds of a failover
+
+With [drafts](drafts.md) a standby has little to replay, and a kill still stalled users for 140–180 ms. Figures are single runs of the same
+100 harnesses on 18 cores of a shared VM.
+
+## Bookies that had never read
+
+A seal took 105 ms in a cluster's first failover and 23 in its second. A profile by thread, in steps of 20 ms, showed why: for 60 ms the
+busiest thread of each bookie was `C1 CompilerThread`. In calm times a bookie only appends, so the code that fences and reads was being
+loaded and compiled while users waited.
+
+Controllers now rehearse with each boot of each bookie: 600 entries in a ledger that no catalog knows, which is fenced and read 600 times, from
+memory and then from disk. The bookie's garbage collector takes it afterwards.
+
+| The first kill, ms | Verdict to seal | Reading the log, p50 | Worst stall |
+|---|---|---|---|
+| Before | 105 | 72 | 142 |
+| With [seals in the bookies' express lane](forty-thousand-programs.md), three runs | 46, 52, 53 | 41, 46 | 117, 120, 162 |
+| **And the rehearsal** | 39 | 8 | **80** |
+
+## Silence
+
+A machine that dies says nothing, so the timeout is most of the stall that matters. It was 350 ms, with a beat every 100. What protects
+a healthy executor is only the difference between the two, so executors now beat every 25 ms and are evicted after 200.
+
+| | A beat may be late by | Stall of a paused executor's users |
+|---|---|---|
+| 100 and 350 ms | 250 ms | 361, 410, 444 ms, with 50 victims |
+| **25 and 200 ms** | 175 ms | 261, 340, 344 ms, with 75 |
+
+We looked for the harm. Two clusters were each given two cores for 16,000 events a second, on a machine with a load average of 100, one
+of them without the right to raise its hearts' priority. Users waited up to a second. Of 24,000 beats, none came more than 100 ms after
+the last. The heart used to read the log's position under the lock that every event takes, and no longer does.
+
+Quicker beats should also help with a lost packet, since TCP learns of it from the next one. An executor of an older version keeps the old limits.
+
+## What is left
+
+Restores queue for the lock on the executor's address space: each maps a memory, a stack and its layers, and registers them. In a failover
+of 50 programs, threads waited about a second in all for it, which is 20 ms of each restore. A pool of ready instances would remove most of
+that. We did not build one.
