@@ -26,6 +26,8 @@ use crate::shelf::Shelf;
 use crate::slicer::Slicer;
 use crate::supervisor::{Supervisor, TICK};
 
+/// The allocator would keep the drafts of programs that have long been asleep.
+const TRIM_EVERY: Duration = Duration::from_secs(10);
 const ORDERS_QUEUED_MAX: usize = 256;
 const CORES_PER_LOADING: usize = 16;
 const FETCHES_MAX: usize = 6;
@@ -150,6 +152,8 @@ async fn supervise(
 ) -> Farewell {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut trims = interval(TRIM_EVERY);
+    trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut lag = Duration::ZERO;
     let mut has_said_leaving = false;
     loop {
@@ -163,6 +167,7 @@ async fn supervise(
                 supervisor.handle_tick(&mut fresh);
                 *vitals.lock() = fresh;
             }
+            _ = trims.tick() => services.machine.trim_memory(),
             () = leave.cancelled(), if !has_said_leaving => {
                 has_said_leaving = services.reports.send(Report::Leaving).is_ok();
             }

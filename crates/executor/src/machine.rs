@@ -37,6 +37,9 @@ pub trait Machine: Send + Sync + 'static {
     /// Whether so little memory is free that no new program should come here.
     fn is_short_of_memory(&self) -> bool;
 
+    /// Gives the system back what memory has been freed.
+    fn trim_memory(&self) {}
+
     /// Runs `job` where it holds up no task.
     fn compute(&self, urgency: Urgency, job: Box<dyn FnOnce() + Send>);
 
@@ -166,6 +169,12 @@ impl Machine for Computer {
             value.split_whitespace().next()?.parse::<u64>().ok()
         };
         field("MemAvailable:").zip(field("MemTotal:")).is_some_and(|(free, all)| free < all / 20)
+    }
+
+    fn trim_memory(&self) {
+        #[cfg(target_env = "gnu")]
+        // SAFETY: it has no preconditions, and takes the allocator's own locks.
+        self.background.spawn_blocking(|| unsafe { libc::malloc_trim(0) });
     }
 
     fn compute(&self, urgency: Urgency, job: Box<dyn FnOnce() + Send>) {

@@ -12,8 +12,8 @@ use std::ops::Deref;
 use bytes::Bytes;
 use memmap2::MmapMut;
 
-/// Below this, a mapping of its own would cost more than it saves.
-const SMALL_BYTES: usize = 64 << 10;
+/// Smaller results do not keep a mapping: drafts are many, and a process may have only 65,530.
+const SMALL_BYTES: usize = 512 << 10;
 
 /// Bytes appended within a fixed capacity, of which only the part in use costs memory.
 pub(crate) struct Buffer {
