@@ -38,7 +38,9 @@ impl Client {
 
     /// Deletes a ledger if it exists. Bookies free its space at their next collection.
     pub async fn delete(&self, id: LedgerId) -> Result<(), Error> {
-        self.catalog.delete(id).await
+        self.catalog.delete(id).await?;
+        self.sources.forget(id);
+        Ok(())
     }
 
     pub(crate) async fn ledger(&self, id: LedgerId) -> Result<(Ledger, Version), Error> {

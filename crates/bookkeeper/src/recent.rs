@@ -53,6 +53,11 @@ impl<K: Copy + Ord, V> Recent<K, V> {
         work(fresh).await
     }
 
+    /// Drops the answer for `key`, which is known to have changed.
+    pub fn forget(&self, key: K) {
+        self.0.lock().remove(&key);
+    }
+
     fn answer(&self, key: K) -> Answer<V> {
         let mut answers = self.0.lock();
         answers.retain(|_, (since, _)| since.elapsed() < LIFETIME);
