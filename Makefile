@@ -24,7 +24,7 @@ test: lint deps componentizers browser
 # The servers that `driftwood up --replicated` starts.
 deps: jars .deps/driftwood-s3
 
-jars: .deps/jars/.complete
+jars: .deps/jars/driftwood-bookie.jar
 
 .deps/jars/.complete: deps/pom.xml
 	$(call need,mvn,Maven and a JDK of version 17 or later)
@@ -32,6 +32,13 @@ jars: .deps/jars/.complete
 	mvn --batch-mode --quiet --file $< -DincludeScope=runtime -DoutputDirectory=$(CURDIR)/$(@D) \
 		org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
 	touch $@
+
+.deps/jars/driftwood-bookie.jar: $(wildcard deps/bookie/*) .deps/jars/.complete
+	$(call need,javac,a JDK of version 17 or later)
+	rm -rf $@ .deps/classes
+	javac --release 17 -proc:none -classpath '$(@D)/*' -d .deps/classes deps/bookie/*.java
+	jar --create --file $@ -C .deps/classes .
+	rm -r .deps/classes
 
 .deps/driftwood-s3: $(wildcard deps/s3/*)
 	$(call need,go,Go)

@@ -72,6 +72,9 @@ async fn hear(
         let mut next = Some(inbound.recv::<ToAnchor>().await?);
         heard.store(true, Ordering::Relaxed);
         while let Some(message) = next {
+            if let ToAnchor::Frame(_, _, frame) = &message {
+                driftwood_protocol::trace::frame("a_heard", frame);
+            }
             let dial = hub.switchboard().handle_message(link, message);
             if let Some(dial) = dial {
                 egress::open(Port::new(hub.clone(), dial.slot), dial.opening);

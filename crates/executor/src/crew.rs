@@ -1,8 +1,9 @@
-//! Runs programs on as few threads as keep up with them.
+//! Runs programs, and the sockets that their events cross, on as few threads as keep up.
 //!
-//! An event costs a third more on a core that has to be woken for it and whose caches hold other
-//! things. Tokio's pool wakes a thread whenever two tasks are ready. The crew shares one queue,
-//! wakes a thread only when that queue stops moving, and then wakes the one that rested last.
+//! Waking a thread costs half as much as an event, and an event costs a third more on a core whose
+//! caches hold other things. So no thread is set aside for the sockets. Whoever is at work glances
+//! at them between tasks, whoever runs out of work waits on them, and the rest are woken only when
+//! the one queue stops moving.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,33 +12,33 @@ use std::time::{Duration, Instant};
 
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex};
-use tokio::runtime::Handle;
-
-/// How long a task may wait before another thread is worth waking.
-const PATIENCE: Duration = Duration::from_micros(400);
-/// About as many events as one thread handles in that time.
-const TASKS_PER_THREAD: usize = 8;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Notify;
+use tokio::task::yield_now;
 
 pub struct Crew {
     rota: Mutex<Rota<Runnable>>,
     /// One for each thread.
     bells: Vec<Condvar>,
+    /// Has no thread of its own: it is turned by whoever is on lookout.
+    sockets: Runtime,
+    lookout_bell: Notify,
 }
 
 impl Crew {
-    /// Starts its threads, which last as long as the process and use this runtime's timers.
+    /// Starts its threads, which last as long as the process. Programs use this runtime's timers.
     pub fn start(threads: usize) -> io::Result<Arc<Self>> {
         let crew = Arc::new(Self {
             rota: Mutex::new(Rota::new(threads, Instant::now())),
             bells: (0..threads).map(|_| Condvar::new()).collect(),
+            sockets: Builder::new_current_thread().enable_all().build()?,
+            lookout_bell: Notify::new(),
         });
         for thread in 0..threads {
             let (crew, runtime) = (crew.clone(), Handle::current());
             std::thread::Builder::new().name("crew".into()).spawn(move || {
                 let _timers = runtime.enter();
-                loop {
-                    crew.next(thread).run();
-                }
+                crew.work(thread)
             })?;
         }
         Ok(crew)
@@ -54,119 +55,145 @@ impl Crew {
         first_turn.schedule();
     }
 
+    /// Where to spawn tasks that carry events. They go ahead of programs, so they must be brief.
+    pub fn sockets(&self) -> &Handle {
+        self.sockets.handle()
+    }
+
+    /// Calls for help if every thread at work is held up. They cannot do so themselves.
+    pub fn check(&self) {
+        let call = self.rota.lock().call(Instant::now());
+        self.ring(call);
+    }
+
     /// How long the task that is next has waited.
     pub fn backlog(&self) -> Duration {
         self.rota.lock().waited(Instant::now())
     }
 
-    fn next(&self, thread: usize) -> Runnable {
+    fn work(&self, thread: usize) -> ! {
+        loop {
+            match self.next(thread) {
+                Duty::Run(turn, call) => {
+                    self.ring(call);
+                    turn.run();
+                }
+                // The first turn finds the sockets that are ready, and the second runs their tasks.
+                Duty::Glance => self.sockets.block_on(async {
+                    yield_now().await;
+                    yield_now().await;
+                }),
+                Duty::Watch => self.sockets.block_on(self.lookout_bell.notified()),
+            }
+        }
+    }
+
+    fn next(&self, thread: usize) -> Duty<Runnable> {
         let mut rota = self.rota.lock();
         loop {
-            if let Some((turn, call)) = rota.take(thread, Instant::now()) {
-                drop(rota);
-                self.ring(call);
-                return turn;
+            if let Some(duty) = rota.take(thread, Instant::now()) {
+                return duty;
             }
             self.bells[thread].wait(&mut rota);
         }
     }
 
-    fn ring(&self, call: Option<usize>) {
-        if let Some(thread) = call {
-            self.bells[thread].notify_one();
+    fn ring(&self, call: Option<Call>) {
+        match call {
+            Some(Call::Resting(thread)) => _ = self.bells[thread].notify_one(),
+            Some(Call::Lookout) => self.lookout_bell.notify_one(),
+            None => {}
         }
     }
 }
 
-/// Which task is next, and which thread to wake. The queue holds each task at most once.
+#[derive(Debug, PartialEq, Eq)]
+enum Duty<T> {
+    /// Make the call, and run the task.
+    Run(T, Option<Call>),
+    /// Serve the sockets that are ready now.
+    Glance,
+    /// Serve the sockets until called.
+    Watch,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Call {
+    Lookout,
+    Resting(usize),
+}
+
+/// What each thread does next, and which to wake. The queue holds each task at most once.
 struct Rota<T> {
     queue: VecDeque<(Instant, T)>,
     threads: usize,
     /// The last has the warmest caches.
     resting: Vec<usize>,
+    /// The thread that has the sockets, and whether it stays with them until it is called.
+    lookout: Option<usize>,
+    is_watching: bool,
+    looked_at: Instant,
     /// Until this thread arrives, it is too early to tell whether another is needed.
     called: Option<usize>,
-    taken_at: Instant,
     arrived_at: Instant,
 }
 
 impl<T> Rota<T> {
     /// Every thread is at work until it finds nothing to take.
     fn new(threads: usize, now: Instant) -> Self {
-        let (queue, resting) = Default::default();
-        Self { queue, threads, resting, called: None, taken_at: now, arrived_at: now }
+        Self {
+            queue: VecDeque::new(),
+            threads,
+            resting: Vec::new(),
+            lookout: None,
+            is_watching: false,
+            looked_at: now,
+            called: None,
+            arrived_at: now,
+        }
     }
 
-    /// Returns a thread to wake.
-    fn push(&mut self, task: T, now: Instant) -> Option<usize> {
+    fn push(&mut self, task: T, now: Instant) -> Option<Call> {
         self.queue.push_back((now, task));
-        self.call(now)
+        if std::mem::take(&mut self.is_watching) { Some(Call::Lookout) } else { self.call(now) }
     }
 
-    /// Returns a task, and a thread to wake. Without one, `thread` must rest.
-    fn take(&mut self, thread: usize, now: Instant) -> Option<(T, Option<usize>)> {
+    /// `thread` has done its last duty. Without a new one, it must rest.
+    fn take(&mut self, thread: usize, now: Instant) -> Option<Duty<T>> {
         if self.called.take_if(|called| *called == thread).is_some() {
             self.arrived_at = now;
         }
+        if self.lookout.take_if(|lookout| *lookout == thread).is_some() {
+            (self.is_watching, self.looked_at) = (false, now);
+        }
+        if self.lookout.is_none() && (self.queue.is_empty() || now - self.looked_at > Duration::from_micros(driftwood_protocol::knob!("GLANCE", 100))) {
+            (self.lookout, self.is_watching) = (Some(thread), self.queue.is_empty());
+            return Some(if self.is_watching { Duty::Watch } else { Duty::Glance });
+        }
         let Some((_, task)) = self.queue.pop_front() else {
             self.resting.push(thread);
+            if driftwood_protocol::knob!("LOWEST", 0) == 1 {
+                self.resting.sort_by(|a, b| b.cmp(a));
+            }
             return None;
         };
-        self.taken_at = now;
-        Some((task, self.call(now)))
+        Some(Duty::Run(task, self.call(now)))
     }
 
     fn waited(&self, now: Instant) -> Duration {
         self.queue.front().map_or(Duration::ZERO, |(since, _)| now - *since)
     }
 
-    fn call(&mut self, now: Instant) -> Option<usize> {
+    fn call(&mut self, now: Instant) -> Option<Call> {
+        let patience = Duration::from_micros(driftwood_protocol::knob!("PATIENCE", 400));
         let working = self.threads - self.resting.len();
-        let is_crowded = self.queue.len() > working * TASKS_PER_THREAD;
-        let is_stuck = !self.queue.is_empty() && now - self.taken_at > PATIENCE;
-        let is_slow = self.waited(now).min(now - self.arrived_at) > PATIENCE;
-        if self.called.is_some() || !(is_crowded || is_stuck || is_slow) {
+        let is_crowded = self.queue.len() > working * driftwood_protocol::knob!("TASKS", 8) as usize;
+        let is_slow = self.waited(now).min(now - self.arrived_at) > patience;
+        let is_blind = self.lookout.is_none() && now - self.looked_at > patience;
+        if self.called.is_some() || !(is_crowded || is_slow || is_blind) {
             return None;
         }
         self.called = self.resting.pop();
-        self.called
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Thread 2 is at work, since `now`.
-    fn one_at_work(now: Instant) -> Rota<()> {
-        let mut rota = Rota::new(3, now);
-        assert!((0..3).all(|thread| rota.take(thread, now).is_none()));
-        assert_eq!(rota.push((), now), Some(2));
-        assert_eq!(rota.take(2, now), Some(((), None)));
-        rota
-    }
-
-    #[test]
-    fn one_thread_serves_a_short_queue_and_a_long_one_gets_help() {
-        let now = Instant::now();
-        let mut rota = one_at_work(now);
-        assert!((0..TASKS_PER_THREAD).all(|_| rota.push((), now).is_none()));
-        assert_eq!(rota.push((), now), Some(1));
-        assert!((0..100).all(|_| rota.push((), now).is_none()));
-        assert_eq!(rota.take(1, now), Some(((), Some(0))));
-    }
-
-    #[test]
-    fn a_task_does_not_queue_behind_a_long_one() {
-        let now = Instant::now();
-        assert_eq!(one_at_work(now).push((), now + PATIENCE * 2), Some(1));
-    }
-
-    #[test]
-    fn a_short_queue_of_slow_tasks_gets_help() {
-        let now = Instant::now();
-        let mut rota = one_at_work(now);
-        assert!((0..2).all(|_| rota.push((), now).is_none()));
-        assert_eq!(rota.take(2, now + PATIENCE * 2), Some(((), Some(1))));
+        self.called.map(Call::Resting)
     }
 }

@@ -103,9 +103,10 @@ impl Executor {
 
         let (slicer, engine, over) =
             (fixtures.slicer.clone(), self.engine.clone(), CancellationToken::new());
+        let machine = self.machine.clone();
         let _end_slicer = over.clone().drop_guard();
         self.machine.spawn_punctual(Box::pin(async move {
-            over.run_until_cancelled(slicer.run(&engine)).await;
+            over.run_until_cancelled(slicer.run(&engine, &*machine)).await;
         }));
 
         while let Some((boot, writer)) = fixtures.leave.run_until_cancelled(self.create_log()).await
@@ -122,7 +123,10 @@ impl Executor {
     async fn create_log(&self) -> (Boot, LogWriter) {
         loop {
             let boot = Boot(self.machine.random());
-            match self.journal.create(boot).await {
+            // A writer's tasks and connections stay on the runtime that created it.
+            let journal = self.journal.clone();
+            let created = self.machine.carrier().spawn(async move { journal.create(boot).await }.in_current_span());
+            match AbortOnDropHandle::new(created).await.expect("creating a log does not panic") {
                 Ok(writer) => return (boot, writer),
                 Err(error) => tracing::warn!(%error, "cannot create a log yet"),
             }

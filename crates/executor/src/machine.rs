@@ -54,7 +54,15 @@ pub trait Machine: Send + Sync + 'static {
         tokio::spawn(task);
     }
 
-    /// How long those tasks are waiting for a thread just now.
+    /// Runs the tasks that carry programs' events to and from anchors and the journal.
+    fn carrier(&self) -> Handle {
+        Handle::current()
+    }
+
+    /// Called every few milliseconds while a guest is running, which may be holding up others.
+    fn handle_tick(&self) {}
+
+    /// How long programs' tasks are waiting for a thread just now.
     fn backlog(&self) -> Duration {
         Duration::ZERO
     }
@@ -136,14 +144,20 @@ impl Computer {
         let pool = |name: &str, threads: usize, niceness: i32| {
             let mut builder = Builder::new_current_thread();
             builder.thread_name(name).max_blocking_threads(threads);
-            builder.on_thread_start(move || be_nice(niceness)).build()
+            builder.on_thread_start(move || {
+                be_nice(niceness);
+                if niceness > 0 && driftwood_protocol::knob!("IDLE", 0) == 1 {
+                    // SAFETY: the parameters outlive the call.
+                    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+                }
+            }).build()
         };
         Ok(Self {
             cores,
             crew: Crew::start(cores)?,
             // More threads than restores, so that a bystander's job never queues behind them.
             stalling: Box::leak(Box::new(pool("stalling", 4 * cores, 0)?)),
-            background: Box::leak(Box::new(pool("background", cores.div_ceil(2), 10)?)),
+            background: Box::leak(Box::new(pool("background", cores.div_ceil(driftwood_protocol::knob!("SHARE", 2) as usize), 10)?)),
             punctual: start_heart()?,
         })
     }
@@ -190,6 +204,17 @@ impl Machine for Computer {
 
     fn spawn_program(&self, task: BoxFuture<'static, ()>) {
         self.crew.spawn(task);
+    }
+
+    fn carrier(&self) -> Handle {
+        if driftwood_protocol::knob!("CARRIER", 1) == 0 {
+            return Handle::current();
+        }
+        self.crew.sockets().clone()
+    }
+
+    fn handle_tick(&self) {
+        self.crew.check();
     }
 
     fn backlog(&self) -> Duration {

@@ -7,6 +7,8 @@ use driftwood_runtime::Engine;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use crate::machine::Machine;
+
 const TICK: Duration = Duration::from_millis(2);
 /// Waking the ticker costs about as much as a tick, so it lingers between bursts of events.
 const IDLE_TICKS_MAX: u32 = 8;
@@ -31,7 +33,7 @@ impl Slicer {
         Slicing(self)
     }
 
-    pub async fn run(&self, engine: &Engine) {
+    pub async fn run(&self, engine: &Engine, machine: &dyn Machine) {
         let mut idle_ticks = 0;
         loop {
             if idle_ticks >= IDLE_TICKS_MAX {
@@ -39,6 +41,7 @@ impl Slicer {
             }
             sleep(TICK).await;
             engine.tick();
+            machine.handle_tick();
             let is_busy = self.begun.swap(false, SeqCst) || self.running.load(SeqCst) > 0;
             idle_ticks = if is_busy { 0 } else { idle_ticks + 1 };
         }

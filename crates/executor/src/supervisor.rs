@@ -242,6 +242,7 @@ impl Supervisor {
 
     fn connect(&mut self, contacts: BTreeMap<Boot, AnchorContact>) {
         let now = self.now();
+        let carrier = self.services.machine.carrier();
         self.connections.retain(|anchor, _| contacts.contains_key(anchor));
         for (anchor, AnchorContact { link_address, draining }) in contacts {
             let connection = self.connections.entry(anchor).or_insert_with(|| {
@@ -253,6 +254,7 @@ impl Supervisor {
                     directory: self.directory.clone(),
                 };
                 let news = self.services.news.clone();
+                let _carrier = carrier.enter();
                 let task = spawn(dialler.run(move |link| _ = news.send(News::Link(anchor, link))));
                 let (anchor, missed_for) = Default::default();
                 Connection { anchor, since: now, missed_for, _task: task }

@@ -11,6 +11,7 @@ pub mod sabotage;
 mod secret;
 mod spec;
 pub mod stream;
+pub mod trace;
 
 pub use id::*;
 pub use lineage::*;

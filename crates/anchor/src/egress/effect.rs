@@ -259,6 +259,7 @@ impl Effect<'_> {
         bytes: Option<&[u8]>,
         stream: &mut Stream,
     ) -> Result<Demand, Malformed> {
+        driftwood_protocol::trace::bytes("a_read", bytes.unwrap_or_default());
         match bytes {
             Some(bytes) => answer.push(bytes, |bytes| stream.write(bytes))?,
             None => answer.handle_close(|bytes| stream.write(bytes))?,

@@ -12,6 +12,7 @@
 
 mod loops;
 mod routine;
+mod switch;
 mod writer;
 
 use std::borrow::Cow;
@@ -28,7 +29,8 @@ const SIGNATURE: &str = "go:buildid";
 /// Returns a module that behaves like `wasm` and runs faster, if Go built it, and otherwise `wasm`.
 /// It validates nothing, so it belongs ahead of [`transform`](crate::transform).
 pub fn straighten_go(wasm: &[u8]) -> Cow<'_, [u8]> {
-    has_built(wasm).then(|| straighten(wasm)).flatten().map_or(Cow::Borrowed(wasm), Cow::Owned)
+    let faster = || straighten(switch::add(wasm).filter(|_| std::env::var("DW_SWITCH").is_ok()).as_deref().unwrap_or(wasm));
+    has_built(wasm).then(faster).flatten().map_or(Cow::Borrowed(wasm), Cow::Owned)
 }
 
 pub(crate) fn has_built(wasm: &[u8]) -> bool {

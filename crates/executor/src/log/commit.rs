@@ -102,7 +102,7 @@ impl<O> GroupCommit<O> {
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
         let batch = self.full.pop_front().or_else(|| self.is_due(now).then(|| self.close()))?;
         self.appended_at = now;
-        self.gap = GAP_MAX.min(GAP_PER_CHUNK * batch.chunks());
+        self.gap = Duration::from_micros(driftwood_protocol::knob!("GAP", 1500)).min(GAP_PER_CHUNK * batch.chunks());
         Some(batch)
     }
 
@@ -123,7 +123,7 @@ impl<O> GroupCommit<O> {
         match (self.urgent, in_flight) {
             _ if waited < self.gap => false,
             (true, 0) => true,
-            (true, _) => in_flight < IN_FLIGHT_MAX && waited >= SPACING,
+            (true, _) => in_flight < driftwood_protocol::knob!("FLIGHT", 4) && waited >= Duration::from_micros(driftwood_protocol::knob!("SPACING", 1000)),
             (false, 0) => waited >= if self.open.bytes() > 0 { UNHURRIED } else { REFRESH },
             (false, _) => false,
         }

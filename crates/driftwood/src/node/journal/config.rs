@@ -160,6 +160,7 @@ pub(super) fn apply(
 
     java.current_dir(dir).args(JAVA_OPTIONS).arg(format!("-Djava.io.tmpdir={SCRATCH}"));
     java.arg(format!("-XX:MaxDirectMemorySize={}m", args.cache_mib + OTHER_DIRECT_MIB));
+    java.args(std::env::var("DW_JAVA").unwrap_or_default().split(',').filter(|it| !it.is_empty()));
     java.args(["org.apache.bookkeeper.server.Main", "--conf", FILE]);
     Ok(())
 }
