@@ -23,6 +23,8 @@ def play(arguments):
     figures = {"events/s": report["events_per_s"], "cpu_us": report["cpu_us_per_event"]}
     figures |= {role: cost["cpu_us_per_event"] for role, cost in report["roles"].items()}
     figures |= {name: delay["event"][f"{name}_ms"] for name in ["p50", "p99", "p999"]}
+    if report["journal_bytes_per_event"] is not None:
+        figures["journal_bytes"] = report["journal_bytes_per_event"]
     waits = [kind for kind in ["first_token", "wake"] if delay[kind]["count"] > 0]
     return figures | {f"{kind}_p99": delay[kind]["p99_ms"] for kind in waits}
 

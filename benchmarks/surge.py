@@ -15,7 +15,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 DRIFTWOOD, LAB = ROOT / "target/release/driftwood", ROOT / "target/release/driftwood-lab"
-CALM_S, RECOVERY_S, SAMPLE_S = 10, 35, 4
+SCRATCH = ROOT / "target/lab"
+CALM_S, RECOVERY_S, SAMPLES = 10, 45, 20
+EVENTS_PER_PROGRAM_S = 200
 cluster_cores, lab_cores, steady_programs, surge_programs, surge_s = sys.argv[1:]
 
 
@@ -41,11 +43,6 @@ def finish(lab, report):
     return json.loads(report.read() or sys.exit(complaint))
 
 
-def vitals(name):
-    nodes = json.loads(driftwood("nodes", "--json").stdout)
-    return sum(node["vitals"][name] for node in nodes if node.get("vitals"))
-
-
 def resident_mb(role):
     pids = [node["pid"] for node in cluster["nodes"] if node["role"] == role]
     return sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids) // 256
@@ -59,22 +56,20 @@ def sample():
 
 
 def main():
-    steady = play("steady", steady_programs, CALM_S + int(surge_s) + RECOVERY_S)
-    before = vitals("journal_bytes")
+    steady_s = CALM_S + int(surge_s) + RECOVERY_S
+    steady = play("steady", steady_programs, steady_s)
     time.sleep(CALM_S)
-    journal_bytes_per_s = (vitals("journal_bytes") - before) / CALM_S
     samples = [sample()]
     surge = play("surge", surge_programs, surge_s)
     while steady[0].poll() is None:
         samples.append(sample())
-        time.sleep(SAMPLE_S)
+        time.sleep(steady_s / SAMPLES)
     steady, surge = finish(*steady), finish(*surge)
 
     timeline = {second["at_s"]: second for second in steady["timeline"]}
-    calm_events_per_s = sum(timeline[at_s]["count"] for at_s in range(CALM_S)) / CALM_S
-    print(f"journal bytes per event before the surge: {journal_bytes_per_s / calm_events_per_s:.0f}")
     began_s = surge["began_unix_s"] - steady["began_unix_s"]
-    print(f"surge from {began_s:.0f} s: {surge['events_per_s']:.0f} events/s delivered")
+    asked, delivered = int(surge_programs) * EVENTS_PER_PROGRAM_S, surge["events_per_s"]
+    print(f"surge from {began_s:.0f} s: {asked} events/s asked for, {delivered:.0f} delivered")
     print("second, steady p50 and p99 in ms, executors' and anchor's MB, a new start")
     for unix_s, *rest in samples:
         at_s = int(unix_s - steady["began_unix_s"]) - 1
@@ -83,7 +78,8 @@ def main():
     print(f"failovers: {len(steady['failovers'])}; passed: {steady['passed'] and surge['passed']}")
 
 
-with tempfile.TemporaryDirectory(dir=ROOT / "target") as directory:
+SCRATCH.mkdir(exist_ok=True)
+with tempfile.TemporaryDirectory(dir=SCRATCH) as directory:
     try:
         driftwood("up", "-d", "--replicated", "--executors", "2", "--racks", "2", "--anchors", "1")
         cluster = json.loads(Path(directory, "cluster.json").read_text())

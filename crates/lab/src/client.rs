@@ -132,6 +132,13 @@ impl Client {
         serde_json::from_str(&listing).context("cannot read the output of `ps`")
     }
 
+    /// What the executors have appended to their logs, in one copy, since each of them booted.
+    pub(crate) fn journal_bytes(&self) -> Result<u64> {
+        let nodes: Vec<serde_json::Value> = serde_json::from_str(&self.cli(&["nodes", "--json"])?)
+            .context("cannot read the output of `nodes`")?;
+        Ok(nodes.iter().filter_map(|node| node["vitals"]["journal_bytes"].as_u64()).sum())
+    }
+
     /// Looks one program up.
     pub fn program(&self, name: &str) -> Result<Program> {
         let program = self.ps()?.into_iter().find(|program| program.name == name);

@@ -29,6 +29,8 @@ pub struct Report {
     pub(crate) failovers: Vec<Failover>,
     /// Over all roles; unknown for a cluster on other machines.
     pub(crate) cpu_us_per_event: Option<f64>,
+    /// In one of the copies; unknown if there were faults.
+    pub(crate) journal_bytes_per_event: Option<f64>,
     pub(crate) roles: BTreeMap<String, Cost>,
     pub(crate) lab: Cost,
 }
@@ -133,6 +135,9 @@ impl Display for Report {
         self.write_stalls(f)?;
         self.write_failovers(f)?;
         self.write_costs(f)?;
+        if let Some(bytes) = self.journal_bytes_per_event {
+            writeln!(f, "\njournal bytes per event, in each copy: {bytes:.0}")?;
+        }
         writeln!(
             f,
             "\nchecked {} events, {} turns ({} failed), {} acks, {} pongs, \

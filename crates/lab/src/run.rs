@@ -79,6 +79,7 @@ struct Run<'a> {
 impl Run<'_> {
     fn play(&self, target: &'static str) -> Result<Report> {
         let witness = &self.load.witness;
+        let journal_before = self.journal_bytes();
         let began = Instant::now();
         let began_unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
         let end = began + Duration::from_secs_f64(witness.workload.duration_s);
@@ -89,7 +90,9 @@ impl Run<'_> {
             scope.spawn(|| self.watch_sleepers(end));
             (self.measure(end), faults.join().expect("a fault panicked"))
         });
-        let (mut roles, played) = (roles?, played?);
+        let ((mut roles, journal_after), played) = (roles?, played?);
+        let journal_bytes =
+            journal_after.zip(journal_before).and_then(|(to, from)| to.checked_sub(from));
         self.load.wind_down()?;
 
         let lab = roles.remove(LAB).unwrap_or_default();
@@ -105,6 +108,8 @@ impl Run<'_> {
             passed,
             violations,
             checked: self.load.counts(),
+            journal_bytes_per_event: journal_bytes
+                .map(|bytes| bytes as f64 / timing.events.max(1) as f64),
             timing,
             faults,
             failovers: self.failovers(began_unix_s),
@@ -137,8 +142,15 @@ impl Run<'_> {
         Ok(played.into_iter().flatten().collect())
     }
 
-    /// Samples until `end`, then stops the clock.
-    fn measure(&self, end: Instant) -> Result<BTreeMap<String, Cost>> {
+    /// Unknown if there are faults, since an executor's count ends with its boot.
+    fn journal_bytes(&self) -> Option<u64> {
+        let workload = &self.load.witness.workload;
+        let is_calm = workload.faults.iter().all(|fault| fault.at_s >= workload.duration_s);
+        self.client.filter(|_| is_calm)?.journal_bytes().ok()
+    }
+
+    /// Samples until `end`, then stops the clock. Also returns the journal's size by then.
+    fn measure(&self, end: Instant) -> Result<(BTreeMap<String, Cost>, Option<u64>)> {
         let mut usage = Usage::begin(&self.processes()?);
         let mut has_warned = false;
         while Instant::now() < end {
@@ -152,9 +164,10 @@ impl Run<'_> {
         let (meter, now) = (&self.load.witness.meter, Instant::now());
         meter.lock().handle_end(now);
         let events = meter.lock().timing(now).events;
+        let journal_bytes = self.journal_bytes();
         // Reading memory maps stalls a process, so events that were due get to arrive first.
         wait::sleep_until(now + SAMPLE_EVERY)?;
-        Ok(usage.finish(&self.processes()?, events))
+        Ok((usage.finish(&self.processes()?, events), journal_bytes))
     }
 
     fn processes(&self) -> Result<Processes> {
