@@ -125,7 +125,7 @@ public final class ZeroedJournal implements FileChannelProvider {
                 if (isNew) {
                     replace(file.toPath(), bytes);
                 }
-                opened = new RandomAccessFile(file, Boolean.getBoolean("dsync") ? "rwd" : "rw");
+                opened = new RandomAccessFile(file, "rw");
             }
             return opened.getChannel();
         }

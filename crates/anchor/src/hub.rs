@@ -12,13 +12,13 @@ use driftwood_protocol::control::AnchorSettings;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
-use crate::crew::Crew;
 use crate::egress::{Setbacks, Upstreams};
+use crate::scheduler::Scheduler;
 use crate::switchboard::{Slot, Stream, Switchboard};
 
 pub struct Hub {
     pub boot: Boot,
-    pub crew: Arc<Crew>,
+    pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
     pub setbacks: Setbacks,
     /// The controller's last word, which holds while it is down.
@@ -29,10 +29,10 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub fn new(boot: Boot, crew: Arc<Crew>, upstreams: Upstreams) -> Arc<Self> {
+    pub fn new(boot: Boot, scheduler: Arc<Scheduler>, upstreams: Upstreams) -> Arc<Self> {
         Arc::new(Self {
             boot,
-            crew,
+            scheduler,
             upstreams,
             setbacks: Setbacks::default(),
             settings: Mutex::default(),

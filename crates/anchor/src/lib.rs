@@ -8,13 +8,12 @@
 //!
 //! The `switchboard` decides who may speak for a program and what must be said again. A `session`
 //! decides what a peer's bytes mean. Neither does I/O: one task per socket moves their bytes, run by
-//! the `crew`, and every socket comes from a [`Network`](driftwood_net::Network) that a simulation
+//! the `scheduler`, and every socket comes from a [`Network`](driftwood_net::Network) that a simulation
 //! can replace.
 //!
 //! This crate must not know about WebAssembly, journals or where programs run. It keeps nothing on
 //! disk: a restarted anchor is a stranger, and its streams are gone.
 
-mod crew;
 mod egress;
 mod http;
 mod hub;
@@ -25,13 +24,14 @@ mod node;
 mod outside;
 mod relay;
 mod reserved;
+mod scheduler;
 mod session;
 mod switchboard;
 mod trust;
 
-pub use crew::paced_runtime;
 pub use monitor::{Monitor, Reading};
 pub use node::{Anchor, Config, Error, Membership};
 pub use outside::OutsideTcp;
 pub use reserved::{Avoiding, Reserved};
+pub use scheduler::paced_runtime;
 pub use trust::Trust;

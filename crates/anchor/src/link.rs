@@ -11,9 +11,9 @@ use driftwood_protocol::link::{KEEPALIVE, ToAnchor, VERSION};
 use driftwood_tls::Role;
 use tokio::time::sleep;
 
-use crate::crew::give_way;
 use crate::egress;
 use crate::hub::{Hub, Port};
+use crate::scheduler::give_way;
 use crate::switchboard::LinkId;
 
 /// How many keep-alive periods may pass in silence. Counting them, rather than reading the clock,
@@ -44,7 +44,7 @@ async fn greet(hub: Arc<Hub>, link: LinkId, socket: Socket) {
         tracing::warn!(%executor, "refusing link version {version}: this anchor speaks {VERSION}");
     } else if anchor == hub.boot && hub.switchboard().open_link(link, executor) {
         let carrier = hub.clone();
-        hub.crew.spawn(async move {
+        hub.scheduler.spawn(async move {
             let error = carry(&carrier, link, inbound, outbound).await;
             tracing::info!(%executor, %error, "a link closed");
             carrier.switchboard().close_link(link);
@@ -72,9 +72,6 @@ async fn hear(
         let mut next = Some(inbound.recv::<ToAnchor>().await?);
         heard.store(true, Ordering::Relaxed);
         while let Some(message) = next {
-            if let ToAnchor::Frame(_, _, frame) = &message {
-                driftwood_protocol::trace::frame("a_heard", frame);
-            }
             let dial = hub.switchboard().handle_message(link, message);
             if let Some(dial) = dial {
                 egress::open(Port::new(hub.clone(), dial.slot), dial.opening);

@@ -17,9 +17,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
-use crate::crew::Crew;
 use crate::egress::Upstreams;
 use crate::hub::Hub;
+use crate::scheduler::Scheduler;
 use crate::switchboard::Phase;
 use crate::{Avoiding, Monitor, Trust, ingress, link};
 
@@ -102,10 +102,11 @@ impl Anchor {
         let (links, link_address) =
             listen(&*config.cluster, &config.link_listen, advertise).await?;
 
-        let crew = Crew::new();
-        let hub = Hub::new(config.boot, crew.clone(), Upstreams::new(config.outside, config.trust));
+        let scheduler = Scheduler::new();
+        let hub =
+            Hub::new(config.boot, scheduler.clone(), Upstreams::new(config.outside, config.trust));
         let mut tasks = JoinSet::new();
-        tasks.spawn(crew.be_foreman());
+        tasks.spawn(scheduler.be_foreman());
         tasks.spawn(ingress::listen(hub.clone(), users));
         tasks.spawn(link::listen(hub.clone(), links));
         tracing::info!(boot = %config.boot, url, link_address, "listening");
@@ -123,7 +124,7 @@ impl Anchor {
     /// Lets it spread over this many cores when one is not enough. Otherwise it starts no thread,
     /// and on a single-threaded runtime it is deterministic.
     pub fn spread_over(&self, cores: NonZeroUsize) -> Result<(), Error> {
-        self.hub.crew.hire_helpers(cores.get() - 1).map_err(Error::Thread)
+        self.hub.scheduler.hire_helpers(cores.get() - 1).map_err(Error::Thread)
     }
 
     /// Has it pass on to `outside` the ports that the controller says are the cluster's own.
@@ -258,7 +259,7 @@ impl Anchor {
 
 impl Drop for Anchor {
     fn drop(&mut self) {
-        self.hub.crew.dismiss();
+        self.hub.scheduler.dismiss();
     }
 }
 

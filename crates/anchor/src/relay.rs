@@ -100,7 +100,6 @@ impl Relay {
     fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut writer = Pin::new(&mut *self.socket.writer);
         while !self.session.outbox().is_empty() {
-            driftwood_protocol::trace::bytes("a_write", self.session.outbox());
             match ready!(writer.as_mut().poll_write(cx, self.session.outbox()))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 count => self.session.handle_written(count),

@@ -35,6 +35,11 @@ pub fn java() -> anyhow::Result<Command> {
     Ok(java)
 }
 
+/// Whether that class path has our addition to BookKeeper, from `deps/bookie`.
+pub fn has_zeroed_journal() -> bool {
+    find("jars/.complete").is_ok_and(|mark| mark.with_file_name("driftwood-bookie.jar").exists())
+}
+
 /// The `ssl.` settings that ZooKeeper's server and its Java client share.
 pub fn zookeeper_tls(tls: &Credentials) -> [(&'static str, String); 7] {
     [

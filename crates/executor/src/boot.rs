@@ -89,7 +89,10 @@ pub async fn run(
     let (orders, _uplink) = connect(executor, boot, &services, &vitals, outgoing);
 
     let writing = services.clone();
-    let writing = executor.machine.carrier().spawn(async move { writing.log.write(writer, &writing.meters).await });
+    let writing = executor
+        .machine
+        .carrier()
+        .spawn(async move { writing.log.write(writer, &writing.meters).await });
     let supervisor = Supervisor::new(boot, services.clone(), executor.network.clone());
     tokio::select! {
         biased;

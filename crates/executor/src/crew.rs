@@ -16,6 +16,13 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
+/// How often those at work look at the sockets, which takes two system calls.
+const GLANCE_EVERY: Duration = Duration::from_micros(50);
+/// How long a task or a socket may wait before another thread is worth waking.
+const PATIENCE: Duration = Duration::from_micros(400);
+/// About as many events as one thread handles in that time.
+const TASKS_PER_THREAD: usize = 8;
+
 pub struct Crew {
     rota: Mutex<Rota<Runnable>>,
     /// One for each thread.
@@ -64,6 +71,12 @@ impl Crew {
     pub fn check(&self) {
         let call = self.rota.lock().call(Instant::now());
         self.ring(call);
+    }
+
+    /// Whether some core has nothing to do for programs just now.
+    pub fn has_slack(&self) -> bool {
+        let rota = self.rota.lock();
+        rota.is_watching || !rota.resting.is_empty()
     }
 
     /// How long the task that is next has waited.
@@ -129,8 +142,9 @@ struct Rota<T> {
     threads: usize,
     /// The last has the warmest caches.
     resting: Vec<usize>,
-    /// The thread that has the sockets, and whether it stays with them until it is called.
+    /// The thread that has the sockets.
     lookout: Option<usize>,
+    /// Whether it stays with them until it is called.
     is_watching: bool,
     looked_at: Instant,
     /// Until this thread arrives, it is too early to tell whether another is needed.
@@ -166,15 +180,13 @@ impl<T> Rota<T> {
         if self.lookout.take_if(|lookout| *lookout == thread).is_some() {
             (self.is_watching, self.looked_at) = (false, now);
         }
-        if self.lookout.is_none() && (self.queue.is_empty() || now - self.looked_at > Duration::from_micros(driftwood_protocol::knob!("GLANCE", 100))) {
+        let is_time_to_look = self.queue.is_empty() || now - self.looked_at > GLANCE_EVERY;
+        if self.lookout.is_none() && is_time_to_look {
             (self.lookout, self.is_watching) = (Some(thread), self.queue.is_empty());
             return Some(if self.is_watching { Duty::Watch } else { Duty::Glance });
         }
         let Some((_, task)) = self.queue.pop_front() else {
             self.resting.push(thread);
-            if driftwood_protocol::knob!("LOWEST", 0) == 1 {
-                self.resting.sort_by(|a, b| b.cmp(a));
-            }
             return None;
         };
         Some(Duty::Run(task, self.call(now)))
@@ -185,15 +197,90 @@ impl<T> Rota<T> {
     }
 
     fn call(&mut self, now: Instant) -> Option<Call> {
-        let patience = Duration::from_micros(driftwood_protocol::knob!("PATIENCE", 400));
         let working = self.threads - self.resting.len();
-        let is_crowded = self.queue.len() > working * driftwood_protocol::knob!("TASKS", 8) as usize;
-        let is_slow = self.waited(now).min(now - self.arrived_at) > patience;
-        let is_blind = self.lookout.is_none() && now - self.looked_at > patience;
+        let is_crowded = self.queue.len() > working * TASKS_PER_THREAD;
+        let is_slow = self.waited(now).min(now - self.arrived_at) > PATIENCE;
+        let is_blind = self.lookout.is_none() && now - self.looked_at > PATIENCE;
         if self.called.is_some() || !(is_crowded || is_slow || is_blind) {
             return None;
         }
         self.called = self.resting.pop();
         self.called.map(Call::Resting)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    /// Thread 0 is at work, since `now`, and the other two rest.
+    fn one_at_work(now: Instant) -> Rota<()> {
+        let mut rota = Rota::new(3, now);
+        assert_eq!([0, 1, 2].map(|thread| rota.take(thread, now)), [Some(Duty::Watch), None, None]);
+        assert_eq!(rota.push((), now), Some(Call::Lookout));
+        assert_eq!(rota.take(0, now), Some(Duty::Run((), None)));
+        rota
+    }
+
+    #[test]
+    fn one_thread_serves_a_short_queue_and_a_long_one_gets_help() {
+        let now = Instant::now();
+        let mut rota = one_at_work(now);
+        assert!((0..TASKS_PER_THREAD).all(|_| rota.push((), now).is_none()));
+        assert_eq!(rota.push((), now), Some(Call::Resting(2)));
+        assert!((0..100).all(|_| rota.push((), now).is_none()));
+        assert_eq!(rota.take(2, now), Some(Duty::Run((), Some(Call::Resting(1)))));
+    }
+
+    #[test]
+    fn the_sockets_get_a_glance_however_long_the_queue() {
+        let now = Instant::now();
+        let mut rota = one_at_work(now);
+        (0..100).for_each(|_| _ = rota.push((), now));
+        let later = now + GLANCE_EVERY * 2;
+        assert_eq!(rota.take(0, later), Some(Duty::Glance));
+        assert!(matches!(rota.take(2, later), Some(Duty::Run(..))));
+        assert!(matches!(rota.take(0, later), Some(Duty::Run(..))));
+    }
+
+    #[test]
+    fn a_long_task_does_not_leave_the_sockets_unwatched() {
+        let now = Instant::now();
+        let (mut rota, later) = (one_at_work(now), now + PATIENCE * 2);
+        assert_eq!(rota.call(later), Some(Call::Resting(2)));
+        assert_eq!(rota.take(2, later), Some(Duty::Watch));
+        assert_eq!(rota.call(later + PATIENCE * 2), None);
+        assert_eq!(rota.take(0, later), None);
+    }
+
+    #[test]
+    fn a_short_queue_of_slow_tasks_gets_help() {
+        let now = Instant::now();
+        let (mut rota, later) = (one_at_work(now), now + PATIENCE * 2);
+        assert!((0..2).all(|_| rota.push((), now).is_none()));
+        assert_eq!(rota.take(0, later), Some(Duty::Glance));
+        assert_eq!(rota.take(0, later), Some(Duty::Run((), Some(Call::Resting(2)))));
+    }
+
+    #[tokio::test]
+    async fn a_socket_is_served_while_the_only_thread_never_runs_out_of_work() {
+        let crew = Crew::start(1).unwrap();
+        let (done, mut is_done) = oneshot::channel::<()>();
+        crew.spawn(async move {
+            while is_done.try_recv().is_err() {
+                yield_now().await;
+            }
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let heard =
+            crew.sockets().spawn(async move { TcpStream::connect(address).await?.read_u8().await });
+        listener.accept().await.unwrap().0.write_u8(7).await.unwrap();
+        assert_eq!(heard.await.unwrap().unwrap(), 7);
+        done.send(()).unwrap();
     }
 }

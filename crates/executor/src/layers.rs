@@ -139,7 +139,7 @@ impl Services {
             return Ok(objects.remove(0));
         }
         let merge = move || driftwood_image::merge(&objects);
-        Ok(self.machine.offload(Urgency::Background, merge).await?)
+        Ok(self.machine.offload(Urgency::Idle, merge).await?)
     }
 }
 

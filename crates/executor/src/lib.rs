@@ -125,7 +125,8 @@ impl Executor {
             let boot = Boot(self.machine.random());
             // A writer's tasks and connections stay on the runtime that created it.
             let journal = self.journal.clone();
-            let created = self.machine.carrier().spawn(async move { journal.create(boot).await }.in_current_span());
+            let create = async move { journal.create(boot).await }.in_current_span();
+            let created = self.machine.carrier().spawn(create);
             match AbortOnDropHandle::new(created).await.expect("creating a log does not panic") {
                 Ok(writer) => return (boot, writer),
                 Err(error) => tracing::warn!(%error, "cannot create a log yet"),

@@ -118,7 +118,6 @@ impl Dialler {
         let anchor = self.anchor;
         let (program, mail) = match message {
             FromAnchor::Frame(program, serial, frame) => {
-                driftwood_protocol::trace::frame("e_read", &frame);
                 (program, Mail::Frame(StreamId { anchor, serial }, frame))
             }
             FromAnchor::Attached { program, epoch, seen } => {

@@ -21,6 +21,8 @@ pub enum Urgency {
     Stalling,
     /// It should use only what streaming programs leave.
     Background,
+    /// Nothing waits for it, so it may stand still while every core is wanted.
+    Idle,
 }
 
 /// The wall clock, entropy, memory and threads.
@@ -133,6 +135,7 @@ pub struct Computer {
     crew: Arc<Crew>,
     stalling: &'static Runtime,
     background: &'static Runtime,
+    idle: &'static Runtime,
     punctual: Handle,
 }
 
@@ -141,23 +144,18 @@ impl Computer {
     /// executor will use, before any connection is made.
     pub fn new() -> io::Result<Self> {
         let cores = std::thread::available_parallelism()?.get();
-        let pool = |name: &str, threads: usize, niceness: i32| {
+        let pool = |name: &str, threads: usize, set_priority: fn()| {
             let mut builder = Builder::new_current_thread();
-            builder.thread_name(name).max_blocking_threads(threads);
-            builder.on_thread_start(move || {
-                be_nice(niceness);
-                if niceness > 0 && driftwood_protocol::knob!("IDLE", 0) == 1 {
-                    // SAFETY: the parameters outlive the call.
-                    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-                }
-            }).build()
+            builder.thread_name(name).max_blocking_threads(threads).on_thread_start(set_priority);
+            builder.build().map(|pool| &*Box::leak(Box::new(pool)))
         };
         Ok(Self {
             cores,
             crew: Crew::start(cores)?,
             // More threads than restores, so that a bystander's job never queues behind them.
-            stalling: Box::leak(Box::new(pool("stalling", 4 * cores, 0)?)),
-            background: Box::leak(Box::new(pool("background", cores.div_ceil(driftwood_protocol::knob!("SHARE", 2) as usize), 10)?)),
+            stalling: pool("stalling", 4 * cores, || be_nice(0))?,
+            background: pool("background", cores.div_ceil(2), || be_nice(10))?,
+            idle: pool("idle", cores.div_ceil(2), be_idle)?,
             punctual: start_heart()?,
         })
     }
@@ -194,7 +192,9 @@ impl Machine for Computer {
     fn compute(&self, urgency: Urgency, job: Box<dyn FnOnce() + Send>) {
         match urgency {
             Urgency::Stalling => self.stalling.spawn_blocking(job),
-            Urgency::Background => self.background.spawn_blocking(job),
+            Urgency::Idle if self.crew.has_slack() => self.idle.spawn_blocking(job),
+            // An overloaded executor must still take checkpoints.
+            Urgency::Background | Urgency::Idle => self.background.spawn_blocking(job),
         };
     }
 
@@ -207,9 +207,6 @@ impl Machine for Computer {
     }
 
     fn carrier(&self) -> Handle {
-        if driftwood_protocol::knob!("CARRIER", 1) == 0 {
-            return Handle::current();
-        }
         self.crew.sockets().clone()
     }
 
@@ -255,6 +252,16 @@ fn be_nice(niceness: i32) {
         // SAFETY: the call touches no memory. If it fails, the thread merely keeps its priority.
         unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
     }
+}
+
+/// Lets this thread have only cores that nobody wants. A nice thread's core looks taken, so the
+/// threads that carry events would queue for the others.
+fn be_idle() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: zeros are valid parameters. If the call fails, the thread merely keeps its priority.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed())
+    };
 }
 
 #[cfg(all(test, target_os = "linux"))]

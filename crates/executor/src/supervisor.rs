@@ -254,8 +254,8 @@ impl Supervisor {
                     directory: self.directory.clone(),
                 };
                 let news = self.services.news.clone();
-                let _carrier = carrier.enter();
-                let task = spawn(dialler.run(move |link| _ = news.send(News::Link(anchor, link))));
+                let run = dialler.run(move |link| _ = news.send(News::Link(anchor, link)));
+                let task = AbortOnDropHandle::new(carrier.spawn(run));
                 let (anchor, missed_for) = Default::default();
                 Connection { anchor, since: now, missed_for, _task: task }
             });

@@ -169,7 +169,6 @@ impl User {
             Message::Ping(_) => return Ok(false),
             message => message.into_data(),
         };
-        driftwood_protocol::trace::bytes_at("got", &data, now);
         self.record(Entry::Got { text: &String::from_utf8_lossy(&data) });
         let reply = serde_json::from_slice::<Reply>(&data);
         self.witness.judge(self.harness, |history| match &reply {

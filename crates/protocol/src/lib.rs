@@ -11,7 +11,6 @@ pub mod sabotage;
 mod secret;
 mod spec;
 pub mod stream;
-pub mod trace;
 
 pub use id::*;
 pub use lineage::*;

@@ -65,15 +65,6 @@ impl Engine {
             // Backtraces name functions without these, and the artifact is much smaller.
             .generate_address_map(false)
             .native_unwind_info(false);
-        if std::env::var("DW_NOEPOCH").is_ok() {
-            config.epoch_interruption(false);
-        }
-        if std::env::var("DW_EAGER").is_ok() {
-            config.table_lazy_init(false);
-        }
-        if std::env::var("DW_INLINE").is_ok() {
-            config.compiler_inlining(wasmtime::Inlining::Yes);
-        }
         let engine = wasmtime::Engine::new(&config).expect("these settings suit any 64-bit host");
         let mut linker = Linker::new(&engine);
         driftwood_continuation::add_to_linker(&mut linker).expect("each import is defined once");

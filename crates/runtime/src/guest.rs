@@ -111,13 +111,6 @@ impl Guest {
         memory_limit: u64,
     ) -> Result<Self, Fault> {
         let mut vm = Vm::new(code, machine, memory_limit)?;
-        if std::env::var("DW_HUGE").is_ok() {
-            unsafe extern "C" {
-                fn madvise(at: *mut u8, bytes: usize, advice: i32) -> i32;
-            }
-            // SAFETY: advice changes no contents.
-            unsafe { madvise(vm.memory.data_ptr(&vm.store), RESERVED_BYTES, 14) };
-        }
         // SAFETY: the engine reserves this much for each memory, privately, and never moves or
         // discards any of it. The tracker is dropped before the store.
         let tracker = unsafe {

@@ -21,10 +21,10 @@ use tokio::time::{sleep, timeout};
 use super::answer::Answer;
 use super::request::Draft;
 use super::upstreams;
-use crate::crew::give_way;
 use crate::http::{Malformed, Notice, StatusCode};
 use crate::hub::Port;
 use crate::outside;
+use crate::scheduler::give_way;
 use crate::switchboard::{Demand, Output, Stream};
 
 /// The program gives up after as many, but could not say what went wrong.
@@ -259,7 +259,6 @@ impl Effect<'_> {
         bytes: Option<&[u8]>,
         stream: &mut Stream,
     ) -> Result<Demand, Malformed> {
-        driftwood_protocol::trace::bytes("a_read", bytes.unwrap_or_default());
         match bytes {
             Some(bytes) => answer.push(bytes, |bytes| stream.write(bytes))?,
             None => answer.handle_close(|bytes| stream.write(bytes))?,

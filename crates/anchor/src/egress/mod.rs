@@ -20,10 +20,10 @@ pub fn open(port: Port, opening: Opening) {
     let hub = port.hub.clone();
     match opening {
         Opening::Raw(rule) if !rule.to.scheme.carries_effects() => {
-            hub.crew.spawn(raw(port, rule.to))
+            hub.scheduler.spawn(raw(port, rule.to))
         }
         Opening::Effect { rule, key } if rule.to.scheme.carries_effects() => {
-            hub.crew.spawn(effect::perform(port, rule, key));
+            hub.scheduler.spawn(effect::perform(port, rule, key));
         }
         _ => port.with(|stream| stream.cut(Failure::Unreachable)),
     }

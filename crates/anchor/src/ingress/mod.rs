@@ -42,7 +42,7 @@ async fn greet(hub: Arc<Hub>, mut socket: Socket) -> io::Result<()> {
         Err(problem) => Err(problem.into()),
     };
     match admitted {
-        Ok((port, session)) => hub.crew.spawn(relay::run(port, socket, session)),
+        Ok((port, session)) => hub.scheduler.spawn(relay::run(port, socket, session)),
         Err(notice) => {
             socket.writer.write_all(&notice.to_user()).await?;
             timeout(PARTING_TIMEOUT, outside::part(socket)).await??;

@@ -80,7 +80,7 @@ impl Pacing {
     }
 
     fn overdue_at(&self) -> Option<Instant> {
-        self.unconfirmed.front().map(|&sent| sent + Duration::from_micros(driftwood_protocol::knob!("OVERDUE", 3000)))
+        self.unconfirmed.front().map(|&sent| sent + OVERDUE)
     }
 }
 

@@ -9,6 +9,8 @@
 //! This leans on Go's calling convention: a function is entered at its start, after a call, or at
 //! a call that takes nothing from registers (which is how a recovered panic comes back). Entering
 //! it anywhere else traps. A function that does not have the compiler's exact form is left alone.
+//!
+//! Indirect calls are given a [`switch`] as well.
 
 mod loops;
 mod routine;
@@ -29,7 +31,7 @@ const SIGNATURE: &str = "go:buildid";
 /// Returns a module that behaves like `wasm` and runs faster, if Go built it, and otherwise `wasm`.
 /// It validates nothing, so it belongs ahead of [`transform`](crate::transform).
 pub fn straighten_go(wasm: &[u8]) -> Cow<'_, [u8]> {
-    let faster = || straighten(switch::add(wasm).filter(|_| std::env::var("DW_SWITCH").is_ok()).as_deref().unwrap_or(wasm));
+    let faster = || straighten(switch::add(wasm).as_deref().unwrap_or(wasm));
     has_built(wasm).then(faster).flatten().map_or(Cow::Borrowed(wasm), Cow::Owned)
 }
 

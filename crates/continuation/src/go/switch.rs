@@ -8,8 +8,8 @@
 use rayon::prelude::*;
 use wasm_encoder::{BlockType, Encode, Function, InstructionSink, Module, RawSection, SectionId};
 use wasmparser::{
-    BinaryReader, ElementItems, ElementKind, ElementSectionReader, FunctionBody, Operator as Op,
-    Parser, Payload, TypeRef,
+    BinaryReader, ElementItems, ElementKind, ElementSectionReader, FuncType, FunctionBody,
+    Operator as Op, Parser, Payload, TypeRef, ValType,
 };
 
 /// Every Go function has the first type: it is told where to enter, and says whether it unwound.
@@ -24,7 +24,13 @@ pub(super) fn add(wasm: &[u8]) -> Option<Vec<u8>> {
     let mut table = None;
     for payload in &payloads {
         match payload {
-            Payload::TypeSection(types) => type_count = types.count(),
+            Payload::TypeSection(types) => {
+                let first = types.clone().into_iter_err_on_gc_types().next()?.ok()?;
+                if first != FuncType::new([ValType::I32], [ValType::I32]) {
+                    return None;
+                }
+                type_count = types.count();
+            }
             Payload::ImportSection(imports) => {
                 for import in imports.clone().into_imports() {
                     let TypeRef::Func(ty) = import.ok()?.ty else { return None };
@@ -69,9 +75,12 @@ struct Table {
 
 impl Table {
     fn read(segments: &ElementSectionReader) -> Option<Self> {
-        let segment = segments.clone().into_iter().next().filter(|_| segments.count() == 1)?.ok()?;
-        let (ElementKind::Active { table_index: None | Some(0), offset_expr }, ElementItems::Functions(functions)) =
-            (segment.kind, segment.items)
+        let segment =
+            segments.clone().into_iter().next().filter(|_| segments.count() == 1)?.ok()?;
+        let (
+            ElementKind::Active { table_index: None | Some(0), offset_expr },
+            ElementItems::Functions(functions),
+        ) = (segment.kind, segment.items)
         else {
             return None;
         };

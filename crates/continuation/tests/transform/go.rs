@@ -114,12 +114,43 @@ fn a_module_that_go_did_not_build_is_left_alone() {
 fn damaged_modules_do_not_panic() {
     let mut random = StdRng::seed_from_u64(0);
     let segments: Vec<_> = (0..8).map(|n| random_segment(&mut random, n, 8)).collect();
-    let wasm = module(&function(&segments));
-    for _ in 0..20_000 {
+    for wasm in [module(&function(&segments)), indirect_caller("")].iter().cycle().take(30_000) {
         let mut damaged = wasm.clone();
         for _ in 0..2 {
             damaged[random.random_range(0..wasm.len())] = random.random_range(0..0x25);
         }
         straighten_go(&damaged);
+    }
+}
+
+/// Slot 10 is empty, 11 and 13 hold Go functions, and 12 holds one of another type.
+fn indirect_caller(first: &str) -> Vec<u8> {
+    let text = format!(
+        r#"(module {SIGNATURE}
+          (type $go (func (param i32) (result i32)))
+          (table 15 funcref)
+          (elem (i32.const 11) $double $other $negate)
+          (func $double (type $go) (i32.mul (local.get 0) (i32.const 2)))
+          (func $negate (type $go) (i32.sub (i32.const 0) (local.get 0)))
+          (func $other)
+          (func (export "enter") (type $go)
+            {first} (call_indirect (type $go) (i32.const 21) (local.get 0))))"#
+    );
+    wat::parse_str(text).unwrap()
+}
+
+#[test]
+fn an_indirect_call_reaches_the_same_function_or_the_same_trap() {
+    let changes_table = "(table.set (i32.const 11) (ref.func $negate))";
+    for (first, added_functions) in [("", 1), (changes_table, 0)] {
+        let wasm = indirect_caller(first);
+        let straightened = straighten_go(&wasm);
+        let functions = |wasm| wasmparser::validate(wasm).unwrap().as_ref().function_count();
+        assert_eq!(functions(&straightened), functions(&wasm) + added_functions);
+        for slot in [-1, 0, 10, 11, 12, 13, 14, 15] {
+            let outcome =
+                |wasm| enter(wasm, slot).map_err(|error| error.downcast::<Trap>().unwrap());
+            assert_eq!(outcome(&straightened), outcome(&wasm), "slot {slot}");
+        }
     }
 }

@@ -50,8 +50,8 @@ pub struct Args {
     /// The most cores to use. All but one rest until that one falls behind
     #[arg(long, env = "DRIFTWOOD_ANCHOR_THREADS", default_value = "8")]
     threads: NonZeroUsize,
-    /// How long events may gather under load, to share a wake-up. 0 trades CPU for delay
-    #[arg(long, env = "DRIFTWOOD_ANCHOR_PACE_US", default_value_t = 250)]
+    /// How long events may gather under load, to share a wake-up. It adds about twice as much delay
+    #[arg(long, env = "DRIFTWOOD_ANCHOR_PACE_US", default_value_t = 0)]
     pace_us: u64,
 }
 

@@ -70,7 +70,7 @@ impl Args {
 /// Runs a node's tasks on all cores. Nodes have no clean shutdown: being killed is the one way to
 /// stop, so it is the way that gets tested.
 pub fn serve(node: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().worker_threads(driftwood_protocol::knob!("TOKIO", std::thread::available_parallelism().unwrap().get() as u64) as usize).build()?;
+    let runtime = tokio::runtime::Runtime::new()?;
     let outcome = runtime.block_on(node);
     // A task stuck on a dead disk must not keep a failed node from exiting.
     runtime.shutdown_background();

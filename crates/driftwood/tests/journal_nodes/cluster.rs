@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::Arc;
@@ -116,6 +117,14 @@ impl Cluster {
     pub fn stored_bytes(&self, node: Node) -> u64 {
         let files = fs::read_dir(self.path(node, "disk").join("ledgers/current")).unwrap();
         files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
+    }
+
+    /// How much of the disk each of a bookie's write-ahead logs takes.
+    pub fn log_blocks_bytes(&self, node: Node) -> Vec<u64> {
+        let files =
+            fs::read_dir(self.path(node, "disk").join("journal/current")).unwrap().flatten();
+        let logs = files.filter(|file| file.path().extension().is_some_and(|it| it == "txn"));
+        logs.map(|log| log.metadata().unwrap().blocks() * 512).collect()
     }
 
     fn spawn(&mut self, node: Node) {

@@ -240,3 +240,16 @@ async fn appends_outlive_zookeeper_and_logs_outlive_the_death_of_every_node() {
     commit(&mut survivor, 110..120).await;
     assert_holds(&journal, LOG, 0..120).await;
 }
+
+#[tokio::test]
+async fn bookies_write_into_logs_without_holes_and_replay_them_after_a_crash() {
+    let mut cluster = Cluster::new().await;
+    confirm(&mut full_ledger(&cluster).await, 0..100).await;
+    assert!(
+        matches!(cluster.log_blocks_bytes(A)[..], [bytes] if bytes >= 32 << 20),
+        "run `make deps`"
+    );
+    cluster.kill(&[A, B, C]);
+    cluster.start(&[A, B, C]).await;
+    assert_eq!(cluster.client(&[]).recover(LEDGER).await, Ok(100));
+}

@@ -189,7 +189,7 @@ impl Keeper {
         let from = services.log.next();
         self.errand = Some(self.spawn(async move {
             let encode = move || snapshot.encode();
-            let object = services.machine.offload(Urgency::Background, encode).await;
+            let object = services.machine.offload(Urgency::Idle, encode).await;
             services.log.sync().await;
             let layer = Layer { epoch, serial, bytes: object.len() as u64 };
             Done::Drafted(Draft { label: Label { layer, chunks, from }, object })

@@ -208,7 +208,6 @@ impl<'a> Live<'a> {
                     }
                     _ => {}
                 }
-                driftwood_protocol::trace::frame("e_turn", &frame);
                 match &mut self.absorption {
                     Some(absorption) => absorption.withheld.push((stream, frame)),
                     None => self.deliver(Input::Frame(stream, frame)),
@@ -350,7 +349,6 @@ impl<'a> Live<'a> {
         let frames = std::iter::from_fn(|| self.guest.poll_output());
         let outputs = frames.filter_map(|(stream, frame)| {
             let link = self.attachments.link(stream.anchor)?.clone();
-            driftwood_protocol::trace::frame("e_submit", &frame);
             Some(Output::Anchor(link, ToAnchor::Frame(id.program, stream.serial, frame)))
         });
         let outputs: Vec<_> = outputs.collect();

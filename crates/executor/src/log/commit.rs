@@ -19,7 +19,7 @@ const SPACING: Duration = Duration::from_millis(1);
 /// The more chunks an entry held, the longer the next may gather. Above one chunk in this time
 /// the gap grows to its limit, and below that it shrinks to nothing.
 const GAP_PER_CHUNK: Duration = Duration::from_micros(100);
-const GAP_MAX: Duration = Duration::from_micros(1500);
+const GAP_MAX: Duration = Duration::from_millis(1);
 /// Records that no output waits for are in no hurry. Polling this often is enough when idle.
 const UNHURRIED: Duration = Duration::from_millis(50);
 /// An idle log still gets entries. They date a failure, and they are how a zombie learns of its seal.
@@ -102,7 +102,7 @@ impl<O> GroupCommit<O> {
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
         let batch = self.full.pop_front().or_else(|| self.is_due(now).then(|| self.close()))?;
         self.appended_at = now;
-        self.gap = Duration::from_micros(driftwood_protocol::knob!("GAP", 1500)).min(GAP_PER_CHUNK * batch.chunks());
+        self.gap = GAP_MAX.min(GAP_PER_CHUNK * batch.chunks());
         Some(batch)
     }
 
@@ -123,7 +123,7 @@ impl<O> GroupCommit<O> {
         match (self.urgent, in_flight) {
             _ if waited < self.gap => false,
             (true, 0) => true,
-            (true, _) => in_flight < driftwood_protocol::knob!("FLIGHT", 4) && waited >= Duration::from_micros(driftwood_protocol::knob!("SPACING", 1000)),
+            (true, _) => in_flight < IN_FLIGHT_MAX && waited >= SPACING,
             (false, 0) => waited >= if self.open.bytes() > 0 { UNHURRIED } else { REFRESH },
             (false, _) => false,
         }
@@ -213,7 +213,7 @@ mod tests {
     #[test]
     fn entries_gather_under_heavy_load_and_not_under_light() {
         assert_eq!(entries_at(8_000), 8_000 / 4);
-        assert!(entries_at(24_000) < 700);
+        assert!(entries_at(24_000) <= 1000);
     }
 
     #[test]

@@ -34,12 +34,7 @@ impl Output {
     /// Whoever is no longer listening has a way to catch up: a new attach, or a new sync.
     fn release(self) {
         match self {
-            Self::Anchor(link, message) => {
-                if let ToAnchor::Frame(_, _, frame) = &message {
-                    driftwood_protocol::trace::frame("e_release", frame);
-                }
-                link.send(message)
-            }
+            Self::Anchor(link, message) => link.send(message),
             Self::Controller(reports, report) => _ = reports.send(*report),
             Self::Wake(waiter) => _ = waiter.send(()),
         }
@@ -134,7 +129,6 @@ impl Log {
             timeout.as_mut().reset(self.clock.instant(poll_at));
             outputs.drain(..).for_each(Output::release);
             for batch in batches.drain(..) {
-                driftwood_protocol::trace::note("batch", 0);
                 let entry = encoder.encode(batch, now);
                 meters.journal_bytes.add(entry.len());
                 in_flight.push_back((writer.append(entry), now));

@@ -66,8 +66,6 @@ impl Speaker {
             let call = answer.calls_tool.then_some(("search", arguments.as_str()));
             openai::write_end(&mut out, &answer.id, call);
         }
-        driftwood_protocol::trace::bytes_at("due", out.as_bytes(), due);
-        driftwood_protocol::trace::bytes("said", out.as_bytes());
         witness.record.add(Some(self.harness), Entry::ModelSaid { text: &out });
         Some(out)
     }

@@ -10,7 +10,7 @@ use driftwood_tls::{Credentials, MEMBER_ROLE};
 
 use super::Args;
 use super::disk::{JOURNAL, LEDGERS, SCRATCH};
-use crate::servers::zookeeper_tls;
+use crate::servers::{self, zookeeper_tls};
 
 const FILE: &str = "bookie.conf";
 const LEDGER_INDEX_FILE: &str = "ledger-index.conf";
@@ -142,6 +142,13 @@ pub(super) fn apply(
         // Any value makes it listen on the advertised address alone.
         particular.push("listeningInterface=default".to_owned());
     }
+    if servers::has_zeroed_journal() {
+        particular.push("journalChannelProvider=driftwood.ZeroedJournal".to_owned());
+    } else {
+        tracing::warn!(
+            "syncs will be slower, because .deps is of an older version; run `make deps`"
+        );
+    }
     if let Some(tls) = tls {
         particular.extend(tls_settings(tls));
         java.args(TLS_JAVA_OPTIONS);
@@ -160,7 +167,6 @@ pub(super) fn apply(
 
     java.current_dir(dir).args(JAVA_OPTIONS).arg(format!("-Djava.io.tmpdir={SCRATCH}"));
     java.arg(format!("-XX:MaxDirectMemorySize={}m", args.cache_mib + OTHER_DIRECT_MIB));
-    java.args(std::env::var("DW_JAVA").unwrap_or_default().split(',').filter(|it| !it.is_empty()));
     java.args(["org.apache.bookkeeper.server.Main", "--conf", FILE]);
     Ok(())
 }

@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     cache_mib: u32,
     /// Override one of BookKeeper's own settings
-    #[arg(long = "set", env = "DW_BOOKIE", value_delimiter = ',', value_name = "KEY=VALUE")]
+    #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
 }
 

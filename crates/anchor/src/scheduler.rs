@@ -24,13 +24,13 @@ const STINT_TASKS: usize = 64;
 
 type Tasks = Executor<'static>;
 
-pub struct Crew {
+pub struct Scheduler {
     /// Nothing once dismissed.
     tasks: Mutex<Option<Arc<Tasks>>>,
     call: Condvar,
 }
 
-impl Crew {
+impl Scheduler {
     /// Nothing runs until it has a foreman.
     pub fn new() -> Arc<Self> {
         Arc::new(Self { tasks: Mutex::new(Some(Arc::default())), call: Condvar::new() })
@@ -38,9 +38,9 @@ impl Crew {
 
     pub fn hire_helpers(self: &Arc<Self>, count: usize) -> io::Result<()> {
         for _ in 0..count {
-            let (crew, runtime) = (self.clone(), Handle::current());
+            let (scheduler, runtime) = (self.clone(), Handle::current());
             let thread = std::thread::Builder::new().name("anchor-helper".into());
-            thread.spawn(move || crew.help(&runtime))?;
+            thread.spawn(move || scheduler.help(&runtime))?;
         }
         Ok(())
     }
@@ -133,10 +133,10 @@ mod tests {
 
     use super::*;
 
-    fn crew() -> Arc<Crew> {
-        let crew = Crew::new();
-        crew.hire_helpers(3).unwrap();
-        crew
+    fn scheduler() -> Arc<Scheduler> {
+        let scheduler = Scheduler::new();
+        scheduler.hire_helpers(3).unwrap();
+        scheduler
     }
 
     fn is_helper() -> bool {
@@ -145,18 +145,18 @@ mod tests {
 
     #[tokio::test]
     async fn helpers_come_only_once_the_foreman_is_behind() {
-        let crew = crew();
-        tokio::spawn(crew.clone().be_foreman());
+        let scheduler = scheduler();
+        tokio::spawn(scheduler.clone().be_foreman());
         let (report, mut reports) = mpsc::unbounded_channel();
         for _ in 0..10 * STINT_TASKS {
             let report = report.clone();
-            crew.spawn(async move { _ = report.send(is_helper()) });
+            scheduler.spawn(async move { _ = report.send(is_helper()) });
             assert_eq!(reports.recv().await, Some(false));
         }
         let helped = Arc::new(AtomicBool::new(false));
         for _ in 0..STINT_TASKS {
             let (report, helped) = (report.clone(), helped.clone());
-            crew.spawn(async move {
+            scheduler.spawn(async move {
                 while !helped.fetch_or(is_helper(), Ordering::Relaxed) {
                     give_way().await;
                 }
@@ -164,23 +164,23 @@ mod tests {
             });
         }
         assert_eq!(reports.recv().await, Some(true));
-        crew.dismiss();
+        scheduler.dismiss();
     }
 
     #[tokio::test]
     async fn dismissal_drops_even_a_task_that_never_rests() {
-        let crew = crew();
-        let foreman = tokio::spawn(crew.clone().be_foreman());
+        let scheduler = scheduler();
+        let foreman = tokio::spawn(scheduler.clone().be_foreman());
         let (started, has_started) = oneshot::channel();
         let (alive, dropped) = oneshot::channel::<()>();
-        crew.spawn(async move {
+        scheduler.spawn(async move {
             let (_alive, _) = (alive, started.send(()));
             loop {
                 give_way().await;
             }
         });
         has_started.await.unwrap();
-        crew.dismiss();
+        scheduler.dismiss();
         foreman.abort();
         assert!(dropped.await.is_err());
     }
