@@ -22,6 +22,9 @@ use crate::switchboard::LinkId;
 const SILENT_BEATS_MAX: u32 = 3;
 /// Frames stay in their streams until the socket has room, so a token waits behind this at most.
 const BATCH_BYTES: usize = 64 << 10;
+/// A link carries as much as hundreds of sockets. With one read and one write for each of theirs,
+/// it would fall behind just when the anchor is busiest.
+const CALLS_PER_TURN: usize = 16;
 /// An executor that asks without reading the answers is hung up on.
 const BACKLOG_MAX: usize = 1 << 20;
 
@@ -69,17 +72,19 @@ async fn hear(
     heard: &AtomicBool,
 ) -> io::Result<()> {
     loop {
-        let mut next = Some(inbound.recv::<ToAnchor>().await?);
-        heard.store(true, Ordering::Relaxed);
-        while let Some(message) = next {
-            let dial = hub.switchboard().handle_message(link, message);
-            if let Some(dial) = dial {
-                egress::open(Port::new(hub.clone(), dial.slot), dial.opening);
+        for _ in 0..CALLS_PER_TURN {
+            let mut next = Some(inbound.recv::<ToAnchor>().await?);
+            heard.store(true, Ordering::Relaxed);
+            while let Some(message) = next {
+                let dial = hub.switchboard().handle_message(link, message);
+                if let Some(dial) = dial {
+                    egress::open(Port::new(hub.clone(), dial.slot), dial.opening);
+                }
+                next = inbound.try_recv()?;
             }
-            next = inbound.try_recv()?;
-        }
-        if hub.switchboard().backlog(link).is_none_or(|notices| notices > BACKLOG_MAX) {
-            return Err(dismissed());
+            if hub.switchboard().backlog(link).is_none_or(|notices| notices > BACKLOG_MAX) {
+                return Err(dismissed());
+            }
         }
         // Users get what has arrived before the next piece of someone's prompt is read.
         give_way().await;
@@ -102,8 +107,14 @@ async fn speak(hub: &Hub, link: LinkId, mut outbound: Outbound) -> io::Result<()
 
         // Every socket that is ready now adds its event to this write.
         give_way().await;
-        fill(hub, link, &mut outbound);
-        outbound.flush().await?;
+        for _ in 0..CALLS_PER_TURN {
+            fill(hub, link, &mut outbound);
+            let is_all = outbound.queued_bytes() < BATCH_BYTES;
+            outbound.flush().await?;
+            if is_all {
+                break;
+            }
+        }
     }
 }
 
