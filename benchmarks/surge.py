@@ -76,6 +76,8 @@ def main():
         if second := timeline.get(at_s):
             print(at_s, f"{second['p50_ms']:.1f} {second['p99_ms']:.0f}", *rest)
     print(f"failovers: {len(steady['failovers'])}; passed: {steady['passed'] and surge['passed']}")
+    for violation in (steady["violations"] + surge["violations"])[:5]:
+        print(violation)
 
 
 SCRATCH.mkdir(exist_ok=True)

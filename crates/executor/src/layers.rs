@@ -19,6 +19,7 @@ pub const STORE_CALLS_MAX: usize = 8;
 /// A layer above this size counts as several calls, which leaves room for two at a time.
 const LARGE_BYTES: u64 = 8 << 20;
 const LARGE_WEIGHT: u32 = 3;
+const CROWDED: Duration = Duration::from_millis(10);
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(1);
 
@@ -91,7 +92,7 @@ impl Services {
     ) -> Result<Vec<Layer>, Rot> {
         let Layer { epoch, serial, .. } = drafts.last().expect("there is a draft").label.layer;
         let objects = drafts.iter().map(|draft| draft.object.clone());
-        let mut object = self.merge(objects.collect()).await?;
+        let mut object = self.merge(Urgency::Idle, objects.collect()).await?;
         if !layers.is_empty() {
             self.audit(program, &layers).await?;
         }
@@ -131,15 +132,18 @@ impl Services {
         });
         let mut objects = try_join_all(gets).await?;
         objects.push(top);
-        self.merge(objects).await
+        // Others wait for this turn while their drafts pile up. If programs leave no core free, it
+        // must not be spent in a queue behind a job from each of them.
+        let is_crowded = self.machine.backlog() > CROWDED;
+        self.merge(if is_crowded { Urgency::Stalling } else { Urgency::Idle }, objects).await
     }
 
-    async fn merge(&self, mut objects: Vec<Bytes>) -> Result<Bytes, Rot> {
+    async fn merge(&self, urgency: Urgency, mut objects: Vec<Bytes>) -> Result<Bytes, Rot> {
         if objects.len() == 1 {
             return Ok(objects.remove(0));
         }
         let merge = move || driftwood_image::merge(&objects);
-        Ok(self.machine.offload(Urgency::Idle, merge).await?)
+        Ok(self.machine.offload(urgency, merge).await?)
     }
 }
 
