@@ -32,9 +32,12 @@ def play(app, programs, seconds):
     command += ["--app", app, "--programs", programs, "--heap-mb", "2", "--duration", str(seconds)]
     report = tempfile.TemporaryFile("w+")
     lab = subprocess.Popen(command, stdout=report, stderr=subprocess.PIPE, text=True)
-    if not any("the clock is running" in line for line in lab.stderr):
-        sys.exit(f"the {app} load did not start")
-    return lab, report
+    said = ""
+    for line in lab.stderr:
+        if "the clock is running" in line:
+            return lab, report
+        said += line
+    sys.exit(f"{said}the {app} load did not start")
 
 
 def finish(lab, report):
