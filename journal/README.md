@@ -45,7 +45,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Where an event's CPU goes](cpu-per-event.md)
 - [Giving Go its branches back](go-control-flow.md)
 - [How an anchor uses threads](anchor-threading.md)
-- [What broke at 40,000 programs](forty-thousand-programs.md)
+- [What broke at 40,000 programs](forty-thousand-programs.md), and [what gives first at ten times the load](ten-times.md)
 
 **Trying to break it**
 - [Checking and timing from outside](checking-from-outside.md)

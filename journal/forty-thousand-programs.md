@@ -33,9 +33,9 @@ the controller holds one record for each program. Two things grow with other pro
   four million small records across the fleet, and 270,000 attaches when a rack is lost.
 - **Executors × anchors,** one link each.
 
-## What would break next
+## What we expected to break next
 
-These are estimates. None was run.
+These were estimates. [When we tried](ten-times.md), something else came first.
 
 - **The S3 server** was the busiest process by far. It is one process with one disk, and meant for trials.
 - **The controller** used 0.43 of a core, mostly on checkpoints' pointers, and decides on one thread. At ten times the programs

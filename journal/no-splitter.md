@@ -27,4 +27,4 @@ to have read most of the tail beforehand, so these are mostly the last read, whi
 | `agents`, one log of 167 | 4 | 48 ms | 208 ms |
 
 A splitter would have to make the same read and then pass it on, so at this size it could only lose. When 20 executors die, bookies
-serve each of their tails up to twelve times. We have not measured that.
+serve each of their tails up to twelve times. [That was measured later](ten-times.md#a-racks-failover).

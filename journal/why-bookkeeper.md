@@ -53,7 +53,7 @@ averages from 28 to 180, so latencies say more about its run queue than about th
 | Reading a whole log | 150 (first read of a new JVM), 469 MB/s | 373 to 533 MB/s |
 
 A live read asks ZooKeeper three times, once through a quorum. Caching the chain would spare that,
-and has not been needed.
+and was not needed until [a rack's heirs all read at once](ten-times.md#a-racks-failover).
 
 With four writers, pausing each bookie in turn two seconds into a run, and then killing one, the
 slowest append of each run took 27, 22, 26 and 38 ms; runs with no fault had 19 to 36 ms. Seals with
