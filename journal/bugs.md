@@ -96,6 +96,7 @@ An independent review read the executor, controller and anchor, and ran nothing.
 
 ## Still open
 
+- [Seed 7002429](simulation.md#what-it-leaves-open) stalls, as the simulation's guest blocks on a user who is out of reach.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
 - JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`, and each rejection that nobody handles.

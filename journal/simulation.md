@@ -89,9 +89,18 @@ and one executor, and that executor's program was stopped. Neither the order nor
 so its user waited for the partition to heal. Half of all sieges now stop a program early on, and some cut off an executor
 and an anchor together.
 
+The third played 48,000 new seeds, or 287 simulated hours, with the faults that had been left out. It ran in six batches
+on a shared 32-core VM while the code changed. The first 29,000 [found three bugs](bugs.md). The last 19,000 came after those
+were fixed, and one of them fails: see below.
+
 ## What it leaves open
 
 **An anchor that no executor can reach** can serve nobody. If the controller hears it, it is not declared dead, since that
 would reset connections which may yet go on. So its users may wait until the partition ends, and so may a stream to a
 server that cannot be taken from it: a raw connection, an answer that has begun, or an effect that must not be repeated.
 The check for stalls excuses these, and nothing else. Carrying links through a third node would close the gap.
+
+**Seed 7002429 fails at b5e311a,** and we think that the guest is to blame. One user uploads 1.7 MB just before its anchor is
+cut off from the executors. The guest echoes that with a blocking write, which waits for room until the partition ends, and so
+its user on another anchor waits too. A native program would do the same. The check was left as it is; a guest that
+does not block on one user would let the seed pass or fail on its merits.
