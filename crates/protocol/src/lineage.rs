@@ -88,6 +88,12 @@ impl Lineage {
         self.spans.last().filter(|span| span.to.is_none())
     }
 
+    /// Where the last span was split from the one before, if it was.
+    fn split_at(&self) -> Option<Position> {
+        let [before, last] = self.spans.last_chunk()?;
+        before.to.filter(|_| before.epoch == last.epoch)
+    }
+
     fn open_span_mut(&mut self) -> Option<&mut Span> {
         self.spans.last_mut().filter(|span| span.to.is_none())
     }
@@ -145,13 +151,14 @@ impl History {
     /// Ends the running incarnation where `kept`, the untrimmed part of its log, ends.
     ///
     /// The last entry stays in the span whatever the floors say, because it tells the next
-    /// incarnation when this one's clock stopped.
+    /// incarnation when this one's clock stopped. But no entry is in two spans of one incarnation.
     pub fn close(&mut self, kept: Range<Position>, floors: Floors) {
         let last_entry = Position(kept.end.0.saturating_sub(1));
         for (lineage, floor) in self.lineages_mut().zip([floors.latest, floors.fallback]) {
+            let split_at = lineage.split_at().unwrap_or_default();
             if let Some(span) = lineage.open_span_mut() {
-                span.from = span.from.max(floor).min(last_entry).max(kept.start);
-                span.to = Some(kept.end);
+                span.from = span.from.max(floor).min(last_entry).max(kept.start).max(split_at);
+                span.to = Some(kept.end.max(split_at));
             }
         }
     }
@@ -226,6 +233,19 @@ mod tests {
         history.close(Position(70)..Position(90), floors);
         assert_eq!(ranges(&history.latest), [(20, Some(30)), (80, Some(90))]);
         assert_eq!(ranges(history.fallback.as_ref().unwrap()), [(10, Some(30)), (80, Some(90))]);
+    }
+
+    #[test]
+    fn no_entry_is_replayed_twice_if_a_log_ends_where_it_was_split() {
+        let mut history = History::default();
+        history.open(Epoch(1), Boot(1), Position(10));
+        history.split(Position(30), Floors::default());
+        // The second is a replica's view, from a heartbeat that is older than the split.
+        for end in [30, 28] {
+            let mut history = history.clone();
+            history.close(Position(0)..Position(end), Floors::default());
+            assert_eq!(ranges(&history.latest), [(10, Some(30)), (30, Some(30))]);
+        }
     }
 
     #[test]
