@@ -139,9 +139,9 @@ impl Cache {
         local.on_disk(key, move |local, key| local.write(key, &object, false, turn)).await;
     }
 
-    /// Takes no copy under `prefix` for [`Trust::Verified`] any more. Returns whether there was one.
-    pub fn distrust(&self, prefix: &str) -> bool {
-        self.local.as_ref().is_some_and(|local| local.inventory.lock().distrust(prefix))
+    /// Takes no copy under `prefix` for [`Trust::Verified`] any more.
+    pub fn distrust(&self, prefix: &str) {
+        self.local.iter().for_each(|local| local.inventory.lock().distrust(prefix));
     }
 
     /// Discards the copies whose keys start with `prefix`, except those in `keep`. Bytes already

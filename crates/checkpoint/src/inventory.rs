@@ -72,9 +72,8 @@ impl Inventory {
         self.entries.get(key)?.verified
     }
 
-    /// Returns whether any key that starts with `prefix` had been vouched for.
-    pub fn distrust(&mut self, prefix: &str) -> bool {
-        self.under(prefix).filter_map(|(_, entry)| entry.verified.take()).count() > 0
+    pub fn distrust(&mut self, prefix: &str) {
+        self.under(prefix).for_each(|(_, entry)| entry.verified = None);
     }
 
     /// Removes and returns the keys that start with `prefix` and are not in `keep`.

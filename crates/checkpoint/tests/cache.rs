@@ -79,7 +79,9 @@ async fn a_download_is_trusted_until_its_file_is_touched_or_somebody_doubts_it()
     assert_eq!(trust(&cache).await, Some(Trust::Unknown));
 
     let (_dir, _, cache) = warmed().await;
-    assert!(!cache.distrust("programs/2/") && cache.distrust("programs/1/"));
+    cache.distrust("programs/2/");
+    assert_eq!(trust(&cache).await, Some(Trust::Verified));
+    cache.distrust("programs/1/");
     assert_eq!(trust(&cache).await, Some(Trust::Unknown));
 }
 

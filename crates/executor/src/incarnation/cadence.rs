@@ -11,6 +11,8 @@ const DRAFT_BYTES_TO_STORE: u64 = 8 << 20;
 /// ...and while the store cannot take them, no more are made beyond these.
 const DRAFT_BYTES_MAX: u64 = 32 << 20;
 const DRAFTS_MAX: usize = 128;
+/// Nobody notices a longer pause in a guest that has been computing for this long.
+const RARE_AFTER: Duration = Duration::from_secs(1);
 
 /// The limits that [`Cadence`] keeps.
 #[derive(Clone, Copy, Debug)]
@@ -176,6 +178,11 @@ impl Cadence {
     pub fn handle_unsavable(&mut self, now: Duration) -> bool {
         let since = *self.unsavable_since.get_or_insert(now);
         now >= since + self.pace.sole_checkpoint.age && !self.is_storing
+    }
+
+    /// Whether a capture has had to wait so long for a host call that it should not count on another.
+    pub fn are_chances_rare(&self, now: Duration) -> bool {
+        self.unsavable_since.is_some_and(|since| now >= since + RARE_AFTER)
     }
 
     pub fn handle_chunk(&mut self, now: Duration, bytes: usize) {

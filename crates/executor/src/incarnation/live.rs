@@ -310,6 +310,9 @@ impl<'a> Live<'a> {
                 self.exit.get_or_insert(Exit { code, round_ends, rounds_left: LINGER_ROUNDS });
             }
         }
+        if !self.runnable {
+            self.end_absorption();
+        }
         Ok(())
     }
 
@@ -388,7 +391,8 @@ impl<'a> Live<'a> {
             }
             return Ok(());
         }
-        let snapshot = match self.guest.precopy() {
+        let is_last_chance = self.keeper.cadence.are_chances_rare(began);
+        let snapshot = match self.guest.precopy().filter(|_| !is_last_chance) {
             Some(_) if self.keeper.is_precopied() => self.guest.checkpoint(),
             Some(precopy) => {
                 self.keeper.precopy(precopy);
@@ -399,10 +403,14 @@ impl<'a> Live<'a> {
         let pause = self.life.services.clock.uptime() - began;
         let snapshot = snapshot.map_err(|fault| self.setback(&fault))?.expect("it was savable");
         self.keeper.draft(snapshot, self.chunks, pause);
+        self.end_absorption();
+        Ok(())
+    }
+
+    fn end_absorption(&mut self) {
         for (stream, frame) in self.absorption.take().into_iter().flat_map(|it| it.withheld) {
             self.deliver(Input::Frame(stream, frame));
         }
-        Ok(())
     }
 
     /// Lets the log be trimmed behind a long computation. The guest cannot look at input before its

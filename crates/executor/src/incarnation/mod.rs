@@ -203,15 +203,9 @@ impl Life {
         let build = async {
             let (spec, earlier) = (&assignment.spec, Preparation::finish(preparation).await);
             let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.recovery.total_us());
-            let mut replica = match Replica::build(&services, spec, lineage, earlier).await {
-                Err(Setback::Corrupt(why)) if services.cache.distrust(&spec.id.prefix()) => {
-                    tracing::warn!(why, "a local copy may have gone bad; verifying them afresh");
-                    return Replica::build(&services, spec, lineage, None).await;
-                }
-                built => built?,
-            };
+            let mut replica = Replica::build(&services, spec, lineage, earlier).await?;
             replica.recovery.ahead_us = ahead_us.min(replica.recovery.total_us());
-            Ok(replica)
+            Ok::<_, Setback>(replica)
         };
         Ok(self.unless_halted(build).await??)
     }

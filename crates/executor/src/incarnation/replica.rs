@@ -82,6 +82,22 @@ impl Replica {
         lineage: &Lineage,
         earlier: Option<Self>,
     ) -> Result<Self, Setback> {
+        match Self::try_build(services, spec, lineage, earlier).await {
+            Err(Setback::Corrupt(why)) => {
+                tracing::warn!(why, "a local copy may have gone bad; verifying them afresh");
+                services.cache.distrust(&spec.id.prefix());
+                Self::try_build(services, spec, lineage, None).await
+            }
+            built => built,
+        }
+    }
+
+    async fn try_build(
+        services: &Services,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        earlier: Option<Self>,
+    ) -> Result<Self, Setback> {
         let mut replica = match earlier.filter(|earlier| earlier.base == lineage.checkpoint) {
             Some(earlier) => earlier,
             None => Self::restore(services, spec, lineage).await?,

@@ -1,7 +1,8 @@
 ;; Serves one user, and obeys each byte that it reads:
 ;;   b  say 40,000 bytes        c  compute for a second or so     e  send a request
 ;;   f  fill 16 MiB             r  say the last byte of that      x  say "x", and exit
-;; It echoes all but `b`, `r` and `x` once it has done so.
+;;   q  say "q", compute, and exit without another host call
+;; It echoes the others, but for `b` and `r`, once it has done so.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
@@ -65,4 +66,5 @@
       (if (i32.eq (local.get $byte) (i32.const 0x72))
         (then (local.set $byte (i32.load8_u (i32.const 0x100_ffff)))))
       (call $say (local.get $byte))
+      (if (i32.eq (local.get $byte) (i32.const 0x71)) (then (call $compute) (return)))
       (br_if $next (i32.ne (local.get $byte) (i32.const 0x78))))))

@@ -146,16 +146,22 @@ impl Rig {
     }
 
     /// Does a controller's part until a report is the awaited one.
-    pub async fn until(&mut self, is_awaited: impl Fn(&Report) -> bool) {
-        let listen = async { while !is_awaited(&self.next_report().await) {} };
-        timeout(PATIENCE, listen).await.expect("the report never came");
+    pub async fn until(&mut self, is_awaited: impl Fn(&Report) -> bool) -> Report {
+        let listen = async {
+            loop {
+                if let Some(report) = Some(self.next_report().await).filter(&is_awaited) {
+                    return report;
+                }
+            }
+        };
+        timeout(PATIENCE, listen).await.expect("the report never came")
     }
 
     /// Does a controller's part while the test waits for something else.
     pub async fn during<T>(&mut self, other: impl Future<Output = T>) -> T {
         tokio::select! {
             outcome = other => outcome,
-            () = self.until(|_| false) => unreachable!(),
+            _ = self.until(|_| false) => unreachable!(),
         }
     }
 
@@ -224,6 +230,10 @@ impl User {
     pub async fn ask(&mut self, byte: u8) -> u8 {
         self.say(byte).await;
         self.hear().await
+    }
+
+    pub async fn until_closed(&mut self) {
+        _ = self.0.reader.read_to_end(&mut Vec::new()).await;
     }
 
     pub async fn read(&mut self, count: usize) -> Vec<u8> {

@@ -1,11 +1,12 @@
 //! Stores that fail, and guests that cannot be saved.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::{Order, Report, Status};
 use driftwood_protocol::{Epoch, Layer, Position, Span};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rig::{MINUTE, PROGRAM, Rig};
@@ -62,6 +63,27 @@ async fn a_long_computation_lets_the_log_be_trimmed_and_survives_a_move() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_program_is_saved_between_one_long_computation_and_the_next() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.say(b'c').await;
+    user.say(b'c').await;
+    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    rig.until(|report| matches!(report, Report::Checkpointed { .. })).await;
+    assert_eq!(user.hear().await, b'c');
+    assert!(timeout(Duration::from_secs(1), user.hear()).await.is_err(), "it was saved too late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_exits_from_a_long_computation_hears_that_its_output_has_arrived() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    assert_eq!(user.ask(b'q').await, b'q');
+    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    rig.during(user.until_closed()).await;
+    let ended = rig.until_status(|status| matches!(status, Status::Ended(..)));
+    timeout(Duration::from_secs(10), ended).await.expect("it waits for what it has been sent");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_that_became_the_owner_keeps_no_layer_of_a_program_that_has_gone() {
     let mut rig = Rig::new().await;
     let (cache, layer) = (rig.cache.clone(), Layer { epoch: Epoch(1), serial: 1, bytes: 1 });
@@ -104,19 +126,63 @@ async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said
     assert_eq!(rig.during(user.hear()).await, b'f');
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_stores() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'f').await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let checkpoint = rig.program.history.latest.checkpoint.clone();
+    assert_eq!(user.ask(b'r').await, b'f');
+    rig.release().await;
+    assert_eq!(rig.program.history.latest.checkpoint, checkpoint, "nothing is left to replay");
+
+    let key = checkpoint.layers.iter().max_by_key(|layer| layer.bytes).unwrap().key(PROGRAM);
+    let cache = rig.cache.clone();
+    let sound = cache.store().get(&key).await.unwrap();
+    let rot_on_disk = async || {
+        let mut damaged = sound.to_vec();
+        damaged[last_block(&sound).start] ^= 1;
+        cache.store().put(&key, damaged.into()).await.unwrap();
+        cache.retain("", &[]);
+        cache.warm(&key, |_| true).await.unwrap();
+        cache.store().put(&key, sound.clone()).await.unwrap();
+    };
+
+    rot_on_disk().await;
+    rig.order(Order::Prepare(rig.program.clone()));
+    let prepared = rig.until(|report| matches!(report, Report::Prepared(..))).await;
+    assert_eq!(prepared, Report::Prepared(rig.program.incarnation(), Ok(())));
+    assert!(!cache.contains(&key), "the damage went unnoticed");
+    rig.order(Order::Abandon(PROGRAM));
+
+    rot_on_disk().await;
+    rig.assign();
+    let is_over =
+        |it: &Report| matches!(it, Report::Diverged(..) | Report::Status(_, Status::Running(_)));
+    assert!(matches!(rig.until(is_over).await, Report::Status(..)));
+    assert_eq!(user.ask(b'r').await, b'f');
+}
+
 /// Every checksum is made to match, so that the damage shows only once the page is touched.
 fn with_last_block_unreadable(layer: &[u8]) -> Bytes {
-    const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
-    let find_last =
-        |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).rposition(|it| it == part);
-    let (mut layer, trailer) = (layer.to_vec(), layer.len() - 12);
-    let index = trailer - u32::from_le_bytes(*layer[trailer..].first_chunk().unwrap()) as usize;
-    let block = find_last(&layer[..index], &ZSTD_MAGIC).unwrap();
-    let checksum = find_last(&layer, &xxh3_64(&layer[block..index]).to_le_bytes()).unwrap();
-    layer[block] ^= 1;
-    for (at, covered) in [(checksum, block..index), (trailer + 4, index..trailer)] {
+    let (mut layer, block, trailer) = (layer.to_vec(), last_block(layer), layer.len() - 12);
+    let checksum = find_last(&layer, &xxh3_64(&layer[block.clone()]).to_le_bytes());
+    let index = block.end..trailer;
+    layer[block.start] ^= 1;
+    for (at, covered) in [(checksum, block), (trailer + 4, index)] {
         let sum = xxh3_64(&layer[covered]);
         layer[at..at + 8].copy_from_slice(&sum.to_le_bytes());
     }
     layer.into()
+}
+
+fn last_block(layer: &[u8]) -> Range<usize> {
+    const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+    let trailer = layer.len() - 12;
+    let index = trailer - u32::from_le_bytes(*layer[trailer..].first_chunk().unwrap()) as usize;
+    find_last(&layer[..index], &ZSTD_MAGIC)..index
+}
+
+fn find_last(bytes: &[u8], part: &[u8]) -> usize {
+    bytes.windows(part.len()).rposition(|it| it == part).unwrap()
 }
