@@ -73,11 +73,52 @@ impl Draft {
         let bytes = bytes.ok_or_else(|| io::Error::other("a draft is too large"))?;
         let mut object = BytesMut::with_capacity(bytes);
         while object.len() < bytes {
-            object.extend_from_slice(&inbound.recv::<Bytes>().await?);
+            let piece: Bytes = inbound.recv().await?;
+            if piece.len() > bytes - object.len() {
+                return Err(io::Error::other("a draft is larger than its label says"));
+            }
+            object.extend_from_slice(&piece);
             tokio::task::yield_now().await;
         }
         let object = object.freeze();
         driftwood_image::Layer::open(object.clone()).map_err(io::Error::other)?;
         Ok((sender, Self { label, object }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_image::{Mode, Tracker};
+    use driftwood_net::{Encoding, Socket, channel};
+    use driftwood_protocol::{Epoch, ProgramId};
+
+    use super::*;
+
+    async fn arrives(object: &[u8], claimed_bytes: u64) -> bool {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (_, mut outbound) = channel(Socket::new(near), Encoding::Compact);
+        let layer = Layer { epoch: Epoch(1), serial: 1, bytes: claimed_bytes };
+        let label = Label { layer, chunks: 0, from: Position(0) };
+        let sender = Incarnation { program: ProgramId(1), epoch: layer.epoch };
+        Draft { label, object: object.to_vec().into() }.send(sender, &mut outbound).await.unwrap();
+        drop(outbound);
+        Draft::recv(&mut channel(Socket::new(far), Encoding::Compact).0).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused() {
+        // SAFETY: there is no memory, and none is reserved.
+        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
+        let sound = tracker.capture(&[], b"state".into()).encode();
+        let bytes = sound.len() as u64;
+        assert!(arrives(&sound, bytes).await);
+        for claimed_bytes in [0, 1, bytes + 1, u64::MAX] {
+            assert!(!arrives(&sound, claimed_bytes).await, "as {claimed_bytes} bytes");
+        }
+        for at in 0..sound.len() {
+            let mut damaged = sound.to_vec();
+            damaged[at] ^= 1;
+            assert!(!arrives(&damaged, bytes).await, "with byte {at} changed");
+        }
     }
 }
