@@ -17,7 +17,7 @@ compute for long, and races between threads.
 
 A seed draws a cluster of 8 to 14 machines and gives up to three programs users. Then comes one of:
 
-- a *storm* of overlapping faults, from 20 kinds, while an operator moves, drains, stops and retries.
+- a *storm* of overlapping faults, from 21 kinds, while an operator moves, drains, stops and retries.
   About half the faults lie in wait for a delicate moment, such as a fence or the saving of a program;
 - a *siege*: one machine or rack is out for 40 s, and nobody may wait for more than 30 s.
 
@@ -56,6 +56,7 @@ without it and passes with it.
 | Without | Hook | What peers see |
 |---|---|---|
 | the output gate | executor | a reset, or a fork |
+| a draft's wait for the journal | executor | a lost program, once a second failure takes the draft |
 | log fencing | simulated bookie | a reset, or a fork |
 | anchor fencing (the epoch check) | anchor | a reset, a stall, or a repeated effect |
 | de-duplication | both ends of a stream | bytes twice |
@@ -65,13 +66,17 @@ without it and passes with it.
 Two hooks are in the stand-in because there the work is a bookie's. They show that the checks notice,
 and say nothing of how a real bookie is configured or of the embedded journal's own sync.
 
-At first three of the six went unnoticed, which was the most useful result of all. The two kinds of
+At first three of the first six went unnoticed, which was the most useful result of all. The two kinds of
 fencing cover for each other except in a window of milliseconds. Two faults were added that aim
 there (an executor cut off from the controllers only, and a link held up too briefly to be dropped),
 and then storms of a single fault among busy programs, which are now one seed in ten. In those, about
 1 seed in 17 misses log fencing and every second one misses anchor fencing; in mixed storms it was a
 few in a thousand. The receiver's dropping of duplicates was never missed on its own, because senders
 resume exactly where it is, so that sabotage disables both.
+
+A draft that is ahead of the journal went unnoticed too, in 1,500 seeds of five kinds of storm: it does no harm
+until the heir has died as well, before its first checkpoint. So one more fault cuts an executor off from the
+journal and then kills it. In storms of that, 2 seeds of 200 notice.
 
 ## What it found
 

@@ -11,6 +11,8 @@ compile_error!("the `sabotage` feature breaks Driftwood's promises, and must nev
 pub enum Safeguard {
     /// Output waits for the journal.
     OutputGate,
+    /// A draft waits for the journal.
+    DraftGate,
     /// A bookie refuses entries for a ledger that is fenced.
     LogFencing,
     /// An anchor lets no old epoch attach.

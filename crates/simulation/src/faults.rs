@@ -21,6 +21,8 @@ pub enum Fault {
     Maroon,
     /// An executor is cut off from the object store, and from nothing else.
     Starve,
+    /// An executor is cut off from the journal, runs ahead of it for a moment, and is killed.
+    Outrun,
     /// What an executor says to an anchor is held up, too briefly for either to hang up.
     HoldUp,
     /// A machine's packets are delayed.
@@ -52,9 +54,10 @@ pub const SUDDEN: [Fault; 6] = [Strand, Kill, PowerCut, Pause, Isolate, Partitio
 /// Those that the cluster must ride out, however long they last.
 pub const BEARABLE: [Fault; 9] =
     [Maroon, Starve, Strand, Kill, PowerCut, Pause, Isolate, Partition, RackLoss];
-pub const ALL: [Fault; 20] = [
+pub const ALL: [Fault; 21] = [
     Maroon,
     Starve,
+    Outrun,
     DiskFull,
     Strand,
     HoldUp,
@@ -88,6 +91,7 @@ impl Fault {
             Strand => "fault: stranded executor",
             Maroon => "fault: marooned anchor",
             Starve => "fault: executor without the store",
+            Outrun => "fault: executor ahead of its journal",
             HoldUp => "fault: link held up",
             Slow => "fault: slow network",
             ResetConnections => "fault: reset connections",

@@ -103,6 +103,7 @@ impl Nemesis {
             Strand => self.strand(length),
             Maroon => self.partition(self.any(Host::Anchor), cluster.all(Host::Executor), length),
             Starve => self.partition(self.any(Host::Executor), vec![Host::Store], length),
+            Outrun => self.outrun(length.min(Duration::from_secs(2))),
             HoldUp => self.hold_up(length.min(Duration::from_millis(2_500))),
             Slow => self.slow_down(host, length),
             ResetConnections => net::sever(host),
@@ -143,6 +144,15 @@ impl Nemesis {
                 self.block(host, controller, [true, true], length);
             }
         }
+    }
+
+    fn outrun(&self, length: Duration) {
+        let (cluster, executor) = (self.cluster.clone(), self.any(Host::Executor));
+        self.partition(executor, cluster.all(Host::Bookie), length);
+        tokio::spawn(async move {
+            sleep(length).await;
+            cluster.kill(executor, now());
+        });
     }
 
     fn hold_up(&self, length: Duration) {

@@ -74,6 +74,10 @@ impl Operator {
     /// Stops and removes a program, having checked how it ended.
     pub async fn remove(&self, name: &str, program: ProgramId) {
         self.programs.lock().retain(|(_, user)| user.program != program);
+        let recovery = async |leader: Handle| Ok(leader.inspect(name).await?.recovery);
+        if self.insist("inspect a program", recovery).await.is_some_and(|it| it.drafts > 0) {
+            tally("programs last restored from drafts");
+        }
         self.cluster.history().subject(program).may_stop = true;
         self.order(Command::Stop(name.to_owned())).await;
         let view = self.insist("see an outcome", async |leader| {

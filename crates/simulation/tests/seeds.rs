@@ -44,8 +44,14 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 20, "some kind of fault never struck: {tally:#?}");
-    for rarity in ["effects sent again", "programs diverged", "sieges", "storage reclaimed"] {
+    assert_eq!(faults, 21, "some kind of fault never struck: {tally:#?}");
+    for rarity in [
+        "effects sent again",
+        "programs diverged",
+        "programs last restored from drafts",
+        "sieges",
+        "storage reclaimed",
+    ] {
         assert!(tally.contains_key(rarity), "no seed got as far as {rarity}");
     }
 }
@@ -104,6 +110,15 @@ fn without_the_output_gate_peers_see_what_is_then_lost() {
     assert_missed(
         Safeguard::OutputGate,
         |seed| simulate_plot(Plot::StormOf(Fault::PowerCut), seed),
+        &["fork", "Diverged", "needless reset"],
+    );
+}
+
+#[test]
+fn without_waiting_for_the_journal_a_draft_leaves_a_hole_in_a_programs_past() {
+    assert_missed(
+        Safeguard::DraftGate,
+        |seed| simulate_plot(Plot::StormOf(Fault::Outrun), seed),
         &["fork", "Diverged", "needless reset"],
     );
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use driftwood_checkpoint::Error;
 use driftwood_image::{Precopy, Snapshot};
 use driftwood_protocol::control::{Incarnation, Standby};
+use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Checkpoint, Layer};
 use futures::future::try_join_all;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -190,7 +191,9 @@ impl Keeper {
         self.errand = Some(self.spawn(async move {
             let encode = move || snapshot.encode();
             let object = services.machine.offload(Urgency::Idle, encode).await;
-            services.log.sync().await;
+            if !Safeguard::DraftGate.is_disabled() {
+                services.log.sync().await;
+            }
             let layer = Layer { epoch, serial, bytes: object.len() as u64 };
             Done::Drafted(Draft { label: Label { layer, chunks, from }, object })
         }));
@@ -204,6 +207,10 @@ impl Keeper {
         let Label { layer, chunks, from } = drafts.last().expect("a capture came first").label;
         assert_eq!(layer.epoch, id.epoch, "a checkpoint must lie in the open span");
         self.upload = Some(self.spawn(async move {
+            // Only drafts are to do without it, and not the checkpoints that are made of them.
+            if Safeguard::DraftGate.is_disabled() {
+                services.log.sync().await;
+            }
             let stored = services.store_drafts(id.program, below, &drafts, memory_bytes).await;
             if let Ok(layers) = &stored {
                 let checkpoint = Checkpoint { layers: layers.clone(), chunks };
