@@ -94,6 +94,16 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | A test was told that a bookie it had just killed was still alive. | The first run of the whole suite. | The lab took a process for gone when a listing of its threads showed none running, and such a listing skips threads while others end. | It reads the kernel's count of threads. |
 | An executor that heard an anchor, but was not heard by it, sent new effects there for 11 s. | The simulation. | Users' frames kept the link alive at the executor, and the anchor waited ten beats. | It waits three: `effects_leave_an_anchor_that_only_the_controller_reaches` |
 
+## Found by reading drafts and long computations afresh
+
+| Symptom | Cause | Test |
+|---|---|---|
+| A program could be lost if its executor died just as its span had been split. | A closed span always kept its log's last entry, which was then in both halves. A chunk in it came twice, in both lineages. | `no_entry_is_replayed_twice_if_a_log_ends_where_it_was_split` |
+| With long computations in a row, a failover would have repeated up to four. | Each host call was spent on copying pages ahead, in the hope of another soon. A capture that has waited a second no longer does that. | `a_program_is_saved_between_one_long_computation_and_the_next` |
+| A program that exited straight from a long computation took 30 s to end. | Only a capture released its input, acknowledgements included. | `a_program_that_exits_from_a_long_computation_hears_that_its_output_has_arrived` |
+| A move to a standby whose copy of a layer had gone bad failed at every try. | Only an assignment verified the copies afresh, and not a replica. | `a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_stores` |
+| A draft could be larger than a standby counted it. | Its last piece was not measured. | `a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused` |
+
 ## Still open
 
 - [Seed 7002429](simulation.md#what-it-leaves-open) stalls, as the simulation's guest blocks on a user who is out of reach.

@@ -34,7 +34,16 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
         anyhow::Ok(is_heard)
     };
 
+    let may_send_drafts = async |key: &Credentials| {
+        let standby = file.with_role(Role::Executor).next().context("no executor")?.address(0);
+        let socket = MutualTls(key.clone()).connect(&standby).await?;
+        let (mut inbound, mut outbound) = channel(socket, Encoding::Compact);
+        _ = outbound.send(&1_u32).await;
+        anyhow::Ok(inbound.recv::<()>().await.is_ok())
+    };
+
     block_on(async {
+        assert!(may_send_drafts(&executor).await? && !may_send_drafts(&anchor).await?);
         assert!(is_heard(&anchor, &as_anchor).await? && is_heard(&executor, &as_executor).await?);
         assert!(!is_heard(&anchor, &as_executor).await? && !is_heard(&executor, &as_anchor).await?);
         assert!(!is_heard(&anchor, as_controller).await?);
