@@ -2,98 +2,19 @@
 
 use std::time::Duration;
 
+use super::pace::{Cost, Limit, Pace};
+
 /// How many times its limit a tail may cost before a new incarnation checkpoints at once.
 const OVERDUE: u32 = 4;
 /// Drafts may hold a guest up for one part in this many of its time.
 const TIME_PER_PAUSE: u32 = 200;
 /// Drafts this heavy are stored without waiting for any other limit...
-const DRAFT_BYTES_TO_STORE: u64 = 8 << 20;
+const UNSTORED_BYTES_DUE: u64 = 8 << 20;
 /// ...and while the store cannot take them, no more are made beyond these.
-const DRAFT_BYTES_MAX: u64 = 32 << 20;
+const UNSTORED_BYTES_MAX: u64 = 32 << 20;
 const DRAFTS_MAX: usize = 128;
 /// Nobody notices a longer pause in a guest that has been computing for this long.
 const RARE_AFTER: Duration = Duration::from_secs(1);
-
-/// The limits that [`Cadence`] keeps.
-#[derive(Clone, Copy, Debug)]
-pub struct Pace {
-    /// For what a standby has to replay after its last draft.
-    pub draft: Limit,
-    /// For what anyone else has to replay after the last checkpoint.
-    pub checkpoint: Limit,
-    /// The same, while the standby gets no drafts and would start from there too.
-    pub sole_checkpoint: Limit,
-    /// Leave memory after being idle for this long, unless a timer is as near.
-    pub sleep_after: Duration,
-}
-
-/// How much of a tail may build up.
-#[derive(Clone, Copy, Debug)]
-pub struct Limit {
-    /// Until it has taken this long to run...
-    pub time: Duration,
-    /// ...or has this many bytes of records...
-    pub bytes: usize,
-    /// ...or starts this far back in the log, all of which a successor has to read.
-    pub age: Duration,
-    /// But it is not cut short more often than this.
-    pub gap: Duration,
-}
-
-impl Default for Pace {
-    fn default() -> Self {
-        let limit = |time_ms, bytes, age_ms, gap_ms| {
-            let [time, age, gap] = [time_ms, age_ms, gap_ms].map(Duration::from_millis);
-            Limit { time, bytes, age, gap }
-        };
-        Self {
-            draft: limit(30, 512 << 10, 2_000, 500),
-            checkpoint: limit(1_500, 16 << 20, 40_000, 2_000),
-            sole_checkpoint: limit(150, 2 << 20, 15_000, 2_000),
-            sleep_after: Duration::from_secs(20),
-        }
-    }
-}
-
-impl Pace {
-    /// The same, but with no tail older than `age`.
-    #[must_use]
-    pub fn within(self, age: Duration) -> Self {
-        self.map(|limit| Limit { age: limit.age.min(age), gap: limit.gap.min(age), ..limit })
-    }
-
-    fn map(self, change: impl Fn(Limit) -> Limit) -> Self {
-        let [draft, checkpoint, sole_checkpoint] =
-            [self.draft, self.checkpoint, self.sole_checkpoint].map(change);
-        Self { draft, checkpoint, sole_checkpoint, ..self }
-    }
-}
-
-impl Limit {
-    fn is_reached_by(&self, cost: Cost) -> bool {
-        cost.time >= self.time || cost.bytes >= self.bytes
-    }
-
-    /// When a tail that began at `since` is due, but for the gap.
-    fn due_at(&self, cost: Cost, since: Duration) -> Duration {
-        if self.is_reached_by(cost) { since } else { since + self.age }
-    }
-}
-
-/// What replaying some records costs.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Cost {
-    pub time: Duration,
-    pub bytes: usize,
-}
-
-impl std::ops::Add for Cost {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { time: self.time + other.time, bytes: self.bytes + other.bytes }
-    }
-}
 
 /// Something to do when the time comes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -242,7 +163,8 @@ impl Cadence {
 
     fn draft_at(&self) -> Option<Duration> {
         let (limit, (count, bytes)) = (self.pace.draft, self.drafts);
-        let since = self.recent.since.filter(|_| count < DRAFTS_MAX && bytes < DRAFT_BYTES_MAX)?;
+        let since =
+            self.recent.since.filter(|_| count < DRAFTS_MAX && bytes < UNSTORED_BYTES_MAX)?;
         let gap = limit.gap.max(self.pauses[0].min(self.pauses[1]) * TIME_PER_PAUSE);
         let allowed = self.captured_at.map(|last| last + gap);
         Some(limit.due_at(self.recent.cost, since).max(allowed.unwrap_or_default()))
@@ -254,7 +176,7 @@ impl Cadence {
         // An incarnation's first checkpoint lets go of the logs of those before it.
         let is_sole = successor == Successor::Behind || self.stored_at.is_none();
         let limit = if is_sole { self.pace.sole_checkpoint } else { self.pace.checkpoint };
-        let is_heavy = self.drafts.1 >= DRAFT_BYTES_TO_STORE;
+        let is_heavy = self.drafts.1 >= UNSTORED_BYTES_DUE;
         let wanted = if is_heavy { since } else { limit.due_at(cost, since) };
         // Only a program with a checkpoint can sleep.
         let wanted = wanted.min(self.active_at + self.pace.sleep_after * 3 / 4);

@@ -21,7 +21,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use super::cadence::{Cadence, Chore, Cost, Successor};
+use super::cadence::{Cadence, Chore, Successor};
+use super::pace::Cost;
 use super::{Life, Mail, Mailbox};
 use crate::drafts::{Draft, Label, Route};
 use crate::layers::{Rot, is_sound};

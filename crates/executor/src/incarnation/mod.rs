@@ -3,8 +3,10 @@
 //! ```text
 //!   rebuild ──▶ agree with the anchors ──▶ live ──▶ released, or ended
 //!      ▲                  │
-//!      └── the fallback ◀─┘ if either finds a divergence, or the store is down and only that is on disk
+//!      └── another way ◀──┘ if either finds a divergence: without drafts, then from the fallback
 //! ```
+//!
+//! The fallback also goes first if the store is down, and only that is on disk.
 //!
 //! Dropping the task at any point is as safe as a crash: whatever it has let out was durable.
 
@@ -14,6 +16,7 @@ mod cadence;
 mod guest;
 mod keeper;
 mod live;
+mod pace;
 mod preparation;
 mod replica;
 mod streak;
@@ -32,9 +35,9 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 pub use self::attachments::{Anchor, Anchors};
-pub use self::cadence::{Limit, Pace};
 use self::keeper::Done;
 use self::live::Live;
+pub use self::pace::{Limit, Pace};
 pub use self::preparation::Preparation;
 use self::replica::{Replica, Setback};
 use crate::log::Output;

@@ -1,4 +1,4 @@
-//! Rebuilding a program from a lineage: restore the checkpoint, then replay the spans.
+//! Rebuilding a program from a lineage: restore the checkpoint and any drafts, then replay the spans.
 //!
 //! A failover does that once. A planned move does it in rounds while the source still runs, so that
 //! only the last few records are left for the hand-over.
@@ -15,8 +15,8 @@ use futures::{Stream, StreamExt, stream};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::cadence::Cost;
 use super::guest::Guest;
+use super::pace::Cost;
 use crate::drafts::Draft;
 use crate::layers::Rot;
 use crate::log::tail::{Lost, Stretch};
