@@ -8,7 +8,7 @@ use driftwood_protocol::control::{
     AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, Hello,
 };
 
-use super::detection::Presence;
+use super::presence::Presence;
 use super::{Cluster, Output, SessionId};
 use crate::view::Cause;
 

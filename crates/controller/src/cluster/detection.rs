@@ -7,24 +7,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{HEARTBEAT, QUICK_HEARTBEAT, Vitals};
+use driftwood_protocol::control::Vitals;
 
 use super::executors::Executor;
-use super::{Cluster, Output, Parting, SessionId};
+use super::presence::Presence;
+use super::{Cluster, Output, Parting};
 use crate::view::Cause;
 
 pub const TICK: Duration = Duration::from_millis(50);
 
-/// The longest that a quick heart seems silent while all is well: a beat, a tick, and a little more.
-const PUNCTUAL: Duration = Duration::from_millis(100);
-/// An executor that has been late is given this many times as long again...
-const GRACE_PER_LATENESS: u32 = 3;
-const GRACE_MAX: Duration = Duration::from_millis(1_500);
-/// ...until it has gone this long without being as late.
-const GRACE_LASTS: Duration = Duration::from_secs(20);
-/// A node that has been silent for longer is no witness to anything.
-/// It is less than any timeout, so that we doubt ourselves before we evict everybody.
-const SPEAKING_WITHIN: Duration = Duration::from_millis(150);
 const EVICT_WARILY_AFTER: Duration = Duration::from_secs(10);
 /// Outlasts a node's attempt to greet us, so that all that can come back have.
 const WARY_FOR: Duration = Duration::from_millis(2_500);
@@ -39,66 +30,6 @@ const ANCHOR_SILENCE_MAX: Duration = Duration::from_secs(20);
 const PROBE_EVERY_TICKS: u32 = 10;
 const RESIGN_AFTER: Duration = Duration::from_secs(5);
 const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
-
-/// Whether a node is there.
-pub struct Presence {
-    pub session: Option<SessionId>,
-    pub heard_at: Duration,
-    silent_ticks: u32,
-    /// How much longer its beats are than a quick heart's.
-    slowness: Duration,
-    /// Whether the connection was already open when we last turned wary.
-    is_doubtful: bool,
-    /// Extra patience with a node on a struggling machine, and when it was last earned.
-    grace: (Duration, Duration),
-}
-
-impl Presence {
-    pub fn awaited(now: Duration) -> Self {
-        Self {
-            session: None,
-            heard_at: now,
-            silent_ticks: 0,
-            slowness: HEARTBEAT - QUICK_HEARTBEAT,
-            is_doubtful: false,
-            grace: (Duration::ZERO, now),
-        }
-    }
-
-    pub fn connected(session: SessionId, now: Duration) -> Self {
-        Self { session: Some(session), ..Self::awaited(now) }
-    }
-
-    pub fn hear(&mut self, now: Duration) {
-        let earned = GRACE_MAX.min(self.lateness() * GRACE_PER_LATENESS);
-        if earned >= self.grace(now) {
-            self.grace = (earned, now);
-        }
-        (self.heard_at, self.silent_ticks) = (now, 0);
-    }
-
-    fn grace(&self, now: Duration) -> Duration {
-        let (grace, earned_at) = self.grace;
-        if now < earned_at + GRACE_LASTS { grace } else { Duration::ZERO }
-    }
-
-    pub fn is_speaking(&self) -> bool {
-        self.session.is_some() && self.silence() <= self.allow(SPEAKING_WITHIN)
-    }
-
-    /// What a quick heart's `limit` comes to for this one, which may also miss a beat.
-    fn allow(&self, limit: Duration) -> Duration {
-        limit + self.slowness * 2
-    }
-
-    fn lateness(&self) -> Duration {
-        self.silence().saturating_sub(PUNCTUAL + self.slowness)
-    }
-
-    fn silence(&self) -> Duration {
-        TICK * self.silent_ticks
-    }
-}
 
 pub struct Detector {
     last_tick_at: Duration,
@@ -157,7 +88,7 @@ impl Cluster {
         let now = self.now;
         let executor = self.executor(boot);
         let gap = now.saturating_sub(executor.presence.heard_at);
-        if gap > PUNCTUAL + executor.presence.slowness {
+        if gap > executor.presence.punctual() {
             tracing::debug!(executor = executor.name, gap_us = gap.as_micros(), "a late heartbeat");
         }
         executor.presence.hear(now);
@@ -173,7 +104,7 @@ impl Cluster {
         let lost_at = executor.store_lost_at.filter(|_| !has_written).unwrap_or(now);
         executor.store_lost_at = vitals.store_down.then_some(lost_at);
         if vitals.is_quick {
-            executor.presence.slowness = Duration::ZERO;
+            executor.presence.expect_quick_beats();
         }
         executor.vitals = vitals;
         if has_written {
@@ -218,7 +149,7 @@ impl Cluster {
 
     pub(super) fn detect_failures(&mut self) {
         self.detector.last_tick_at = self.now;
-        self.presences().for_each(|it| it.silent_ticks = it.silent_ticks.saturating_add(1));
+        self.presences().for_each(Presence::handle_tick);
         let nodes = self.presences().count();
         let speaking = self.presences().filter(|presence| presence.is_speaking()).count();
 
@@ -232,11 +163,7 @@ impl Cluster {
         self.detector.alone_ticks = streak(self.detector.alone_ticks, is_alone);
         if is_alone {
             // Hearing nobody says nothing about any one of them.
-            let cap = |presence: &mut Presence| {
-                let most = presence.allow(SPEAKING_WITHIN) + TICK;
-                presence.silent_ticks -= u32::from(presence.silence() > most);
-            };
-            self.presences().for_each(cap);
+            self.presences().for_each(Presence::excuse_tick);
         } else {
             self.judge_anchors();
             self.judge_executors();
@@ -258,12 +185,7 @@ impl Cluster {
         let journal_works = self.executors.values().any(Executor::is_healthy);
         self.detector.journal_ticks = streak(self.detector.journal_ticks, journal_works);
         let others_can_write = TICK * self.detector.journal_ticks > LAG_MAX;
-        // A store that is merely overloaded lets a few writes through, and moves would only add to it.
-        let without_store = self.executors.values().filter(|it| it.vitals.store_down).count();
-        let most_reach_store = without_store * 2 <= self.executors.len();
-        if without_store > 0 && most_reach_store {
-            self.try_store();
-        }
+        self.find_the_cut_off();
         let has_refuge = self.executors.values().any(Executor::is_refuge);
         let is_wary = self.is_wary();
         let mut limit = self.leader.policy.evict_after;
@@ -273,18 +195,31 @@ impl Cluster {
 
         let (mut verdicts, mut suspects) = (Vec::new(), Vec::new());
         for (&boot, executor) in self.executors.iter_mut().filter(|(_, it)| it.eviction.is_none()) {
-            let (silence, grace) = (executor.presence.silence(), executor.presence.grace(self.now));
             let is_stalled = Duration::from_millis(executor.vitals.stalled_ms) > LAG_MAX;
             // With nowhere to go, its programs' best hope is that it comes back.
             let is_expendable = has_refuge || executor.owned.is_empty();
-            if is_expendable && silence > executor.presence.allow(limit) + grace {
+            if is_expendable && executor.presence.has_outstayed(limit, self.now) {
                 verdicts.push((boot, Cause::Silent));
             } else if is_expendable && is_stalled && others_can_write {
                 verdicts.push((boot, Cause::Stalled));
-            } else if executor.presence.lateness() > grace && !is_wary && !executor.is_suspect {
+            } else if executor.presence.is_late(self.now) && !is_wary && !executor.is_suspect {
                 executor.is_suspect = true;
                 suspects.push(boot);
             }
+        }
+        verdicts.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
+        suspects.into_iter().for_each(|boot| self.suspect(boot));
+    }
+
+    /// Marks the executors that lack the checkpoint store or an anchor, while others have it.
+    fn find_the_cut_off(&mut self) {
+        // A store that is merely overloaded lets a few writes through, and moves would only add to it.
+        let without_store = self.executors.values().filter(|it| it.vitals.store_down).count();
+        let most_reach_store = without_store * 2 <= self.executors.len();
+        if without_store > 0 && most_reach_store {
+            self.try_store();
+        }
+        for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
             let others_can_store =
                 |lost_at| self.detector.store_written_at > lost_at + STORE_NEWS_LAG;
             let lags = most_reach_store && executor.store_lost_at.is_some_and(others_can_store);
@@ -295,8 +230,6 @@ impl Cluster {
                 Duration::from_millis(for_ms).min(TICK * reached) > LAG_MAX
             });
         }
-        verdicts.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
-        suspects.into_iter().for_each(|boot| self.suspect(boot));
     }
 
     fn judge_anchors(&mut self) {

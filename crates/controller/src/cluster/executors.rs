@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{Hello, Incarnation, Order, Report, Surroundings, Vitals};
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
-use super::detection::Presence;
+use super::presence::Presence;
 use super::program::PutOff;
 use super::{Answer, Cluster, Output, RequestId, SessionId};
 use crate::view::Cause;

@@ -98,21 +98,16 @@ impl Cluster {
             Goal::Moved { id, from_epoch, to } => {
                 self.pursue_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
             }
-            &Goal::Ended(id) => {
-                let program = self.surviving(id)?;
-                require(program.has_ended(), || self.describe(program))?;
-            }
+            &Goal::Ended(id) => self.check_ended(id)?,
             Goal::Gone(id) => require(!self.programs.contains_key(id), || "it is being removed")?,
             Goal::Drained(name) => self.check_drained(name)?,
             Goal::Undrained(name) => self.check_undrained(name)?,
             &Goal::Console(id) => {
-                let program = self.surviving(id)?;
-                require(program.has_ended(), || self.describe(program))?;
+                self.check_ended(id)?;
                 return Ok(Answer::ConsoleStored(id));
             }
             &Goal::Streams(id) => {
-                let program = self.surviving(id)?;
-                require(program.has_ended(), || self.describe(program))?;
+                self.check_ended(id)?;
                 return Ok(Answer::Streams(Vec::new()));
             }
         }
@@ -125,6 +120,11 @@ impl Cluster {
 
     fn describe(&self, program: &Program) -> String {
         format!("`{}` is still {}", program.spec.name, self.state(program))
+    }
+
+    fn check_ended(&self, id: ProgramId) -> Result<(), Refusal> {
+        let program = self.surviving(id)?;
+        require(program.has_ended(), || self.describe(program))
     }
 
     fn check_saved(&self, key: &Key) -> Result<(), Refusal> {

@@ -9,8 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::control::Role;
-use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId};
+use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId};
 
+use super::chores::{Chore, Finding, Layers};
 use super::{Cluster, Output};
 use crate::records::{Key, ProgramRecord};
 
@@ -25,61 +26,13 @@ const SURVEY_EVERY: Duration = Duration::from_secs(300);
 const TRY_STORE_EVERY: Duration = Duration::from_secs(1);
 /// How long an executor may take from creating its log to joining.
 const ORPHAN_GRACE: Duration = Duration::from_secs(120);
-/// Lets a download that began under the old history finish.
+/// Lets one look at a program do for several of its checkpoints.
 const COLLECT_DELAY: Duration = Duration::from_secs(5);
 const PURGE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const MODULE_GRACE: Duration = Duration::from_secs(900);
 /// How long after its end a boot is still cleaned up after.
 const ZOMBIES_LAST: Duration = Duration::from_secs(86_400);
 const ENDED_BOOTS_MAX: usize = 2_000;
-
-/// Work on the stores that nobody waits for.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Chore {
-    ListLogs,
-    /// Give the journal back its full number of copies.
-    Repair,
-    /// Delete the parts of the log that overlap none of these.
-    Trim(Boot, Vec<Range<Position>>),
-    /// Seal the log and delete it.
-    DeleteLog(Boot),
-    /// Delete what a zombie has added to a deleted log.
-    SweepLog(Boot),
-    /// List the whole checkpoint store.
-    Survey,
-    /// Write to it, to tell its outage from that of an executor's link to it.
-    TryStore,
-    Collect(ProgramId, Layers),
-    /// Delete everything of a program that was removed.
-    Purge(ProgramId),
-    /// The module itself stays. Its name can come back into use, and it could not be made again.
-    DeleteMachineCode(ModuleHash),
-}
-
-impl Chore {
-    fn is_tidying(&self) -> bool {
-        matches!(self, Self::Collect(..) | Self::Purge(_))
-    }
-}
-
-/// Which of a program's layers to delete.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Layers {
-    All,
-    /// Those older than the newest of these, and not among them. Newer ones may be about to count.
-    Superseded(BTreeSet<Layer>),
-}
-
-/// What a chore that succeeded has found out.
-#[derive(Debug)]
-pub enum Finding {
-    Nothing,
-    Logs(Vec<Boot>),
-    /// How many ledgers are still short of a copy.
-    Degraded(usize),
-    /// How many layers each program with any object has, and which modules have machine code.
-    Objects(BTreeMap<ProgramId, usize>, BTreeSet<ModuleHash>),
-}
 
 pub struct Housekeeping {
     next_round_at: Duration,

@@ -11,6 +11,7 @@
 //! Whatever changes ownership is told to nodes from the *saved* copy of a record only.
 
 mod anchors;
+mod chores;
 mod commands;
 mod detection;
 mod evacuation;
@@ -22,6 +23,7 @@ mod housekeeping;
 mod moves;
 mod placement;
 mod ports;
+mod presence;
 mod program;
 mod retirements;
 mod saving;
@@ -44,6 +46,7 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 
 use self::anchors::Anchor;
+pub use self::chores::{Chore, Finding, Layers};
 pub use self::commands::{Answer, Command};
 use self::detection::Detector;
 pub use self::detection::TICK;
@@ -52,7 +55,6 @@ use self::events::Events;
 use self::executors::Executor;
 use self::goals::Waiter;
 use self::housekeeping::Housekeeping;
-pub use self::housekeeping::{Chore, Finding, Layers};
 use self::program::Program;
 use self::retirements::Retirements;
 use self::saving::Unsaved;

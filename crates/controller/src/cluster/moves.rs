@@ -65,13 +65,13 @@ impl Cluster {
     }
 
     fn begin_round(&mut self, id: ProgramId) {
-        let Some(program) = self.programs.get_mut(&id) else { return };
-        let mut assignment = program.assignment(&program.record);
-        let (Some(owner), Some(replica)) = (program.record.owner(), &mut program.replica) else {
+        let Some(program) = self.programs.get(&id).filter(|it| it.record.owner().is_some()) else {
             return;
         };
-        let vitals = &self.executors[&owner].vitals;
-        assignment.history.close(Position(0)..vitals.durable, vitals.floors);
+        let assignment = self.durable_past(program);
+        let Some(replica) = self.programs.get_mut(&id).and_then(|it| it.replica.as_mut()) else {
+            return;
+        };
         replica.rounds += 1;
         replica.round_began_at = self.now;
         if replica.purpose != Purpose::Suspicion {

@@ -198,6 +198,16 @@ impl Cluster {
         self.unsaved.urgently(Key::Program(id));
     }
 
+    /// The program as decided, with a history that ends at the last position known to be durable.
+    pub(super) fn durable_past(&self, program: &Program) -> Assignment {
+        let mut past = program.assignment(&program.record);
+        if let Some(owner) = program.record.owner() {
+            let vitals = &self.executors[&owner].vitals;
+            past.history.close(Position(0)..vitals.durable, vitals.floors);
+        }
+        past
+    }
+
     /// Whether `incarnation` is the decided one, and `boot` its owner.
     pub(super) fn is_current(&self, boot: Boot, incarnation: Incarnation) -> bool {
         self.programs.get(&incarnation.program).is_some_and(|program| {

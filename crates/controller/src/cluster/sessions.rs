@@ -6,8 +6,8 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorOrder, Hello, Order, Role};
 
 use super::anchors::Anchor;
-use super::detection::Presence;
 use super::executors::Executor;
+use super::presence::Presence;
 use super::{Cluster, Output, Parting, SessionId};
 use crate::records::{BootRecord, Key};
 use crate::view::Cause;

@@ -1,4 +1,5 @@
-//! Gives each program a successor in another rack, which keeps its checkpoint on disk.
+//! Gives each program a successor in another rack, which keeps its checkpoint on disk and its drafts
+//! in memory.
 //!
 //! A failover then reads local disks instead of storming the store. Every successor reads the dead
 //! executor's log, so one executor's programs share a few of them.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use driftwood_protocol::Boot;
 use driftwood_protocol::control::{Assignment, Hello, Outcome, Role, UrlKey};
 use driftwood_protocol::stream::Summary;
-use driftwood_protocol::{Boot, Position};
 
 use super::Cluster;
 use super::executors::Executor;
@@ -16,6 +16,8 @@ use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
 use crate::view::{StreamKind, StreamView};
 
 const ACQUAINTED_AFTER: Duration = Duration::from_millis(500);
+/// Longer than it takes to dial an anchor that has just joined.
+const UNREACHED_MS: u64 = 2_000;
 
 /// What it takes to make programs' URLs, which is too slow to do for a whole fleet in the
 /// state machine.
@@ -32,9 +34,6 @@ impl Entrances {
         program.urls = urls.collect();
     }
 }
-
-/// Longer than it takes to dial an anchor that has just joined.
-const UNREACHED_MS: u64 = 2_000;
 
 impl Cluster {
     /// Whether the nodes have had their chance to tell a new leader how they are.
@@ -75,7 +74,7 @@ impl Cluster {
         })
     }
 
-    /// The program, with a history that ends at the last position known to be durable.
+    /// What it takes to replay the program so far.
     pub fn past(&self, name: &str) -> Result<Assignment, Refusal> {
         let program = &self.programs[&self.program_named(name)?];
         if !program.needs_module() || program.removed {
@@ -83,12 +82,7 @@ impl Cluster {
                 .because(format!("`{name}` has exited, so its checkpoints and journal are gone"))
                 .help("they are kept for programs that run, have failed or have diverged"));
         }
-        let mut past = program.assignment(&program.record);
-        if let Some(owner) = program.record.owner() {
-            let vitals = &self.executors[&owner].vitals;
-            past.history.close(Position(0)..vitals.durable, vitals.floors);
-        }
-        Ok(past)
+        Ok(self.durable_past(program))
     }
 
     pub(super) fn stream(&self, summary: Summary) -> StreamView {
