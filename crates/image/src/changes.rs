@@ -112,7 +112,8 @@ impl Changes {
         for page in written.into_iter().flatten() {
             let start = std::ptr::with_exposed_provenance(self.address + page * PAGE_BYTES);
             // SAFETY: the kernel has just found the page in the memory, which outlives us. The guest
-            // writes with plain machine stores, against which atomic loads merely tear.
+            // writes with plain machine stores, against which atomic loads merely tear. So do its host
+            // calls: Rust's model counts that as a race, but a later pass replaces what it tore.
             let words: &[AtomicU64] = unsafe { std::slice::from_raw_parts(start, PAGE_BYTES / 8) };
             for (bytes, word) in contents.chunks_exact_mut(8).zip(words) {
                 bytes.copy_from_slice(&word.load(Ordering::Relaxed).to_ne_bytes());

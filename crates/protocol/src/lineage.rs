@@ -31,7 +31,7 @@ impl ProgramId {
 pub struct Layer {
     /// The incarnation that wrote it, so that a zombie overwrites nothing.
     pub epoch: Epoch,
-    /// Counts the objects written by that incarnation.
+    /// The number of the last of that incarnation's captures that it holds.
     pub serial: u64,
     /// Its size.
     pub bytes: u64,
