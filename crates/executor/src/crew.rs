@@ -22,7 +22,6 @@ const GLANCE_EVERY: Duration = Duration::from_micros(50);
 const PATIENCE: Duration = Duration::from_micros(400);
 /// About as many events as one thread handles in that time.
 const TASKS_PER_THREAD: usize = 8;
-const LATELY: Duration = Duration::from_millis(100);
 
 pub struct Crew {
     rota: Mutex<Rota<Runnable>>,
@@ -74,9 +73,10 @@ impl Crew {
         self.ring(call);
     }
 
-    /// Whether some thread has lately had nothing to do. A burst may keep all busy for a moment.
+    /// Whether some core has nothing to do for programs just now.
     pub fn has_slack(&self) -> bool {
-        self.rota.lock().has_slack(Instant::now())
+        let rota = self.rota.lock();
+        rota.is_watching || !rota.resting.is_empty()
     }
 
     /// How long the task that is next has waited.
@@ -150,8 +150,6 @@ struct Rota<T> {
     /// Until this thread arrives, it is too early to tell whether another is needed.
     called: Option<usize>,
     arrived_at: Instant,
-    /// When a thread last found the queue empty.
-    emptied_at: Instant,
 }
 
 impl<T> Rota<T> {
@@ -166,7 +164,6 @@ impl<T> Rota<T> {
             looked_at: now,
             called: None,
             arrived_at: now,
-            emptied_at: now,
         }
     }
 
@@ -183,9 +180,6 @@ impl<T> Rota<T> {
         if self.lookout.take_if(|lookout| *lookout == thread).is_some() {
             (self.is_watching, self.looked_at) = (false, now);
         }
-        if self.queue.is_empty() {
-            self.emptied_at = now;
-        }
         let is_time_to_look = self.queue.is_empty() || now - self.looked_at > GLANCE_EVERY;
         if self.lookout.is_none() && is_time_to_look {
             (self.lookout, self.is_watching) = (Some(thread), self.queue.is_empty());
@@ -196,10 +190,6 @@ impl<T> Rota<T> {
             return None;
         };
         Some(Duty::Run(task, self.call(now)))
-    }
-
-    fn has_slack(&self, now: Instant) -> bool {
-        self.is_watching || !self.resting.is_empty() || now - self.emptied_at < LATELY
     }
 
     fn waited(&self, now: Instant) -> Duration {
@@ -274,15 +264,6 @@ mod tests {
         assert!((0..2).all(|_| rota.push((), now).is_none()));
         assert_eq!(rota.take(0, later), Some(Duty::Glance));
         assert_eq!(rota.take(0, later), Some(Duty::Run((), Some(Call::Resting(2)))));
-    }
-
-    #[test]
-    fn slack_outlasts_a_burst_but_not_an_overload() {
-        let now = Instant::now();
-        let mut rota = one_at_work(now);
-        (0..100).for_each(|_| _ = rota.push((), now));
-        assert!([2, 1].map(|thread| rota.take(thread, now)).iter().all(Option::is_some));
-        assert!(rota.has_slack(now + LATELY / 2) && !rota.has_slack(now + LATELY));
     }
 
     #[tokio::test]
