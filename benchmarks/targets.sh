@@ -27,9 +27,9 @@ agents() {
   benchmarks/compare.py "$rounds" "agents: workloads/agents.json --replicated $duration"
 }
 
-# Two cores carry about 130 of these harnesses.
+# Two cores carry 130 to 180 of these harnesses.
 overload() {
-  benchmarks/surge.py 30-31 20-29 20 250 "${DURATION:-300}"
+  benchmarks/surge.py 30-31 20-29 20 330 "${DURATION:-300}"
 }
 
 [ $# -gt 0 ] || set -- cost headroom agents overload

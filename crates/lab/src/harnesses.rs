@@ -46,7 +46,13 @@ impl Launch<'_> {
         let harnesses: Vec<_> = (0..self.workload.programs).collect();
         wait::for_all(&harnesses, STARTS_AT_ONCE, |&harness| {
             let name = program_name(&options.app, harness);
-            let mut urls = client.start(&options.app, &name, &self.env(harness))?.urls;
+            // Building many heaps at once can overload a small cluster for a moment.
+            let start = || match client.start(&options.app, &name, &self.env(harness)) {
+                Err(refusal) if refusal.to_string().contains("is overloaded") => Ok(None),
+                outcome => outcome.map(Some),
+            };
+            let what = "an executor that is not overloaded";
+            let mut urls = wait::for_value(what, wait::PATIENCE, start)?.urls;
             if let Some(only) = &options.anchor {
                 urls.retain(|anchor, _| anchor == only);
                 anyhow::ensure!(!urls.is_empty(), "the cluster has no anchor named {only}");
