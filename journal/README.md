@@ -42,7 +42,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Moving a live program](live-moves.md)
 
 **Cost and scale**
-- [Where an event's CPU goes](cpu-per-event.md)
+- [Where an event's CPU goes](cpu-per-event.md), and [where its delay goes](where-the-delay-goes.md)
 - [Giving Go its branches back](go-control-flow.md)
 - [How an anchor uses threads](anchor-threading.md)
 - [What broke at 40,000 programs](forty-thousand-programs.md), and [what gives first at ten times the load](ten-times.md)

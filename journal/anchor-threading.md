@@ -32,7 +32,8 @@ where nothing can wake it. One thread, 26,600 events/s:
 | 800 | 11.9 | 1,593 |
 
 The first guess was 400, reasoning that each crossing waits half a pace on average. It cost nearly
-a whole pace each. The default is 250 (`--pace-us`). A lone stream is not paced: its p50 was 79 µs.
+a whole pace each. The default was 250 (`--pace-us`), until [a whole cluster showed](where-the-delay-goes.md)
+that it should be 0. A lone stream is not paced: its p50 was 79 µs.
 
 ## More than one core
 
@@ -41,7 +42,7 @@ so it cannot be the default. Two ways to use more were built:
 
 - **Tokio's work-stealing pool** (commit `a9e5410`) wakes a second worker whenever two tasks are
   ready, even at a load that one could carry.
-- **The crew** (`crew.rs`): one thread polls every socket and runs every task, and calls a helper
+- **The crew** (now `scheduler.rs`): one thread polls every socket and runs every task, and calls a helper
   only after 64 tasks in a row.
 
 CPU per event in µs, and in brackets the p50 delay in ms, at a pace of 250 unless stated:

@@ -69,3 +69,4 @@ queue is what says "overloaded". With 430 harnesses on the same cores, p50 was 0
 Delay misses its aim, and where it goes was not measured stage by stage. It is not the disk alone: a 4 KB sync takes 0.3 ms on the
 EPYC, and at 1,500 events a second the median delay is 1.9 ms. At full load the anchor's pace, the crew's patience and the gap between
 entries each add some tenths of a millisecond to save CPU. Shortening them was not tried, since the Xeon has no CPU to spare under its aim.
+[The next round](where-the-delay-goes.md) did both.

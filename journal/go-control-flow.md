@@ -38,7 +38,7 @@ added a new kind of entry would trap, deterministically; the tests of Go's stand
 So the first profile promised much more than a quiet machine shows. Warm, an event replays in 33 µs on that EPYC VM, against 158
 live. Most of the rest appears to be cold caches and wake-ups, which better code does not cure. Neither VM has hardware counters to confirm it.
 
-## Not done
+## Later
 
-Indirect calls go through each instance's own table, which is cold for every event; `wasm_pc_f_loop` alone is 3% of the
-executor.
+Indirect calls went through each instance's own table, which is cold for every event; `wasm_pc_f_loop` alone was 3% of the
+executor. They now [share a switch](where-the-delay-goes.md#a-table-that-every-instance-had-to-itself).

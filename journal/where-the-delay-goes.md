@@ -10,7 +10,7 @@ ran nothing else, but on its shared host one setting drifted by 15%. Runs lasted
 
 ## The stages
 
-`one-executor.json`, replicated, on eight of the Xeon's cores. Medians in µs, of one run each:
+`one-executor.json`, replicated, on eight of the Xeon's cores. Medians in µs, of one run each. *After* lacks only Go's switch and the idle threads.
 
 | | Before | After |
 |---|---|---|
@@ -25,7 +25,8 @@ ran nothing else, but on its shared host one setting drifted by 15%. Runs lasted
 | Until the anchor writes it | 204 | 134 |
 | **All** | **3,698** | **2,530** |
 
-The guest was 2% of it. Nearly half was waiting on purpose, to save CPU.
+The guest was 2% of it. Nearly half was waiting on purpose, to save CPU. A later trace of the finished code, while fault tests shared the disk
+and first checkpoints the cores, came to 3,672 µs, with 1,271 at the bookies.
 
 ## One change after another
 

@@ -86,8 +86,8 @@ three, and that a bookie's stall costs 3 ms once. Commit `4974830` is the client
 On this machine confirmations were overdue so often that the trailer hardly trailed, and the first
 row is within the noise: single pairs went from 22% better to 13% worse. The second row forces what
 should be the normal state of a machine with cores to spare, and saves 26 to 29%; it also raised p50
-from about 2.3 to 3.9 ms under that load. We keep trailing on the strength of that row. Neither its
-gain nor its cost in latency has been measured on a quiet machine.
+from about 2.3 to 3.9 ms under that load. We keep trailing on the strength of that row. A quiet machine
+[later bore it out](where-the-delay-goes.md#one-change-after-another).
 
 Tried without effect beyond the noise: leaving the write-ahead log in the page cache. Making the
 bookie wait a millisecond to group writes doubled p50 and saved nothing that we could see.
