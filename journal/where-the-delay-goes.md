@@ -106,7 +106,7 @@ a core while the crew waited longer than it ran: to the kernel their cores were 
 in `SCHED_IDLE` leaves its core looking free. With 40 MB heaps on the EPYC, p99 was 62, 35 and 35 ms before, and 18, 13 and 17 after.
 
 Such a thread starves when no core is free, so a job goes to the nice threads if the whole crew is at work. At four times the load that is often, and the
-tail is back. Counting a crew that had been idle in the last 100 ms as having slack (`SLACK`) did not help: p99 was 330 and 129 ms, against 149.
+tail is back. Counting a crew that had been idle in the last 100 ms as having slack (commit `2ff83e9`) did not help: p99 was 330 and 129 ms, against 149.
 Shorter kernel time slices for the threads that carry events gave no clear result in four runs.
 
 ## Four times the load
