@@ -144,6 +144,7 @@ impl Computer {
     /// executor will use, before any connection is made.
     pub fn new() -> io::Result<Self> {
         let cores = std::thread::available_parallelism()?.get();
+        keep_allocator_lean();
         let pool = |name: &str, threads: usize, set_priority: fn()| {
             let mut builder = Builder::new_current_thread();
             builder.thread_name(name).max_blocking_threads(threads).on_thread_start(set_priority);
@@ -244,6 +245,16 @@ fn start_heart() -> io::Result<Handle> {
     })?;
     wait_for_copy.recv().map_err(io::Error::other)?;
     Ok(handle)
+}
+
+/// Left to itself, glibc raises these limits whenever a large block is freed, until each thread's
+/// heap may keep tens of megabytes that not even trimming gives back.
+fn keep_allocator_lean() {
+    #[cfg(target_env = "gnu")]
+    for limit in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        // SAFETY: it has no preconditions.
+        unsafe { libc::mallopt(limit, 1 << 20) };
+    }
 }
 
 /// On Linux, niceness belongs to the thread.

@@ -1,5 +1,8 @@
 //! Threads that finish loading memories, so that a later garbage collection does not pay for it,
 //! and so that the layers can be let go.
+//!
+//! Memories take turns, and each is loaded from its newest layer down. That is where the garbage is,
+//! which a collector touches, so all are soon safe from it.
 
 use std::collections::VecDeque;
 use std::sync::{Once, Weak};
@@ -11,13 +14,13 @@ use crate::block::Inflater;
 use crate::pager::Pager;
 
 /// Long enough for a failover's other restores to have finished first.
-const DELAY: Duration = Duration::from_secs(3);
+const DELAY: Duration = Duration::from_secs(1);
 
 const CORES_PER_THREAD: usize = 32;
 
 /// Nobody waits for a filler, and the survivors of a failover are short of time as it is. Being nice
 /// is not enough: it does not share out memory bandwidth, or the kernel's locks.
-const REST_PER_WORK: u32 = 7;
+const REST_PER_WORK: u32 = 3;
 const REST_MAX: Duration = Duration::from_millis(100);
 
 /// Not the idle class: a filler holds locks that others wait for, so it must not be starved.
@@ -52,12 +55,12 @@ fn run() {
     loop {
         let (due, pager) = next();
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        let began = Instant::now();
         // Giving up is harmless: the memory is either gone, or goes on loading as it is touched.
-        let mut began = Instant::now();
-        while pager.upgrade().is_some_and(|it| it.fill_some(&mut inflater).unwrap_or(false)) {
-            std::thread::sleep(REST_MAX.min(began.elapsed() * REST_PER_WORK));
-            began = Instant::now();
+        if pager.upgrade().is_some_and(|it| it.fill_some(&mut inflater).unwrap_or(false)) {
+            QUEUE.lock().push_back((began, pager));
         }
+        std::thread::sleep(REST_MAX.min(began.elapsed() * REST_PER_WORK));
     }
 }
 
