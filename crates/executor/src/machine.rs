@@ -136,6 +136,8 @@ pub struct Computer {
     stalling: &'static Runtime,
     background: &'static Runtime,
     idle: &'static Runtime,
+    /// For idle jobs when no core is idle. No guest must queue behind hundreds of those.
+    crowded: &'static Runtime,
     punctual: Handle,
 }
 
@@ -157,6 +159,7 @@ impl Computer {
             stalling: pool("stalling", 4 * cores, || be_nice(0))?,
             background: pool("background", cores.div_ceil(2), || be_nice(10))?,
             idle: pool("idle", cores.div_ceil(2), be_idle)?,
+            crowded: pool("crowded", cores.div_ceil(2), || be_nice(10))?,
             punctual: start_heart()?,
         })
     }
@@ -193,9 +196,10 @@ impl Machine for Computer {
     fn compute(&self, urgency: Urgency, job: Box<dyn FnOnce() + Send>) {
         match urgency {
             Urgency::Stalling => self.stalling.spawn_blocking(job),
+            Urgency::Background => self.background.spawn_blocking(job),
             Urgency::Idle if self.crew.has_slack() => self.idle.spawn_blocking(job),
             // An overloaded executor must still take checkpoints.
-            Urgency::Background | Urgency::Idle => self.background.spawn_blocking(job),
+            Urgency::Idle => self.crowded.spawn_blocking(job),
         };
     }
 
