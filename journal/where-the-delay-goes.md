@@ -120,7 +120,11 @@ gave 12 and 75 ms against 24 and 97 without; others gave up to 29 and 149. **Tha
 A surge of three minutes showed what 12 s had not: memory held at 3.9 GB for a minute, and then rose by 22 MB a second to the end. That run also failed one
 of the lab's checks, and the script did not say which; delays reached 19 s on a machine with a load average of 130, so the limit of 30 s on a stall is the likely one.
 By our reading, drafts were piling up behind compactions, two at a time, each of which queued behind a job from every program. A compaction now skips that queue when the
-executor is behind. [The benchmarks](../docs/benchmarks.md#overload) have the result.
+executor is behind. Memory then levelled off at one and a half times capacity.
+
+At twice capacity it was still rising after 200 s, at 7.1 GB, and some users stalled for over 30 s. We guessed that guests which had sunk to the nice threads were
+queueing behind compression, and gave that threads of its own. **The stalls remained,** so the guess was at best part of it.
+[The benchmarks](../docs/benchmarks.md#overload) have that run.
 
 ## Not tried
 
