@@ -102,6 +102,17 @@ fn a_trap_or_a_bad_module_is_a_failure_with_its_reason() {
     }
 }
 
+#[test]
+fn a_project_is_run_by_its_directory_and_told_to_be_built_first() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("driftwood.toml"), "name = 'cat'\nmodule = 'cat.wasm'").unwrap();
+    let output = driftwood(&dir, &["run", "."]).output().unwrap();
+    assert!(stderr(&output).contains("help: `driftwood build`"), "{}", stderr(&output));
+
+    write_wasm(&dir, "cat.wasm", CAT);
+    assert_eq!(stderr(&driftwood(&dir, &["run", "."]).output().unwrap()), "oops");
+}
+
 /// Kills its process when a test fails.
 struct Running(std::process::Child);
 

@@ -19,7 +19,7 @@ use crate::solo::{self, OwnAnchor, compile};
 /// Run one program here, with no cluster, and exit with its exit code
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// A Wasm file, or a driftwood.toml that names one
+    /// A Wasm file, a driftwood.toml that names one, or the directory that holds that
     file: PathBuf,
     /// Set a variable in its environment; it inherits none
     #[arg(long, value_name = "KEY=VALUE", value_parser = assignment)]
@@ -88,13 +88,14 @@ impl Args {
 
     /// With paths that work from here.
     fn manifest(&self) -> anyhow::Result<Manifest> {
-        if self.file.extension().is_none_or(|extension| extension != "toml") {
+        let is_toml = self.file.extension().is_some_and(|extension| extension == "toml");
+        if !is_toml && !self.file.is_dir() {
             let name = self.file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
             let (files, args, journal, env, egress) = Default::default();
             let (module, memory_bytes) = (self.file.clone(), 4 << 30);
             return Ok(Manifest { name, module, files, args, memory_bytes, journal, env, egress });
         }
-        Ok(project::read_manifest(&self.file)?.1)
+        Ok(project::read_built(&self.file)?.1)
     }
 }
 

@@ -59,7 +59,7 @@ pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
 }
 
 /// The manifest at or in `path`: its text, and what it says, with paths that work from here.
-pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
+fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
     let path = if path.is_dir() { path.join(MANIFEST) } else { path.to_owned() };
     let text = fs::read_to_string(&path)
         .with_context(|| format!("cannot read {}", path.display()))
@@ -68,6 +68,15 @@ pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
     let dir = path.with_file_name("");
     manifest.module = dir.join(manifest.module);
     manifest.files = manifest.files.map(|files| dir.join(files));
+    Ok((text, manifest))
+}
+
+/// The same, for a project whose module must be there.
+pub fn read_built(path: &Path) -> anyhow::Result<(String, Manifest)> {
+    let (text, manifest) = read_manifest(path)?;
+    fs::metadata(&manifest.module)
+        .with_context(|| format!("cannot read {}", manifest.module.display()))
+        .help("`driftwood build` makes it; `module` is relative to the manifest")?;
     Ok((text, manifest))
 }
 

@@ -10,14 +10,11 @@ use driftwood_runtime::Files;
 
 use crate::commands::print::{Format, spinner};
 use crate::project;
-use crate::report::Help;
 
 pub async fn run(client: &Client, path: &Path, format: Format) -> anyhow::Result<()> {
-    let (text, Manifest { name, module, files, .. }) = project::read_manifest(path)?;
+    let (text, Manifest { name, module, files, .. }) = project::read_built(path)?;
     let cannot_read = |path: &Path| format!("cannot read {}", path.display());
-    let wasm = fs::read(&module)
-        .with_context(|| cannot_read(&module))
-        .help("`module` is relative to the manifest; has it been built?")?;
+    let wasm = fs::read(&module).with_context(|| cannot_read(&module))?;
     let files =
         files.map(|dir| Files::read(&dir).with_context(|| cannot_read(&dir))).transpose()?;
     let upload =
