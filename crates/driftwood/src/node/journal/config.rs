@@ -114,6 +114,8 @@ const JAVA_OPTIONS: &[&str] = &[
     "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
     // A client hangs up on the slower of two bookies that it asked, which this logs as an error.
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.BookieRequestHandler=off",
+    // This warns of every fence, and a new bookie is sent hundreds as a rehearsal.
+    "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.ReadEntryProcessor=error",
 ];
 
 /// Memory outside the heap for all but the write cache: the read cache and the network's buffers.

@@ -54,6 +54,8 @@ const JAVA_OPTIONS: &[&str] = &[
     // These log every probe, and every client that is turned away during an election.
     "-Dorg.slf4j.simpleLogger.log.org.apache.zookeeper.server.NIOServerCnxn=error",
     "-Dorg.slf4j.simpleLogger.log.org.apache.zookeeper.server.NettyServerCnxn=error",
+    // Under TLS, this prints a stack trace for each client that tries the leader, which takes none.
+    "-Dorg.slf4j.simpleLogger.log.io.netty.util.concurrent.DefaultPromise=error",
 ];
 
 /// The three servers, and which of them this is.
