@@ -8,11 +8,17 @@ use tracing_subscriber::EnvFilter;
 #[derive(Debug, clap::Args)]
 pub struct Logging {
     /// What to log: a level, or directives such as `info,driftwood_anchor=debug`
-    #[arg(long, global = true, env = "DRIFTWOOD_LOG", value_name = "FILTER")]
+    #[arg(
+        long,
+        global = true,
+        help_heading = "Every role",
+        env = "DRIFTWOOD_LOG",
+        value_name = "FILTER"
+    )]
     #[arg(default_value = "info,zookeeper_client=error")]
     log: String,
     /// Log one JSON object per line
-    #[arg(long, global = true, env = "DRIFTWOOD_LOG_JSON")]
+    #[arg(long, global = true, help_heading = "Every role", env = "DRIFTWOOD_LOG_JSON")]
     log_json: bool,
 }
 

@@ -223,7 +223,10 @@ impl Client {
                             "cannot reach a controller at {}: {why}",
                             self.apis.join(" or ")
                         ))
-                        .help("is the cluster up? `driftwood up` starts a local one")
+                        .help(
+                            "is the cluster up? `driftwood up` starts a local one; one with \
+                             certificates needs https://",
+                        )
                 }
             };
             let may_go_on = match refusal.kind {

@@ -131,7 +131,7 @@ impl Cluster {
                 self.release_module(&old.module);
             }
             self.unsaved.urgently(Key::App(name.clone()));
-            self.note(name.clone(), format!("was deployed as module {module}"));
+            self.note(name.clone(), format!("was deployed as module {:.12}", module.0));
         }
         Goal::Deployed(name)
     }

@@ -253,20 +253,26 @@ impl Cluster {
         });
         problems.extend(unreached.map(|(_, it)| format!("no executor can reach {}", it.name)));
         for executor in self.executors.values().filter(|it| it.eviction.is_some()) {
-            let (name, count) = (&executor.name, executor.owned.len());
-            problems.push(format!("{count} programs wait for the journal to seal {name}'s log"));
+            let (name, programs_wait) = (&executor.name, programs_wait(executor.owned.len()));
+            problems.push(format!("{programs_wait} for the journal to seal {name}'s log"));
         }
-        if let count @ 1.. = self.housekeeping.degraded_ledgers {
-            problems.push(format!("{count} ledgers of the journal are short of a copy"));
+        match self.housekeeping.degraded_ledgers {
+            0 => {}
+            1 => problems.push("1 ledger of the journal is short of a copy".into()),
+            count => problems.push(format!("{count} ledgers of the journal are short of a copy")),
         }
         if !self.homeless.is_empty() {
-            problems.push(format!("{} programs wait for an executor", self.homeless.len()));
+            problems.push(format!("{} for an executor", programs_wait(self.homeless.len())));
         }
         problems.extend(self.unreadable.iter().map(|record| {
             format!("the record {record} is unreadable: nothing is cleaned up until it is mended")
         }));
         problems
     }
+}
+
+fn programs_wait(count: usize) -> String {
+    if count == 1 { "1 program waits".into() } else { format!("{count} programs wait") }
 }
 
 fn absent(name: &str, role: NodeRole) -> NodeView {

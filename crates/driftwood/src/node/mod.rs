@@ -29,6 +29,7 @@ pub struct Args {
     logging: Logging,
     /// Listen beyond loopback without TLS. Whoever reaches this node can then read and change all
     #[arg(long, global = true, env = "DRIFTWOOD_INSECURE", value_parser = FalseyValueParser::new())]
+    #[arg(help_heading = "Every role")]
     insecure: bool,
 }
 

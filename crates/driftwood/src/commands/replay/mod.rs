@@ -46,8 +46,9 @@ impl Args {
 
     fn replay_program(&self, cluster: &Discovery, name: &str) -> anyhow::Result<()> {
         let Past { mut program, tail, has_failed } =
-            block_on(download::past(cluster, name, self.fallback))
-                .with_context(|| format!("cannot replay {name}, which is not a file"))?;
+            block_on(download::past(cluster, name, self.fallback)).with_context(|| {
+                format!("cannot replay the program {name} (no file has that name)")
+            })?;
         replay(&mut program, tail.into_iter().map(|(place, chunk)| (place, Ok(chunk))))?;
         if has_failed {
             // What a program computes after its last input is not journaled, and may hold the trap.
