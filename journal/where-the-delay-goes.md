@@ -126,6 +126,11 @@ At twice capacity it was still rising after 200 s, at 7.1 GB, and some users sta
 queueing behind compression, and gave that threads of its own. **The stalls remained,** so the guess was at best part of it.
 [The benchmarks](../docs/benchmarks.md#overload) have that run.
 
+That did not cure the stalls. At 2.3 times capacity the median wait was 1.5 s, and some users still waited over 30. A relayed event takes one turn
+in the crew's queue, which was a third of a second long. But the end of a turn is 50 ms of computing, and each 2 ms of that went to the back of the queue
+twice. A guest that is deep in a computation now keeps its thread for a quarter of the queue's length, up to 40 ms, and is judged by its CPU time
+and not by the clock. The same surge then passed, in one run after one that had failed. With no queue, nothing has changed.
+
 ## Not tried
 
 - **The first token** in `agents.json` is mostly the harness's own work on a prompt of up to 800 KB: natively its p99 was 22 ms, in one run of 300 harnesses.

@@ -39,6 +39,11 @@ pub trait Machine: Send + Sync + 'static {
     /// Whether so little memory is free that no new program should come here.
     fn is_short_of_memory(&self) -> bool;
 
+    /// How long the calling thread has run. Unlike uptime, it does not count waiting for a core.
+    fn thread_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Gives the system back what memory has been freed.
     fn trim_memory(&self) {}
 
@@ -185,6 +190,11 @@ impl Machine for Computer {
             value.split_whitespace().next()?.parse::<u64>().ok()
         };
         field("MemAvailable:").zip(field("MemTotal:")).is_some_and(|(free, all)| free < all / 20)
+    }
+
+    fn thread_time(&self) -> Duration {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        time.try_into().unwrap_or_default()
     }
 
     fn trim_memory(&self) {

@@ -293,6 +293,12 @@ impl Program {
         self.guest.as_ref()?.memory().map(xxh3_128)
     }
 
+    /// Whether its last slice ended only because time was up, and left nothing to be sent.
+    pub fn is_deep_in_thought(&self) -> bool {
+        let machine = self.machine.lock();
+        machine.pause.is_none() && !machine.state.host.net.streams.has_output()
+    }
+
     /// How many host calls the guest has finished.
     pub fn calls(&self) -> u64 {
         self.machine.lock().state.calls()

@@ -24,8 +24,9 @@ use super::replica::{Lap, Replica, Setback};
 use super::streak::Streak;
 use super::{End, Life};
 use crate::log::Output;
-use crate::machine::Clock;
+use crate::machine::Machine;
 
+const STINT_MAX: Duration = Duration::from_millis(40);
 /// How long one slow anchor may keep a program from its users on the others.
 const AGREEMENT_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -183,17 +184,16 @@ impl<'a> Live<'a> {
 
     /// Also returns how long the slice took, without any wait for a thread.
     async fn run_slice(&mut self) -> (Result<Step, Fault>, Duration) {
-        let timed = |program: &mut Program, clock: &Clock| {
-            let started = clock.uptime();
-            (program.run(), clock.uptime() - started)
-        };
         let services = &self.life.services;
         let _slicing = services.slicer.begin();
         let (step, took) = match self.streak.urgency() {
-            None => timed(&mut self.guest, &services.clock),
+            None => {
+                let started = services.clock.uptime();
+                (self.guest.run(), services.clock.uptime() - started)
+            }
             Some(urgency) => {
-                let clock = services.clock.clone();
-                self.guest.offload(urgency, move |program| timed(program, &clock)).await
+                let machine = services.machine.clone();
+                self.guest.offload(urgency, move |program| run_stint(program, &*machine)).await
             }
         };
         self.keeper.handle_run(took);
@@ -241,6 +241,18 @@ impl<'a> Live<'a> {
             // It was sound when it was verified, so the damage is to this machine's copy.
             Fault::Corrupt(_) => Setback::Host(fault.to_string()),
             _ => Setback::new(fault, format_args!("epoch {}, live", self.life.id.epoch)),
+        }
+    }
+}
+
+/// Runs one slice, or on an overloaded executor several. There each trip through the queue takes
+/// hundreds of slices' time, and a computation of 50 ms would keep a user waiting for half a minute.
+fn run_stint(program: &mut Program, machine: &dyn Machine) -> (Result<Step, Fault>, Duration) {
+    let (started, length) = (machine.thread_time(), STINT_MAX.min(machine.backlog() / 4));
+    loop {
+        let (step, took) = (program.run(), machine.thread_time() - started);
+        if took >= length || !matches!(step, Ok(Step::Yielded)) || !program.is_deep_in_thought() {
+            return (step, took);
         }
     }
 }
