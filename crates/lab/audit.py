@@ -14,7 +14,9 @@ import json
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import pairwise
+from math import inf
 
 STALL_LIMIT_S = 30
 ATTEMPTS_MAX = 8
@@ -48,7 +50,8 @@ class Connection:
 
 
 class Harness:
-    def __init__(self, lines):
+    def __init__(self, lines, faults):
+        self.deaths = [it for it in faults if it["action"] in ("kill", "end")]
         self.connections = []
         self.attempts = defaultdict(list)  # by turn and target
         self.answers = defaultdict(list)  # the time and text of each event, by the answer's id
@@ -90,10 +93,20 @@ class Harness:
         return [it for connection in self.connections for it in connection.said(connection.got, kind)]
 
     def anchors_lost_in(self, turn):
-        """How many connections were lost between the last asking of a turn and the next turn."""
-        asks = {ask["turn"]: at_s for c in self.connections for at_s, ask in c.said(c.sent, "ask")}
-        during = lambda at_s: asks[turn] <= at_s <= asks.get(turn + 1, float("inf"))
-        return sum(c.is_lost() and during(c.end["at_s"]) for c in self.connections)
+        """How many anchors died under its user between the last asking of a turn and the next turn."""
+        during = lambda at_s: self.asks[turn] <= at_s <= self.asks.get(turn + 1, inf)
+        ended = [c for c in self.connections if c.end and during(c.end["at_s"])]
+        return sum(c.is_lost() or any(map(during, self.deaths_behind(c))) for c in ended)
+
+    def deaths_behind(self, left):
+        """When an anchor was killed after the user had vanished from it, leaving the answer there."""
+        returns = [c.opened_s for c in self.connections if c.anchor == left.anchor and c.opened_s > left.opened_s]
+        return [it["at_s"] for it in self.deaths
+                if left.anchor in it["targets"] and left.opened_s <= it["at_s"] <= min(returns, default=inf)]
+
+    @cached_property
+    def asks(self):
+        return {ask["turn"]: at_s for c in self.connections for at_s, ask in c.said(c.sent, "ask")}
 
 
 def one_history(harness):
@@ -185,7 +198,7 @@ def audit(path):
     for line in map(json.loads, open(path)):
         lines[line["harness"]].append(line)
     faults, keys, instances, stall_s = lines.pop(None, []), set(), set(), 0
-    for harness in map(Harness, lines.values()):
+    for harness in (Harness(its_lines, faults) for its_lines in lines.values()):
         one_history(harness)
         in_order(harness)
         effects(harness, keys)

@@ -74,12 +74,17 @@ impl History {
 
     pub fn handle_connect(&mut self, anchor: &str, now: Instant) {
         anchor.clone_into(&mut self.anchor);
+        self.turn.iter_mut().for_each(|turn| _ = turn.anchors_left.remove(anchor));
         (self.connected_at, self.next_reply) = (Some(now), 0);
     }
 
     /// The user drops the connection without a word.
     pub fn handle_vanishing(&mut self, now: Instant) {
         self.abandoned += 1;
+        let is_alive = !self.is_anchor_doomed(now);
+        if let Some(turn) = self.turn.as_mut().filter(|_| is_alive) {
+            turn.anchors_left.insert(self.anchor.clone());
+        }
         self.leave(now);
     }
 
@@ -336,6 +341,9 @@ impl History {
     pub fn handle_doomed_anchor(&mut self, anchor: &str, by: Instant) {
         self.doomed.retain(|(other, _)| other != anchor);
         self.doomed.push((anchor.to_owned(), by));
+        if let Some(turn) = &mut self.turn {
+            turn.anchors_lost += u64::from(turn.anchors_left.remove(anchor));
+        }
     }
 
     /// Whether the process that the user is connected to may be dead.

@@ -234,6 +234,19 @@ fn a_failed_turn_is_a_reset_unless_its_own_anchor_died() {
 }
 
 #[test]
+fn an_answer_dies_with_the_anchor_that_its_user_has_just_left_and_with_no_other() {
+    for (doomed, breach) in [("anchor-0", None), ("anchor-2", Some(Breach::Reset))] {
+        let mut play = Play::new();
+        play.history.handle_vanishing(play.now);
+        play.doom(doomed);
+        play.history.handle_connect("anchor-1", play.now);
+        play.replies = 0;
+        play.say(hello("one", 1, true, 0)).unwrap();
+        assert_eq!(play.say(done(None, Some("EOF"))).err().map(|it| it.breach), breach);
+    }
+}
+
+#[test]
 fn an_anchors_death_is_no_excuse_for_its_next_life() {
     let mut play = Play::new();
     play.reconnect();

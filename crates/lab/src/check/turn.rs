@@ -1,6 +1,7 @@
 //! One turn: the user must get exactly one of the answers that the model gave, and one of the
 //! results that the tool server gave.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use super::{Breach, Violation, WaitKind, require};
@@ -19,6 +20,8 @@ pub struct Turn {
     pub tool_drops: u64,
     /// How many anchors have died under its user. Each may have taken one attempt with it.
     pub anchors_lost: u64,
+    /// Those that its user has vanished from and not come back to. Its answer may still be there.
+    pub anchors_left: BTreeSet<String>,
     /// How many times an effect of its was sent again although the server had answered it.
     pub repeats: u64,
 }
@@ -34,6 +37,7 @@ impl Turn {
             results: Vec::new(),
             tool_drops: 0,
             anchors_lost: 0,
+            anchors_left: BTreeSet::new(),
             repeats: 0,
         }
     }
