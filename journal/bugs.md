@@ -104,9 +104,17 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | A move to a standby whose copy of a layer had gone bad failed at every try. | Only an assignment verified the copies afresh, and not a replica. | `a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_stores` |
 | A draft could be larger than a standby counted it. | Its last piece was not measured. | `a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused` |
 
+## Found by the review after drafts
+
+Both were in the checks. [That review](reviewing-the-promises.md#after-drafts-and-quicker-evictions) found none in Driftwood itself.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| The lab reported a needless reset, once in some 1,200 faults. | A user dropped its connection in mid-answer, that anchor was killed 13 ms later, and the user came back through another. The answer died with the first, but the checker only counted deaths under a connected user. | `an_answer_dies_with_the_anchor_that_its_user_has_just_left_and_with_no_other` |
+| Two seeds of the simulation stalled. | [Its guest blocked](simulation.md#two-seeds-for-which-the-guest-was-to-blame) on a user who was out of reach. | `effects_leave_an_anchor_that_only_the_controller_reaches` |
+
 ## Still open
 
-- [Seed 7002429](simulation.md#what-it-leaves-open) stalls, as the simulation's guest blocks on a user who is out of reach.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
 - JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`, and each rejection that nobody handles.

@@ -105,7 +105,20 @@ would reset connections which may yet go on. So its users may wait until the par
 server that cannot be taken from it: a raw connection, an answer that has begun, or an effect that must not be repeated.
 The check for stalls excuses these, and nothing else. Carrying links through a third node would close the gap.
 
-**Seed 7002429 fails at b5e311a,** and we think that the guest is to blame. One user uploads 1.7 MB just before its anchor is
-cut off from the executors. The guest echoes that with a blocking write, which waits for room until the partition ends, and so
-its user on another anchor waits too. A native program would do the same. The check was left as it is; a guest that
-does not block on one user would let the seed pass or fail on its merits.
+## Two seeds for which the guest was to blame
+
+Seeds 7002429 (at b5e311a) and 700307 (just before 0756ba7) failed the check for stalls. An independent review decided that the test was wrong.
+In both, a user had uploaded 1.7 MB, the guest was echoing it with a blocking write, and that user's anchor was then cut off from the executors for
+40 s. So the guest's other user waited too. Driftwood could end such a write only by resetting a connection whose anchor lives, or by buffering
+without bound, and it promises to do neither.
+
+The guest is text in the binary, so another could be put into the very builds that had failed. With blocking writes both seeds failed again, at
+the same millisecond. With writes that do not block, both passed. That is weak evidence, since the run takes another course at the first full
+connection, so the case was made common instead:
+
+- In sieges by `Maroon` and `Partition`, the only plots that keep a living anchor from the executors while stalls count, the guest's connections to
+  users do not block. What does not fit waits for that user alone. In all other plots it blocks as before, so programs are still saved in mid-write.
+- In those sieges, one turn in ten of the first four seconds is such an upload. It used to be one in a thousand.
+- The check for stalls is unchanged.
+
+`effects_leave_an_anchor_that_only_the_controller_reaches` now fails with a stall if the guest is made to block, and passes if not.

@@ -1,6 +1,9 @@
 ;; The simulation's program. It serves WebSockets, echoes all that users say, and obeys the command
 ;; bytes among that. All that it observes goes into one hash, and all that it says is a record
 ;; stamped with that hash; guest.rs describes both. It has no recovery code.
+;;
+;; Its writes block, unless it is given an environment. Then what a user's connection has no room for
+;; waits in that slot's backlog, and the slot does nothing else until that is empty.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
@@ -8,6 +11,8 @@
   (import "wasi_snapshot_preview1" "fd_read" (func $fd_read (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_write" (func $fd_write (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_close" (func $fd_close (param i32) (result i32)))
+  (import "wasi_snapshot_preview1" "fd_fdstat_set_flags" (func $set_flags (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "environ_sizes_get" (func $environ (param i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "clock_time_get" (func $clock (param i32 i64 i32) (result i32)))
   (import "wasi_snapshot_preview1" "random_get" (func $random (param i32 i32) (result i32)))
@@ -15,8 +20,9 @@
 
   ;;     0  an iovec          1024  16 slots: user fd, upstream fd, deadline
   ;;     8  a call's result   2048  subscriptions       8188  a frame header, a record, its payload
-  ;;    64  text              4608  events             65536  cells, one every 2 KiB
-  (memory (export "memory") 2 4)
+  ;;    64  text              4608  events             65536  16 backlogs of 20 KiB: length, bytes
+  ;;                                                  393216  cells, one every 2 KiB
+  (memory (export "memory") 7 9)
   (data (i32.const 64) "HTTP/1.1 101 Switching Protocols\r\n\r\n")
   (data (i32.const 128) "POST / HTTP/1.1\r\nconnection: close\r\ncontent-length: 72\r\n\r\n")
   (data (i32.const 256) "outside:81outside:82outside:83")
@@ -53,14 +59,14 @@
   ;; Changes one cell of the heap, and now and then grows it.
   (func $scribble (local $cell i32)
     (if (i32.eqz (call $below (i32.const 61))) (then (drop (memory.grow (i32.const 1)))))
-    (local.set $cell (i32.add (i32.const 65536) (i32.shl
-      (call $below (i32.shl (i32.sub (memory.size) (i32.const 1)) (i32.const 5))) (i32.const 11))))
+    (local.set $cell (i32.add (i32.const 393216) (i32.shl
+      (call $below (i32.shl (i32.sub (memory.size) (i32.const 6)) (i32.const 5))) (i32.const 11))))
     (i64.store (local.get $cell) (i64.add (i64.load (local.get $cell)) (global.get $hash)))
     (global.set $cells_sum (i64.add (global.get $cells_sum) (global.get $hash))))
 
   ;; Traps unless the heap, the globals and the caller's local are all of the same age.
   (func $audit (param $rounds i64) (local $cell i32) (local $sum i64)
-    (local.set $cell (i32.const 65536))
+    (local.set $cell (i32.const 393216))
     (loop $next
       (local.set $sum (i64.add (local.get $sum) (i64.load (local.get $cell))))
       (local.set $cell (i32.add (local.get $cell) (i32.const 2048)))
@@ -68,16 +74,45 @@
     (if (i64.ne (local.get $sum) (global.get $cells_sum)) (then unreachable))
     (if (i64.ne (local.get $rounds) (global.get $rounds)) (then unreachable)))
 
-  ;; Writes everything, unless the connection is broken, which the next read will tell.
-  (func $write (param $fd i32) (param $at i32) (param $length i32) (local $count i32)
+  ;; Returns how much there was no room for. If the connection is broken, the next read will tell.
+  (func $write (param $fd i32) (param $at i32) (param $length i32) (result i32)
+    (local $errno i32) (local $count i32)
     (loop $rest
       (i32.store (i32.const 0) (local.get $at))
       (i32.store (i32.const 4) (local.get $length))
-      (if (call $fd_write (local.get $fd) (i32.const 0) (i32.const 1) (i32.const 8))
-        (then (call $mix (i64.const -1)) (return)))
+      (local.set $errno (call $fd_write (local.get $fd) (i32.const 0) (i32.const 1) (i32.const 8)))
+      (if (i32.eq (local.get $errno) (i32.const 6))
+        (then (call $mix (i64.const -2)) (return (local.get $length))))
+      (if (local.get $errno) (then (call $mix (i64.const -1)) (return (i32.const 0))))
       (call $mix_small (local.tee $count (i32.load (i32.const 8))))
       (local.set $at (i32.add (local.get $at) (local.get $count)))
-      (br_if $rest (local.tee $length (i32.sub (local.get $length) (local.get $count))))))
+      (br_if $rest (local.tee $length (i32.sub (local.get $length) (local.get $count)))))
+    (i32.const 0))
+
+  ;; For a descriptor that blocks.
+  (func $write_all (param $fd i32) (param $at i32) (param $length i32)
+    (if (call $write (local.get $fd) (local.get $at) (local.get $length)) (then unreachable)))
+
+  (func $backlog (param $slot i32) (result i32)
+    (i32.add (i32.const 65536) (i32.mul (i32.sub (local.get $slot) (i32.const 1024)) (i32.const 1280))))
+
+  ;; Sends bytes to the slot's user, behind those that are waiting.
+  (func $send (param $slot i32) (param $at i32) (param $length i32)
+    (local $backlog i32) (local $waiting i32) (local $left i32)
+    (local.set $waiting (i32.load (local.tee $backlog (call $backlog (local.get $slot)))))
+    (local.set $left (if (result i32) (local.get $waiting)
+      (then (local.get $length))
+      (else (call $write (i32.load (local.get $slot)) (local.get $at) (local.get $length)))))
+    (if (i32.eqz (local.get $left)) (then (return)))
+    (memory.copy (i32.add (i32.add (local.get $backlog) (i32.const 4)) (local.get $waiting))
+      (i32.sub (i32.add (local.get $at) (local.get $length)) (local.get $left)) (local.get $left))
+    (i32.store (local.get $backlog) (i32.add (local.get $waiting) (local.get $left))))
+
+  (func $flush (param $slot i32) (local $backlog i32) (local $waiting i32)
+    (local.set $waiting (i32.load (local.tee $backlog (call $backlog (local.get $slot)))))
+    (i32.store (local.get $backlog) (i32.const 0))
+    (if (local.get $waiting) (then
+      (call $send (local.get $slot) (i32.add (local.get $backlog) (i32.const 4)) (local.get $waiting)))))
 
   ;; Reads into the payload. Returns the count, or the negated errno.
   (func $read (param $fd i32) (result i32) (local $errno i32) (local $count i32) (local $at i32)
@@ -116,8 +151,13 @@
     (i32.store16 (i32.const 8188) (i32.const 0x7e82))
     (i32.store8 (i32.const 8190) (i32.shr_u (local.get $length) (i32.const 8)))
     (i32.store8 (i32.const 8191) (local.get $length))
-    (call $write (i32.load (local.get $slot)) (i32.const 8188)
-      (i32.add (local.get $length) (i32.const 4))))
+    (call $send (local.get $slot) (i32.const 8188) (i32.add (local.get $length) (i32.const 4))))
+
+  ;; This may block. But users leave only once they have read all, so there is room.
+  (func $bid_farewell (param $slot i32)
+    (call $tell (local.get $slot) (i32.const 6) (i64.const 0) (i32.const 0))
+    (drop (call $set_flags (i32.load (local.get $slot)) (i32.const 0)))
+    (call $flush (local.get $slot)))
 
   (func $close (param $fd_at i32)
     (if (i32.load (local.get $fd_at)) (then (drop (call $fd_close (i32.load (local.get $fd_at))))))
@@ -134,8 +174,8 @@
           (i32.const 10) (i32.add (local.get $slot) (i32.const 4)))
       (then unreachable))
     (call $stamp (i32.const 1) (i64.const 0))
-    (call $write (i32.load offset=4 (local.get $slot)) (i32.const 128) (i32.const 58))
-    (call $write (i32.load offset=4 (local.get $slot)) (i32.const 8192) (i32.const 72))
+    (call $write_all (i32.load offset=4 (local.get $slot)) (i32.const 128) (i32.const 58))
+    (call $write_all (i32.load offset=4 (local.get $slot)) (i32.const 8192) (i32.const 72))
     (call $tell (local.get $slot) (i32.const 2) (i64.load (i32.const 8216)) (i32.const 0)))
 
   (func $obey (param $slot i32) (param $command i32)
@@ -145,9 +185,9 @@
       (i64.store offset=8 (local.get $slot)
         (i64.add (call $time (i32.const 1)) (i64.const 700_000_000)))
       (return))
-      (call $tell (local.get $slot) (i32.const 6) (i64.const 0) (i32.const 0))
+      (call $bid_farewell (local.get $slot))
       (return (call $hang_up (local.get $slot))))
-      (call $tell (local.get $slot) (i32.const 6) (i64.const 0) (i32.const 0))
+      (call $bid_farewell (local.get $slot))
       (call $exit (i32.const 7)))
       (drop (i32.div_u (i32.const 1) (i32.const 0)))))
 
@@ -179,38 +219,48 @@
 
   (func $welcome (param $slot i32) (param $listener i32)
     (if (call $accept (local.get $listener) (i32.const 0) (local.get $slot)) (then unreachable))
-    (call $write (i32.const 1) (i32.const 64) (i32.const 34))
-    (call $write (i32.load (local.get $slot)) (i32.const 64) (i32.const 36)))
+    (call $write_all (i32.const 1) (i32.const 64) (i32.const 34))
+    (call $write_all (i32.load (local.get $slot)) (i32.const 64) (i32.const 36))
+    (drop (call $environ (i32.const 8) (i32.const 12)))
+    (if (i32.load (i32.const 8))
+      (then (drop (call $set_flags (i32.load (local.get $slot)) (i32.const 4))))))
 
-  ;; Waits for `source` to be readable, or with a deadline for that clock to reach it.
-  (func $subscribe (param $tag i32) (param $source i32) (param $deadline i64) (local $at i32)
+  ;; Waits for a clock to reach the deadline (0), or a descriptor to be readable (1) or writable (2).
+  (func $subscribe (param $tag i32) (param $kind i32) (param $source i32) (param $deadline i64)
+    (local $at i32)
     (local.set $at (i32.add (i32.const 2048) (i32.mul (global.get $subscribed) (i32.const 48))))
     (i64.store (local.get $at) (i64.extend_i32_u (local.get $tag)))
-    (i32.store8 offset=8 (local.get $at) (i64.eqz (local.get $deadline)))
+    (i32.store8 offset=8 (local.get $at) (local.get $kind))
     (i32.store offset=16 (local.get $at) (local.get $source))
     (i64.store offset=24 (local.get $at) (local.get $deadline))
     (i32.store8 offset=40 (local.get $at) (i32.const 1))
     (global.set $subscribed (i32.add (global.get $subscribed) (i32.const 1))))
 
-  ;; Returns one of the things that are ready: a slot's address, plus 0 to 3 for what is due there.
+  (func $watch (param $slot i32)
+    (if (i32.load (call $backlog (local.get $slot)))
+      (then (return (call $subscribe (i32.add (local.get $slot) (i32.const 4))
+        (i32.const 2) (i32.load (local.get $slot)) (i64.const 0)))))
+    (call $subscribe (local.get $slot) (i32.const 1) (i32.load (local.get $slot)) (i64.const 0))
+    (if (i32.load offset=4 (local.get $slot))
+      (then (call $subscribe (i32.add (local.get $slot) (i32.const 1))
+        (i32.const 1) (i32.load offset=4 (local.get $slot)) (i64.const 0))))
+    (if (i64.ne (i64.load offset=8 (local.get $slot)) (i64.const 0))
+      (then (call $subscribe (i32.add (local.get $slot) (i32.const 2))
+        (i32.const 0) (i32.const 1) (i64.load offset=8 (local.get $slot))))))
+
+  ;; Returns one of the things that are ready: a slot's address, plus 0 to 4 for what is due there.
   (func $wait (param $listener i32) (result i32) (local $slot i32) (local $free i32)
     (global.set $subscribed (i32.const 0))
     (local.set $slot (i32.const 1024))
     (loop $next
       (if (i32.load (local.get $slot))
-        (then (call $subscribe (local.get $slot) (i32.load (local.get $slot)) (i64.const 0)))
+        (then (call $watch (local.get $slot)))
         (else (local.set $free (local.get $slot))))
-      (if (i32.load offset=4 (local.get $slot))
-        (then (call $subscribe (i32.add (local.get $slot) (i32.const 1))
-          (i32.load offset=4 (local.get $slot)) (i64.const 0))))
-      (if (i64.ne (i64.load offset=8 (local.get $slot)) (i64.const 0))
-        (then (call $subscribe (i32.add (local.get $slot) (i32.const 2))
-          (i32.const 1) (i64.load offset=8 (local.get $slot)))))
       (local.set $slot (i32.add (local.get $slot) (i32.const 16)))
       (br_if $next (i32.lt_u (local.get $slot) (i32.const 1280))))
     (if (local.get $free)
       (then (call $subscribe (i32.add (local.get $free) (i32.const 3))
-        (local.get $listener) (i64.const 0))))
+        (i32.const 1) (local.get $listener) (i64.const 0))))
     (if (call $poll (i32.const 2048) (i32.const 4608) (global.get $subscribed) (i32.const 8))
       (then unreachable))
     (call $mix_small (i32.load (i32.const 8)))
@@ -222,14 +272,15 @@
     (local.set $listener (i32.load (i32.const 8)))
     (loop $round
       (local.set $due (call $wait (local.get $listener)))
-      (local.set $slot (i32.and (local.get $due) (i32.const -4)))
+      (local.set $slot (i32.and (local.get $due) (i32.const -8)))
       (call $audit (local.get $rounds))
       (local.set $rounds (i64.add (local.get $rounds) (i64.const 1)))
       (global.set $rounds (local.get $rounds))
-      (block $welcome (block $ring (block $server (block $user
-        (br_table $user $server $ring $welcome (i32.and (local.get $due) (i32.const 3))))
+      (block $flush (block $welcome (block $ring (block $server (block $user
+        (br_table $user $server $ring $welcome $flush (i32.and (local.get $due) (i32.const 7))))
         (call $hear_user (local.get $slot)) (br $round))
         (call $hear_server (local.get $slot)) (br $round))
         (call $ring (local.get $slot)) (br $round))
-      (call $welcome (local.get $slot) (local.get $listener))
+        (call $welcome (local.get $slot) (local.get $listener)) (br $round))
+      (call $flush (local.get $slot))
       (br $round))))

@@ -19,6 +19,8 @@ use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
 /// Longer than a controller keeps a command waiting.
 const ANSWER_WITHIN: Duration = Duration::from_secs(21);
+/// So that a siege often begins while some connection is full, which must hold up no other.
+const FLOODS_UNTIL: Duration = Duration::from_secs(4);
 const APPS: [&str; 2] = ["pipelined", "strict"];
 
 #[derive(Clone)]
@@ -28,14 +30,16 @@ pub struct Operator {
     pub calm: CancellationToken,
     /// Users, and commands under way.
     pub tasks: TaskTracker,
+    /// Whether guests' writes may block, and so have one user wait for another.
+    may_block: bool,
     /// The programs that were started and are not being removed, each with a user of its own.
     programs: Arc<Mutex<Vec<(String, User)>>>,
 }
 
 impl Operator {
-    pub fn new(cluster: Arc<Cluster>) -> Self {
+    pub fn new(cluster: Arc<Cluster>, may_block: bool) -> Self {
         let (calm, tasks, programs) = Default::default();
-        Self { cluster, calm, tasks, programs }
+        Self { cluster, calm, tasks, may_block, programs }
     }
 
     pub fn programs(&self) -> Vec<(String, User)> {
@@ -54,7 +58,8 @@ impl Operator {
     pub async fn start(self, name: String) {
         let app = APPS[usize::from(chance::one_in(4))].to_owned();
         let request = Some(chance::bits().to_string());
-        let start = Start { app, name: name.clone(), request, ..Start::default() };
+        let mut start = Start { app, name: name.clone(), request, ..Start::default() };
+        start.env.extend((!self.may_block).then(|| ("NONBLOCKING".into(), "1".into())));
         self.order(Command::Start(start)).await;
         let (program, url) = self
             .insist("find a program's URL", async |leader| {
@@ -64,7 +69,8 @@ impl Operator {
             .await;
         let credential = url.split('/').nth(3).expect("a URL has a credential").to_owned();
         self.cluster.history().subject(program).may_diverge |= self.cluster.flawed.is_some();
-        let user = User { cluster: self.cluster.clone(), program, credential };
+        let floods_until = if self.may_block { Duration::ZERO } else { FLOODS_UNTIL };
+        let user = User { cluster: self.cluster.clone(), program, credential, floods_until };
         for _ in 0..chance::pick(&[1, 1, 2, 3]) {
             self.tasks.spawn(user.clone().frequent(self.calm.clone()));
         }

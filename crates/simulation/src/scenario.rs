@@ -51,7 +51,10 @@ pub async fn play(plot: Option<Plot>) {
         Plot::StormOf(_) => 20,
         Plot::Storm | Plot::Siege(_) => chance::pick(&[50, 100, 150, 150]),
     };
-    let operator = Operator::new(Cluster::start(tempo_ms, plot == Plot::Storm));
+    // These can keep a living anchor out of reach for longer than a stall may last. A guest that
+    // blocked on a user there would stall its others, as it would without us.
+    let may_block = !matches!(plot, Plot::Siege(Fault::Maroon | Fault::Partition));
+    let operator = Operator::new(Cluster::start(tempo_ms, plot == Plot::Storm), may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
     if matches!(plot, Plot::Siege(_)) || !chance::one_in(10) {

@@ -24,6 +24,8 @@ pub struct User {
     pub cluster: Arc<Cluster>,
     pub program: ProgramId,
     pub credential: String,
+    /// Until then, it often sends more than the program has room to echo.
+    pub floods_until: Duration,
 }
 
 /// How a connection ended.
@@ -122,17 +124,16 @@ impl Visit<'_> {
     fn take_turn(&mut self) {
         let mut history = self.user.cluster.history();
         let subject = history.subject(self.user.program);
+        if now() < self.user.floods_until && chance::one_in(10) {
+            return self.flood();
+        }
         match chance::within(0..1000) {
             0..400 => self.transcript.order(Command::AskModel),
             400..550 => self.transcript.order(Command::CallTool),
             550..650 => self.transcript.order(Command::DialRaw),
             650..750 => self.transcript.order(Command::SetTimer),
             750..770 => self.transcript.upload(chance::within(1..100_000)),
-            // More than a stream's window, and then more than every buffer on the way back.
-            770 => {
-                self.transcript.upload(1_700_000);
-                self.deaf_until = now() + chance::millis(0..3_000);
-            }
+            770 => self.flood(),
             771..774 => {
                 subject.may_exit = true;
                 self.transcript.order(Command::Exit);
@@ -143,6 +144,12 @@ impl Visit<'_> {
             }
             _ => self.transcript.chat(),
         }
+    }
+
+    /// More than a stream's window, and then more than every buffer on the way back.
+    fn flood(&mut self) {
+        self.transcript.upload(1_700_000);
+        self.deaf_until = now() + chance::millis(0..3_000);
     }
 
     async fn leave_early(&mut self) -> Result<(), End> {
