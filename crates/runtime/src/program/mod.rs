@@ -1,9 +1,11 @@
 //! One incarnation of a program, as a state machine that its embedder turns by hand.
 
+mod saving;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_image::{Image, Precopy, Snapshot};
+use driftwood_image::Image;
 use driftwood_protocol::link::{Holdings, Seen};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
@@ -12,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::checkpoint::{self, Owner};
 use crate::guest::Guest;
-use crate::machine::{Machine, Order, Pause, State};
+use crate::machine::{Machine, Pause, State};
 use crate::{Channel, Code, Demands, Fault, Input, World};
 
 /// How a slice ended.
@@ -184,85 +186,6 @@ impl Program {
         self.machine.lock().state.host.net.streams.is_drained()
     }
 
-    /// Most of the next checkpoint's work, if it can be done while the guest runs.
-    pub fn precopy(&self) -> Option<Precopy> {
-        self.guest.as_ref()?.precopy(self.memory_bytes())
-    }
-
-    /// Whether [`Self::checkpoint`] would succeed. A guest that is in mid-computation will now yield
-    /// at its next host call: ask again then.
-    pub fn approach_checkpoint(&mut self) -> bool {
-        let mut machine = self.machine.lock();
-        let Some(guest) = self.guest.as_ref().filter(|_| machine.is_covered()) else {
-            return false;
-        };
-        let is_computing = !guest.is_parked() && machine.pause.is_none();
-        if is_computing {
-            machine.order = Some(Order::Pause);
-        }
-        !is_computing
-    }
-
-    /// The next layer of this program's image. It covers exactly the chunks taken or replayed so far.
-    ///
-    /// `None` if the guest is in mid-computation, in which case it yields at its next host call:
-    /// ask again then. Also `None` while there is a chunk to take, or the program is asleep.
-    pub fn checkpoint(&mut self) -> Result<Option<Snapshot>, Fault> {
-        self.check()?;
-        self.capture().map_err(|fault| self.fail(fault))
-    }
-
-    /// Makes the next checkpoint a whole image, which builds on no earlier layer.
-    ///
-    /// # Panics
-    ///
-    /// If the program is asleep.
-    pub fn rebase(&mut self) {
-        self.guest.as_mut().expect("a sleeper has nothing but its layers").rebase();
-        self.saved = false;
-    }
-
-    /// Loads some of what a restore has left to be loaded when it is touched. Returns whether there
-    /// is more.
-    pub fn load_some(&mut self) -> bool {
-        self.guest.as_ref().is_some_and(Guest::load_some)
-    }
-
-    /// Drops the guest's memory and files, if it has not run since its last checkpoint. Everything but
-    /// running the guest still works.
-    pub fn sleep(&mut self) -> bool {
-        if self.saved {
-            self.guest = None;
-            let mut machine = self.machine.lock();
-            machine.memory_bytes = 0;
-            machine.inbox.shrink_to_fit();
-            machine.state.host.sleep(self.code.bundle());
-        }
-        self.saved
-    }
-
-    /// Whether the guest's memory has been dropped.
-    pub fn is_asleep(&self) -> bool {
-        self.guest.is_none()
-    }
-
-    /// Brings the guest back from the image of its last checkpoint. If that fails, it sleeps on.
-    pub fn wake(&mut self, image: Image) -> Result<(), Fault> {
-        if self.is_asleep() {
-            let (saved, state) = checkpoint::decode(&self.owner, image.state())?;
-            let (theirs, ours) = (state.calls(), self.calls());
-            if theirs != ours {
-                return Err(Fault::Corrupt(format!(
-                    "the image is of host call {theirs}, but the program slept at {ours}"
-                )));
-            }
-            self.guest =
-                Some(Guest::restore(&self.code, &self.machine, self.memory_limit, &saved, &image)?);
-            self.machine.lock().state.host.wake(state.host, self.code.bundle());
-        }
-        Ok(())
-    }
-
     /// Standard output and error from `from` on, as far as they are still kept, and where that starts.
     pub fn console(&self, from: Offset) -> (Offset, Vec<u8>) {
         self.machine.lock().state.host.console.since(from)
@@ -380,22 +303,6 @@ impl Program {
             machine.count_tick();
         }
         Ok(())
-    }
-
-    fn capture(&mut self) -> Result<Option<Snapshot>, Fault> {
-        let is_savable = self.approach_checkpoint();
-        let Some(guest) = self.guest.as_mut().filter(|_| is_savable) else { return Ok(None) };
-        if !guest.is_parked() {
-            self.machine.lock().order = Some(Order::Unwind);
-            while !guest.is_parked() {
-                guest.run()?;
-            }
-        }
-        let machine = self.machine.lock();
-        let snapshot =
-            guest.capture(|saved| checkpoint::encode(&self.owner, saved, &machine.state))?;
-        self.saved = true;
-        Ok(Some(snapshot))
     }
 
     fn fail(&mut self, fault: Fault) -> Fault {

@@ -1,0 +1,60 @@
+//! The JSON that the API takes and gives. Times are milliseconds since 1970.
+
+mod events;
+mod nodes;
+mod programs;
+mod refusal;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use driftwood_protocol::{ModuleHash, Term};
+use serde::{Deserialize, Serialize};
+
+pub use self::events::{Event, Failover, Recovered};
+pub use self::nodes::{Cause, NodeRole, NodeState, NodeView};
+pub use self::programs::{
+    Ending, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
+};
+pub use self::refusal::{Refusal, RefusalKind};
+pub use self::requests::{Drain, Migrate, Retry, Start};
+
+/// Prints a plain enum as it is spelt in JSON.
+macro_rules! display_as_json {
+    ($($name:ty),*) => {$(
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.serialize(f)
+            }
+        }
+    )*};
+}
+
+display_as_json!(ProgramState, NodeRole, NodeState, StreamKind);
+
+/// The answer to `status`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusView {
+    /// The controller that leads.
+    pub leader: String,
+    /// Its reign.
+    pub term: Term,
+    /// How many executors serve.
+    pub executors_up: usize,
+    /// How many anchors serve.
+    pub anchors_up: usize,
+    /// How many programs are in each state.
+    pub programs: BTreeMap<ProgramState, usize>,
+    /// All that is wrong, in sentences.
+    pub problems: Vec<String>,
+}
+
+/// A deployed app.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppView {
+    /// Its name.
+    pub name: String,
+    /// The code that new programs get.
+    pub module: ModuleHash,
+}

@@ -1,0 +1,88 @@
+//! Nodes, and why their boots end.
+
+use std::fmt;
+
+use driftwood_protocol::Boot;
+use driftwood_protocol::control::Vitals;
+use serde::{Deserialize, Serialize};
+
+/// Why a node's boot was ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Its connection dropped without a goodbye.
+    Dropped,
+    /// Nothing was heard from it.
+    Silent,
+    /// A new boot joined under its name.
+    Rebooted,
+    /// Its log stood still while others' moved.
+    Stalled,
+    /// An earlier leader had decided it.
+    Inherited,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Dropped => "its connection dropped",
+            Self::Silent => "it fell silent",
+            Self::Rebooted => "it restarted",
+            Self::Stalled => "it could not write to the journal",
+            Self::Inherited => "an earlier leader evicted it",
+        })
+    }
+}
+
+/// One line of `nodes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeView {
+    /// Its name.
+    pub name: String,
+    /// What it does.
+    pub role: NodeRole,
+    /// How it is.
+    pub state: NodeState,
+    /// Its rack. Controllers have none.
+    pub rack: Option<String>,
+    /// Its latest life. Controllers have none.
+    pub boot: Option<Boot>,
+    /// How many programs an executor owns.
+    pub programs: usize,
+    /// How many programs an executor is the standby of.
+    pub standby_for: usize,
+    /// How many connections and effects an anchor holds.
+    pub connections: u64,
+    /// What an executor last reported.
+    pub vitals: Option<Vitals>,
+}
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeRole {
+    /// Decides, or is ready to.
+    Controller,
+    /// Holds sockets.
+    Anchor,
+    /// Runs programs.
+    Executor,
+}
+
+/// How a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It is connected, and not yet in the metadata store.
+    Joining,
+    /// It serves.
+    Up,
+    /// It has not been heard from for a moment.
+    Suspect,
+    /// It is being emptied.
+    Draining,
+    /// It is empty and safe to kill.
+    Drained,
+    /// Its boot is over.
+    Down,
+}

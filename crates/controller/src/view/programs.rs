@@ -1,0 +1,152 @@
+//! Programs, their streams and their past.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use driftwood_protocol::control::{Outcome, Recovery};
+use driftwood_protocol::{Epoch, History, ModuleHash, ProgramId};
+use serde::{Deserialize, Serialize};
+
+use super::Cause;
+
+/// One line of `ps`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramView {
+    /// What people call it.
+    pub name: String,
+    /// Its number, which is never reused.
+    pub id: ProgramId,
+    /// The app that it was started from.
+    pub app: String,
+    /// What it is doing.
+    pub state: ProgramState,
+    /// Who owns it, unless it has ended or has nowhere to go.
+    pub executor: Option<String>,
+    /// Rises with every move and failover.
+    pub epoch: Epoch,
+    /// Where users reach it, by anchor. Credentials are included.
+    pub urls: BTreeMap<String, String>,
+    /// How it ended.
+    pub outcome: Option<Outcome>,
+}
+
+/// What a program is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProgramState {
+    /// It has not run yet.
+    Starting,
+    /// It is live.
+    Running,
+    /// It is live, with its memory on disk.
+    Sleeping,
+    /// It is being handed from one executor to another.
+    Moving,
+    /// It lost its executor, and is being rebuilt or waits for room.
+    Recovering,
+    /// It ended by itself or was stopped.
+    Exited,
+    /// It trapped, or no executor could run it.
+    Failed,
+    /// Its past could not be replayed faithfully.
+    Diverged,
+}
+
+/// The answer to `inspect`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspection {
+    /// As in `ps`.
+    #[serde(flatten)]
+    pub program: ProgramView,
+    /// The code that it is pinned to.
+    pub module: ModuleHash,
+    /// When it was started.
+    pub started_at_ms: u64,
+    /// Where it will go if its executor dies.
+    pub standby: Option<String>,
+    /// What it took to bring the running incarnation to life.
+    pub recovery: Option<Recovery>,
+    /// Its last few incarnations, oldest first.
+    pub past: Vec<PastIncarnation>,
+    /// Its checkpoints, and the parts of the journal that follow them.
+    pub history: History,
+}
+
+/// A connection or an effect that a program has open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamView {
+    /// Which of the two it is.
+    pub kind: StreamKind,
+    /// The anchor that holds it, unless it waits for one or has lost it.
+    pub anchor: Option<String>,
+    /// The egress rule that it follows. A user's connection has none.
+    pub to: Option<String>,
+    /// An effect's `Idempotency-Key`, unless the program wrote its own.
+    pub key: Option<String>,
+    /// How much has reached the program.
+    pub received_bytes: u64,
+    /// How much the program has written.
+    pub sent_bytes: u64,
+}
+
+/// What a stream carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StreamKind {
+    /// A user's connection.
+    User,
+    /// One HTTP request and its answer.
+    Effect,
+    /// Bytes to and from a `tcp://` or `tls://` rule.
+    Raw,
+}
+
+/// An incarnation that is over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastIncarnation {
+    /// Which it was.
+    pub epoch: Epoch,
+    /// Where it ran.
+    pub executor: String,
+    /// When it ended.
+    pub ended_at_ms: u64,
+    /// Why.
+    pub ending: Ending,
+}
+
+/// Why an incarnation ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// Somebody asked for the move.
+    Migrated,
+    /// Its executor had to be emptied.
+    Evacuated,
+    /// Its executor had more than its share.
+    Rebalanced,
+    /// Its executor gave it up unasked.
+    GivenUp,
+    /// Its executor was evicted.
+    Lost(Cause),
+    /// The program exited or was stopped.
+    Exited,
+    /// The program trapped.
+    Failed,
+    /// Its replay diverged.
+    Diverged,
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Migrated => "migrated",
+            Self::Evacuated => "moved off an executor that had to be emptied",
+            Self::Rebalanced => "moved to even out the load",
+            Self::GivenUp => "given up by its executor",
+            Self::Lost(cause) => return write!(f, "lost its executor: {cause}"),
+            Self::Exited => "exited",
+            Self::Failed => "failed",
+            Self::Diverged => "diverged",
+        })
+    }
+}

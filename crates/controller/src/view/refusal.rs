@@ -1,0 +1,50 @@
+//! The body of every error.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a request was not carried out: the body of every error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{error}{}", help.iter().map(|help| format!("\nhelp: {help}")).collect::<String>())]
+pub struct Refusal {
+    /// What a script should make of it.
+    pub kind: RefusalKind,
+    /// What happened.
+    pub error: String,
+    /// What to do.
+    pub help: Option<String>,
+}
+
+/// What a script should make of a [`Refusal`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalKind {
+    /// The request is malformed.
+    Invalid,
+    /// The token is missing or wrong.
+    Unauthorized,
+    /// There is no such thing.
+    NotFound,
+    /// It cannot be done as things are.
+    Conflict,
+    /// No executor has room.
+    Overloaded,
+    /// It is under way. Ask again to go on waiting.
+    Pending,
+    /// It may or may not have been done. Ask again.
+    Unavailable,
+}
+
+impl RefusalKind {
+    /// A refusal of this kind.
+    pub fn because(self, error: impl Into<String>) -> Refusal {
+        Refusal { kind: self, error: error.into(), help: None }
+    }
+}
+
+impl Refusal {
+    /// Adds advice.
+    #[must_use]
+    pub fn help(self, help: impl Into<String>) -> Self {
+        Self { help: Some(help.into()), ..self }
+    }
+}

@@ -1,0 +1,153 @@
+//! What anchors say: finding what is new in it, and applying that.
+
+use driftwood_protocol::stream::Failure;
+use driftwood_protocol::{Boot, Frame, Serial, StreamId};
+
+use super::{Arrival, Key, Misfit, Streams};
+use crate::host::net::stream::{Place, Stream};
+
+/// How many users may wait for the guest to accept them.
+const BACKLOG: usize = 128;
+
+impl Streams {
+    /// What is new in a frame, if anything.
+    pub fn screen<'a>(
+        &self,
+        id: StreamId,
+        frame: &'a Frame,
+    ) -> Result<Option<Arrival<'a>>, Misfit> {
+        let Some(&key) = self.placed.get(&id) else {
+            return Ok(match (frame, id.serial) {
+                (Frame::Open(_), Serial::Ingress(serial))
+                    if serial > self.serials_at(id.anchor).ingress =>
+                {
+                    Some(Arrival::Connection { anchor: id.anchor, serial })
+                }
+                _ => None,
+            });
+        };
+        let Stream { sender, receiver, .. } = self.get(key);
+        Ok(match *frame {
+            Frame::Data { offset, ref bytes } => {
+                let unseen = receiver.unseen(offset, bytes).map_err(|_| Misfit)?;
+                (!unseen.is_empty()).then_some(Arrival::Data(key, unseen))
+            }
+            Frame::End { .. } if receiver.is_stopped() || receiver.ending().is_some() => None,
+            Frame::End { offset, .. } if offset != receiver.progress().offset => {
+                return Err(Misfit);
+            }
+            Frame::End { ending, .. } => Some(Arrival::End(key, ending)),
+            Frame::Ack(_) | Frame::Stop if sender.is_stopped() => None,
+            Frame::Ack(offset) => {
+                (offset > sender.acknowledged()).then_some(Arrival::Ack(key, offset))
+            }
+            Frame::Stop => Some(Arrival::Stop(key)),
+            Frame::Reset(failure) => Some(Arrival::Reset(key, failure)),
+            Frame::Open(_) | Frame::Release => None,
+        })
+    }
+
+    pub fn screen_route(&self, route: Option<Boot>) -> Option<Arrival<'static>> {
+        let avoids = |stream: &Stream| matches!(stream.place, Place::Unrouted { avoid: Some(_) });
+        let is_news = route != self.route || route.is_some() && self.all.values().any(avoids);
+        is_news.then_some(Arrival::Route(route))
+    }
+
+    pub fn screen_loss(&self, anchor: Boot) -> Option<Arrival<'static>> {
+        (self.serials.contains_key(&anchor) || self.route == Some(anchor))
+            .then_some(Arrival::AnchorLost(anchor))
+    }
+
+    /// Gives up on a stream whose anchor broke the protocol, and says what the guest is to be told.
+    pub fn disown(&mut self, id: StreamId) -> Option<Arrival<'static>> {
+        let key = *self.placed.get(&id)?;
+        self.farewells.push_back((id, Frame::Reset(Failure::Aborted)));
+        Some(Arrival::Reset(key, Failure::Unknown))
+    }
+
+    /// Takes one effect away from `anchor`, if it can go through another without the guest knowing.
+    pub fn recall_effect(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
+        self.route.filter(|route| *route != anchor)?;
+        let (serial, key) =
+            self.placed_at(anchor).find(|(_, key)| self.get(*key).is_repeatable())?;
+        self.farewells.push_back((StreamId { anchor, serial }, Frame::Reset(Failure::Aborted)));
+        Some(Arrival::Reset(key, Failure::AnchorLost))
+    }
+
+    /// Whether an arrival neither begins nor ends anything.
+    pub(in crate::host::net) fn is_routine(&self, arrival: Arrival<'_>) -> bool {
+        match arrival {
+            Arrival::Data(key, _) => self.all.get(&key).is_some_and(Stream::has_heard),
+            Arrival::Ack(..) => true,
+            _ => false,
+        }
+    }
+
+    pub(in crate::host::net) fn apply(&mut self, arrival: Arrival<'_>) -> Result<(), Misfit> {
+        match arrival {
+            Arrival::Data(key, bytes) => {
+                let receiver = &mut self.all.get_mut(&key).ok_or(Misfit)?.receiver;
+                receiver.handle_data(receiver.progress().offset, bytes).map_err(|_| Misfit)?;
+            }
+            Arrival::End(key, ending) => {
+                let receiver = &mut self.addressee(key)?.receiver;
+                receiver.handle_end(receiver.progress().offset, ending).map_err(|_| Misfit)?;
+            }
+            Arrival::Ack(key, offset) => {
+                self.addressee(key)?.sender.handle_ack(offset).map_err(|_| Misfit)?;
+                self.collect(key);
+            }
+            Arrival::Stop(key) => {
+                self.addressee(key)?.sender.handle_stop();
+                self.collect(key);
+            }
+            Arrival::Reset(key, failure) => self.kill(key, failure)?,
+            Arrival::Connection { anchor, serial } => self.admit_connection(anchor, serial),
+            Arrival::Route(route) => {
+                self.route = route;
+                for stream in self.all.values_mut() {
+                    if let Place::Unrouted { avoid } = &mut stream.place {
+                        *avoid = None;
+                    }
+                }
+                Vec::from_iter(self.all.keys().copied())
+                    .into_iter()
+                    .for_each(|key| self.place(key));
+            }
+            Arrival::AnchorLost(anchor) => {
+                self.route = self.route.filter(|route| *route != anchor);
+                self.serials.remove(&anchor);
+                for (_, key) in Vec::from_iter(self.placed_at(anchor)) {
+                    self.kill(key, Failure::AnchorLost)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn addressee(&mut self, key: Key) -> Result<&mut Stream, Misfit> {
+        if self.all.contains_key(&key) { Ok(self.touch(key)) } else { Err(Misfit) }
+    }
+
+    fn admit_connection(&mut self, anchor: Boot, serial: u64) {
+        self.serials.entry(anchor).or_default().ingress = serial;
+        let id = StreamId { anchor, serial: Serial::Ingress(serial) };
+        if self.refusing || self.is_full() || self.backlog.len() >= BACKLOG {
+            return self.farewells.push_back((id, Frame::Reset(Failure::Unreachable)));
+        }
+        let key = self.insert(Stream::new(Place::At(id), None));
+        self.placed.insert(id, key);
+        self.backlog.push_back(key);
+    }
+
+    fn kill(&mut self, key: Key, failure: Failure) -> Result<(), Misfit> {
+        let stream = self.all.get_mut(&key).ok_or(Misfit)?;
+        let Place::At(id) = stream.place else { return Err(Misfit) };
+        stream.place = Place::Dead { anchor: id.anchor, failure };
+        stream.sender.handle_stop();
+        self.placed.remove(&id);
+        self.touched.remove(&id);
+        self.collect(key);
+        Ok(())
+    }
+}

@@ -1,0 +1,171 @@
+//! All of a program's streams, and which anchors hold them.
+//!
+//! What the guest can see changes only through its own calls and through an [`Arrival`]. What has
+//! been said on the current links is kept apart, is not saved, and may differ from run to run.
+
+mod arrivals;
+mod output;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
+use serde::{Deserialize, Serialize};
+
+use super::stream::{Place, Stream};
+
+/// Each buffers at most one window of input and a send buffer of output.
+const MAX_STREAMS: usize = 256;
+
+/// A stream's number within its program: much shorter in a record than a [`StreamId`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Key(u64);
+
+/// Something new from the network. Part of the journal's format.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Arrival<'a> {
+    Data(Key, #[serde(with = "serde_bytes")] &'a [u8]),
+    End(Key, Ending),
+    Ack(Key, Offset),
+    Stop(Key),
+    Reset(Key, Failure),
+    Connection { anchor: Boot, serial: u64 },
+    Route(Option<Boot>),
+    AnchorLost(Boot),
+}
+
+/// An arrival makes no sense in the present state, which it has left alone.
+#[derive(Debug)]
+pub(crate) struct Misfit;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Streams {
+    all: BTreeMap<Key, Stream>,
+    last_key: Key,
+    /// Those that an anchor holds.
+    placed: BTreeMap<StreamId, Key>,
+    serials: BTreeMap<Boot, Serials>,
+    /// Where new streams are opened.
+    route: Option<Boot>,
+    backlog: VecDeque<Key>,
+    refusing: bool,
+    /// Those that may have something to say. Their order is the order in which they must open.
+    #[serde(skip)]
+    touched: BTreeSet<StreamId>,
+    /// Last words of forgotten streams. If one is lost, the next attach says as much.
+    #[serde(skip)]
+    farewells: VecDeque<(StreamId, Frame)>,
+}
+
+/// The highest of each kind at one anchor.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Serials {
+    ingress: u64,
+    egress: u64,
+}
+
+/// The guest's side, and what the other two sides share.
+impl Streams {
+    pub(super) fn is_full(&self) -> bool {
+        self.all.len() >= MAX_STREAMS
+    }
+
+    pub(super) fn open(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
+        let key = self.insert(Stream::new(Place::Unrouted { avoid }, Some(Box::new(opening))));
+        self.place(key);
+        key
+    }
+
+    /// Unacknowledged bytes of requests that no connection holds a copy of any more.
+    pub(super) fn orphaned_request_bytes(&self) -> usize {
+        let is_effect =
+            |stream: &&Stream| matches!(stream.opening.as_deref(), Some(Opening::Effect { .. }));
+        let orphans = self
+            .all
+            .values()
+            .filter(is_effect)
+            .filter(|stream| stream.closed || stream.has_heard());
+        orphans.map(|stream| stream.sender.kept_bytes()).sum()
+    }
+
+    pub(super) fn has_connection(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    pub(super) fn accept(&mut self) -> Option<Key> {
+        self.backlog.pop_front()
+    }
+
+    /// Turns away the users who are waiting, and all later ones.
+    pub(super) fn refuse_connections(&mut self) {
+        self.refusing = true;
+        while let Some(key) = self.accept() {
+            self.forget(key, Frame::Reset(Failure::Unreachable));
+        }
+    }
+
+    pub(super) fn get(&self, key: Key) -> &Stream {
+        &self.all[&key]
+    }
+
+    /// Whatever the caller does to the stream, its anchor will hear of it.
+    pub(super) fn touch(&mut self, key: Key) -> &mut Stream {
+        let stream = self.all.get_mut(&key).expect("a stream outlives its socket");
+        if let Place::At(id) = stream.place {
+            self.touched.insert(id);
+        }
+        stream
+    }
+
+    pub(super) fn close(&mut self, key: Key) {
+        let stream = self.touch(key);
+        stream.closed = true;
+        stream.sender.end(Ending::Clean);
+        stream.receiver.stop();
+        self.collect(key);
+    }
+
+    /// Drops a stream at once, with any output that it still owes.
+    pub(super) fn forget(&mut self, key: Key, farewell: Frame) {
+        if let Some(Stream { place: Place::At(id), .. }) = self.all.remove(&key) {
+            self.placed.remove(&id);
+            self.touched.remove(&id);
+            self.farewells.push_back((id, farewell));
+        }
+    }
+
+    fn insert(&mut self, stream: Stream) -> Key {
+        self.last_key.0 += 1;
+        self.all.insert(self.last_key, stream);
+        self.last_key
+    }
+
+    fn place(&mut self, key: Key) {
+        let (Some(anchor), Some(stream)) = (self.route, self.all.get_mut(&key)) else { return };
+        if matches!(stream.place, Place::Unrouted { avoid } if avoid != Some(anchor)) {
+            let serials = self.serials.entry(anchor).or_default();
+            serials.egress += 1;
+            let id = StreamId { anchor, serial: Serial::Egress(serials.egress) };
+            stream.place = Place::At(id);
+            self.placed.insert(id, key);
+            self.touched.insert(id);
+        }
+    }
+
+    fn collect(&mut self, key: Key) {
+        if self.all.get(&key).is_some_and(|stream| stream.closed && !stream.owes_output()) {
+            self.forget(key, Frame::Release);
+        }
+    }
+
+    fn serials_at(&self, anchor: Boot) -> Serials {
+        self.serials.get(&anchor).copied().unwrap_or_default()
+    }
+
+    fn placed_at(&self, anchor: Boot) -> impl Iterator<Item = (Serial, Key)> {
+        let id = |serial| StreamId { anchor, serial };
+        self.placed
+            .range(id(Serial::Ingress(0))..=id(Serial::Egress(u64::MAX)))
+            .map(|(id, key)| (id.serial, *key))
+    }
+}

@@ -1,0 +1,91 @@
+//! What anchors are told, and the handshake that finds out what they lack.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::stream::{Progress, Summary};
+use driftwood_protocol::{Boot, Frame, Serial, StreamId};
+
+use super::Streams;
+use crate::host::net::stream::Stream;
+
+impl Streams {
+    pub fn has_output(&self) -> bool {
+        !self.touched.is_empty() || !self.farewells.is_empty()
+    }
+
+    pub fn poll_output(&mut self) -> Option<(StreamId, Frame)> {
+        while let Some(&id) = self.touched.first() {
+            let stream = self.placed.get(&id).and_then(|key| self.all.get_mut(key));
+            if let Some(frame) = stream.and_then(Stream::poll_frame) {
+                return Some((id, frame));
+            }
+            self.touched.pop_first();
+        }
+        self.farewells.pop_front()
+    }
+
+    /// Replay speaks to nobody: attaching finds out what is still worth saying.
+    pub fn discard_output(&mut self) {
+        self.touched.clear();
+        self.farewells.clear();
+    }
+
+    pub fn is_drained(&self) -> bool {
+        !self.all.values().any(Stream::owes_output)
+    }
+
+    pub fn summaries(&self) -> Vec<Summary> {
+        self.all.values().map(Stream::summary).collect()
+    }
+
+    /// The next anchor, in order, that holds a stream.
+    pub fn anchor_after(&self, previous: Option<Boot>) -> Option<Boot> {
+        let last = previous.map(|anchor| StreamId { anchor, serial: Serial::Egress(u64::MAX) });
+        let mut rest = self.placed.range((last.map_or(Unbounded, Excluded), Unbounded));
+        rest.next().map(|(id, _)| id.anchor)
+    }
+
+    pub fn holdings(&self, anchor: Boot) -> Holdings {
+        let seen = |(serial, key)| Seen { serial, progress: self.get(key).receiver.progress() };
+        Holdings {
+            accepted: self.serials_at(anchor).ingress,
+            streams: self.placed_at(anchor).map(seen).collect(),
+        }
+    }
+
+    /// Fails, saying how, if the anchor saw something that this program did not say.
+    pub fn resync(&mut self, anchor: Boot, seen: &[Seen]) -> Result<(), String> {
+        let mut theirs: BTreeMap<_, _> =
+            seen.iter().map(|seen| (seen.serial, seen.progress)).collect();
+        for (serial, key) in Vec::from_iter(self.placed_at(anchor)) {
+            let stream = self.touch(key);
+            stream.receiver.repeat();
+            if let Some(progress) = theirs.remove(&serial) {
+                stream.announced = true;
+                stream
+                    .sender
+                    .rewind(progress)
+                    .map_err(|violation| format!("on stream {serial:?}, {violation}"))?;
+            } else {
+                // Either it never heard of the stream, or it has forgotten it and a reset follows.
+                stream.announced = stream.sender.rewind(Progress::default()).is_err();
+            }
+        }
+        let highest = self.serials_at(anchor);
+        for serial in theirs.into_keys() {
+            match serial {
+                Serial::Egress(number) if number > highest.egress => {
+                    return Err(format!(
+                        "it holds stream {serial:?}, but only {} were opened",
+                        highest.egress
+                    ));
+                }
+                Serial::Ingress(number) if number > highest.ingress => {}
+                _ => self.farewells.push_back((StreamId { anchor, serial }, Frame::Release)),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,165 @@
+//! Recording: what is admitted and when, and where chunks are cut.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::Boot;
+
+use super::{Live, Machine, Mode, SLICE_BYTES, State, nanos};
+use crate::chunk::{Summary, Writer};
+use crate::host::{Misfit, Seed};
+use crate::record::Record;
+use crate::{Input, World};
+
+/// How old a reading of the real clock may be before a guest that asks gets a new one.
+const STALE_NS: u64 = 100_000;
+
+/// A smaller difference between the two real clocks is taken for noise.
+const WALL_JUMP_NS: u64 = 1_000_000;
+
+impl Machine {
+    pub fn is_live(&self) -> bool {
+        matches!(self.mode, Mode::Live(_))
+    }
+
+    pub fn go_live(&mut self, world: Arc<dyn World>, stopped_at: Option<Duration>) {
+        assert!(!self.is_live(), "an incarnation goes live once");
+        let mut seed = Seed::default();
+        world.entropy(&mut seed);
+        let (uptime_ns, wall_ns) = (nanos(world.uptime()), nanos(world.wall()));
+        let elapsed_ns = stopped_at.map_or(0, |at| self.state.host.clock.lag_ns(nanos(at)));
+        self.mode = Mode::Live(Live {
+            world,
+            writer: Writer::default(),
+            fresh_at_ns: uptime_ns,
+            fresh_for_call: None,
+            unsynced: false,
+            covered_calls: self.state.calls,
+            covered_console: self.state.host.console.end(),
+        });
+        self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
+    }
+
+    /// Admits queued inputs, as many as one chunk should hold.
+    pub fn admit_inputs(&mut self) {
+        while matches!(&self.mode, Mode::Live(live) if live.writer.len() < SLICE_BYTES)
+            && let Some(input) = self.inbox.pop_front()
+        {
+            let streams = &self.state.host.net.streams;
+            let record = match &input {
+                Input::Frame(id, frame) => {
+                    streams.screen(*id, frame).map(|new| new.map(Record::Network))
+                }
+                Input::Route(route) => Ok(streams.screen_route(*route).map(Record::Network)),
+                Input::AnchorLost(anchor) => Ok(streams.screen_loss(*anchor).map(Record::Network)),
+                Input::AnchorAway(anchor) => {
+                    self.divert_effects(*anchor);
+                    continue;
+                }
+                Input::Stdin { bytes, more } => Ok(Some(Record::Stdin { bytes, more: *more })),
+            };
+            let admitted =
+                record.and_then(|record| record.map_or(Ok(()), |record| self.admit(record)));
+            if let (Err(Misfit), Input::Frame(id, _)) = (admitted, &input)
+                && let Some(reset) = self.state.host.net.streams.disown(*id)
+            {
+                tracing::warn!(stream = ?id, "an anchor sent a frame that does not fit its stream");
+                self.admit_own(Record::Network(reset));
+            }
+        }
+        // A sync does not age the clock, so it may be older than these, and set a timer early.
+        if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
+            self.refresh_clock(true);
+        }
+    }
+
+    fn divert_effects(&mut self, anchor: Boot) {
+        while let Some(reset) = self.state.host.net.streams.recall_effect(anchor) {
+            self.admit_own(Record::Network(reset));
+        }
+    }
+
+    /// Whether the guest should run. If it was blocked, it wakes to a fresh clock.
+    pub fn rouse(&mut self) -> bool {
+        if !self.state.host.wait.is_blocked() {
+            return true;
+        }
+        let Mode::Live(live) = &self.mode else { return false };
+        // A timer waits for queued input, which may be the very thing that it is timing.
+        let due =
+            self.inbox.is_empty() && self.wake_at().is_some_and(|at| at <= live.world.uptime());
+        let awake = due || self.state.host.is_runnable();
+        if awake {
+            self.refresh_clock(due);
+        }
+        awake
+    }
+
+    /// The uptime at which the blocked call's timer is due.
+    pub fn wake_at(&self) -> Option<Duration> {
+        let host = &self.state.host;
+        // The clock catches up in whole microseconds.
+        host.wait
+            .deadline()
+            .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
+    }
+
+    pub fn take_unsynced(&mut self) -> bool {
+        let Mode::Live(live) = &mut self.mode else { return false };
+        std::mem::take(&mut live.unsynced)
+    }
+
+    /// The wait for a sync does not age the clock, or a strict guest would wait at every reading.
+    pub fn synced(&mut self) {
+        if let Mode::Live(live) = &mut self.mode {
+            live.fresh_at_ns = nanos(live.world.uptime());
+        }
+    }
+
+    pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
+        let Mode::Live(live) = &mut self.mode else { return None };
+        let State { host, calls, seam, most_ticks, .. } = &mut self.state;
+        let printed =
+            std::mem::replace(&mut live.covered_console, host.console.end()) != host.console.end();
+        let exited = std::mem::replace(&mut live.covered_calls, *calls) != *calls
+            && host.exit_code().is_some();
+        // Output that is only being said again follows from earlier chunks.
+        let spoke = host.net.streams.has_output() && *calls != seam.calls;
+        (live.writer.len() > 0 || spoke || printed || exited).then(|| {
+            let summary =
+                Summary { calls: *calls, ticks: std::mem::take(most_ticks), digest: host.digest() };
+            live.writer.finish(seam, summary)
+        })
+    }
+
+    /// Whether all that has happened is in chunks that the embedder holds.
+    pub fn is_covered(&self) -> bool {
+        match &self.mode {
+            Mode::Live(live) => live.writer.len() == 0 && live.covered_calls == self.state.calls,
+            Mode::Replay { .. } => true,
+        }
+    }
+
+    pub(super) fn refresh_clock(&mut self, even_if_fresh: bool) {
+        let Mode::Live(live) = &mut self.mode else { return };
+        live.fresh_for_call = Some(self.state.calls);
+        let uptime_ns = nanos(live.world.uptime());
+        if !even_if_fresh && uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS {
+            return;
+        }
+        live.fresh_at_ns = uptime_ns;
+        let clock = &self.state.host.clock;
+        let jump_ns = clock.wall_jump_ns(uptime_ns, nanos(live.world.wall()));
+        // Being descheduled between the two readings would look like a jump too.
+        let jumped = jump_ns.unsigned_abs() > WALL_JUMP_NS
+            && nanos(live.world.uptime()).saturating_sub(uptime_ns) <= STALE_NS;
+        self.admit_own(Record::Elapsed { us: clock.lag_ns(uptime_ns) / 1000 });
+        if jumped {
+            self.admit_own(Record::WallJump { ns: jump_ns });
+        }
+    }
+
+    pub(super) fn admit_own(&mut self, record: Record<'_>) {
+        self.admit(record).expect("only an anchor's frames can fail to fit");
+    }
+}

@@ -1,0 +1,211 @@
+//! The boundary of record and replay.
+//!
+//! A record is keyed by how many host calls the guest had finished when it was admitted. That
+//! number depends only on the guest and on earlier records, so it is the same however the run was
+//! cut into slices, and wherever it was checkpointed. Live, [`Machine::admit`] is the only way for
+//! anything to reach the host; in replay the same records reach it after the same calls.
+
+mod live;
+mod replay;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use driftwood_protocol::{JournalMode, Offset, Spec};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::chunk::{Reader, Seam, Writer};
+use crate::host::{Bundle, Host, Misfit};
+use crate::record::Record;
+use crate::{Input, World, preview1, preview2};
+
+/// A slice ends early once it has this much to journal or to print.
+const SLICE_BYTES: usize = 512 << 10;
+
+/// All that a checkpoint holds besides the guest itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct State {
+    pub host: Host,
+    pub preview1: preview1::Descriptors,
+    /// Only a component has these, and its checkpoints hold them after all the rest.
+    #[serde(skip)]
+    pub preview2: Option<Box<preview2::Resources>>,
+    calls: u64,
+    seam: Seam,
+    /// Slices used up since the last call, and the most of those since the last chunk.
+    ticks: u64,
+    most_ticks: u64,
+}
+
+impl State {
+    pub fn new(spec: &Spec, bundle: Arc<Bundle>) -> Self {
+        let (host, seam) = (Host::new(spec, bundle), Seam::first(&spec.uid));
+        let (preview1, preview2) = Default::default();
+        Self { host, preview1, preview2, calls: 0, seam, ticks: 0, most_ticks: 0 }
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.calls
+    }
+}
+
+/// A host function, as the journal knows it.
+#[derive(Clone, Copy)]
+pub(crate) struct Import {
+    name: &'static str,
+    id: u64,
+    reads_clock: bool,
+}
+
+impl Import {
+    pub fn new(name: &'static str, reads_clock: bool) -> Self {
+        Self { name, id: xxh3_64(name.as_bytes()), reads_clock }
+    }
+}
+
+/// What became of an attempt at a host call.
+pub(crate) enum Attempt<T> {
+    Finished(T),
+    /// Nothing happened. Give up the thread, and attempt it again when resumed.
+    Paused,
+    /// Nothing happened. Save the stack; it will make the call again.
+    Unwind,
+}
+
+/// Why the guest stopped at a host call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pause {
+    Blocked,
+    /// It could go on, but the slice or the chunk is over.
+    Yielded,
+    AwaitingSync,
+}
+
+/// What the guest is to do at its next host call, instead of making it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Order {
+    Pause,
+    Unwind,
+}
+
+/// Shared by a [`Program`](crate::Program) and its guest's fiber, which take turns.
+pub(crate) struct Machine {
+    pub state: State,
+    pub order: Option<Order>,
+    /// Set while the guest is stopped at a host call.
+    pub pause: Option<Pause>,
+    pub inbox: VecDeque<Input>,
+    pub memory_bytes: usize,
+    strict: bool,
+    last_import: &'static str,
+    mode: Mode,
+}
+
+enum Mode {
+    Replay { reader: Reader, misfit: bool },
+    Live(Live),
+}
+
+struct Live {
+    world: Arc<dyn World>,
+    writer: Writer,
+    /// The uptime and the call at which the guest's clock was last good enough.
+    fresh_at_ns: u64,
+    fresh_for_call: Option<u64>,
+    /// In strict mode, whether the guest must not run before the journal has synced.
+    unsynced: bool,
+    /// How far the guest had got when a chunk was last asked for.
+    covered_calls: u64,
+    covered_console: Offset,
+}
+
+impl Machine {
+    pub fn new(state: State, spec: &Spec) -> Self {
+        Self {
+            state,
+            order: None,
+            pause: None,
+            inbox: VecDeque::new(),
+            memory_bytes: 0,
+            strict: spec.journal == JournalMode::Strict,
+            last_import: "start",
+            mode: Mode::Replay { reader: Reader::default(), misfit: false },
+        }
+    }
+
+    /// Journals a record and applies it. All nondeterminism passes through here.
+    fn admit(&mut self, record: Record<'_>) -> Result<(), Misfit> {
+        let Mode::Live(live) = &mut self.mode else { unreachable!("replay admits nothing new") };
+        self.state.host.apply(record)?;
+        live.writer.push(self.state.seam, self.state.calls, record);
+        live.unsynced |= self.strict;
+        Ok(())
+    }
+
+    /// Attempts a host call. While `call` is pending it must change nothing that the guest can see.
+    pub fn attempt<T>(
+        &mut self,
+        import: Import,
+        call: impl FnOnce(&mut State) -> Poll<T>,
+    ) -> Attempt<T> {
+        self.last_import = import.name;
+        self.pause = match self.order.take() {
+            Some(Order::Unwind) => return Attempt::Unwind,
+            Some(Order::Pause) => Some(Pause::Yielded),
+            None => self.hold(import),
+        };
+        if self.pause.is_some() {
+            return Attempt::Paused;
+        }
+        self.state.host.wait.begin_attempt();
+        let Poll::Ready(result) = call(&mut self.state) else {
+            self.block();
+            return Attempt::Paused;
+        };
+        let state = &mut self.state;
+        state.host.note(import.id);
+        state.host.finish_call();
+        state.calls += 1;
+        state.most_ticks = state.most_ticks.max(std::mem::take(&mut state.ticks));
+        self.apply_due();
+        Attempt::Finished(result)
+    }
+
+    /// The guest used up a slice without reaching a host call.
+    pub fn count_tick(&mut self) {
+        self.state.ticks += 1;
+    }
+
+    /// Why a call may not be attempted yet.
+    fn hold(&mut self, import: Import) -> Option<Pause> {
+        let live = match &self.mode {
+            Mode::Replay { .. } => return self.is_replayed().then_some(Pause::Yielded),
+            Mode::Live(live) => live,
+        };
+        if live.writer.len().max(self.state.host.console.tapped_bytes()) >= SLICE_BYTES {
+            return Some(Pause::Yielded);
+        }
+        if import.reads_clock && live.fresh_for_call != Some(self.state.calls) {
+            self.refresh_clock(false);
+        }
+        self.take_unsynced().then_some(Pause::AwaitingSync)
+    }
+
+    fn block(&mut self) {
+        self.pause = Some(Pause::Blocked);
+        self.state.host.wait.block();
+        if let Mode::Live(live) = &self.mode
+            && self.state.host.wait.lacks_start()
+        {
+            let lag_ns = self.state.host.clock.lag_ns(nanos(live.world.uptime()));
+            self.admit_own(Record::Waiting { after_us: lag_ns.div_ceil(1000) });
+        }
+    }
+}
+
+fn nanos(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
+}
