@@ -20,7 +20,7 @@ use crate::{Address, Client, Error, LedgerId};
 
 /// For each ledger, whoever asks. More would only queue at the bookies, and look like silence.
 const BATCHES_IN_FLIGHT: usize = 6;
-const EXPRESS_ENTRIES_MAX: u64 = 32;
+const MAX_EXPRESS_ENTRIES: u64 = 32;
 const SHORTEST_HEDGE: Duration = Duration::from_millis(10);
 /// Other readers' batches may be ahead, and a bookie finishes even those that were cancelled.
 const SHORTEST_BULK_HEDGE: Duration = Duration::from_millis(80);
@@ -79,7 +79,7 @@ impl Hedging {
 }
 
 fn lane(wanted: &Range<u64>) -> Lane {
-    if wanted.end - wanted.start <= EXPRESS_ENTRIES_MAX { Lane::Express } else { Lane::Bulk }
+    if wanted.end - wanted.start <= MAX_EXPRESS_ENTRIES { Lane::Express } else { Lane::Bulk }
 }
 
 impl Client {

@@ -16,7 +16,7 @@ const START_TLS: [u8; 15] = [
     0x0a, 6, 0x08, 3, 0x10, 9, 0x18, 0, // header: version 3, operation START_TLS, transaction 0
     0xd2, 0x06, 0,                      // field 106: an empty StartTLSRequest
 ];
-const ANSWER_BYTES_MAX: usize = 64;
+const MAX_ANSWER_BYTES: usize = 64;
 const READ_BYTES: usize = 32 << 10;
 
 /// TLS if there are credentials, and otherwise plain TCP.
@@ -37,7 +37,7 @@ impl Transport for StartTls {
         let mut stream = BufReader::with_capacity(READ_BYTES, Tcp.connect(address).await?);
         stream.write_all(&START_TLS).await?;
         // Anybody could have written the answer, so it is skipped. The handshake is the real one.
-        let mut answer = [0; ANSWER_BYTES_MAX];
+        let mut answer = [0; MAX_ANSWER_BYTES];
         let answer = answer.get_mut(..stream.read_u32().await? as usize);
         stream.read_exact(answer.ok_or(io::ErrorKind::InvalidData)?).await?;
         Ok(Box::new(self.0.secure(address, stream).await?))

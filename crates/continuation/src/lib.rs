@@ -5,6 +5,8 @@
 //! module in Wasmtime, so that nothing else needs to know how a frame is saved. It knows nothing
 //! of WASI, journals or clusters, and it never reads or writes linear memory.
 //!
+//! [`straighten_go`] is a second rewrite, apart from the first, which only makes Go's code faster.
+//!
 //! ```text
 //!             a host function calls `unwind`
 //!            ───────────────────────────────▶              `capture`

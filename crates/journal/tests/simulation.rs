@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, interval, sleep};
 
 const LOG: Boot = Boot(1);
-const IN_FLIGHT_MAX: u64 = 40;
+const MAX_IN_FLIGHT: u64 = 40;
 
 #[test]
 fn no_committed_entry_is_lost_whatever_befalls_the_bookies() {
@@ -159,7 +159,7 @@ async fn write(journal: Journal, progress: watch::Sender<Position>) {
     let Ok(mut writer) = journal.create(LOG).await else { return };
     let (mut ticks, mut next) = (interval(Duration::from_millis(7)), 0);
     loop {
-        let has_room = next < progress.borrow().0 + IN_FLIGHT_MAX;
+        let has_room = next < progress.borrow().0 + MAX_IN_FLIGHT;
         tokio::select! {
             biased;
             committed = writer.committed() => match committed {

@@ -10,6 +10,9 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 /// Long enough for anything that a healthy cluster does on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// The longest that an interrupt, or a condition that has come true, goes unnoticed.
+const NAP: Duration = Duration::from_millis(50);
+
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// Makes a request to terminate fail every wait, instead of ending the process on the spot.
@@ -41,8 +44,6 @@ pub fn for_value<T>(
         sleep_until(Instant::now() + pause)?;
     }
 }
-
-const NAP: Duration = Duration::from_millis(50);
 
 /// Fails if interrupted first.
 pub fn sleep_until(deadline: Instant) -> Result<()> {

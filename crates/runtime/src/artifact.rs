@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! ┌────────────────┬──────────┬────────────┬─────────┬──────────┐
-//! │ Wasmtime's ELF │ manifest │ ELF length │ version │ checksum │
+//! │ Wasmtime's ELF │ baggage  │ ELF length │ version │ checksum │
 //! │                │ postcard │ u64        │ u32     │ xxh3-128 │
 //! └────────────────┴──────────┴────────────┴─────────┴──────────┘
 //! ```
@@ -19,22 +19,22 @@ const VERSION: u32 = 1;
 
 /// What a program needs of its module besides machine code.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub(crate) struct Baggage {
     pub module: ModuleHash,
     pub files: Files,
 }
 
-pub(crate) fn seal(elf: Vec<u8>, manifest: &Manifest) -> Vec<u8> {
+pub(crate) fn pack(elf: Vec<u8>, baggage: &Baggage) -> Vec<u8> {
     let elf_bytes = elf.len() as u64;
-    let mut artifact = postcard::to_extend(manifest, elf).expect("a manifest is plain data");
+    let mut artifact = postcard::to_extend(baggage, elf).expect("baggage is plain data");
     artifact.extend(elf_bytes.to_le_bytes());
     artifact.extend(VERSION.to_le_bytes());
     artifact.extend(xxh3_128(&artifact).to_le_bytes());
     artifact
 }
 
-/// Verifies every byte, and returns the ELF and the manifest.
-pub(crate) fn open(artifact: &[u8]) -> Result<(&[u8], Manifest), LoadError> {
+/// Verifies every byte, and returns the ELF and the baggage.
+pub(crate) fn open(artifact: &[u8]) -> Result<(&[u8], Baggage), LoadError> {
     let damaged = || LoadError::Artifact("it is damaged or cut short".into());
     let (rest, checksum) = artifact.split_last_chunk().ok_or_else(damaged)?;
     if xxh3_128(rest) != u128::from_le_bytes(*checksum) {
@@ -47,6 +47,6 @@ pub(crate) fn open(artifact: &[u8]) -> Result<(&[u8], Manifest), LoadError> {
     }
     let (rest, elf_bytes) = rest.split_last_chunk().ok_or_else(damaged)?;
     let elf_bytes = usize::try_from(u64::from_le_bytes(*elf_bytes)).map_err(|_| damaged())?;
-    let (elf, manifest) = rest.split_at_checked(elf_bytes).ok_or_else(damaged)?;
-    Ok((elf, postcard::from_bytes(manifest).map_err(|_| damaged())?))
+    let (elf, baggage) = rest.split_at_checked(elf_bytes).ok_or_else(damaged)?;
+    Ok((elf, postcard::from_bytes(baggage).map_err(|_| damaged())?))
 }

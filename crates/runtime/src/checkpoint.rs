@@ -6,7 +6,8 @@
 //! └─────────┴─────────────┴────────────┴──────────────────────────┴────────────┴─────────────┘
 //! ```
 //!
-//! All of it is postcard, and only a component has resources. The image that carries it has the checksum.
+//! All of it is postcard, and only a component has resources. The image that carries it has the
+//! checksum.
 
 use driftwood_protocol::ModuleHash;
 

@@ -11,7 +11,7 @@ use driftwood_protocol::ModuleHash;
 use wasmtime::{Config, InstancePre, Linker, Module};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::artifact::{self, Manifest};
+use crate::artifact::{self, Baggage};
 use crate::guest::Context;
 use crate::host::Bundle;
 use crate::{LoadError, module, preview1, preview2};
@@ -88,13 +88,10 @@ impl Engine {
     /// Compiles a module from [`prepare`](crate::prepare) into an artifact, which takes seconds
     /// and every core. A module that was not prepared runs too, but cannot be checkpointed.
     pub fn compile(&self, module: &[u8]) -> Result<Vec<u8>, LoadError> {
-        let manifest =
-            Manifest { module: module::module_hash(module), files: module::files_of(module)? };
+        let baggage =
+            Baggage { module: module::module_hash(module), files: module::files_of(module)? };
         let elf = self.linker.engine().precompile_module(module);
-        Ok(artifact::seal(
-            elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))?,
-            &manifest,
-        ))
+        Ok(artifact::pack(elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))?, &baggage))
     }
 
     /// Loads an artifact.
@@ -102,9 +99,9 @@ impl Engine {
     /// It is machine code. The checksum catches damage, not forgery, so it must come from a place
     /// that only the cluster can write to.
     pub fn load(&self, artifact: &[u8]) -> Result<Code, LoadError> {
-        let (elf, manifest) = artifact::open(artifact)?;
+        let (elf, baggage) = artifact::open(artifact)?;
         // SAFETY: these are the bytes that `compile` made.
-        self.link(unsafe { Module::deserialize(self.linker.engine(), elf) }, manifest)
+        self.link(unsafe { Module::deserialize(self.linker.engine(), elf) }, baggage)
     }
 
     /// Like [`Self::load`], but maps the file, so that only the code that runs takes memory. The
@@ -113,16 +110,12 @@ impl Engine {
         let mut file = File::open(path)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let (_, manifest) = artifact::open(&bytes)?;
+        let (_, baggage) = artifact::open(&bytes)?;
         // SAFETY: this very file holds the bytes that `compile` made.
-        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), file) }, manifest)
+        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), file) }, baggage)
     }
 
-    fn link(
-        &self,
-        module: wasmtime::Result<Module>,
-        manifest: Manifest,
-    ) -> Result<Code, LoadError> {
+    fn link(&self, module: wasmtime::Result<Module>, baggage: Baggage) -> Result<Code, LoadError> {
         let linked = module.and_then(|module| {
             let mut linker = Linker::clone(&self.linker);
             preview2::add_to_linker(&mut linker, &module)?;
@@ -130,8 +123,8 @@ impl Engine {
         });
         Ok(Code {
             linked: linked.map_err(|error| LoadError::Artifact(format!("{error:#}")))?,
-            bundle: Arc::new(module::bundle(&manifest.files)?),
-            module: manifest.module,
+            bundle: Arc::new(module::bundle(&baggage.files)?),
+            module: baggage.module,
             tracking: self.tracking,
         })
     }

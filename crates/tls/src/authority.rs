@@ -149,14 +149,14 @@ fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams, rcgen:
 
 /// Replaces `file` whole, so that a node that is starting never reads half a key.
 fn write(file: &Path, text: &str, mode: u32) -> Result<(), Error> {
-    let (dir, draft) = (file.with_file_name("."), file.with_added_extension("new"));
+    let (dir, staged) = (file.with_file_name("."), file.with_added_extension("new"));
     let replace = || -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir.components().as_path())?;
         let mut out =
-            File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+            File::options().write(true).create(true).truncate(true).mode(mode).open(&staged)?;
         out.write_all(text.as_bytes())?;
         out.sync_all()?;
-        fs::rename(&draft, file)?;
+        fs::rename(&staged, file)?;
         File::open(&dir)?.sync_all()
     };
     replace().map_err(blame(file))

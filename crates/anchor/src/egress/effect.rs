@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::answer::Answer;
-use super::request::Draft;
+use super::request::Outgoing;
 use super::upstreams;
 use crate::http::{Malformed, Notice, StatusCode};
 use crate::hub::Port;
@@ -43,11 +43,11 @@ type Reader = dyn AsyncRead + Send + Unpin;
 
 pub async fn perform(port: Port, rule: EgressRule, key: String) {
     let settings = port.hub.settings().await;
-    let mut draft = Draft::new(&rule, &key, &settings.secrets);
-    if receive(&port, &mut draft).await != Ending::Clean {
+    let mut outgoing = Outgoing::new(&rule, &key, &settings.secrets);
+    if receive(&port, &mut outgoing).await != Ending::Clean {
         return port.with(|stream| stream.cut(Failure::Aborted));
     }
-    let (asks_for_head, request) = (draft.asks_for_head(), draft.finish());
+    let (asks_for_head, request) = (outgoing.asks_for_head(), outgoing.finish());
     drop(settings);
 
     let effect = Effect {
@@ -74,14 +74,14 @@ pub async fn perform(port: Port, rule: EgressRule, key: String) {
 }
 
 /// Nothing is sent before the request is whole: a server must not act on half of one.
-async fn receive(port: &Port, draft: &mut Draft<'_>) -> Ending {
+async fn receive(port: &Port, outgoing: &mut Outgoing<'_>) -> Ending {
     loop {
         let step = port.until(|stream| match stream.output() {
             Output::Pending => None,
             Output::Ended(ending) => Some(Some(ending)),
             Output::Bytes(bytes) => {
                 let count = bytes.len().min(SLICE_BYTES);
-                draft.push(&bytes[..count]);
+                outgoing.push(&bytes[..count]);
                 stream.consume(count);
                 Some(None)
             }
@@ -90,9 +90,9 @@ async fn receive(port: &Port, draft: &mut Draft<'_>) -> Ending {
             return ending;
         }
         // Waiting for room could deadlock, with every request half there.
-        if !port.charge(draft.held_bytes()) {
+        if !port.charge(outgoing.held_bytes()) {
             let message = "the anchor holds too many large requests; nothing was sent";
-            draft.refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
+            outgoing.refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
         }
         give_way().await;
     }

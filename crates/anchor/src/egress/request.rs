@@ -24,7 +24,7 @@ enum Stage {
 
 /// A request that is still arriving.
 #[derive(Debug)]
-pub struct Draft<'a> {
+pub struct Outgoing<'a> {
     rule: &'a EgressRule,
     key: &'a str,
     secrets: &'a BTreeMap<String, Secret>,
@@ -33,7 +33,7 @@ pub struct Draft<'a> {
     asks_for_head: bool,
 }
 
-impl<'a> Draft<'a> {
+impl<'a> Outgoing<'a> {
     pub fn new(rule: &'a EgressRule, key: &'a str, secrets: &'a BTreeMap<String, Secret>) -> Self {
         Self { rule, key, secrets, bytes: Vec::new(), stage: Stage::Head, asks_for_head: false }
     }

@@ -5,7 +5,7 @@ use driftwood_protocol::{EgressRule, Retry};
 use proptest::prelude::*;
 
 use super::answer::Answer;
-use super::request::{Draft, REQUEST_BYTES_MAX};
+use super::request::{Outgoing, REQUEST_BYTES_MAX};
 use crate::http::{Notice, Request, Response};
 
 fn prepare<'a>(
@@ -16,9 +16,9 @@ fn prepare<'a>(
     let rule = EgressRule { to: "https://api.test".parse().unwrap(), retry: Retry::Never, headers };
     let secrets = [("KEY", "k-${secret.KEY}"), ("EVIL", "a\r\nb: c")];
     let secrets = secrets.map(|(name, value)| (name.into(), Secret(value.into()))).into();
-    let mut draft = Draft::new(&rule, "key-1", &secrets);
-    pieces.into_iter().for_each(|piece| draft.push(piece));
-    Ok(String::from_utf8_lossy(&draft.finish()?).into())
+    let mut outgoing = Outgoing::new(&rule, "key-1", &secrets);
+    pieces.into_iter().for_each(|piece| outgoing.push(piece));
+    Ok(String::from_utf8_lossy(&outgoing.finish()?).into())
 }
 
 const BEARER: (&str, &str) = ("Authorization", "Bearer ${secret.KEY}");

@@ -17,7 +17,7 @@ const FRAMES_AT_ONCE: usize = 128;
 
 /// The most host memory that a guest's frames may take. The native stack does not bound them: outer
 /// frames wait off it, and a frame can hold far more values than the compiler had to keep.
-const MOST_BYTES: usize = 64 << 20;
+const MAX_FRAMES_BYTES: usize = 64 << 20;
 
 /// The frames of a suspended guest. It belongs in the store's data, and holds no memory while the
 /// guest runs.
@@ -194,7 +194,7 @@ fn push<T: AsMut<Stack>>(
 }
 
 fn check_size(bytes: usize) -> Result<()> {
-    if bytes > MOST_BYTES { Err(Trap::StackOverflow.into()) } else { Ok(()) }
+    if bytes > MAX_FRAMES_BYTES { Err(Trap::StackOverflow.into()) } else { Ok(()) }
 }
 
 fn pop<T: AsMut<Stack>>(mut caller: Caller<'_, T>, shape: u32) -> Result<u32> {

@@ -1,7 +1,7 @@
 //! Finds the runs of segments that backward jumps repeat, and makes them nest.
 
 /// Bounds the writer's recursion, and the tables that each level repeats.
-const DEPTH_MAX: usize = 32;
+const MAX_DEPTH: usize = 32;
 
 /// Given each jump as `(from, to)`, returns for each segment the end of the loop that it begins.
 pub(super) fn find(
@@ -20,7 +20,7 @@ pub(super) fn find(
         while let Some((_, inner_end, inner_depth)) = later.pop_if(|(inner, ..)| *inner < *end) {
             (*end, depth) = (inner_end.max(*end), depth.max(inner_depth + 1));
         }
-        if depth > DEPTH_MAX {
+        if depth > MAX_DEPTH {
             return None;
         }
         later.push((start, *end, depth));

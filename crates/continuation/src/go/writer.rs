@@ -12,7 +12,7 @@ use super::loops;
 use super::routine::{PC, Piece, Routine, SP_GLOBAL, SP_LOCAL, Segment};
 
 /// Go enters most loops at the bottom. This many such ways in are tested for ahead of the table.
-const SHORTCUTS_MAX: usize = 2;
+const MAX_SHORTCUTS: usize = 2;
 
 pub(super) struct Written {
     pub bytes: Vec<u8>,
@@ -140,7 +140,7 @@ impl Writer<'_> {
         {
             return self.br(first, 0);
         }
-        for &to in jumped_into.iter().take(SHORTCUTS_MAX) {
+        for &to in jumped_into.iter().take(MAX_SHORTCUTS) {
             self.test_pc(to);
             self.br_if(region.label(to), 0, None);
         }

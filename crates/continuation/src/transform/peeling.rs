@@ -10,9 +10,9 @@ use super::source::Source;
 use crate::go;
 
 /// Each loop around an instruction repeats it once more, so growth needs a bound.
-const MOST_GROWTH: usize = 3;
+const MAX_GROWTH: usize = 3;
 /// Keeps the copy of a huge function within what engines accept.
-const MOST_BYTES: usize = 1 << 20;
+const MAX_PEELED_BYTES: usize = 1 << 20;
 
 pub(super) fn choose(source: &Source, plan: &mut Plan, body_bytes: usize) {
     // Go drops its whole Wasm stack at each switch of goroutines, so it soon leaves a copy.
@@ -33,7 +33,7 @@ pub(super) fn choose(source: &Source, plan: &mut Plan, body_bytes: usize) {
     }
     // Smallest first, which puts a loop ahead of those around it: the time goes to inner loops.
     loops.sort_unstable();
-    let mut left = (body_bytes * MOST_GROWTH).min(MOST_BYTES);
+    let mut left = (body_bytes * MAX_GROWTH).min(MAX_PEELED_BYTES);
     for (bytes, index) in loops {
         let Some(rest) = left.checked_sub(bytes) else { break };
         left = rest;

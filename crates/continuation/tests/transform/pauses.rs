@@ -13,7 +13,7 @@ use wasmparser::{CustomSectionReader, FunctionBody, Parser, TypeSectionReader};
 pub const IMPORT: (&str, &str) = ("scattered", "pause");
 
 /// Thousands of pauses among thousands of live locals would be refused as too large.
-const MOST_PER_FUNCTION: f64 = 500.0;
+const MAX_PER_FUNCTION: f64 = 500.0;
 
 /// Puts a pause before each instruction of a valid module with probability `density`. A quarter of
 /// the functions get none, so that some suspend only through others, and some not at all.
@@ -94,7 +94,7 @@ impl Reencode for Scatter {
         code: &mut CodeSection,
         body: FunctionBody,
     ) -> Result<(), Error> {
-        let most = MOST_PER_FUNCTION / body.range().len() as f64;
+        let most = MAX_PER_FUNCTION / body.range().len() as f64;
         let density = if self.random.random_ratio(1, 4) { 0.0 } else { self.density.min(most) };
         let mut function = self.new_function_with_parsed_locals(&body)?;
         let mut operators = body.get_operators_reader()?;

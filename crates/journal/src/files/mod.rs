@@ -97,11 +97,11 @@ fn fence(dir: &Path) -> io::Result<u64> {
     let path = dir.join(LENGTH);
     if !path.try_exists()? {
         let length = Reader::open(dir)?.count_and_sync()?;
-        let mut draft = NamedTempFile::new_in(dir)?;
-        write!(draft, "{length}")?;
-        draft.as_file().sync_data()?;
+        let mut staged = NamedTempFile::new_in(dir)?;
+        write!(staged, "{length}")?;
+        staged.as_file().sync_data()?;
         // The writer may squeeze in a record between two fencers' counts. The first to get here wins.
-        match draft.persist_noclobber(&path) {
+        match staged.persist_noclobber(&path) {
             Err(lost) if lost.error.kind() != ErrorKind::AlreadyExists => return Err(lost.error),
             _ => {}
         }

@@ -1,4 +1,4 @@
-//! Anthropic's format for a streamed message. Nothing else in the lab depends on it.
+//! Anthropic's format for a streamed message. No other file of the lab spells it out.
 
 use std::fmt::Write;
 

@@ -1,4 +1,5 @@
-//! The world that harnesses call out to: a streaming model and a tool.
+//! The world that harnesses call out to: a streaming model and a tool. The `provider` and the
+//! `storyteller` are models too, for the official SDKs and for the demo.
 
 mod alarm;
 mod anthropic;

@@ -1,4 +1,4 @@
-//! OpenAI's format for a streamed chat completion. Nothing else in the lab depends on it.
+//! OpenAI's format for a streamed chat completion. No other file of the lab spells it out.
 
 use std::fmt::{Arguments, Write};
 

@@ -24,7 +24,7 @@ use std::{fs, io};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use self::shelf::{Draft, Shelf};
+use self::shelf::{Shelf, Staged};
 use crate::op::{validate_commit, validate_key};
 use crate::table::Table;
 use crate::{Error, Metadata, Op, Version, Versioned};
@@ -135,19 +135,19 @@ impl Replica {
     }
 
     fn commit(&mut self, ops: &[Op]) -> io::Result<Result<Vec<Version>, Error>> {
-        let mut written: Option<Draft> = None;
+        let mut written: Option<Staged> = None;
         loop {
             let (change, versions) = match self.catch_up()?.plan(ops) {
                 Ok(plan) => plan,
                 Err(conflict) => return Ok(Err(conflict)),
             };
             // The change is the same whatever its number, so a lost race costs no second sync.
-            let draft = match &written {
-                Some(draft) => draft,
-                None => written.insert(self.commits.draft(&change)?),
+            let staged = match &written {
+                Some(staged) => staged,
+                None => written.insert(self.commits.stage(&change)?),
             };
             let number = self.table.commits() + 1;
-            if !self.commits.publish(draft, number)? {
+            if !self.commits.publish(staged, number)? {
                 continue;
             }
             if number <= self.horizon()? {
@@ -165,7 +165,7 @@ impl Replica {
     /// Should this process die here, the next compaction does the work of both.
     fn compact(&self) -> io::Result<()> {
         let number = self.table.commits();
-        self.snapshots.publish(&self.snapshots.draft(&self.table)?, number)?;
+        self.snapshots.publish(&self.snapshots.stage(&self.table)?, number)?;
         self.snapshots.sync()?;
         self.snapshots.delete_through(number - 1)?;
         self.commits.delete_through(number - SNAPSHOT_EVERY)?;

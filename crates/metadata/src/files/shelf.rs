@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
-/// A draft this old was left by a dead process. If it was only asleep, its commit fails.
+/// A staged file this old was left by a dead process. If it was only asleep, its commit fails.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
@@ -25,7 +25,7 @@ pub(super) struct Shelf {
 }
 
 /// A complete, synced file that has no number yet.
-pub(super) struct Draft(NamedTempFile);
+pub(super) struct Staged(NamedTempFile);
 
 impl Shelf {
     pub fn open(dir: PathBuf, scratch: PathBuf) -> io::Result<Self> {
@@ -37,19 +37,19 @@ impl Shelf {
         Ok(Self { dir, scratch })
     }
 
-    pub fn draft(&self, value: &impl Serialize) -> io::Result<Draft> {
+    pub fn stage(&self, value: &impl Serialize) -> io::Result<Staged> {
         let mut bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         let mut file = NamedTempFile::new_in(&self.scratch)?;
         file.write_all(&bytes)?;
         file.as_file().sync_all()?;
-        Ok(Draft(file))
+        Ok(Staged(file))
     }
 
-    /// Gives `draft` the name `number`, or returns false if that is taken.
-    pub fn publish(&self, draft: &Draft, number: u64) -> io::Result<bool> {
+    /// Gives `staged` the name `number`, or returns false if that is taken.
+    pub fn publish(&self, staged: &Staged, number: u64) -> io::Result<bool> {
         let path = self.path(number);
-        match fs::hard_link(draft.0.path(), &path) {
+        match fs::hard_link(staged.0.path(), &path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
             linked => linked.map(|()| true).map_err(at(&path)),
         }

@@ -62,10 +62,10 @@ impl Disk {
 
 fn stamp(dir: &Path, cookie: &str) -> io::Result<()> {
     fs::create_dir_all(dir)?;
-    let mut draft = NamedTempFile::new_in(dir)?;
-    draft.write_all(cookie.as_bytes())?;
-    draft.as_file().sync_data()?;
-    draft.persist(dir.join(COOKIE))?;
+    let mut staged = NamedTempFile::new_in(dir)?;
+    staged.write_all(cookie.as_bytes())?;
+    staged.as_file().sync_data()?;
+    staged.persist(dir.join(COOKIE))?;
     // Up to the parent of the node's directory, since all of them may be new.
     dir.ancestors().take(4).try_for_each(|dir| File::open(dir)?.sync_all())
 }

@@ -33,7 +33,7 @@ pub(in crate::preview2) struct Exchanges {
 
 #[derive(Serialize, Deserialize)]
 enum Exchange {
-    Writing(Box<Draft>),
+    Writing(Box<Outgoing>),
     Awaiting { socket: SocketId, bodiless: bool },
     Reading { socket: SocketId, next: Framing },
     Done,
@@ -41,7 +41,7 @@ enum Exchange {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Draft {
+struct Outgoing {
     #[serde(with = "serde_bytes")]
     body: Vec<u8>,
     promised_bytes: Option<u64>,
@@ -63,46 +63,50 @@ pub(super) struct Head {
 impl Exchanges {
     pub(super) fn begin(&mut self, promised_bytes: Option<u64>) -> ExchangeId {
         self.last.0 += 1;
-        let draft = Draft { body: Vec::new(), promised_bytes, finished: false, submitted: None };
-        self.all.insert(self.last, Exchange::Writing(draft.into()));
+        let outgoing =
+            Outgoing { body: Vec::new(), promised_bytes, finished: false, submitted: None };
+        self.all.insert(self.last, Exchange::Writing(outgoing.into()));
         self.last
     }
 
     pub(super) fn submit(&mut self, id: ExchangeId, socket: SocketId, head: Head, host: &mut Host) {
-        let Some(Exchange::Writing(draft)) = self.all.get_mut(&id) else {
+        let Some(Exchange::Writing(outgoing)) = self.all.get_mut(&id) else {
             return host.net.close(socket);
         };
-        draft.finished |= !head.awaits_body;
-        draft.submitted = Some((socket, head));
+        outgoing.finished |= !head.awaits_body;
+        outgoing.submitted = Some((socket, head));
         self.discard_oldest_unread(host);
         self.send_if_whole(id, host);
     }
 
     pub fn upload(&mut self, id: ExchangeId, bytes: &[u8], host: &mut Host) -> Result<(), Error> {
-        let draft = match self.all.get_mut(&id) {
-            Some(Exchange::Writing(draft)) if !draft.finished => draft,
+        let outgoing = match self.all.get_mut(&id) {
+            Some(Exchange::Writing(outgoing)) if !outgoing.finished => outgoing,
             _ if bytes.is_empty() => return Ok(()),
             _ => return Err(Error::BrokenPipe),
         };
-        let len = (draft.body.len() + bytes.len()) as u64;
-        if draft.promised_bytes.is_some_and(|promised| len > promised) {
+        let len = (outgoing.body.len() + bytes.len()) as u64;
+        if outgoing.promised_bytes.is_some_and(|promised| len > promised) {
             return Err(self.fail(id, Error::Invalid, host));
         }
         if self.upload_bytes + bytes.len() > UPLOAD_BUDGET_BYTES {
             return Err(self.fail(id, Error::NoSpace, host));
         }
         self.upload_bytes += bytes.len();
-        draft.body.extend_from_slice(bytes);
+        outgoing.body.extend_from_slice(bytes);
         self.send_if_whole(id, host);
         Ok(())
     }
 
     pub(super) fn finish_upload(&mut self, id: ExchangeId, host: &mut Host) -> Result<(), Error> {
-        if let Some(Exchange::Writing(draft)) = self.all.get_mut(&id) {
-            if draft.promised_bytes.is_some_and(|promised| promised != draft.body.len() as u64) {
+        if let Some(Exchange::Writing(outgoing)) = self.all.get_mut(&id) {
+            if outgoing
+                .promised_bytes
+                .is_some_and(|promised| promised != outgoing.body.len() as u64)
+            {
                 return Err(self.fail(id, Error::Invalid, host));
             }
-            draft.finished = true;
+            outgoing.finished = true;
             self.send_if_whole(id, host);
         }
         Ok(())
@@ -110,20 +114,20 @@ impl Exchanges {
 
     /// Half a request must never leave.
     pub fn abandon_upload(&mut self, id: ExchangeId, host: &mut Host) {
-        if matches!(self.all.get(&id), Some(Exchange::Writing(draft)) if !draft.is_whole()) {
+        if matches!(self.all.get(&id), Some(Exchange::Writing(outgoing)) if !outgoing.is_whole()) {
             self.fail(id, Error::BrokenPipe, host);
         }
     }
 
     fn send_if_whole(&mut self, id: ExchangeId, host: &mut Host) {
-        let Some(Exchange::Writing(draft)) = self.all.get_mut(&id) else { return };
-        let whole = draft.is_whole();
-        let Some((socket, mut head)) = draft.submitted.take_if(|_| whole) else { return };
-        if head.states_length || !draft.body.is_empty() {
-            head.lines.extend(format!("content-length: {}\r\n", draft.body.len()).as_bytes());
+        let Some(Exchange::Writing(outgoing)) = self.all.get_mut(&id) else { return };
+        let whole = outgoing.is_whole();
+        let Some((socket, mut head)) = outgoing.submitted.take_if(|_| whole) else { return };
+        if head.states_length || !outgoing.body.is_empty() {
+            head.lines.extend(format!("content-length: {}\r\n", outgoing.body.len()).as_bytes());
         }
         head.lines.extend(b"\r\n");
-        let sent = [&head.lines, &draft.body].map(|bytes| host.send_whole(socket, bytes));
+        let sent = [&head.lines, &outgoing.body].map(|bytes| host.send_whole(socket, bytes));
         host.net.shut_write(socket);
         self.replace(id, Some(Exchange::Awaiting { socket, bodiless: head.bodiless_answer }), host);
         if let [Err(error), _] | [_, Err(error)] = sent {
@@ -237,8 +241,8 @@ impl Exchanges {
             Some(new) => self.all.insert(id, new),
             None => self.all.remove(&id),
         };
-        if let Some(Exchange::Writing(draft)) = &old {
-            self.upload_bytes -= draft.body.len();
+        if let Some(Exchange::Writing(outgoing)) = &old {
+            self.upload_bytes -= outgoing.body.len();
         }
         if let Some(socket) = old.as_ref().and_then(Exchange::socket).filter(|_| !keeps_socket) {
             host.net.close(socket);
@@ -249,14 +253,14 @@ impl Exchanges {
 impl Exchange {
     fn socket(&self) -> Option<SocketId> {
         match self {
-            Self::Writing(draft) => draft.submitted.as_ref().map(|(socket, _)| *socket),
+            Self::Writing(outgoing) => outgoing.submitted.as_ref().map(|(socket, _)| *socket),
             Self::Awaiting { socket, .. } | Self::Reading { socket, .. } => Some(*socket),
             Self::Done | Self::Failed(_) => None,
         }
     }
 }
 
-impl Draft {
+impl Outgoing {
     /// A guest that has stated a length may wait for the answer before it finishes the body.
     fn is_whole(&self) -> bool {
         self.finished || self.promised_bytes == Some(self.body.len() as u64)
