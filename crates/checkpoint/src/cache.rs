@@ -89,11 +89,6 @@ impl Cache {
         self.local.as_ref().is_some_and(|local| local.inventory.lock().contains(key))
     }
 
-    /// The size of all the copies.
-    pub fn used_bytes(&self) -> u64 {
-        self.local.as_ref().map_or(0, |local| local.inventory.lock().used_bytes())
-    }
-
     /// Reads an object from disk, or else from the store. It leaves no new copy.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
         let intact = |key: &str, copy: Copy| copy.is_intact(key).then_some(copy.object);

@@ -24,10 +24,6 @@ impl Inventory {
         Self { entries: BTreeMap::new(), budget_bytes, used_bytes: 0, uses: 0 }
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        self.used_bytes
-    }
-
     pub fn contains(&self, key: &str) -> bool {
         self.entries.contains_key(key)
     }

@@ -1,4 +1,4 @@
-//! Ledgers in memory, for tests and simulation. An entry is durable the moment it is appended.
+//! Ledgers in memory, for tests. An entry is durable the moment it is appended.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,11 +27,6 @@ impl Memory {
     /// A store with no ledgers.
     pub fn new() -> Self {
         Self::default()
-    }
-
-    /// The ledgers that exist.
-    pub fn ids(&self) -> Vec<LedgerId> {
-        self.ledgers.lock().keys().copied().collect()
     }
 }
 
