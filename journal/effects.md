@@ -62,7 +62,7 @@ of an anchor, and would race the controller, which first tries to move the progr
 - The first version bounded the requests that connections held (128 MiB a program), but a closed connection's
   request lives on in its stream until it is acknowledged. With no anchor reachable, a guest could write, close
   and repeat until it held hundreds of them. We found that by reading; they now count, and
-  `nor_can_requests_that_were_abandoned_before_they_could_leave` holds it.
+  `abandoned_requests_cannot_fill_the_executors_memory` holds it.
 
 Go needed care too. If `poll_oneoff` reports an error on a descriptor, Go's poller marks it as unpollable, and
 that is the error which the program would get. So a broken socket is reported as merely ready, and the read

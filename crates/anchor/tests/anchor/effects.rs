@@ -1,3 +1,5 @@
+//! HTTP requests as effects: what is sent, how often, and what the program is told.
+
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Failure, Opening};

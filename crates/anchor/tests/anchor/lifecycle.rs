@@ -1,3 +1,5 @@
+//! Starting, draining, being evicted, and whom links are for.
+
 use std::io::ErrorKind;
 use std::sync::Arc;
 

@@ -1,3 +1,5 @@
+//! Users' requests and WebSockets, through moves and failures.
+
 use std::io::ErrorKind;
 
 use driftwood_protocol::stream::{Ending, WINDOW_BYTES};

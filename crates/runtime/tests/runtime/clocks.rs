@@ -154,7 +154,7 @@ fn a_strict_guest_never_reads_a_time_from_before_the_input_that_it_acts_on() {
 }
 
 #[test]
-fn nor_does_one_that_was_not_blocked_when_the_input_came() {
+fn a_strict_guest_that_was_not_blocked_when_input_came_reads_no_earlier_time_either() {
     let mut guest = Puppet::with(Spec { journal: JournalMode::Strict, ..spec() }, Upset::Nothing);
     let start = now(&mut guest, MONOTONIC);
     assert!(guest.checkpoint());

@@ -200,7 +200,7 @@ fn unfinished_requests_cannot_fill_the_executors_memory() {
 }
 
 #[test]
-fn nor_can_requests_that_were_abandoned_before_they_could_leave() {
+fn abandoned_requests_cannot_fill_the_executors_memory() {
     let mut guest = Puppet::new();
     guest.program.deliver(Input::Route(None));
     let [_, second, third] = [(); 3].map(|()| {
