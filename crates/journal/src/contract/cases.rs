@@ -179,6 +179,11 @@ pub async fn a_ledger_reads_up_to_its_end_and_keeps_its_fenced_length(rig: Rig) 
     assert_eq!(rig.ledgers.read(id, 1..u64::MAX).await, Ok(vec![entry(1), entry(2)]));
     assert_eq!(rig.ledgers.fence(id).await, Ok(3));
     writer.append(entry(3));
-    assert_eq!(poll_fn(|cx| writer.poll_event(cx)).await, LedgerEvent::Fenced);
+    let mut event = poll_fn(|cx| writer.poll_event(cx)).await;
+    // A ledger may say this at any time, as it does if a node was slow to answer at its creation.
+    if event == LedgerEvent::Worn {
+        event = poll_fn(|cx| writer.poll_event(cx)).await;
+    }
+    assert_eq!(event, LedgerEvent::Fenced);
     assert_eq!(rig.ledgers.fence(id).await, Ok(3));
 }
