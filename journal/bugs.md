@@ -93,6 +93,7 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | A controller kept 700 MB after one deployment, and an executor 1.6 MB for each restore. | Measuring memory. | malloc held on to what had been freed. | d6245a8, b85319a, d5276ef |
 | A test was told that a bookie it had just killed was still alive. | The first run of the whole suite. | The lab took a process for gone when a listing of its threads showed none running, and such a listing skips threads while others end. | It reads the kernel's count of threads. |
 | An executor that heard an anchor, but was not heard by it, sent new effects there for 11 s. | The simulation. | Users' frames kept the link alive at the executor, and the anchor waited ten beats. | It waits three: `effects_leave_an_anchor_that_only_the_controller_reaches` |
+| The journal's contract failed on real bookies, with `Worn` in place of `Fenced`. | The whole suite, at a load average of about 200. | The case expected nothing before the fence, but a ledger that is short of a bookie may report wear at any time. The client was right. | The case lets that one event pass. |
 
 ## Found by reading drafts and long computations afresh
 
