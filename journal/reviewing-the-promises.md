@@ -58,3 +58,36 @@ A second independent review ran the same chaos at ce418a1: 1,222 faults on four 
 **The fourth lost data,** through [a deposed ZooKeeper leader](bugs.md#found-by-the-last-review).
 
 After the fix, at 654160e, a third review ran that seed and two others again: 925 faults, no promise broken, and a worst stall of 8.4 s.
+
+## After drafts and quicker evictions
+
+Since cddcc58, owners send [drafts](drafts.md), executors are [evicted after 200 ms](the-last-hundred-milliseconds.md), and bookies write into
+zeroed logs. Blind chaos seldom hits an owner together with its standby, or a log as it rolls. So an independent review repeated the chaos and added
+[`ambush.py`](../crates/lab/README.md#what-goes-wrong), which looks first. A full set of ambushes is eight clusters: pairs among heaps that churn, brief pauses and
+zombies, rolling logs, a wiped bookie between two failovers, sleepers under TLS, Python, TypeScript, and a rolling upgrade from cddcc58.
+
+All had replicated stores and debug builds, on 20 cores of a shared VM with a load average of up to 250. The lab and the audit judged each.
+
+| Code | Clusters | Faults | And moves | Events checked | Worst stall | Evictions in ambushes | Of those, unprovoked |
+|---|---|---|---|---|---|---|---|
+| fb23b11 | 4 of chaos, 320 s | 1,175 | 430 | 592,292 | 8.8 s | | |
+| fb23b11 | 5 ambushes, 180 s | 601 | 39 | 374,295 | 4.8 s | 226 | 0 |
+| fb23b11 | 8 ambushes, 150 s | 578 | 40 | 481,024 | 6.4 s | 392 | 0 |
+| cf89add | the 8, and 5 of chaos for 180 s | 1,377 | 346 | 909,228 | 9.3 s | 362 | 1 |
+| f9507a0 | the same | 1,487 | 362 | 944,657 | 6.7 s | 412 | 0 |
+
+The simulation played 10,000 new seeds at each of the three commits, and none failed. The last two had [its new guest](simulation.md#two-seeds-for-which-the-guest-was-to-blame).
+
+**No promise was broken.** There were three findings:
+
+- One cluster of the first row failed, and the record showed that [the checker was wrong](bugs.md#found-by-the-review-after-drafts): the answer that broke off
+  had been going through an anchor that was killed. Both checkers now excuse that case, and only for the anchor that the user had just left.
+- The simulation's two failing seeds were its guest's doing.
+- One healthy executor was evicted, a quarter of a second after another, when the load average was over 120. It was back in 0.1 s, and no user of that cluster
+  ever waited more than 1.3 s. We did not find out what held up its beats.
+
+Two of the first ambushes were weaker than they looked. Brief pauses earn an executor more patience, so only 23 of 197 ended in an eviction; `zombie` now waits for the
+verdict. And the first upgrade restored nobody from drafts, because `driftwood up` keeps an older executor's ports; the script now adds the one for drafts.
+
+Not tried: cutting real power, which a kill does not imitate, partitions between real processes, rolling back, and outages of more than about ten seconds.
+Cached look-ups of ledgers were not aimed at, beyond moves and failovers that follow each other within their three seconds.
