@@ -109,6 +109,18 @@ Such a thread starves when no core is free, so a job goes to the nice threads if
 tail is back. Counting a crew that had been idle in the last 100 ms as having slack (commit `2ff83e9`) did not help: p99 was 330 and 129 ms, against 149.
 Shorter kernel time slices for the threads that carry events gave no clear result in four runs.
 
+**The idle class was a mistake, and is gone** (it is in `fb23b11`). It was chosen on a machine with cores to spare. In the first full-size runs with it, 30 moves at once
+stalled even bystanders for 0.8 to 2.1 s, where a run without it had given 0.2, and a healthy executor was evicted. That host was busier too, so we tried
+24 moves on eight cores of the Xeon, side by side, and then with the cores exchanged:
+
+| | Worst stall | Bystanders' p99 delay | Executors' CPU, µs/event |
+|---|---|---|---|
+| `SCHED_IDLE` | 1,575, 659 ms | 299, 198 ms | 602, 596 |
+| **Nice threads** | 656, 264 ms | 46, 50 ms | 451, 463 |
+
+A third round, of nice threads only and beside other work, gave 620–720 ms. Our reading is that a thread which maps and unmaps buffers is starved while it holds
+the lock on the address space. The filler's source had a comment that warned of exactly this.
+
 ## Four times the load
 
 An anchor gave its link one read of 32 KB for each turn of a thousand sockets, and in one trace output waited 48 ms there. A link now gets sixteen. Without
@@ -129,7 +141,8 @@ queueing behind compression, and gave that threads of its own. **The stalls rema
 That did not cure the stalls. At 2.3 times capacity the median wait was 1.5 s, and some users still waited over 30. A relayed event takes one turn
 in the crew's queue, which was a third of a second long. But the end of a turn is 50 ms of computing, and each 2 ms of that went to the back of the queue
 twice. A guest that is deep in a computation now keeps its thread for a quarter of the queue's length, up to 40 ms, and is judged by its CPU time
-and not by the clock. The same surge then passed, in one run after one that had failed. With no queue, nothing has changed.
+and not by the clock. The same surge of two minutes then passed, where it had just failed. **One of six minutes still failed,** so this is no cure. The model does not slow down, and at
+under half its pace the longest answers end 13 s late whatever we do. With no queue, nothing has changed.
 
 ## Not tried
 

@@ -73,12 +73,6 @@ impl Crew {
         self.ring(call);
     }
 
-    /// Whether some core has nothing to do for programs just now.
-    pub fn has_slack(&self) -> bool {
-        let rota = self.rota.lock();
-        rota.is_watching || !rota.resting.is_empty()
-    }
-
     /// How long the task that is next has waited.
     pub fn backlog(&self) -> Duration {
         self.rota.lock().waited(Instant::now())

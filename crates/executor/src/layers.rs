@@ -92,7 +92,7 @@ impl Services {
     ) -> Result<Vec<Layer>, Rot> {
         let Layer { epoch, serial, .. } = drafts.last().expect("there is a draft").label.layer;
         let objects = drafts.iter().map(|draft| draft.object.clone());
-        let mut object = self.merge(Urgency::Idle, objects.collect()).await?;
+        let mut object = self.merge(Urgency::Bulk, objects.collect()).await?;
         if !layers.is_empty() {
             self.audit(program, &layers).await?;
         }
@@ -135,7 +135,7 @@ impl Services {
         // Others wait for this turn while their drafts pile up. If programs leave no core free, it
         // must not be spent in a queue behind a job from each of them.
         let is_crowded = self.machine.backlog() > CROWDED;
-        self.merge(if is_crowded { Urgency::Stalling } else { Urgency::Idle }, objects).await
+        self.merge(if is_crowded { Urgency::Stalling } else { Urgency::Bulk }, objects).await
     }
 
     async fn merge(&self, urgency: Urgency, mut objects: Vec<Bytes>) -> Result<Bytes, Rot> {

@@ -21,8 +21,8 @@ pub enum Urgency {
     Stalling,
     /// It should use only what streaming programs leave.
     Background,
-    /// Nothing waits for it, so it may stand still while every core is wanted.
-    Idle,
+    /// The same, for compressing and merging. No guest must queue behind hundreds of those.
+    Bulk,
 }
 
 /// The wall clock, entropy, memory and threads.
@@ -140,9 +140,7 @@ pub struct Computer {
     crew: Arc<Crew>,
     stalling: &'static Runtime,
     background: &'static Runtime,
-    idle: &'static Runtime,
-    /// For idle jobs when no core is idle. No guest must queue behind hundreds of those.
-    crowded: &'static Runtime,
+    bulk: &'static Runtime,
     punctual: Handle,
 }
 
@@ -152,19 +150,20 @@ impl Computer {
     pub fn new() -> io::Result<Self> {
         let cores = std::thread::available_parallelism()?.get();
         keep_allocator_lean();
-        let pool = |name: &str, threads: usize, set_priority: fn()| {
+        let pool = |name: &str, threads: usize, niceness: i32| {
             let mut builder = Builder::new_current_thread();
-            builder.thread_name(name).max_blocking_threads(threads).on_thread_start(set_priority);
+            builder.thread_name(name).max_blocking_threads(threads);
+            builder.on_thread_start(move || be_nice(niceness));
             builder.build().map(|pool| &*Box::leak(Box::new(pool)))
         };
         Ok(Self {
             cores,
             crew: Crew::start(cores)?,
             // More threads than restores, so that a bystander's job never queues behind them.
-            stalling: pool("stalling", 4 * cores, || be_nice(0))?,
-            background: pool("background", cores.div_ceil(2), || be_nice(10))?,
-            idle: pool("idle", cores.div_ceil(2), be_idle)?,
-            crowded: pool("crowded", cores.div_ceil(2), || be_nice(10))?,
+            stalling: pool("stalling", 4 * cores, 0)?,
+            background: pool("background", cores.div_ceil(2), 10)?,
+            // Not the idle class: a starved thread may hold the lock on the address space.
+            bulk: pool("bulk", cores.div_ceil(2), 10)?,
             punctual: start_heart()?,
         })
     }
@@ -207,9 +206,7 @@ impl Machine for Computer {
         match urgency {
             Urgency::Stalling => self.stalling.spawn_blocking(job),
             Urgency::Background => self.background.spawn_blocking(job),
-            Urgency::Idle if self.crew.has_slack() => self.idle.spawn_blocking(job),
-            // An overloaded executor must still take checkpoints.
-            Urgency::Idle => self.crowded.spawn_blocking(job),
+            Urgency::Bulk => self.bulk.spawn_blocking(job),
         };
     }
 
@@ -277,16 +274,6 @@ fn be_nice(niceness: i32) {
         // SAFETY: the call touches no memory. If it fails, the thread merely keeps its priority.
         unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
     }
-}
-
-/// Lets this thread have only cores that nobody wants. A nice thread's core looks taken, so the
-/// threads that carry events would queue for the others.
-fn be_idle() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: zeros are valid parameters. If the call fails, the thread merely keeps its priority.
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed())
-    };
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -191,7 +191,7 @@ impl Keeper {
         let from = services.log.next();
         self.errand = Some(self.spawn(async move {
             let encode = move || snapshot.encode();
-            let object = services.machine.offload(Urgency::Idle, encode).await;
+            let object = services.machine.offload(Urgency::Bulk, encode).await;
             if !Safeguard::DraftGate.is_disabled() {
                 services.log.sync().await;
             }
