@@ -6,7 +6,7 @@ verdict on the whole fleet would be an outage of our own making.
 
 ## The rules
 
-*The first two timeouts have since become 100 and 200 ms, [with quicker beats](the-last-hundred-milliseconds.md#silence).*
+*The first two timeouts have since become 100 and 250 ms, [with quicker beats](the-last-hundred-milliseconds.md#silence).*
 
 | Evidence | Verdict |
 |---|---|

@@ -34,6 +34,11 @@ the last. The heart used to read the log's position under the lock that every ev
 
 Quicker beats should also help with a lost packet, since TCP learns of it from the next one. An executor of an older version keeps the old limits.
 
+**200 ms was too bold.** Ten full-size runs then met a host that took 9 to 17% of the VM's time. In one, a survivor was evicted a tenth of a second after
+a kill. It had just lost standbys and gained programs, and its users waited 3.3 s. An independent review saw one more wrong verdict in 1,392. Those runs also had
+[threads that could starve an executor](where-the-delay-goes.md#the-tail-is-compression), so the timeout may not be to blame, but one such verdict costs what
+sixty right ones save. It is now **250 ms,** which leaves about the slack that we had before, and for 3 s after a failover the survivors get 500 more.
+
 ## What is left
 
 Restores queue for the lock on the executor's address space: each maps a memory, a stack and its layers, and registers them. In a failover

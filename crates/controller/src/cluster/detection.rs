@@ -17,6 +17,10 @@ use crate::view::Cause;
 pub const TICK: Duration = Duration::from_millis(50);
 
 const EVICT_WARILY_AFTER: Duration = Duration::from_secs(10);
+/// A failover's survivors are at their busiest, and some have just lost their own standbys. For this
+/// long after it, those that have spoken since may be silent for longer.
+const AFTERMATH: Duration = Duration::from_secs(3);
+const AFTERMATH_PATIENCE: Duration = Duration::from_millis(500);
 /// Outlasts a node's attempt to greet us, so that all that can come back have.
 const WARY_FOR: Duration = Duration::from_millis(2_500);
 /// A gap between ticks that may have made nodes hang up on us.
@@ -34,6 +38,8 @@ const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 pub struct Detector {
     last_tick_at: Duration,
     wary_until: Duration,
+    /// When programs last lost their executor.
+    pub(super) failed_over_at: Option<Duration>,
     /// For how many ticks no node at all has spoken.
     alone_ticks: u32,
     /// For how many ticks some executor's journal has worked.
@@ -52,6 +58,7 @@ impl Detector {
         Self {
             last_tick_at: now,
             wary_until: now + WARY_FOR,
+            failed_over_at: None,
             alone_ticks: 0,
             journal_ticks: 0,
             store_written_at: Duration::ZERO,
@@ -198,6 +205,9 @@ impl Cluster {
             let is_stalled = Duration::from_millis(executor.vitals.stalled_ms) > LAG_MAX;
             // With nowhere to go, its programs' best hope is that it comes back.
             let is_expendable = has_refuge || executor.owned.is_empty();
+            let is_survivor = |at| executor.presence.heard_at > at && self.now < at + AFTERMATH;
+            let is_survivor = self.detector.failed_over_at.is_some_and(is_survivor);
+            let limit = if is_survivor { limit + AFTERMATH_PATIENCE } else { limit };
             if is_expendable && executor.presence.has_outstayed(limit, self.now) {
                 verdicts.push((boot, Cause::Silent));
             } else if is_expendable && is_stalled && others_can_write {

@@ -56,6 +56,7 @@ impl Cluster {
 
         if !owned.is_empty() {
             self.reviews.hold_off(self.now);
+            self.detector.failed_over_at = Some(self.now);
         }
         for id in owned {
             self.preparing.remove(&id);

@@ -77,7 +77,7 @@ pub struct Policy {
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { evict_after: Duration::from_millis(200), rebalance: true, seal_specs: false }
+        Self { evict_after: Duration::from_millis(250), rebalance: true, seal_specs: false }
     }
 }
 

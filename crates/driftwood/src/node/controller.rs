@@ -51,7 +51,7 @@ pub struct Args {
     secrets_key_file: PathBuf,
     /// How long an executor may be silent before its programs are failed over. One that has been late
     /// recently is given up to 1.5 s more
-    #[arg(long, env = "DRIFTWOOD_EVICT_AFTER_MS", value_name = "MS", default_value_t = 200)]
+    #[arg(long, env = "DRIFTWOOD_EVICT_AFTER_MS", value_name = "MS", default_value_t = 250)]
     #[arg(value_parser = clap::value_parser!(u64).range(200..))]
     evict_after_ms: u64,
     /// Never move a program just to even out the load

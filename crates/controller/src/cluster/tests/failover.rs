@@ -81,9 +81,21 @@ fn an_executor_of_an_older_version_is_not_held_to_a_quick_hearts_timeout() {
         world.node("e0").vitals.is_quick = is_quick;
         world.pass(secs(1));
         world.node("e0").is_paused = true;
-        world.pass(ms(300));
+        world.pass(ms(350));
         assert_eq!(world.owner("p0") != "e0", is_quick);
     }
+}
+
+#[test]
+fn a_survivor_that_falters_just_after_a_failover_is_waited_for_but_not_for_ever() {
+    let mut world = World::with_programs(4, 4, 4);
+    world.kill(&["e0"]);
+    world.pass(ms(200));
+    world.node("e1").is_paused = true;
+    world.pass(ms(700));
+    assert_eq!(world.owner("p1"), "e1");
+    world.pass(ms(400));
+    assert_ne!(world.owner("p1"), "e1");
 }
 
 #[test]
