@@ -39,6 +39,11 @@ a kill. It had just lost standbys and gained programs, and its users waited 3.3 
 [threads that could starve an executor](where-the-delay-goes.md#the-tail-is-compression), so the timeout may not be to blame, but one such verdict costs what
 sixty right ones save. It is now **250 ms,** which leaves about the slack that we had before, and for 3 s after a failover the survivors get 500 more.
 
+That was not enough either. Some runs had uneven numbers of victims, because an executor had been evicted *before* the clock started: it happened in four starts of four,
+while 300 guests built 30 GB of heaps on 32 cores. Our test of overload had had small heaps. Sampling the heart's stack showed it waiting for the lock on the address space,
+inside `malloc`, for up to 0.8 s. (`cddcc58` had gaps of 0.36 s there too.) Its heap is now grown in advance, and an executor whose memory has just grown by 48 MB gets a
+second more. A heart that allocates nothing, on a connection of its own, would be the real cure.
+
 ## What is left
 
 Restores queue for the lock on the executor's address space: each maps a memory, a stack and its layers, and registers them. In a failover

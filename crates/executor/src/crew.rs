@@ -68,8 +68,10 @@ impl Crew {
     }
 
     /// Calls for help if every thread at work is held up. They cannot do so themselves.
+    ///
+    /// This runs on the heart's thread, which must not wait for a holder of the lock who has no core.
     pub fn check(&self) {
-        let call = self.rota.lock().call(Instant::now());
+        let call = self.rota.try_lock().and_then(|mut rota| rota.call(Instant::now()));
         self.ring(call);
     }
 

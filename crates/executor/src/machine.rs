@@ -251,6 +251,8 @@ fn start_heart() -> io::Result<Handle> {
         };
         // Granted only with the privilege to raise priorities.
         be_nice(-15);
+        // Growing this thread's heap later would mean queueing for the lock on the address space.
+        drop(std::hint::black_box([(); 32].map(|()| Vec::<u8>::with_capacity(512 << 10))));
         _ = copied.send(());
         runtime.block_on(std::future::pending::<()>());
     })?;

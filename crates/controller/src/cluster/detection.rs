@@ -21,6 +21,10 @@ const EVICT_WARILY_AFTER: Duration = Duration::from_secs(10);
 /// long after it, those that have spoken since may be silent for longer.
 const AFTERMATH: Duration = Duration::from_secs(3);
 const AFTERMATH_PATIENCE: Duration = Duration::from_millis(500);
+/// Guests that build heaps keep the lock on their executor's address space busy, and its heart needs
+/// that now and then. One whose memory has grown this much between two reports is waited for, too.
+const GROWTH_SPURT_BYTES: u64 = 48 << 20;
+const GROWTH_PATIENCE: Duration = Duration::from_secs(1);
 /// Outlasts a node's attempt to greet us, so that all that can come back have.
 const WARY_FOR: Duration = Duration::from_millis(2_500);
 /// A gap between ticks that may have made nodes hang up on us.
@@ -112,6 +116,9 @@ impl Cluster {
         executor.store_lost_at = vitals.store_down.then_some(lost_at);
         if vitals.is_quick {
             executor.presence.expect_quick_beats();
+        }
+        if vitals.memory_bytes.saturating_sub(executor.vitals.memory_bytes) >= GROWTH_SPURT_BYTES {
+            executor.grew_at = Some(now);
         }
         executor.vitals = vitals;
         if has_written {
@@ -207,8 +214,10 @@ impl Cluster {
             let is_expendable = has_refuge || executor.owned.is_empty();
             let is_survivor = |at| executor.presence.heard_at > at && self.now < at + AFTERMATH;
             let is_survivor = self.detector.failed_over_at.is_some_and(is_survivor);
-            let limit = if is_survivor { limit + AFTERMATH_PATIENCE } else { limit };
-            if is_expendable && executor.presence.has_outstayed(limit, self.now) {
+            let is_growing = executor.grew_at.is_some_and(|at| self.now < at + AFTERMATH);
+            let patience =
+                (AFTERMATH_PATIENCE * is_survivor.into()).max(GROWTH_PATIENCE * is_growing.into());
+            if is_expendable && executor.presence.has_outstayed(limit + patience, self.now) {
                 verdicts.push((boot, Cause::Silent));
             } else if is_expendable && is_stalled && others_can_write {
                 verdicts.push((boot, Cause::Stalled));

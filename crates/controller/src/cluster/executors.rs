@@ -31,6 +31,8 @@ pub struct Executor {
     pub store_lost_at: Option<Duration>,
     /// For how many ticks since then others have been known to write to it.
     pub store_lag_ticks: u32,
+    /// When its programs' memory last grew by much at once.
+    pub grew_at: Option<Duration>,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Cause, u64)>,
@@ -70,6 +72,7 @@ impl Executor {
             is_cut_off: false,
             store_lost_at: None,
             store_lag_ticks: 0,
+            grew_at: None,
             departure: Departure::Staying,
             eviction: None,
             owned: BTreeSet::new(),

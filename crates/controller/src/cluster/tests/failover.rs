@@ -99,6 +99,18 @@ fn a_survivor_that_falters_just_after_a_failover_is_waited_for_but_not_for_ever(
 }
 
 #[test]
+fn an_executor_whose_guests_are_building_heaps_is_waited_for_but_not_for_ever() {
+    let mut world = World::with_programs(3, 3, 3);
+    world.node("e0").vitals.memory_bytes = 1 << 30;
+    world.pass(ms(200));
+    world.node("e0").is_paused = true;
+    world.pass(ms(1_200));
+    assert_eq!(world.owner("p0"), "e0");
+    world.pass(ms(400));
+    assert_ne!(world.owner("p0"), "e0");
+}
+
+#[test]
 fn a_leader_that_stops_hearing_all_quick_hearts_at_once_evicts_nobody() {
     let mut world = World::with_programs(3, 3, 3);
     let executors = ["e0", "e1", "e2"];
