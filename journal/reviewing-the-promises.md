@@ -61,7 +61,7 @@ After the fix, at 654160e, a third review ran that seed and two others again: 92
 
 ## After drafts and quicker evictions
 
-Since cddcc58, owners send [drafts](drafts.md), executors are [evicted after 200 ms](the-last-hundred-milliseconds.md), and bookies write into
+Since cddcc58, owners send [drafts](drafts.md), executors are [evicted sooner](the-last-hundred-milliseconds.md), and bookies write into
 zeroed logs. Blind chaos seldom hits an owner together with its standby, or a log as it rolls. So an independent review repeated the chaos and added
 [`ambush.py`](../crates/lab/README.md#what-goes-wrong), which looks first. A full set of ambushes is eight clusters: pairs among heaps that churn, brief pauses and
 zombies, rolling logs, a wiped bookie between two failovers, sleepers under TLS, Python, TypeScript, and a rolling upgrade from cddcc58.

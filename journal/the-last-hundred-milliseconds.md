@@ -42,7 +42,7 @@ sixty right ones save. It is now **250 ms,** which leaves about the slack that w
 That was not enough either. Some runs had uneven numbers of victims, because an executor had been evicted *before* the clock started: it happened in four starts of four,
 while 300 guests built 30 GB of heaps on 32 cores. Our test of overload had had small heaps. Sampling the heart's stack showed it waiting for the lock on the address space,
 inside `malloc`, for up to 0.8 s. (`cddcc58` had gaps of 0.36 s there too.) Its heap is now grown in advance, and an executor whose memory has just grown by 48 MB gets a
-second more. A heart that allocates nothing, on a connection of its own, would be the real cure.
+second more. Three starts then had no eviction, and no gap over 108 ms. A heart that allocates nothing, on a connection of its own, would be the real cure.
 
 ## What is left
 
