@@ -91,3 +91,6 @@ verdict. And the first upgrade restored nobody from drafts, because `driftwood u
 
 Not tried: cutting real power, which a kill does not imitate, partitions between real processes, rolling back, and outages of more than about ten seconds.
 Cached look-ups of ledgers were not aimed at, beyond moves and failovers that follow each other within their three seconds.
+
+The whole check was repeated at `b595d73`, after the last change to the code: 13 replicated clusters, 1,510 faults and 10,000 fresh seeds. No promise was
+broken, no healthy executor was evicted in the eight clusters that count that, and the worst stall was 7.4 s.
