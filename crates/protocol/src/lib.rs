@@ -4,6 +4,7 @@
 //! sockets, clocks, disks or WebAssembly.
 
 pub mod control;
+mod format_level;
 mod id;
 mod lineage;
 pub mod link;
@@ -12,6 +13,7 @@ mod secret;
 mod spec;
 pub mod stream;
 
+pub use format_level::*;
 pub use id::*;
 pub use lineage::*;
 pub use spec::*;
