@@ -13,7 +13,6 @@ import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -92,15 +91,6 @@ class Cluster:
         self.strike(action, name)
         time.sleep(for_s)
         self.mend(name)
-
-    def open_to_drafts(self, name):
-        """`up` keeps an older executor's ports, and those have none for its standby's part."""
-        listing = self.listing()
-        ports = next(node for node in listing["nodes"] if node["name"] == name)["ports"]
-        if len(ports) < 2:
-            with socket.create_server(("127.0.0.1", 0)) as probe:
-                ports.insert(0, probe.getsockname()[1])
-            (self.dir / "cluster.json").write_text(json.dumps(listing))
 
     def try_move(self, program, *to):
         """A move may well be refused, as its ends are being shot at."""
@@ -219,8 +209,6 @@ def upgrade(cluster, binary):
     for role in ["metadata", "journal", "store", "controller", "executor", "anchor"]:
         for name in cluster.names(role):
             cluster.binaries[name] = binary
-            if role == "executor":
-                cluster.open_to_drafts(name)
             cluster.harm("end", name, 0, 0)
             until("a healthy cluster", lambda: not cluster.ask("status")["problems"], 0.2)
             if role == "executor":

@@ -1,4 +1,4 @@
-//! What the controller keeps in the metadata store. Values are JSON; new fields need a default.
+//! What the controller keeps in the metadata store. Values are JSON.
 //!
 //! ```text
 //!   cluster/leader      the lease, rewritten by every commit
@@ -7,11 +7,12 @@
 //!   cluster/settings    Settings
 //!   boots/BOOT          BootRecord
 //!   apps/NAME           App
-//!   specs/ID            Spec, sealed if Settings say so; written and deleted in the same commit as
+//!   specs/ID            Spec, sealed; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //! ```
 //!
-//! A sealed value is a zero byte, and then the JSON encrypted. Earlier versions stored both kinds bare.
+//! A sealed value is a zero byte, and then the JSON encrypted. Specs are sealed because the store's own
+//! logs keep them after they are deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -73,7 +74,9 @@ pub fn seal(record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {
 }
 
 fn unseal<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String> {
-    let Some(sealed) = value.strip_prefix(&[SEALED]) else { return decode(value) };
+    let Some(sealed) = value.strip_prefix(&[SEALED]) else {
+        return Err("it is not encrypted".into());
+    };
     decode(&vault.open(sealed).ok_or(
         "it is encrypted with a key that this controller lacks\n\
          help: give every controller the same --secrets-key-file",
@@ -87,7 +90,6 @@ pub struct Secrets {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Settings {
     /// Nodes that must stay empty, by name, and when an anchor among them closes what is left.
     pub drained: BTreeMap<String, u64>,
@@ -95,14 +97,10 @@ pub struct Settings {
     pub controllers: BTreeSet<String>,
     /// The cluster's own ports, as `host:port` or `*:port`.
     pub ports: BTreeSet<String>,
-    /// Whether new specs are sealed, since the store's own logs keep them after they are deleted.
-    /// Earlier controllers cannot read those, so a cluster that they made has to ask for it.
-    pub seals_specs: bool,
 }
 
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct BootRecord {
     /// Missing for a log whose executor never joined.
     pub hello: Option<Hello>,
@@ -122,7 +120,6 @@ pub struct App {
 
 /// The part of a program that changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct ProgramRecord {
     pub epoch: Epoch,
     /// Its open span, if it has one, names the owner.

@@ -23,7 +23,7 @@ pub fn s3() -> anyhow::Result<Command> {
 /// A JVM with BookKeeper and ZooKeeper on its class path, ready for more options and a main class.
 pub fn java() -> anyhow::Result<Command> {
     let mut java = Command::new(find_java()?);
-    java.arg("-cp").arg(find("jars/.complete")?.with_file_name("*")).args([
+    java.arg("-cp").arg(find("jars/driftwood-bookie.jar")?.with_file_name("*")).args([
         // A server that limps on without memory is worse than a dead one.
         "-XX:+ExitOnOutOfMemoryError",
         // These counters live in a mapped file, and a busy disk would stall every collection.
@@ -33,11 +33,6 @@ pub fn java() -> anyhow::Result<Command> {
         "-Dorg.slf4j.simpleLogger.showShortLogName=true",
     ]);
     Ok(java)
-}
-
-/// Whether that class path has our addition to BookKeeper, from `deps/bookie`.
-pub fn has_zeroed_journal() -> bool {
-    find("jars/.complete").is_ok_and(|mark| mark.with_file_name("driftwood-bookie.jar").exists())
 }
 
 /// The `ssl.` settings that ZooKeeper's server and its Java client share.

@@ -85,7 +85,7 @@ pub async fn run(
         news,
     });
     let address = fixtures.tray_address.clone();
-    let vitals = Arc::new(Mutex::new(Vitals { address, is_quick: true, ..Vitals::default() }));
+    let vitals = Arc::new(Mutex::new(Vitals { address, ..Vitals::default() }));
     let (orders, _uplink) = connect(executor, boot, &services, &vitals, outgoing);
 
     let writing = services.clone();

@@ -4,7 +4,7 @@
 //! should be doing and the node states all that it is doing, so a lost message costs only time.
 //! An order that changes ownership is sent only once the metadata store holds it.
 //!
-//! Messages travel as JSON, and new fields need a default, so that versions can be mixed.
+//! Messages travel as JSON.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -96,8 +96,8 @@ pub enum Order {
     Forget(Incarnation),
     /// Keep these layers on disk, and no others of the program's: it may come here in a hurry.
     Warm(ProgramId, Vec<Layer>),
-    /// Where one of its programs has its standby. Said only to an executor with a
-    /// [`Vitals::address`], as older versions do not know this order.
+    /// Where one of its programs has its standby. An executor that takes no drafts sends none, and
+    /// is not told.
     Standby(ProgramId, Standby),
     /// Build a replica of another executor's incarnation, or bring it up to date. The history is a
     /// copy, [closed](History::close) at a position known to be durable. A later `Assign` goes on
@@ -174,7 +174,6 @@ pub struct Surroundings {
     /// Every module of an app or a program, to be loaded before a failover needs it.
     pub modules: Vec<ModuleHash>,
     /// Programs that have ended lately, to be passed on to anchors that the controller cannot tell.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retirements: BTreeMap<Boot, Vec<Retirement>>,
 }
 
@@ -237,12 +236,9 @@ pub enum Report {
 
 /// An executor's health.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Vitals {
-    /// Where it takes drafts. This is not in [`Hello`], which must read the same to every version.
+    /// Where it takes drafts. An executor that was given no `--listen` takes none.
     pub address: Option<String>,
-    /// False only of older versions, whose hearts beat every [`HEARTBEAT`].
-    pub is_quick: bool,
     /// Every entry of its log before this is durable.
     pub durable: Position,
     /// Where open spans on its log really start.
@@ -289,7 +285,6 @@ pub enum Status {
 
 /// Where the time went in rebuilding a program.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Recovery {
     /// Getting the module and the layers.
     pub fetch_us: u64,
@@ -341,7 +336,6 @@ pub enum AnchorOrder {
 
 /// What an anchor needs to know about the rest of the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct AnchorSettings {
     /// Checks the credentials in programs' URLs.
     pub url_key: UrlKey,

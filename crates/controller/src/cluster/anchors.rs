@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{
-    AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, Hello,
+    AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, HEARTBEAT, Hello,
 };
 
 use super::presence::Presence;
@@ -33,7 +33,7 @@ impl Anchor {
             name: hello.name.clone(),
             link_address: link_address.to_owned(),
             url: url.to_owned(),
-            presence: Presence::awaited(now),
+            presence: Presence::awaited(HEARTBEAT, now),
             is_saved: false,
             has_dropped: false,
             reached_ticks: 0,

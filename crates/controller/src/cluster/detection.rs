@@ -114,9 +114,6 @@ impl Cluster {
         let has_written = vitals.checkpoint_bytes > executor.vitals.checkpoint_bytes;
         let lost_at = executor.store_lost_at.filter(|_| !has_written).unwrap_or(now);
         executor.store_lost_at = vitals.store_down.then_some(lost_at);
-        if vitals.is_quick {
-            executor.presence.expect_quick_beats();
-        }
         if vitals.memory_bytes.saturating_sub(executor.vitals.memory_bytes) >= GROWTH_SPURT_BYTES {
             executor.grew_at = Some(now);
         }

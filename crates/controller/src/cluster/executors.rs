@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use driftwood_protocol::control::{Hello, Incarnation, Order, Report, Surroundings, Vitals};
+use driftwood_protocol::control::{
+    Hello, Incarnation, Order, QUICK_HEARTBEAT, Report, Surroundings, Vitals,
+};
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::presence::Presence;
@@ -63,7 +65,7 @@ impl Executor {
         Self {
             name: hello.name.clone(),
             rack: hello.rack.clone(),
-            presence: Presence::awaited(now),
+            presence: Presence::awaited(QUICK_HEARTBEAT, now),
             vitals: Vitals::default(),
             modules: BTreeSet::new(),
             is_saved: false,

@@ -71,13 +71,11 @@ pub struct Policy {
     pub evict_after: Duration,
     /// Whether to move programs just to even out the load.
     pub rebalance: bool,
-    /// Whether to seal new programs' specs even in a cluster that an earlier version made.
-    pub seal_specs: bool,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { evict_after: Duration::from_millis(250), rebalance: true, seal_specs: false }
+        Self { evict_after: Duration::from_millis(250), rebalance: true }
     }
 }
 
@@ -202,8 +200,7 @@ pub struct Cluster {
 impl Cluster {
     /// Takes over from whichever leader left `records`.
     pub fn new(mut leader: Leader, records: Records, now: Duration) -> Self {
-        let Records { secrets, next_id, mut settings, boots, apps, programs, unreadable } = records;
-        settings.seals_specs |= secrets.is_none() || leader.policy.seal_specs;
+        let Records { secrets, next_id, settings, boots, apps, programs, unreadable } = records;
         let secrets = secrets.unwrap_or_else(|| Secrets {
             url_key: UrlKey(Secret(hex::encode(leader.rng.random::<[u8; 32]>()))),
             values: BTreeMap::new(),
@@ -248,7 +245,6 @@ impl Cluster {
 
     fn take_over(&mut self, programs: impl Iterator<Item = Program>) {
         self.note(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
-        // Also encrypts secrets that were stored before there was a key.
         self.unsaved.urgently(Key::Secrets);
         self.unsaved.urgently(Key::Settings);
         self.know_controller(self.leader.name.clone());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{HEARTBEAT, QUICK_HEARTBEAT};
+use driftwood_protocol::control::QUICK_HEARTBEAT;
 
 use super::{SessionId, TICK};
 
@@ -31,19 +31,21 @@ pub struct Presence {
 }
 
 impl Presence {
-    pub fn awaited(now: Duration) -> Self {
+    /// For a node that will send a heartbeat every `heartbeat`, once it has connected.
+    pub fn awaited(heartbeat: Duration, now: Duration) -> Self {
         Self {
             session: None,
             heard_at: now,
             silent_ticks: 0,
-            slowness: HEARTBEAT - QUICK_HEARTBEAT,
+            slowness: heartbeat - QUICK_HEARTBEAT,
             is_doubtful: false,
             grace: (Duration::ZERO, now),
         }
     }
 
-    pub fn connected(session: SessionId, now: Duration) -> Self {
-        Self { session: Some(session), ..Self::awaited(now) }
+    pub fn connect(&mut self, session: SessionId, now: Duration) {
+        let awaited = Self::awaited(QUICK_HEARTBEAT + self.slowness, now);
+        *self = Self { session: Some(session), ..awaited };
     }
 
     pub fn hear(&mut self, now: Duration) {
@@ -52,10 +54,6 @@ impl Presence {
             self.grace = (earned, now);
         }
         (self.heard_at, self.silent_ticks) = (now, 0);
-    }
-
-    pub fn expect_quick_beats(&mut self) {
-        self.slowness = Duration::ZERO;
     }
 
     pub fn handle_tick(&mut self) {

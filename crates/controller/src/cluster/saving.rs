@@ -128,10 +128,7 @@ impl Cluster {
                 let Some(program) = self.programs.get(&id) else { return Copy::Unneeded };
                 let record = (!program.removed).then_some(&program.record);
                 if program.saved.is_none() || program.removed {
-                    let value = record.map(|_| match self.settings.seals_specs {
-                        true => self.leader.seal(&program.spec),
-                        false => encode(&program.spec),
-                    });
+                    let value = record.map(|_| self.leader.seal(&program.spec));
                     writes.push(Write { path: spec_path(id), value });
                 }
                 (record.map(encode), Copy::Program(id, record.cloned()))

@@ -59,7 +59,7 @@ impl Cluster {
         let stale = match presence.session {
             Some(newer) if newer > session => Some(session),
             older => {
-                *presence = Presence::connected(session, now);
+                presence.connect(session, now);
                 older
             }
         };

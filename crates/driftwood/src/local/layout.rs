@@ -130,10 +130,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     let mut command = Command::new(std::env::current_exe().context("cannot find this binary")?);
     command.args(["node", &node.role.to_string(), "--name", &node.name]);
     command.args(["--rack", &node.rack, "--dir"]).arg(&node.dir);
-    // An older version gave executors a port for metrics at most.
-    if node.role != Role::Executor || node.ports.len() > 1 {
-        command.args(["--listen", &node.address(0)]);
-    }
+    command.args(["--listen", &node.address(0)]);
     if let Some((_, address)) = node.metrics.as_ref().and_then(|url| url.split_once("://")) {
         command.args(["--metrics-listen", address]);
     }
@@ -158,9 +155,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     // The user's own certificates are for some other cluster.
     command.env_remove("DRIFTWOOD_CERTS");
     if let Some(certs) = cluster.certs(dir) {
-        // In a cluster that an earlier version made, all nodes share the commands'.
-        let own = certs.with_file_name(&node.name);
-        command.arg("--certs").arg(if own.exists() { own } else { certs });
+        command.arg("--certs").arg(certs.with_file_name(&node.name));
     }
     set_credentials(&mut command, &cluster.token);
     Ok(command)

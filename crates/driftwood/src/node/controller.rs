@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use clap::builder::FalseyValueParser;
 use driftwood_controller::api::{self, Access};
 use driftwood_controller::{Config, Controller, Policy, Vault};
 use driftwood_protocol::control::Secret;
@@ -57,10 +56,6 @@ pub struct Args {
     /// Never move a program just to even out the load
     #[arg(long, env = "DRIFTWOOD_NO_REBALANCE")]
     no_rebalance: bool,
-    /// Encrypt new programs' environments in a cluster that an earlier version made, whose
-    /// controllers can then no longer be rolled back. New clusters always do
-    #[arg(long, env = "DRIFTWOOD_SEAL_ENV", value_parser = FalseyValueParser::new())]
-    seal_env: bool,
 }
 
 impl Args {
@@ -135,7 +130,6 @@ impl Args {
             policy: Policy {
                 evict_after: Duration::from_millis(self.evict_after_ms),
                 rebalance: !self.no_rebalance,
-                seal_specs: self.seal_env,
             },
             vault: read_key(&self.secrets_key_file)?,
             network: security.network(),

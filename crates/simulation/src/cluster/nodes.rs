@@ -109,7 +109,7 @@ impl Cluster {
     }
 }
 
-/// Some executors do without, as those of an older version would.
+/// Some executors do without, as those started with no `--listen` do.
 async fn door(host: Host) -> Option<Door> {
     let listener = Tcp.listen(&format!("{host}:1")).await.expect("the port is free");
     (!chance::one_in(6)).then(|| Door { listener, host: host.to_string() })

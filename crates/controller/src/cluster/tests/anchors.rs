@@ -31,6 +31,7 @@ fn executors_hear_of_an_anchors_birth_and_death_only_once_they_are_saved() {
     world.is_metadata_down = false;
     world.settle();
     assert_eq!(known_anchors(&world), 3);
+    world.pass(ms(100));
 
     world.is_metadata_down = true;
     cut_link(&mut world, "e0", "a2");

@@ -11,7 +11,7 @@ use crate::view::{NodeState, ProgramState};
 fn a_killed_executors_programs_run_on_their_standbys_before_any_time_passes() {
     let mut world = World::with_programs(4, 2, 8);
     let standby = world.inspect("p0").standby.unwrap();
-    let floors = Floors { latest: Position(35), fallback: Position(35) };
+    let floors = Floors { latest: Position(70), fallback: Position(70) };
     world.node("e0").vitals.floors = floors;
     world.pass(ms(100));
     let (end, began_at) = (world.node("e0").vitals.durable, world.now);
@@ -35,10 +35,10 @@ fn a_silent_executor_is_replicated_and_then_evicted() {
     let (id, standby) = (world.incarnation("p0").program, world.inspect("p0").standby.unwrap());
     world.node("e0").is_paused = true;
 
-    world.pass(ms(250));
+    world.pass(ms(150));
     assert!(world.node(&standby).replicas.contains(&id));
     assert_eq!(world.owner("p0"), "e0");
-    world.pass(ms(200));
+    world.pass(ms(150));
     assert_eq!(world.owner("p0"), standby);
     assert!(!world.node(&standby).heard.contains(&Order::Abandon(id)));
 
@@ -51,7 +51,8 @@ fn a_silent_executor_is_replicated_and_then_evicted() {
 fn a_suspect_that_speaks_again_keeps_its_programs() {
     let mut world = World::with_programs(3, 3, 3);
     world.node("e0").is_paused = true;
-    world.pass(ms(250));
+    world.pass(ms(200));
+    assert!(world.nodes.values().any(|node| !node.replicas.is_empty()));
     world.node("e0").is_paused = false;
     world.pass(secs(3));
 
@@ -69,21 +70,9 @@ fn an_executor_that_has_been_late_is_waited_for_longer_but_only_for_a_while() {
         world.pass(calm);
         world.owner("p0")
     };
-    assert_eq!(hiccup(ms(250), secs(1)), "e0");
+    assert_eq!(hiccup(ms(200), secs(1)), "e0");
     assert_eq!(hiccup(ms(500), secs(30)), "e0");
     assert_ne!(hiccup(ms(500), secs(1)), "e0");
-}
-
-#[test]
-fn an_executor_of_an_older_version_is_not_held_to_a_quick_hearts_timeout() {
-    for is_quick in [false, true] {
-        let mut world = World::with_programs(3, 3, 3);
-        world.node("e0").vitals.is_quick = is_quick;
-        world.pass(secs(1));
-        world.node("e0").is_paused = true;
-        world.pass(ms(350));
-        assert_eq!(world.owner("p0") != "e0", is_quick);
-    }
 }
 
 #[test]
@@ -114,7 +103,6 @@ fn an_executor_whose_guests_are_building_heaps_is_waited_for_but_not_for_ever() 
 fn a_leader_that_stops_hearing_all_quick_hearts_at_once_evicts_nobody() {
     let mut world = World::with_programs(3, 3, 3);
     let executors = ["e0", "e1", "e2"];
-    executors.iter().for_each(|name| world.node(name).vitals.is_quick = true);
     world.pass(secs(1));
     for is_paused in [true, false] {
         executors.iter().for_each(|name| world.node(name).is_paused = is_paused);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_protocol::control::*;
 use driftwood_protocol::{Boot, Layer, Position, ProgramId};
 
-use crate::cluster::SessionId;
+use crate::cluster::{SessionId, TICK};
 
 pub struct Node {
     pub hello: Hello,
@@ -131,9 +131,9 @@ impl Node {
         if self.vitals.stalled_ms == 0 {
             self.vitals.durable = Position(self.vitals.durable.0 + 1);
         } else {
-            self.vitals.stalled_ms += 100;
+            self.vitals.stalled_ms += millis(TICK);
         }
-        self.vitals.unreachable.values_mut().for_each(|for_ms| *for_ms += 100);
+        self.vitals.unreachable.values_mut().for_each(|for_ms| *for_ms += millis(TICK));
         Report::Vitals(self.vitals.clone())
     }
 }

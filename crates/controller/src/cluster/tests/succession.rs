@@ -1,5 +1,5 @@
 use driftwood_protocol::Epoch;
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Order, Secret};
 
 use super::world::*;
 use crate::cluster::{Command, Input};
@@ -158,28 +158,14 @@ fn is_stored_bare(world: &World, text: &str) -> bool {
 }
 
 #[test]
-fn secrets_that_were_stored_without_a_key_are_kept_and_sealed() {
+fn secrets_and_specs_are_stored_sealed_and_outlive_their_leader() {
     let mut world = World::new(1, 1);
-    let bare = r#"{"url_key":"00ff","values":{"KEY":"hunter2"}}"#;
-    world.metadata.insert("cluster/secrets".into(), bare.into());
-    for _ in 0..2 {
-        world.elect();
-        world.pass(secs(1));
-        assert_eq!(world.nodes["a0"].settings.secrets["KEY"].0, "hunter2");
-        assert!(!is_stored_bare(&world, "hunter2"));
-    }
-}
-
-#[test]
-fn specs_are_sealed_unless_an_earlier_version_made_the_cluster() {
-    let mut world = World::new(1, 1);
-    world.start("born-new").unwrap();
-    assert!(!is_stored_bare(&world, "born-new"));
-
-    world.metadata.insert("cluster/settings".into(), "{}".into());
+    world.start("confidential").unwrap();
+    world.command(Command::SetSecret("KEY".into(), Some(Secret("hunter2".into())))).unwrap();
     world.elect();
     world.pass(secs(1));
-    world.start("born-old").unwrap();
-    assert!(is_stored_bare(&world, "born-old"));
-    assert_eq!(world.state("born-new"), ProgramState::Running);
+
+    assert!(!is_stored_bare(&world, "hunter2") && !is_stored_bare(&world, "confidential"));
+    assert_eq!(world.nodes["a0"].settings.secrets["KEY"].0, "hunter2");
+    assert_eq!(world.state("confidential"), ProgramState::Running);
 }

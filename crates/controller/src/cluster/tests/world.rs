@@ -199,7 +199,7 @@ impl World {
             self.now += TICK;
             self.ticks += 1;
             for name in self.awake() {
-                if self.ticks.is_multiple_of(2) {
+                if self.nodes[&name].is_executor() || self.ticks.is_multiple_of(2) {
                     self.beat(&name);
                 }
                 self.read_orders(&name);

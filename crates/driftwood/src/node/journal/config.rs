@@ -10,7 +10,7 @@ use driftwood_tls::{Credentials, MEMBER_ROLE};
 
 use super::Args;
 use super::disk::{JOURNAL, LEDGERS, SCRATCH};
-use crate::servers::{self, zookeeper_tls};
+use crate::servers::zookeeper_tls;
 
 const FILE: &str = "bookie.conf";
 const LEDGER_INDEX_FILE: &str = "ledger-index.conf";
@@ -139,17 +139,11 @@ pub(super) fn apply(
         format!("ledgerDirectories={LEDGERS}"),
         format!("ledgerMetadataRocksdbConf={LEDGER_INDEX_FILE}"),
         format!("dbStorage_writeCacheMaxSizeMb={}", args.cache_mib),
+        "journalChannelProvider=driftwood.ZeroedJournal".to_owned(),
     ];
     if !args.listen.ip().is_unspecified() {
         // Any value makes it listen on the advertised address alone.
         particular.push("listeningInterface=default".to_owned());
-    }
-    if servers::has_zeroed_journal() {
-        particular.push("journalChannelProvider=driftwood.ZeroedJournal".to_owned());
-    } else {
-        tracing::warn!(
-            "syncs will be slower, because .deps is of an older version; run `make deps`"
-        );
     }
     if let Some(tls) = tls {
         particular.extend(tls_settings(tls));
