@@ -15,7 +15,6 @@
 //! disk: a restarted anchor is a stranger, and its streams are gone.
 
 mod egress;
-mod http;
 mod hub;
 mod ingress;
 mod link;

@@ -2,7 +2,7 @@
 //!
 //! The guest's connection is local and kept alive, so a close can mean nothing there.
 
-use crate::http::{Body, Malformed, Response};
+use driftwood_http::{Body, Malformed, Response};
 
 #[derive(Debug)]
 pub struct Answer {

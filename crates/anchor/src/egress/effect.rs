@@ -12,6 +12,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use driftwood_http::{Malformed, Notice, Outcome, StatusCode};
 use driftwood_net::Socket;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, Retry};
@@ -21,7 +22,6 @@ use tokio::time::{sleep, timeout};
 use super::answer::Answer;
 use super::request::Outgoing;
 use super::upstreams;
-use crate::http::{Malformed, Notice, StatusCode};
 use crate::hub::Port;
 use crate::outside;
 use crate::scheduler::give_way;
@@ -60,14 +60,14 @@ pub async fn perform(port: Port, rule: EgressRule, key: String) {
     let started = tokio::select! {
         biased;
         () = port.until(|stream| stream.is_cut().then_some(())) => return,
-        started = async { effect.start(request.map_err(Unanswered::Finally)?).await } => started,
+        started = async { effect.start(request.map_err(|notice| Unanswered::Finally(notice, Outcome::NotSent))?).await } => started,
     };
     port.charge(0);
     match started {
         Ok(exchange) => effect.finish(exchange).await,
         Err(Unanswered::SoFar) => port.with(|stream| stream.cut(Failure::Unknown)),
-        Err(Unanswered::Finally(notice)) => port.with(|stream| {
-            stream.write(&notice.to_guest(!asks_for_head));
+        Err(Unanswered::Finally(notice, outcome)) => port.with(|stream| {
+            stream.write(&notice.to_guest(outcome, !asks_for_head));
             stream.end(Ending::Clean);
         }),
     }
@@ -91,7 +91,7 @@ async fn receive(port: &Port, outgoing: &mut Outgoing<'_>) -> Ending {
         }
         // Waiting for room could deadlock, with every request half there.
         if !port.charge(outgoing.held_bytes()) {
-            let message = "the anchor holds too many large requests; nothing was sent";
+            let message = "the anchor holds too many large requests";
             outgoing.refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
         }
         give_way().await;
@@ -119,7 +119,7 @@ enum Unanswered {
     /// The program should send the effect again.
     SoFar,
     /// The guest is told this instead.
-    Finally(Notice),
+    Finally(Notice, Outcome),
 }
 
 impl Effect<'_> {
@@ -149,12 +149,13 @@ impl Effect<'_> {
 
             let wanted = || !self.port.with(|stream| stream.is_deserted());
             if attempts == ATTEMPTS_MAX || sent && !(repeatable && wanted()) {
-                let fate = match sent || was_sent_before {
-                    true => "may or may not have been carried out",
-                    false => "was not sent",
-                };
-                let message = format!("the request to {to} {fate} (attempt {attempts}: {error})");
-                return Err(Unanswered::Finally(Notice::new(StatusCode::BAD_GATEWAY, message)));
+                let outcome =
+                    if sent || was_sent_before { Outcome::Unknown } else { Outcome::NotSent };
+                let message = format!("attempt {attempts} to reach {to} failed: {error}");
+                return Err(Unanswered::Finally(
+                    Notice::new(StatusCode::BAD_GATEWAY, message),
+                    outcome,
+                ));
             }
             sleep(FIRST_BACKOFF * (1 << (attempts - 1))).await;
             if sent {

@@ -3,13 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use driftwood_http::{Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Request, StatusCode};
 use driftwood_protocol::EgressRule;
 use driftwood_protocol::control::Secret;
 use http::{HeaderName, HeaderValue};
-
-use crate::http::{Body, Headers, Malformed, Notice, Request, StatusCode};
-
-pub const REQUEST_BYTES_MAX: usize = 64 << 20;
 
 /// A rule's headers cannot change where a request goes or where it ends.
 const RESERVED: [&str; 3] = ["host", "content-length", "transfer-encoding"];
@@ -84,8 +81,7 @@ impl<'a> Outgoing<'a> {
                     return Err(Malformed("bytes follow the request").into());
                 }
                 if self.bytes.len() + bytes.len() > REQUEST_BYTES_MAX {
-                    let message = "a request may have 64 MiB at most; nothing was sent";
-                    return Err(Notice::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+                    return Err(Notice::too_large());
                 }
                 self.bytes.extend_from_slice(bytes);
             }
@@ -113,7 +109,7 @@ impl<'a> Outgoing<'a> {
             headers.add("Idempotency-Key", self.key);
         }
         self.add_rule_headers(headers).map_err(|problem| {
-            let message = format!("the egress rule for {to} {problem}; nothing was sent");
+            let message = format!("the egress rule for {to} {problem}");
             Notice::new(StatusCode::BAD_GATEWAY, message)
         })?;
         Ok(request)

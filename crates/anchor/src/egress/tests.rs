@@ -1,12 +1,12 @@
 use std::collections::BTreeMap;
 
+use driftwood_http::{Notice, REQUEST_BYTES_MAX, Request, Response};
 use driftwood_protocol::control::Secret;
 use driftwood_protocol::{EgressRule, Retry};
 use proptest::prelude::*;
 
 use super::answer::Answer;
-use super::request::{Outgoing, REQUEST_BYTES_MAX};
-use crate::http::{Notice, Request, Response};
+use super::request::Outgoing;
 
 fn prepare<'a>(
     header: (&str, &str),

@@ -6,12 +6,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_http::{Notice, Request, StatusCode};
 use driftwood_net::{Listener, Socket, lobby};
 use route::Route;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
-use crate::http::{Notice, Request, StatusCode};
 use crate::hub::{Hub, Port};
 use crate::session::Session;
 use crate::switchboard::Refusal;

@@ -1,9 +1,8 @@
 //! Turns a request for `/<credential>/<rest>` into one for `/<rest>`, and finds whom it is for.
 
+use driftwood_http::{Body, Notice, Request, StatusCode};
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::UrlKey;
-
-use crate::http::{Body, Notice, Request, StatusCode};
 
 #[derive(Debug)]
 pub struct Route {

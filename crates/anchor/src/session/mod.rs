@@ -10,11 +10,11 @@ mod frame;
 mod framer;
 mod pings;
 
+use driftwood_http::{Body, Notice, Response, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use framer::Framer;
 use pings::{Piece, PingFilter};
 
-use crate::http::{Body, Notice, Response, StatusCode};
 use crate::switchboard::{Demand, Output, Stream};
 
 /// Twice the window, so that pings are still found behind input that a stalled program leaves.

@@ -24,10 +24,11 @@ fn answer(rig: &mut Rig, stream: StreamId) {
     rig.peer(stream).sender.end(Ending::Clean);
 }
 
-fn assert_final_error(answer: Result<String, u64>, status: &str) {
+fn assert_error(answer: Result<String, u64>, status: &str) {
     let answer = answer.unwrap();
     assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{answer}");
-    assert!(answer.contains("x-should-retry: false"), "{answer}");
+    // Only a 503 may be retried, and it is given only for a request that was not sent.
+    assert!(answer.contains(&format!("x-should-retry: {}", status == "503")), "{answer}");
 }
 
 #[test]
@@ -123,7 +124,7 @@ fn an_effect_in_doubt_ends_in_an_answer_that_forbids_retrying() {
                 assert_eq!(effect(guest, stream), ("uid-1".into(), REQUEST.into()));
                 guest.program.deliver(Input::Frame(stream, Frame::Reset(Failure::Unknown)));
             }
-            assert_final_error(guest.read(fd), "502");
+            assert_error(guest.read(fd), "502");
             assert_eq!(guest.peers.len() as u64, sends);
         });
     }
@@ -178,7 +179,7 @@ fn what_is_not_a_request_or_is_too_large_never_leaves() {
             let fd = guest.connect("model:80").unwrap();
             guest.write(fd, bytes).unwrap();
             guest.write(fd, REQUEST).unwrap();
-            assert_final_error(guest.read(fd), status);
+            assert_error(guest.read(fd), status);
             assert_eq!(guest.read(fd), Ok(String::new()));
             assert!(guest.peers.is_empty());
         });
@@ -196,7 +197,7 @@ fn unfinished_requests_cannot_fill_the_executors_memory() {
     });
     let [first, second, third] = answers;
     assert_eq!([first, second], [Err(AGAIN), Err(AGAIN)]);
-    assert_final_error(third, "503");
+    assert_error(third, "503");
 }
 
 #[test]
@@ -214,5 +215,5 @@ fn abandoned_requests_cannot_fill_the_executors_memory() {
         answer
     });
     assert_eq!(second, Err(AGAIN));
-    assert_final_error(third, "503");
+    assert_error(third, "503");
 }

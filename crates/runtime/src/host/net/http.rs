@@ -7,11 +7,12 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
+use driftwood_http::{Notice, Outcome, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
 use serde::{Deserialize, Serialize};
 
-use super::request::{BadRequest, MAX_REQUEST_BYTES, Request, Splitter};
+use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
 use crate::host::Error;
@@ -99,10 +100,8 @@ impl Connection {
             _ => {}
         }
         if bytes.len() > room {
-            self.refuse(
-                "503 Service Unavailable",
-                "this program has too many bytes of requests under way",
-            );
+            let reason = "this program has too many bytes of requests under way";
+            self.refuse(&Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason));
             return Ok(());
         }
         self.splitter.push(bytes);
@@ -116,14 +115,7 @@ impl Connection {
                     self.waiting_bytes += request.bytes.len() + REQUEST_OVERHEAD_BYTES;
                     self.waiting.push_back(request);
                 }
-                Err(BadRequest::Malformed) => self.refuse(
-                    "400 Bad Request",
-                    "this is not plaintext HTTP/1.1; the anchor adds TLS, and other protocols need a tcp:// or tls:// rule",
-                ),
-                Err(BadRequest::TooLarge) => self.refuse(
-                    "413 Content Too Large",
-                    &format!("a request may have {} MiB, and its head 64 KiB", MAX_REQUEST_BYTES >> 20),
-                ),
+                Err(notice) => self.refuse(&notice),
             }
         }
         Ok(())
@@ -223,11 +215,8 @@ impl Connection {
         self.waiting_bytes -= request.bytes.len() + REQUEST_OVERHEAD_BYTES;
         if streams.is_full() {
             let reason = "this program has too many connections and requests under way";
-            return Some(Answer::Local(error_response(
-                "503 Service Unavailable",
-                reason,
-                request.traits.bodiless_answer,
-            )));
+            let notice = Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason);
+            return Some(Answer::local(&notice, Outcome::NotSent, &request));
         }
         keys.issued += 1;
         let key = format!("{}-{}", keys.uid, keys.issued);
@@ -269,27 +258,24 @@ impl Connection {
             let stream = self.send(&effect.request, &effect.key, avoid, streams);
             return Answer::Awaited(Effect { stream, sends: effect.sends + 1, ..effect });
         }
-        let reason =
-            format!("effect {} got no answer, and may or may not have happened", effect.key);
-        Answer::Local(error_response(
-            "502 Bad Gateway",
-            &reason,
-            effect.request.traits.bodiless_answer,
-        ))
+        let reason = format!("effect {} got no answer", effect.key);
+        Answer::local(
+            &Notice::new(StatusCode::BAD_GATEWAY, reason),
+            Outcome::Unknown,
+            &effect.request,
+        )
     }
 
-    fn refuse(&mut self, status: &str, reason: &str) {
+    fn refuse(&mut self, notice: &Notice) {
         self.shut_write();
-        self.refusal = Some(error_response(status, reason, false));
+        self.refusal = Some(notice.to_guest(Outcome::NotSent, true).into());
     }
 }
 
-/// Model SDKs take a broken connection or a bare 5xx as a cue to send a new request, with a new key.
-fn error_response(status: &str, reason: &str, bodiless: bool) -> Bytes {
-    let body = format!(r#"{{"error":{{"type":"driftwood","message":"{reason}"}}}}"#);
-    let headers = format!(
-        "content-type: application/json\r\ncontent-length: {}\r\nx-should-retry: false",
-        body.len()
-    );
-    format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{}", if bodiless { "" } else { &body }).into()
+impl Answer {
+    /// Model SDKs take a broken connection as a cue to send a new request, with a new key. So a
+    /// failure is an answer, which can tell them not to.
+    fn local(notice: &Notice, outcome: Outcome, request: &Request) -> Self {
+        Self::Local(notice.to_guest(outcome, !request.traits.bodiless_answer).into())
+    }
 }

@@ -19,7 +19,7 @@ use super::{Error, MAX_WRITE_BYTES};
 const MAX_SOCKETS: usize = 1024;
 
 /// Bounds the requests being written, waiting, unanswered or abandoned, over all connections.
-const REQUEST_BUDGET_BYTES: usize = 2 * request::MAX_REQUEST_BYTES;
+const REQUEST_BUDGET_BYTES: usize = 2 * driftwood_http::REQUEST_BYTES_MAX;
 
 /// Never reused. Once closed, it is merely invalid.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

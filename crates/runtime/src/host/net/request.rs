@@ -3,14 +3,8 @@
 //! This only finds where each one ends. What it means is for the anchor and the server to judge.
 
 use bytes::{Bytes, BytesMut};
-use httparse::Status;
+use driftwood_http::{Body, Malformed, Notice, REQUEST_BYTES_MAX, StatusCode};
 use serde::{Deserialize, Serialize};
-
-pub(super) const MAX_REQUEST_BYTES: usize = 64 << 20;
-
-/// Bounds a head, a chunk's size line and a block of trailers.
-const MAX_HEAD_BYTES: usize = 64 << 10;
-const MAX_HEADERS: usize = 128;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Request {
@@ -28,29 +22,14 @@ pub(super) struct Traits {
     expects_continue: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum BadRequest {
-    Malformed,
-    TooLarge,
-}
-
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Splitter {
     buffer: BytesMut,
-    /// Where the next part starts, which is beyond the buffer while a body or chunk is arriving.
+    /// How much of the buffer is known to belong to the first request.
     cursor: usize,
-    next: Part,
+    /// What is left of that request beyond the cursor, once its head is whole.
+    body: Option<Body>,
     traits: Traits,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-enum Part {
-    #[default]
-    Head,
-    ChunkSize,
-    ChunkEnd,
-    Trailers,
-    End,
 }
 
 impl Splitter {
@@ -67,41 +46,29 @@ impl Splitter {
         std::mem::take(&mut self.traits.expects_continue)
     }
 
-    pub fn poll_request(&mut self) -> Result<Option<Request>, BadRequest> {
-        loop {
-            let Some(rest) = self.buffer.get(self.cursor..) else { return Ok(None) };
-            let window = &rest[..rest.len().min(MAX_HEAD_BYTES)];
-            let parsed = match self.next {
-                Part::Head => parse_head(window, &mut self.traits)?,
-                Part::ChunkSize => match complete(httparse::parse_chunk_size(window))? {
-                    Some((line, 0)) => Some((line as u64, Part::Trailers)),
-                    Some((line, size)) => Some((size.saturating_add(line as u64), Part::ChunkEnd)),
-                    None => None,
-                },
-                Part::ChunkEnd => match window {
-                    [] | [b'\r'] => None,
-                    [b'\r', b'\n', ..] => Some((2, Part::ChunkSize)),
-                    _ => return Err(BadRequest::Malformed),
-                },
-                Part::Trailers => {
-                    let mut trailers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-                    complete(httparse::parse_headers(window, &mut trailers))?
-                        .map(|(len, _)| (len as u64, Part::End))
-                }
-                Part::End => return Ok(Some(self.finish())),
-            };
-            let Some((skip, next)) = parsed else {
-                return if window.len() < MAX_HEAD_BYTES {
-                    Ok(None)
-                } else {
-                    Err(BadRequest::TooLarge)
-                };
-            };
-            let skip =
-                usize::try_from(skip).ok().filter(|skip| *skip <= MAX_REQUEST_BYTES - self.cursor);
-            self.cursor += skip.ok_or(BadRequest::TooLarge)?;
-            self.next = next;
+    pub fn poll_request(&mut self) -> Result<Option<Request>, Notice> {
+        if self.body.is_none() {
+            self.read_head().map_err(explain)?;
         }
+        let Some(body) = &mut self.body else { return Ok(None) };
+        self.cursor += body.advance(&self.buffer[self.cursor..]).map_err(explain)?;
+        let promised = if let Body::Sized(left) = *body { left } else { 0 };
+        if promised.saturating_add(self.cursor as u64) > REQUEST_BYTES_MAX as u64 {
+            return Err(Notice::too_large());
+        }
+        Ok(body.is_complete().then(|| self.finish()))
+    }
+
+    fn read_head(&mut self) -> Result<(), Malformed> {
+        if let Some((head, length)) = driftwood_http::Request::parse(&self.buffer)? {
+            (self.cursor, self.body) = (length, Some(head.body()?));
+            self.traits = Traits {
+                bodiless_answer: head.method == "HEAD",
+                last: head.headers.lists("connection", "close") || head.minor_version == 0,
+                expects_continue: head.headers.lists("expect", "100-continue"),
+            };
+        }
+        Ok(())
     }
 
     fn finish(&mut self) -> Request {
@@ -114,46 +81,13 @@ impl Splitter {
     }
 }
 
-/// How many bytes to skip, a body of known length included, and what follows them.
-fn parse_head(bytes: &[u8], traits: &mut Traits) -> Result<Option<(u64, Part)>, BadRequest> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-    let mut head = httparse::Request::new(&mut headers);
-    let Some(head_len) = complete(head.parse(bytes))? else { return Ok(None) };
-    let tokens = |name: &'static str| {
-        let named =
-            head.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
-        named.flat_map(|header| header.value.split(|byte| *byte == b',')).map(<[u8]>::trim_ascii)
-    };
-    let has = |name, token: &[u8]| tokens(name).any(|found| found.eq_ignore_ascii_case(token));
-
-    let (body_len, next) = match (
-        tokens("transfer-encoding").next_back(),
-        &Vec::from_iter(tokens("content-length"))[..],
-    ) {
-        (None, []) => (0, Part::End),
-        (None, [len]) => (decimal(len).ok_or(BadRequest::Malformed)?, Part::End),
-        (Some(coding), []) if coding.eq_ignore_ascii_case(b"chunked") => (0, Part::ChunkSize),
-        // Two parsers could disagree on where such a request ends.
-        _ => return Err(BadRequest::Malformed),
-    };
-    *traits = Traits {
-        bodiless_answer: head.method == Some("HEAD"),
-        last: has("connection", b"close") || head.version == Some(0),
-        expects_continue: has("expect", b"100-continue"),
-    };
-    Ok(Some((body_len.saturating_add(head_len as u64), next)))
-}
-
-fn decimal(digits: &[u8]) -> Option<u64> {
-    std::str::from_utf8(digits).ok().filter(|digits| !digits.starts_with('+'))?.parse().ok()
-}
-
-fn complete<T, E>(parsed: Result<Status<T>, E>) -> Result<Option<T>, BadRequest> {
-    match parsed {
-        Ok(Status::Complete(value)) => Ok(Some(value)),
-        Ok(Status::Partial) => Ok(None),
-        Err(_) => Err(BadRequest::Malformed),
+fn explain(problem: Malformed) -> Notice {
+    if problem == Malformed::LONG_HEAD {
+        return Notice::too_large();
     }
+    let help =
+        "write plaintext, as the anchor adds TLS; other protocols need a tcp:// or tls:// rule";
+    Notice::new(StatusCode::BAD_REQUEST, format!("{problem} ({help})"))
 }
 
 #[cfg(test)]
@@ -166,10 +100,10 @@ mod tests {
         "GET / HTTP/1.1\r\nHost: a\r\n\r\n",
         "POST / HTTP/1.1\r\nContent-Length: 18\r\n\r\nGET / HTTP/1.1\r\n\r\n",
         "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n5;x=y\r\n0\r\n\r\n\r\n0\r\n\r\n",
-        "PUT / HTTP/1.1\r\ntransfer-encoding: gzip, Chunked\r\n\r\n1\r\na\r\n0\r\nSum: 1\r\n\r\n",
+        "PUT / HTTP/1.1\r\ntransfer-encoding: Chunked\r\n\r\n1\r\na\r\n0\r\nSum: 1\r\n\r\n",
     ];
 
-    fn split(bytes: &[u8], piece: usize) -> Result<Vec<Bytes>, BadRequest> {
+    fn split(bytes: &[u8], piece: usize) -> Result<Vec<Bytes>, Notice> {
         let (mut splitter, mut requests) = (Splitter::default(), Vec::new());
         for bytes in bytes.chunks(piece) {
             splitter.push(bytes);
@@ -199,17 +133,18 @@ mod tests {
 
     #[test]
     fn ambiguous_or_oversized_framing_is_refused() {
+        let endless = "a".repeat(REQUEST_BYTES_MAX);
         for (headers, refusal) in [
-            ("Content-Length: 1\r\nContent-Length: 2", BadRequest::Malformed),
-            ("Content-Length: 1\r\nTransfer-Encoding: chunked", BadRequest::Malformed),
-            ("Content-Length: +1", BadRequest::Malformed),
-            ("Transfer-Encoding: gzip", BadRequest::Malformed),
-            ("Content-Length: 18446744073709551615", BadRequest::TooLarge),
-            ("Transfer-Encoding: chunked\r\n\r\nffffffffffffffff", BadRequest::TooLarge),
-            (&format!("Long: {}", "a".repeat(MAX_HEAD_BYTES)), BadRequest::TooLarge),
+            ("Content-Length: 1\r\nContent-Length: 2", 400),
+            ("Content-Length: 1\r\nTransfer-Encoding: chunked", 400),
+            ("Content-Length: +1", 400),
+            ("Transfer-Encoding: gzip", 400),
+            ("Content-Length: 18446744073709551615", 413),
+            (&format!("Transfer-Encoding: chunked\r\n\r\nffffffffffffffff\r\n{endless}"), 413),
+            (&format!("Long: {}", "a".repeat(driftwood_http::HEAD_BYTES_MAX)), 413),
         ] {
             let request = format!("POST / HTTP/1.1\r\n{headers}\r\n\r\n");
-            assert_eq!(split(request.as_bytes(), 4096), Err(refusal));
+            assert_eq!(split(request.as_bytes(), 4096).unwrap_err().status, refusal);
         }
     }
 }

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use driftwood_http::Body;
 use serde::{Deserialize, Serialize};
 
 use super::Fields;
-use super::framing::{self, Found, Framing};
+use super::peek::{self, Found};
 use crate::host::{Error, Host, Interest, SocketId};
 
 /// Bounds all the bodies that are being written.
@@ -35,7 +36,7 @@ pub(in crate::preview2) struct Exchanges {
 enum Exchange {
     Writing(Box<Outgoing>),
     Awaiting { socket: SocketId, bodiless: bool },
-    Reading { socket: SocketId, next: Framing },
+    Reading { socket: SocketId, next: Body },
     Done,
     Failed(Error),
 }
@@ -143,10 +144,10 @@ impl Exchanges {
         let error = match self.all.get(&id) {
             Some(Exchange::Writing(_)) => return false,
             Some(&Exchange::Awaiting { socket, bodiless }) => {
-                look(socket, host, |bytes| framing::head(bytes, bodiless)).err()
+                look(socket, host, |bytes| peek::head(bytes, bodiless)).err()
             }
             Some(&Exchange::Reading { socket, next }) => {
-                look(socket, host, |bytes| framing::body(bytes, next, 1)).err()
+                look(socket, host, |bytes| peek::body(bytes, next, 1)).err()
             }
             _ => None,
         };
@@ -161,7 +162,7 @@ impl Exchanges {
         match self.all.get(&id) {
             Some(Exchange::Writing(_)) => Err(Error::WouldBlock),
             Some(&Exchange::Awaiting { socket, bodiless }) => {
-                self.consume(id, socket, host, |bytes| framing::head(bytes, bodiless))
+                self.consume(id, socket, host, |bytes| peek::head(bytes, bodiless))
             }
             _ => Err(self.failure(id).unwrap_or(Error::Reset)),
         }
@@ -177,8 +178,7 @@ impl Exchanges {
         match self.all.get(&id) {
             Some(Exchange::Reading { .. }) if len == 0 => Ok(Some(Vec::new())),
             Some(&Exchange::Reading { socket, next }) => {
-                let bytes =
-                    self.consume(id, socket, host, |bytes| framing::body(bytes, next, len))?;
+                let bytes = self.consume(id, socket, host, |bytes| peek::body(bytes, next, len))?;
                 Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
             }
             Some(Exchange::Done) => Ok(None),
@@ -219,7 +219,7 @@ impl Exchanges {
             Err(error) => return Err(self.fail(id, error, host)),
         };
         host.net.consume(socket, consumed);
-        let done = next == Framing::DONE;
+        let done = next.is_complete();
         let exchange = if done { Exchange::Done } else { Exchange::Reading { socket, next } };
         self.replace(id, Some(exchange), host);
         Ok(item)

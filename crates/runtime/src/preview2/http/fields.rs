@@ -1,6 +1,7 @@
 //! HTTP headers and trailers.
 
 use driftwood_component::Value;
+use driftwood_http::Headers;
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +55,8 @@ impl Call<'_> {
 }
 
 impl Fields {
-    pub fn received(headers: &[httparse::Header]) -> Self {
-        let entry = |it: &httparse::Header| (it.name.to_ascii_lowercase(), it.value.to_vec());
+    pub fn received(headers: &Headers) -> Self {
+        let entry = |(name, value): (&str, &[u8])| (name.to_ascii_lowercase(), value.to_vec());
         Self { entries: headers.iter().map(entry).collect(), frozen: true }
     }
 

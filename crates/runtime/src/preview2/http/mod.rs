@@ -12,7 +12,7 @@
 mod exchange;
 pub(super) mod fetch;
 mod fields;
-mod framing;
+mod peek;
 mod request;
 mod response;
 

@@ -27,15 +27,56 @@ fn a_request_that_servers_could_frame_differently_is_refused() {
 
 #[test]
 fn chunks_with_loose_line_ends_or_endless_sizes_are_refused() {
-    for body in ["1\nx", "1;a\nx", "1\r\nxy", "\r\n", "-1\r\n", "10000000000000000\r\n", "0\r\n\n"]
-    {
+    for body in [
+        "1\nx",
+        "1;a\nx",
+        "1\r\nxy",
+        "\r\n",
+        "-1\r\n",
+        "10000000000000000\r\n",
+        "0\r\n\n",
+        "1 2\r\n",
+        "1;\0\r\n",
+        "1;a\rx",
+    ] {
         assert!(Body::chunked().advance(body.as_bytes()).is_err(), "{body:?}");
     }
 }
 
 #[test]
 fn a_head_that_never_ends_is_refused() {
-    assert!(Request::parse(format!("GET /{}", "a".repeat(64 << 10)).as_bytes()).is_err());
+    let head = format!("GET /{}", "a".repeat(HEAD_BYTES_MAX));
+    assert_eq!(Request::parse(head.as_bytes()), Err(Malformed::LONG_HEAD));
+}
+
+#[test]
+fn a_head_may_have_as_many_headers_as_fit() {
+    let head = format!("HTTP/1.1 200 OK\n{}\n", "a:\n".repeat(20_000));
+    let (response, _) = Response::parse(head.as_bytes()).unwrap().unwrap();
+    assert_eq!(response.headers.values("a").count(), 20_000);
+}
+
+/// Replay makes these bytes again, so they may not change with a dependency.
+#[test]
+fn a_guest_is_invited_to_retry_only_what_was_not_sent_and_may_work_later() {
+    let told = |status, outcome| {
+        String::from_utf8(Notice::new(status, "\"a\"").to_guest(outcome, true)).unwrap()
+    };
+    assert_eq!(
+        told(StatusCode::SERVICE_UNAVAILABLE, Outcome::Unknown),
+        "HTTP/1.1 502 Bad Gateway\r\nx-should-retry: false\r\nDriftwood-Outcome: unknown\r\n\
+         Content-Type: application/json\r\nContent-Length: 98\r\n\r\n{\"error\":{\"type\":\"driftwood\",\
+         \"message\":\"the request may or may not have been carried out: \\\"a\\\"\"}}"
+    );
+    for (status, start) in [
+        (400, "400 Bad Request\r\nx-should-retry: false"),
+        (413, "413 Payload Too Large\r\nx-should-retry: false"),
+        (503, "503 Service Unavailable\r\nx-should-retry: true"),
+    ] {
+        let told = told(StatusCode::from_u16(status).unwrap(), Outcome::NotSent);
+        assert!(told.starts_with(&format!("HTTP/1.1 {start}\r\nDriftwood-Outcome: not-sent\r\n")));
+        assert!(told.contains("the request was not sent"), "{told}");
+    }
 }
 
 /// Text that gets past the first line often enough to be worth parsing.
@@ -63,22 +104,31 @@ proptest! {
     }
 
     #[test]
-    fn a_chunked_body_ends_where_it_ends_however_it_is_cut(
+    fn a_chunked_body_has_the_same_content_and_end_however_it_is_cut_and_read(
         chunks in prop::collection::vec(prop::collection::vec(any::<u8>(), 1..40), 0..5),
         extension in "(;[a-z=]{0,4})?",
         trailers in "([a-z]: [a-z]\r\n){0,2}",
         excess: Vec<u8>,
         cut in 1..50usize,
+        limit in 1..50usize,
     ) {
         let mut bytes = Vec::new();
-        for chunk in chunks {
-            bytes.extend([format!("{:x}{extension}\r\n", chunk.len()).as_bytes(), &chunk, b"\r\n"].concat());
+        for chunk in &chunks {
+            bytes.extend([format!("{:x}{extension}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat());
         }
         bytes.extend(format!("0\r\n{trailers}\r\n").bytes());
         let (length, mut body) = (bytes.len(), Body::chunked());
         bytes.extend(excess);
         let taken: usize = bytes.chunks(cut).map(|piece| body.advance(piece).unwrap()).sum();
         prop_assert_eq!((taken, body.is_complete()), (length, true));
+
+        let (mut body, mut taken, mut content) = (Body::chunked(), 0, Vec::<u8>::new());
+        while !body.is_complete() {
+            let (piece, before) = (&bytes[taken..bytes.len().min(taken + cut)], content.len());
+            taken += body.decode(piece, limit, |bytes| content.extend(bytes)).unwrap();
+            prop_assert!(content.len() - before <= limit);
+        }
+        prop_assert_eq!((taken, content), (length, chunks.concat()));
     }
 
     #[test]

@@ -1,0 +1,91 @@
+//! Answers of Driftwood's own making, and what a guest is told of an effect that failed.
+
+use http::StatusCode;
+
+use crate::{Headers, Malformed, Response};
+
+/// What is known of a request that did not succeed, over all of its attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// No attempt can have reached the server.
+    NotSent,
+    /// Some attempt may have been carried out.
+    Unknown,
+}
+
+impl Outcome {
+    /// Puts the outcome in the headers of an error, with the advice that follows from it.
+    ///
+    /// Model SDKs repeat a request after a 408, 409, 429 or 5xx, and that is a new effect with a new
+    /// key. They obey `x-should-retry` first. Other clients take `Retry-After` as their cue.
+    pub fn mark(self, response: &mut Response) {
+        let is_temporary = response.status == StatusCode::SERVICE_UNAVAILABLE;
+        let (name, retry) = match self {
+            Self::NotSent => ("not-sent", is_temporary),
+            Self::Unknown => ("unknown", false),
+        };
+        response.headers.set("x-should-retry", retry.to_string());
+        response.headers.set("Driftwood-Outcome", name);
+        response.headers.remove("retry-after");
+        response.headers.remove("retry-after-ms");
+    }
+}
+
+/// An error that no server or program gave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// 503 if trying again later may help.
+    pub status: StatusCode,
+    /// What went wrong. It leaves out whether the request was sent, which its author may not know.
+    pub message: String,
+}
+
+impl Notice {
+    /// Joins a status and its reason.
+    pub fn new(status: StatusCode, message: impl Into<String>) -> Self {
+        Self { status, message: message.into() }
+    }
+
+    /// For a request beyond [`REQUEST_BYTES_MAX`](crate::REQUEST_BYTES_MAX).
+    pub fn too_large() -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "a request may have 64 MiB, and its head 64 KiB")
+    }
+
+    /// For a user, whose connection then closes.
+    pub fn to_user(&self) -> Vec<u8> {
+        let mut head = head(self.status);
+        head.headers.add("Connection", "close");
+        encode(head, "text/plain; charset=utf-8", &format!("{}\n", self.message), true)
+    }
+
+    /// For a guest, in the shape that model SDKs show as an error's message.
+    pub fn to_guest(&self, outcome: Outcome, with_body: bool) -> Vec<u8> {
+        // Any other status would say that the request was turned down.
+        let (status, fate) = match outcome {
+            Outcome::NotSent => (self.status, "was not sent"),
+            Outcome::Unknown => (StatusCode::BAD_GATEWAY, "may or may not have been carried out"),
+        };
+        let mut head = head(status);
+        outcome.mark(&mut head);
+        let message = serde_json::Value::from(format!("the request {fate}: {}", self.message));
+        let body = format!(r#"{{"error":{{"type":"driftwood","message":{message}}}}}"#);
+        encode(head, "application/json", &body, with_body)
+    }
+}
+
+impl From<Malformed> for Notice {
+    fn from(problem: Malformed) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, format!("bad request: {problem}"))
+    }
+}
+
+fn head(status: StatusCode) -> Response {
+    let reason = status.canonical_reason().unwrap_or_default().into();
+    Response { minor_version: 1, status: status.into(), reason, headers: Headers::default() }
+}
+
+fn encode(mut head: Response, content_type: &str, body: &str, with_body: bool) -> Vec<u8> {
+    head.headers.add("Content-Type", content_type);
+    head.headers.add("Content-Length", body.len().to_string());
+    [&head.encode()[..], if with_body { body.as_bytes() } else { b"" }].concat()
+}
