@@ -9,6 +9,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Saving a call stack](continuations.md)
 - [Interrupting a guest that spins](interruption.md)
 - [Where the boundary of record and replay lies](record-and-replay.md)
+- [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
 
 **Connections**

@@ -114,6 +114,15 @@ Both were in the checks. [That review](reviewing-the-promises.md#after-drafts-an
 | The lab reported a needless reset, once in some 1,200 faults. | A user dropped its connection in mid-answer, that anchor was killed 13 ms later, and the user came back through another. The answer died with the first, but the checker only counted deaths under a connected user. | `an_answer_dies_with_the_anchor_that_its_user_has_just_left_and_with_no_other` |
 | Two seeds of the simulation stalled. | [Its guest blocked](simulation.md#two-seeds-for-which-the-guest-was-to-blame) on a user who was out of reach. | `effects_leave_an_anchor_that_only_the_controller_reaches` |
 
+## Endings, status and access
+
+Found by an independent review.
+
+| Symptom | Cause | Why the checks missed it | Test |
+|---|---|---|---|
+| A Go panic deleted the conversation, and closed its users' connections cleanly. | [Every exit counted as a good end](failing-and-retrying.md). | The tests made Go trap, with a wild pointer, and required `exit 3` to be `exited`. | `a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop` |
+| Raising `memory`, as the error advised, did not help a `retry`. | A program kept its first limit for life. | The advice was matched as text, and never followed. | `more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts` |
+
 ## Still open
 
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.

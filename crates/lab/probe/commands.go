@@ -17,6 +17,7 @@ import (
 
 var (
 	count int
+	hoard [][]byte
 	raw   net.Conn
 	lines *bufio.Reader
 )
@@ -45,6 +46,16 @@ func carryOut(verb, argument string) (answer string, err error) {
 	case "exit":
 		code, _ := strconv.Atoi(argument)
 		os.Exit(code)
+	case "panic":
+		// The HTTP server would recover from one in a handler.
+		go panic(argument)
+		select {}
+	case "hoard":
+		mebibytes, _ := strconv.Atoi(argument)
+		for range mebibytes {
+			hoard = append(hoard, make([]byte, 1<<20))
+		}
+		answer = strconv.Itoa(len(hoard))
 	case "trap":
 		trap()
 	case "post":

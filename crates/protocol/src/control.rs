@@ -313,11 +313,11 @@ impl Recovery {
 /// How a program ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// By itself, with this code.
+    /// By itself, with this code, which is zero: any other is a failure.
     Exited(i32),
     /// By order.
     Stopped,
-    /// It trapped. The text holds a backtrace.
+    /// It trapped, ran out of memory or exited with an error. A trap's text holds a backtrace.
     Failed(String),
     /// No lineage could be replayed faithfully. The text says where each went wrong.
     Diverged(String),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ProgramId;
 
-/// Everything that a program keeps for life. Redeploying its app changes none of it.
+/// What a program was started with. Redeploying its app changes none of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
     /// Its number in this cluster.
@@ -25,7 +25,7 @@ pub struct Spec {
     pub args: Vec<String>,
     /// Its environment.
     pub env: BTreeMap<String, String>,
-    /// The most that its linear memory may grow to.
+    /// The most that its linear memory may grow to. A retry can raise this.
     pub memory_bytes: u64,
     /// Whether inputs wait for the journal.
     pub journal: JournalMode,

@@ -16,7 +16,7 @@ use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrac
 
 use crate::Fault;
 use crate::engine::{Code, RESERVED_BYTES};
-use crate::limits::{Exceeded, Limits};
+use crate::limits::{Exceeded, Limits, check_memory};
 use crate::machine::{Attempt, Import, Machine, State};
 use crate::module::{ENTRY, MEMORY};
 use crate::preview2::Misuse;
@@ -110,7 +110,9 @@ impl Guest {
         machine: &Arc<Mutex<Machine>>,
         memory_limit: u64,
     ) -> Result<Self, Fault> {
-        let mut vm = Vm::new(code, machine, memory_limit)?;
+        let mut vm = Vm::new(code, machine)?;
+        check_memory(vm.memory.data_size(&vm.store), memory_limit)
+            .map_err(|exceeded| fault_of(exceeded.into()))?;
         // SAFETY: the engine reserves this much for each memory, privately, and never moves or
         // discards any of it. The tracker is dropped before the store.
         let tracker = unsafe {
@@ -122,11 +124,10 @@ impl Guest {
     pub fn restore(
         code: &Code,
         machine: &Arc<Mutex<Machine>>,
-        memory_limit: u64,
         saved: &Saved,
         image: &Image,
     ) -> Result<Self, Fault> {
-        let mut vm = Vm::new(code, machine, memory_limit)?;
+        let mut vm = Vm::new(code, machine)?;
         let missing = image.memory_len().saturating_sub(vm.memory.data_size(&vm.store)) as u64;
         let pages = missing / vm.memory.page_size(&vm.store);
         vm.memory.grow(&mut vm.store, pages).map_err(Fault::host)?;
@@ -196,12 +197,8 @@ impl Guest {
 }
 
 impl Vm {
-    fn new(
-        code: &Code,
-        machine: &Arc<Mutex<Machine>>,
-        memory_limit: u64,
-    ) -> Result<Box<Self>, Fault> {
-        let limits = Limits::new(memory_limit, machine.clone());
+    fn new(code: &Code, machine: &Arc<Mutex<Machine>>) -> Result<Box<Self>, Fault> {
+        let limits = Limits::new(machine.clone());
         let context = Context {
             machine: machine.clone(),
             memory: None,
@@ -229,6 +226,7 @@ impl Vm {
     async fn drive(&mut self) -> wasmtime::Result<()> {
         let Self { store, instance, stage, .. } = self;
         store.set_epoch_deadline(1);
+        store.limiter_async(|context| &mut context.limits);
         loop {
             let (function, next) = match stage {
                 Stage::StartFunction => {
@@ -275,7 +273,7 @@ fn poll_once<F: Future + ?Sized>(future: Pin<&mut F>) -> Poll<F::Output> {
     future.poll(&mut std::task::Context::from_waker(Waker::noop()))
 }
 
-async fn give_up_thread() {
+pub(crate) async fn give_up_thread() {
     let mut resumed = false;
     std::future::poll_fn(|_| {
         if std::mem::replace(&mut resumed, true) { Poll::Ready(()) } else { Poll::Pending }

@@ -1,13 +1,18 @@
 //! Growth of memories and tables, decided the same way on every machine.
 //!
 //! The guest sees growth refused only at the maximum that its own module declares. Passing the
-//! manifest's limit is a trap, and the operating system's refusal is this machine's fault.
+//! manifest's limit is a trap, and the operating system's refusal is this machine's fault. So the
+//! limit decides where a program stops and nothing else, and one that was stopped can go on under a
+//! higher limit without contradicting anything that it has said.
 
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use parking_lot::Mutex;
-use wasmtime::ResourceLimiter;
+use wasmtime::{ResourceLimiter, ResourceLimiterAsync};
 
+use crate::engine::RESERVED_BYTES;
+use crate::guest::give_up_thread;
 use crate::machine::Machine;
 
 const MAX_TABLE_ELEMENTS: usize = 1 << 20;
@@ -15,37 +20,85 @@ const MAX_TABLE_ELEMENTS: usize = 1 << 20;
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Exceeded {
     #[error(
-        "its memory would grow to {wanted} bytes, past the limit of {limit}; raise `memory` in driftwood.toml"
+        "its memory would grow to {wanted} bytes, past the limit of {limit}; raise `memory` in driftwood.toml, \
+         deploy, and `driftwood retry` it"
     )]
     Memory { wanted: usize, limit: u64 },
     #[error("a table would grow to {0} elements, past the limit of {MAX_TABLE_ELEMENTS}")]
     Table(usize),
 }
 
+pub(crate) fn check_memory(wanted: usize, limit: u64) -> Result<(), Exceeded> {
+    let is_allowed = wanted as u64 <= limit.min(RESERVED_BYTES as u64);
+    if is_allowed { Ok(()) } else { Err(Exceeded::Memory { wanted, limit }) }
+}
+
 pub(crate) struct Limits {
-    memory_bytes: u64,
     machine: Arc<Mutex<Machine>>,
 }
 
 impl Limits {
-    pub fn new(memory_bytes: u64, machine: Arc<Mutex<Machine>>) -> Self {
-        Self { memory_bytes, machine }
+    pub fn new(machine: Arc<Mutex<Machine>>) -> Self {
+        Self { machine }
+    }
+
+    /// `false` means that it is too early to say: a guest runs on past the end of the chunk that it
+    /// replays, and the next chunk or the next incarnation may raise the limit.
+    fn may_grow_to(&self, wanted: usize) -> Result<bool, Exceeded> {
+        let mut machine = self.machine.lock();
+        machine.wanted_bytes = wanted;
+        match check_memory(wanted, machine.state.host.memory_limit.in_force_bytes) {
+            Err(_) if machine.is_replayed() => Ok(false),
+            verdict => verdict.map(|()| true),
+        }
     }
 }
 
-impl ResourceLimiter for Limits {
-    fn memory_growing(
+/// For growth that the guest asks for.
+#[async_trait]
+impl ResourceLimiterAsync for Limits {
+    async fn memory_growing(
         &mut self,
-        _: usize,
+        current: usize,
         wanted: usize,
         declared: Option<usize>,
     ) -> wasmtime::Result<bool> {
         if declared.is_some_and(|declared| wanted > declared) {
             return Ok(false);
         }
-        if wanted as u64 > self.memory_bytes.min(crate::engine::RESERVED_BYTES as u64) {
-            return Err(Exceeded::Memory { wanted, limit: self.memory_bytes }.into());
+        // Asking for no more is a way to learn the size, which may be above a limit that was lowered.
+        while wanted > current && !self.may_grow_to(wanted)? {
+            give_up_thread().await;
         }
+        ResourceLimiter::memory_growing(self, current, wanted, declared)
+    }
+
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        Err(error)
+    }
+
+    async fn table_growing(
+        &mut self,
+        current: usize,
+        wanted: usize,
+        declared: Option<usize>,
+    ) -> wasmtime::Result<bool> {
+        ResourceLimiter::table_growing(self, current, wanted, declared)
+    }
+
+    fn table_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        Err(error)
+    }
+}
+
+/// For building an instance. A checkpoint's memory was allowed when it grew, and is allowed again.
+impl ResourceLimiter for Limits {
+    fn memory_growing(
+        &mut self,
+        _: usize,
+        wanted: usize,
+        _: Option<usize>,
+    ) -> wasmtime::Result<bool> {
         self.machine.lock().memory_bytes = wanted;
         Ok(true)
     }

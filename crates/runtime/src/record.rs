@@ -38,4 +38,8 @@ pub(crate) enum Record<'a> {
         bytes: &'a [u8],
         more: bool,
     },
+    /// The guest's memory may grow to this size. A program's first incarnation makes one, too.
+    MemoryLimit {
+        bytes: u64,
+    },
 }

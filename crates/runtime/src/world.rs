@@ -28,6 +28,8 @@ pub enum Input {
     /// This anchor may live, but has long been out of reach. Effects that wait for it, and that may be
     /// repeated, go by the present route instead. Its other streams wait on.
     AnchorAway(Boot),
+    /// The most bytes that its memory may grow to. What it has already is not taken away.
+    MemoryLimit(u64),
     /// Standard input, which reads as ended unless the last of these promised `more`.
     Stdin {
         /// The next bytes, if any.

@@ -188,7 +188,10 @@
       (call $bid_farewell (local.get $slot))
       (return (call $hang_up (local.get $slot))))
       (call $bid_farewell (local.get $slot))
-      (call $exit (i32.const 7)))
+      (call $exit (i32.const 0)))
+      ;; There are two ways to fail, and peers must not be able to take either for a clean end.
+      (if (i64.eqz (i64.and (global.get $clean_ends) (i64.const 1)))
+        (then (call $exit (i32.const 7))))
       (drop (i32.div_u (i32.const 1) (i32.const 0)))))
 
   (func $hear_user (param $slot i32) (local $count i32) (local $at i32) (local $byte i32)

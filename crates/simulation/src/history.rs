@@ -134,7 +134,10 @@ impl History {
     pub fn handle_outcome(&mut self, program: ProgramId, outcome: &Outcome) {
         let subject = *self.subject(program);
         let (is_explained, what) = match outcome {
-            Outcome::Exited(code) => (subject.may_exit && *code == EXIT_CODE, "programs exited"),
+            Outcome::Exited(code) => (subject.may_exit && *code == 0, "programs exited"),
+            Outcome::Failed(why) if why.ends_with(&format!("exited with code {EXIT_CODE}")) => {
+                (subject.may_trap, "programs exited with an error")
+            }
             Outcome::Stopped => (subject.may_stop, "programs stopped"),
             Outcome::Failed(why) if why.contains("divide") => {
                 (subject.may_trap, "programs trapped")

@@ -2,6 +2,7 @@
 //!
 //! All are safe to repeat, because a caller whose leader died cannot know how far it got.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Order, Outcome, Secret};
@@ -242,9 +243,22 @@ impl Cluster {
             return Err(Conflict.because(format!("`{name}` has neither failed nor diverged")));
         }
         program.record.outcome = None;
+        self.raise_memory_limit(id);
         self.unsaved.urgently(Key::Program(id));
         self.rehouse(id, None);
         Ok(id)
+    }
+
+    /// Gives a program the `memory` of its app's latest deployment, if that is more. Its next
+    /// incarnation journals the change.
+    fn raise_memory_limit(&mut self, id: ProgramId) {
+        let spec = &self.programs[&id].spec;
+        let deployed = self.apps.get(&spec.app).map(|app| app.manifest.memory_bytes);
+        let Some(bytes) = deployed.filter(|bytes| *bytes > spec.memory_bytes) else { return };
+        self.note(spec.name.clone(), format!("may now use {} MiB of memory", bytes >> 20));
+        let program = self.program(id);
+        Arc::make_mut(&mut program.spec).memory_bytes = bytes;
+        program.is_spec_dirty = true;
     }
 
     fn role_of(&self, name: &str) -> Result<NodeRole, Refusal> {

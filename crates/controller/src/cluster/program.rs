@@ -16,6 +16,8 @@ const OUTCOME_BYTES_MAX: usize = 16 << 10;
 
 pub struct Program {
     pub spec: Arc<Spec>,
+    /// Whether `spec` has to be written along with the record.
+    pub is_spec_dirty: bool,
     /// As decided.
     pub record: ProgramRecord,
     /// As the metadata store holds it.
@@ -54,6 +56,7 @@ impl Program {
     pub fn new(spec: Spec, record: ProgramRecord) -> Self {
         Self {
             spec: Arc::new(spec),
+            is_spec_dirty: true,
             record,
             saved: None,
             removed: false,
@@ -69,7 +72,12 @@ impl Program {
 
     pub fn found(spec: Spec, saved: ProgramRecord) -> Self {
         let activity = if saved.owner().is_some() { Activity::Unknown } else { Activity::Dormant };
-        Self { saved: Some(saved.clone()), activity, ..Self::new(spec, saved) }
+        Self {
+            saved: Some(saved.clone()),
+            is_spec_dirty: false,
+            activity,
+            ..Self::new(spec, saved)
+        }
     }
 
     pub fn is_live(&self) -> bool {

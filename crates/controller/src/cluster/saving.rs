@@ -125,9 +125,9 @@ impl Cluster {
                 (record.map(encode), Copy::Boot(boot, record.cloned()))
             }
             &Key::Program(id) => {
-                let Some(program) = self.programs.get(&id) else { return Copy::Unneeded };
+                let Some(program) = self.programs.get_mut(&id) else { return Copy::Unneeded };
                 let record = (!program.removed).then_some(&program.record);
-                if program.saved.is_none() || program.removed {
+                if std::mem::take(&mut program.is_spec_dirty) || program.removed {
                     let value = record.map(|_| self.leader.seal(&program.spec));
                     writes.push(Write { path: spec_path(id), value });
                 }

@@ -44,9 +44,9 @@ pub enum ProgramState {
     Moving,
     /// It lost its executor, and is being rebuilt or waits for room.
     Recovering,
-    /// It ended by itself or was stopped.
+    /// It exited with code 0, or was stopped.
     Exited,
-    /// It trapped, or no executor could run it.
+    /// It trapped, ran out of memory or exited with an error, or no executor could run it.
     Failed,
     /// Its past could not be replayed faithfully.
     Diverged,

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use driftwood_lab::{Role, wait};
+use driftwood_lab::{Role, guest, wait};
 
 use crate::rig::{User, await_state, cluster};
 
@@ -30,9 +30,9 @@ fn damage_longest_record(journal: &[PathBuf]) -> Result<()> {
 }
 
 #[test]
-fn an_exit_and_a_trap_are_told_apart_and_only_the_trap_can_be_retried() -> Result<()> {
+fn a_clean_exit_and_a_trap_are_told_apart_and_only_the_trap_can_be_retried() -> Result<()> {
     let cluster = cluster("")?;
-    User::connect(&cluster.start("probe", "exits", &[])?, "anchor-0")?.tell("exit 3")?;
+    User::connect(&cluster.start("probe", "exits", &[])?, "anchor-0")?.tell("exit 0")?;
     await_state(&cluster, "exits", "exited")?;
     assert!(cluster.cli(&["retry", "exits"]).is_err());
     assert!(cluster.migrate("exits", None).is_err());
@@ -51,6 +51,61 @@ fn an_exit_and_a_trap_are_told_apart_and_only_the_trap_can_be_retried() -> Resul
     _ = cluster.cli(&["retry", "traps"]);
     await_state(&cluster, "traps", "failed")?;
     assert_eq!(cluster.program("traps")?.epoch, program.epoch + 1);
+    Ok(())
+}
+
+#[test]
+fn a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    let mut bystander = User::connect(&program, "anchor-1")?;
+    assert_eq!(bystander.ask("count")?, "1");
+    user.tell("panic out of cheese")?;
+    assert_eq!((user.close_code()?, bystander.close_code()?), (1011, 1011));
+
+    let check_evidence = || {
+        await_state(&cluster, "a", "failed")?;
+        let inspection = cluster.cli(&["inspect", "a"])?;
+        assert!(inspection.contains("exited with code 2"), "{inspection}");
+        assert!(inspection.contains("panic: out of cheese"), "{inspection}");
+        assert!(cluster.cli(&["logs", "a"])?.contains("panic: out of cheese"));
+        let replay = cluster.command().args(["replay", "a"]).output()?;
+        let said = String::from_utf8(replay.stderr)?;
+        assert!(replay.status.success() && said.contains("panic: out of cheese"), "{said}");
+        anyhow::Ok(())
+    };
+    check_evidence()?;
+    assert_eq!(cluster.program("a")?.epoch, program.epoch, "it was tried again unasked");
+    assert!(cluster.cli(&["retry", "a"])?.contains("a failed"));
+    cluster.cli(&["stop", "a"])?;
+    assert_eq!(cluster.program("a")?.epoch, program.epoch + 1);
+    check_evidence()
+}
+
+#[test]
+fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts() -> Result<()> {
+    let cluster = cluster("memory = '64MiB'")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "1");
+    user.tell("hoard 100")?;
+    assert_eq!(user.close_code()?, 1011);
+    await_state(&cluster, "a", "failed")?;
+    cluster.cli(&["retry", "a"])?;
+    await_state(&cluster, "a", "failed")?;
+    assert!(cluster.cli(&["inspect", "a"])?.contains("raise `memory`"));
+
+    let module = guest::build_wasm("crates/lab/probe")?;
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\nmemory = '256MiB'"))?;
+    cluster.cli(&["retry", "a"])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "2");
+
+    // The next executor hears of the limit from a controller that has read it from the metadata.
+    cluster.kill_all(&["controller-0", &cluster.executor_of("a")?])?;
+    cluster.restart("controller-0")?;
+    assert_eq!(user.ask("hoard 50")?, "150");
     Ok(())
 }
 

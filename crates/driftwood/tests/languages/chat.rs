@@ -9,7 +9,7 @@ use driftwood_lab::{Cluster, Storyteller, guest};
 use crate::DRIFTWOOD;
 use crate::streams::User;
 
-fn get(url: &str) -> Result<String> {
+pub fn get(url: &str) -> Result<String> {
     let (host, path) = url.trim_start_matches("ws://").split_once('/').context("no path")?;
     let mut socket = TcpStream::connect(host)?;
     write!(socket, "GET /{path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n")?;

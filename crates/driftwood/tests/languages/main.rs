@@ -2,6 +2,7 @@
 
 mod ageing;
 mod chat;
+mod endings;
 mod fetch;
 mod project;
 mod refusals;

@@ -44,8 +44,10 @@ use crate::log::Output;
 use crate::meters::Gauges;
 use crate::services::{News, Services};
 
-/// A program's last words are worth a short wait for the store, but not a long one.
+/// How long the end of a program waits for its console to be stored, and for how long the upload is
+/// tried after that. Should it never succeed, `driftwood replay` prints the same text.
 const CONSOLE_PATIENCE: Duration = Duration::from_secs(3);
+const CONSOLE_KEPT_FOR: Duration = Duration::from_hours(1);
 
 /// What an incarnation is told. The streams' windows bound how much can queue up.
 pub enum Mail {
@@ -233,10 +235,14 @@ impl Life {
         self.services.log.sync().await;
         let key = self.id.program.console_key();
         let object = bytes::Bytes::from([&from.0.to_be_bytes()[..], &bytes].concat());
-        let put = self.services.insist(|| self.services.cache.store().put(&key, object.clone()));
-        if !matches!(timeout(CONSOLE_PATIENCE, put).await, Ok(Ok(()))) {
-            tracing::warn!("the program's console could not be saved");
-        }
+        let services = self.services.clone();
+        let put = tokio::spawn(async move {
+            let put = services.insist(|| services.cache.store().put(&key, object.clone()));
+            if !matches!(timeout(CONSOLE_KEPT_FOR, put).await, Ok(Ok(()))) {
+                tracing::warn!(key, "a program's console could not be saved");
+            }
+        });
+        _ = timeout(CONSOLE_PATIENCE, put).await;
     }
 
     /// What operators see of a program passes the gate too, so it is never taken back.

@@ -9,6 +9,7 @@ mod console;
 mod entropy;
 mod error;
 mod fs;
+mod memory_limit;
 mod net;
 mod wait;
 
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use driftwood_protocol::Spec;
+use driftwood_protocol::stream::{Ending, Failure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,6 +31,7 @@ pub(crate) use self::error::Error;
 use self::fs::FileSystem;
 pub use self::fs::Files;
 pub(crate) use self::fs::{Bundle, Inode, Kind, Open};
+use self::memory_limit::MemoryLimit;
 use self::net::Net;
 pub(crate) use self::net::{Arrival, Misfit, SocketId};
 pub use self::wait::Demands;
@@ -49,6 +52,7 @@ pub(crate) struct Host {
     pub fs: FileSystem,
     pub net: Net,
     pub wait: Wait,
+    pub memory_limit: MemoryLimit,
     exit_code: Option<i32>,
     /// Sums up every call that the guest has made and every byte that it has written.
     digest: u64,
@@ -66,6 +70,7 @@ impl Host {
             fs,
             net,
             wait,
+            memory_limit: MemoryLimit::default(),
             exit_code: None,
             digest: 0,
         }
@@ -113,6 +118,7 @@ impl Host {
                 self.console.stdin.extend_from_slice(bytes);
                 self.console.stdin_open = more;
             }
+            Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
         }
         Ok(())
     }
@@ -128,6 +134,7 @@ impl Host {
 
     pub fn finish_call(&mut self) {
         self.wait.since = None;
+        self.memory_limit.finish_call();
     }
 
     pub fn args(&self) -> Vec<String> {
@@ -142,10 +149,15 @@ impl Host {
         &self.spec
     }
 
+    /// Peers get all that was written, and after an error they are told that it is not the whole.
     pub fn exit(&mut self, code: i32) {
         self.note(code.cast_unsigned().into());
         self.exit_code = Some(code);
-        self.net.close_all();
+        self.net.close_all(if code == 0 {
+            Ending::Clean
+        } else {
+            Ending::Broken(Failure::Aborted)
+        });
     }
 
     pub fn exit_code(&self) -> Option<i32> {

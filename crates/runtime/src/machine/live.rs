@@ -38,6 +38,13 @@ impl Machine {
             covered_console: self.state.host.console.end(),
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
+        self.limit_memory(self.state.host.spec().memory_bytes);
+    }
+
+    fn limit_memory(&mut self, bytes: u64) {
+        if bytes != self.state.host.memory_limit.bytes {
+            self.admit_own(Record::MemoryLimit { bytes });
+        }
     }
 
     /// Admits queued inputs, as many as one chunk should hold.
@@ -54,6 +61,10 @@ impl Machine {
                 Input::AnchorLost(anchor) => Ok(streams.screen_loss(*anchor).map(Record::Network)),
                 Input::AnchorAway(anchor) => {
                     self.divert_effects(*anchor);
+                    continue;
+                }
+                Input::MemoryLimit(bytes) => {
+                    self.limit_memory(*bytes);
                     continue;
                 }
                 Input::Stdin { bytes, more } => Ok(Some(Record::Stdin { bytes, more: *more })),

@@ -99,6 +99,8 @@ pub(crate) struct Machine {
     pub pause: Option<Pause>,
     pub inbox: VecDeque<Input>,
     pub memory_bytes: usize,
+    /// The size that the guest last asked its memory to grow to, whether or not it was allowed.
+    pub wanted_bytes: usize,
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -130,6 +132,7 @@ impl Machine {
             pause: None,
             inbox: VecDeque::new(),
             memory_bytes: 0,
+            wanted_bytes: 0,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), misfit: false },

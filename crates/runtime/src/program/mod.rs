@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::checkpoint::{self, Owner};
 use crate::guest::Guest;
+use crate::limits::check_memory;
 use crate::machine::{Machine, Pause, State};
 use crate::{Channel, Code, Demands, Fault, Input, World};
 
@@ -50,7 +51,6 @@ pub struct Program {
     machine: Arc<Mutex<Machine>>,
     code: Code,
     owner: Owner,
-    memory_limit: u64,
     /// Whether the guest has not run since its last checkpoint.
     saved: bool,
     awaiting_sync: bool,
@@ -70,8 +70,7 @@ impl Program {
         let (saved, mut state) = checkpoint::decode(&owner(code, spec), image.state())?;
         state.host.reattach(spec, code.bundle());
         let mut program = Self::without_guest(code, spec, state);
-        program.guest =
-            Some(Guest::restore(code, &program.machine, spec.memory_bytes, &saved, &image)?);
+        program.guest = Some(Guest::restore(code, &program.machine, &saved, &image)?);
         program.saved = true;
         Ok(program)
     }
@@ -232,6 +231,16 @@ impl Program {
         self.machine.lock().state.host.exit_code()
     }
 
+    /// Whether it has trapped, has exited with an error, or is about to run out of memory.
+    pub fn has_failed(&self) -> bool {
+        let machine = self.machine.lock();
+        let host = &machine.state.host;
+        matches!(self.fault, Some(Fault::Trap { .. }))
+            || host.exit_code().is_some_and(|code| code != 0)
+            || machine.wanted_bytes > machine.memory_bytes
+                && check_memory(machine.wanted_bytes, host.memory_limit.in_force_bytes).is_err()
+    }
+
     /// Fails if it has a fault. [`Self::replay`] keeps quiet about a trap that follows a chunk's end.
     pub fn check(&self) -> Result<(), Fault> {
         self.fault.clone().map_or(Ok(()), Err)
@@ -243,7 +252,6 @@ impl Program {
             machine: Arc::new(Mutex::new(Machine::new(state, spec))),
             code: code.clone(),
             owner: owner(code, spec),
-            memory_limit: spec.memory_bytes,
             saved: false,
             awaiting_sync: false,
             fault: None,

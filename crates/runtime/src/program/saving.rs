@@ -81,8 +81,7 @@ impl Program {
                     "the image is of host call {theirs}, but the program slept at {ours}"
                 )));
             }
-            self.guest =
-                Some(Guest::restore(&self.code, &self.machine, self.memory_limit, &saved, &image)?);
+            self.guest = Some(Guest::restore(&self.code, &self.machine, &saved, &image)?);
             self.machine.lock().state.host.wake(state.host, self.code.bundle());
         }
         Ok(())

@@ -10,6 +10,7 @@ mod go_std;
 mod guests;
 mod hostile;
 mod javascript;
+mod limits;
 mod moves;
 mod puppet;
 mod python;

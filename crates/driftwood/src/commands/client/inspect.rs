@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{Inspection, PastIncarnation, StreamView};
-use driftwood_protocol::Lineage;
+use driftwood_controller::view::{
+    Inspection, PastIncarnation, ProgramState, ProgramView, StreamView,
+};
+use driftwood_protocol::{Lineage, Offset};
 use indicatif::HumanBytes;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -12,8 +14,10 @@ use tokio::time::timeout;
 use super::{events, programs};
 use crate::commands::print::{self, ago, counted, or_dash};
 
-/// A program that is stuck is the one most worth inspecting, so its executor is not waited for.
-const STREAMS_PATIENCE: Duration = Duration::from_secs(2);
+/// A program that is stuck is the one most worth inspecting, so its executor and the store are not
+/// waited for.
+const PATIENCE: Duration = Duration::from_secs(2);
+const CONSOLE_BYTES: usize = 8 << 10;
 
 #[derive(Serialize)]
 struct Answer {
@@ -21,13 +25,32 @@ struct Answer {
     inspection: Inspection,
     /// `None` if no executor could say.
     streams: Option<Vec<StreamView>>,
+    /// The end of a failed program's stdout and stderr, where a panic is explained.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    console: Option<String>,
 }
 
 pub async fn run(client: &Client, program: programs::Named) -> anyhow::Result<()> {
     let inspection = client.inspect(&program.name).await?;
-    let streams = timeout(STREAMS_PATIENCE, client.streams(&program.name)).await;
-    let answer = Answer { inspection, streams: streams.ok().and_then(Result::ok) };
-    program.format.print(&answer, |it| text(&it.inspection) + &streams_text(it.streams.as_deref()))
+    let streams = timeout(PATIENCE, client.streams(&program.name)).await;
+    let console = last_output(client, &inspection.program).await;
+    let answer = Answer { inspection, streams: streams.ok().and_then(Result::ok), console };
+    program.format.print(&answer, |it| {
+        let console = it.console.as_ref().map(|text| format!("\nIts last output:\n{text}\n"));
+        text(&it.inspection) + &streams_text(it.streams.as_deref()) + &console.unwrap_or_default()
+    })
+}
+
+async fn last_output(client: &Client, program: &ProgramView) -> Option<String> {
+    if program.state != ProgramState::Failed {
+        return None;
+    }
+    let console = timeout(PATIENCE, client.console(&program.name, Offset::default())).await;
+    let bytes = console.ok()?.ok()?.bytes;
+    let text = String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(CONSOLE_BYTES)..]);
+    // A program's output must not be able to drive the operator's terminal.
+    let text = text.trim_end().replace(|c: char| c.is_control() && !"\n\t".contains(c), "\u{fffd}");
+    (!text.is_empty()).then_some(text)
 }
 
 fn streams_text(streams: Option<&[StreamView]>) -> String {

@@ -29,9 +29,10 @@ pub enum Command {
     Inspect(programs::Named),
     Logs(logs::Args),
     Migrate(programs::Migrate),
-    /// End a program for good
+    /// End a program for good. One that has failed stays as it is, with its state
     Stop(programs::Named),
-    /// Run a failed or diverged program again, from the state that was kept
+    /// Run a failed or diverged program again, from the state that was kept, and with its app's
+    /// latest `memory` if that is more
     Retry(programs::Named),
     /// Delete a program that has ended, and its data
     Rm {

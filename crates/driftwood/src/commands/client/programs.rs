@@ -79,14 +79,10 @@ pub fn sentence(program: &ProgramView) -> String {
 
 pub fn table(programs: &[ProgramView]) -> String {
     let row = |it: &ProgramView| {
-        let state = match it.outcome {
-            Some(Outcome::Exited(code)) => format!("{} ({code})", it.state),
-            _ => it.state.to_string(),
-        };
         [
             it.name.clone(),
             it.app.clone(),
-            state,
+            it.state.to_string(),
             or_dash(it.executor.as_ref()),
             it.epoch.to_string(),
         ]

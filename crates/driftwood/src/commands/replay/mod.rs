@@ -50,10 +50,13 @@ impl Args {
                 format!("cannot replay the program {name} (no file has that name)")
             })?;
         replay(&mut program, tail.into_iter().map(|(place, chunk)| (place, Ok(chunk))))?;
-        if has_failed {
+        if has_failed && program.exit_code().is_none() {
             // What a program computes after its last input is not journaled, and may hold the trap.
             solo::run_on(&mut program, RUN_ON_FOR).context(AFTER_THE_END)?;
-            eprintln!("it does not fail here, so the fault may have been its executors'");
+            match program.exit_code() {
+                Some(code) => eprintln!("{AFTER_THE_END} the program exited with code {code}"),
+                None => eprintln!("it does not fail here: the fault may have been its executors'"),
+            }
         }
         Ok(())
     }
@@ -69,7 +72,13 @@ impl Args {
         let mut program =
             Program::new(&compile::code(&solo::engine(), &recording.module)?, &recording.spec)?;
         let places = (0u64..).map(|chunk| format!("at chunk {chunk} of {path}"));
-        replay(&mut program, places.zip(std::iter::from_fn(|| recording.next_chunk().transpose())))
+        let chunks = std::iter::from_fn(|| recording.next_chunk().transpose());
+        replay(&mut program, places.zip(chunks))?;
+        if program.has_failed() && program.exit_code().is_none() {
+            // Only a live program runs out of memory: in replay, a later record may raise the limit.
+            solo::run_on(&mut program, RUN_ON_FOR).context(AFTER_THE_END)?;
+        }
+        Ok(())
     }
 }
 

@@ -22,6 +22,14 @@ impl Exit {
     pub fn new(code: i32, now: Duration) -> Self {
         Self { code, round_ends: now + LINGER_ROUND, rounds_left: LINGER_ROUNDS }
     }
+
+    /// Go's panics and Python's and JavaScript's uncaught exceptions are all exits with an error.
+    pub fn outcome(self) -> Outcome {
+        match self.code {
+            0 => Outcome::Exited(0),
+            code => Outcome::Failed(format!("the program exited with code {code}")),
+        }
+    }
 }
 
 impl Live<'_> {
@@ -29,7 +37,7 @@ impl Live<'_> {
     pub(super) async fn linger(&mut self, now: Duration) -> Result<(), End> {
         let Some(exit) = &mut self.exit else { return Ok(()) };
         if self.guest.is_drained() || exit.rounds_left == 0 {
-            return Err(End::Ended(Outcome::Exited(exit.code)));
+            return Err(End::Ended(exit.outcome()));
         }
         if now >= exit.round_ends {
             // Nothing can leave while the journal is down, so that time is not counted.

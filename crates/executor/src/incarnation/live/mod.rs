@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::pin::Pin;
 use std::time::Duration;
 
-use driftwood_protocol::control::Status;
+use driftwood_protocol::control::{Outcome, Status};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::{Offset, Serial};
 use driftwood_runtime::{Fault, Program, Step};
@@ -74,9 +74,16 @@ impl<'a> Live<'a> {
         live.runnable = true;
         live.life.services.tray.discard(live.life.id.program);
         tracing::info!(?recovery, "live");
-        live.life.report(Status::Running(recovery));
+        // Whoever retries a program that has only replayed its failure is to hear just of that.
+        if !live.guest.has_failed() {
+            live.life.report(Status::Running(recovery));
+        }
 
-        let Err(end) = live.serve().await;
+        let end = match (live.serve().await, live.exit) {
+            // A stop would delete the state that a failure keeps.
+            (Err(End::Ended(Outcome::Stopped)), Some(exit)) => End::Ended(exit.outcome()),
+            (Err(end), _) => end,
+        };
         if let End::Ended(_) = end {
             live.life.save_console(live.guest.console(Offset::default())).await;
         }

@@ -127,9 +127,10 @@ impl Net {
         }
     }
 
-    pub(super) fn close_all(&mut self) {
+    pub(super) fn close_all(&mut self, ending: Ending) {
         self.streams.refuse_connections();
         while let Some((&socket, _)) = self.sockets.first_key_value() {
+            self.with(socket, |stream| stream.sender.end(ending), Connection::abandon);
             self.close(socket);
         }
     }
