@@ -102,17 +102,16 @@ fn suspend(wasm: &[u8]) -> Result<()> {
     let module = Module::new(&engine(true, true)?, transform(wasm)?)?;
     let (mut store, instance, _checksums) = instantiate(&module, true)?;
     block_on(enter(&mut store, instance))?;
-    let (start, mut bytes) = (Instant::now(), Vec::new());
+    let start = Instant::now();
     for _ in 0..TIMES {
-        bytes = postcard::to_stdvec(&continuation::capture(&mut store, instance)?)?;
-        continuation::restore(&mut store, instance, &postcard::from_bytes(&bytes)?)?;
+        let saved = continuation::capture(&mut store, instance)?;
+        continuation::restore(&mut store, instance, &saved)?;
         store.data_mut().unwind_next = true;
         block_on(continuation::resume(&mut store, instance))?;
     }
     println!(
-        "  {} frames in {} bytes; {:.0?} to capture, restore, rewind and unwind; {} globals",
+        "  {} frames; {:.0?} to capture, restore, rewind and unwind; {} globals",
         continuation::capture(&mut store, instance)?.depth(),
-        bytes.len(),
         start.elapsed() / TIMES,
         module.exports().filter(|export| export.ty().global().is_some()).count(),
     );

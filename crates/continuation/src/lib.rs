@@ -55,7 +55,8 @@ mod go;
 mod transform;
 
 pub use driver::{
-    Continuation, Stack, add_to_linker, capture, memories, restore, resume, start_function, unwind,
+    Continuation, Frame, Stack, Value, add_to_linker, capture, memories, restore, resume,
+    start_function, unwind,
 };
 pub use error::TransformError;
 pub use features::configure;

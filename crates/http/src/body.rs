@@ -1,11 +1,9 @@
 //! Finds the end of a body without holding any of it.
 
-use serde::{Deserialize, Serialize};
-
 use crate::Malformed;
 
 /// What is left of a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Body {
     /// This many bytes.
     Sized(u64),
@@ -26,7 +24,7 @@ pub enum Body {
 /// ```
 ///
 /// The numbers are the chunk's size so far, or in `Data` how much of it is left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the drawing explains the variants")]
 pub enum Chunking {
     Size(Option<u64>),

@@ -1,13 +1,16 @@
 //! Why stored bytes were refused.
 
+use driftwood_protocol::UnsupportedFormat;
+
 /// Bytes that must not be run on. Another copy of them, or an earlier checkpoint, may be sound.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
 pub enum Corrupt {
     #[error("these bytes are not an image layer")]
     NotALayer,
-    #[error("the layer has format version {0}; it is damaged, or needs a newer Driftwood")]
-    Version(u32),
+    /// The exception: these bytes are sound, and must be left for a build that can read them.
+    #[error("the layer cannot be read here: {0}")]
+    Unsupported(#[from] UnsupportedFormat),
     #[error("the layer's index does not match its checksum; it is damaged or cut short")]
     Index,
     #[error("the block at byte {offset} of the layer is damaged")]

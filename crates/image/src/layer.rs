@@ -1,4 +1,4 @@
-//! The stored form of a layer, version 1. Numbers are little-endian.
+//! The stored form of a layer at format level 1. Numbers are little-endian.
 //!
 //! ```text
 //! ┌──────────┬─────────┬───┬─────────┬───────┬─────────┐
@@ -10,12 +10,15 @@
 //! index     id u128 · parent u128 · baseline bytes u64 · memory bytes u64
 //!           state bytes u32 · stored state bytes u32 · the state, as one zstd frame
 //!           for each block: stored bytes u32 · xxh3 u64 · slots u8 · a page number u32 per slot
-//! trailer   index bytes u32 · xxh3 of the index u64
+//! trailer   index bytes u32 · xxh3 of the index u64, seeded with the level
 //! ```
 //!
 //! The trailer vouches for the index and the index for each block, and the blocks must fill the
 //! space before the index exactly, so no byte goes unchecked. A slot whose page number is all ones
 //! is dead: a merge kept the block, though a newer copy of that page exists.
+//!
+//! The preamble and the trailer are the same at every level, and the trailer's checksum covers the
+//! version, so a layer from another build can be told from one whose version has been damaged.
 //!
 //! An id is a digest of a capture and of its parent's id. It names a moment of the memory rather
 //! than stored bytes, so a merged layer takes the id of the last layer it replaces and later
@@ -25,14 +28,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, TryGetError};
-use xxhash_rust::xxh3::xxh3_64;
+use driftwood_protocol::FormatLevel;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::block::{BLOCK_PAGES, Block, DEAD};
 use crate::table::Table;
 use crate::{Corrupt, PAGE_BYTES};
 
 pub(crate) const MAGIC: &[u8; 4] = b"DWIL";
-pub(crate) const VERSION: u32 = 1;
 pub(crate) const MAX_MEMORY_BYTES: usize = 64 << 30;
 pub(crate) const MAX_STATE_BYTES: usize = 1 << 30;
 const PREAMBLE_BYTES: usize = 8;
@@ -50,6 +53,7 @@ impl Id {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Header {
+    pub level: FormatLevel,
     pub id: Id,
     pub parent: Id,
     pub baseline_bytes: usize,
@@ -84,8 +88,8 @@ impl Layer {
     /// Reads only the index, of bytes that [`Layer::open`] has accepted before. A block that has
     /// gone bad since is found out when it is used.
     pub fn reopen(bytes: Bytes) -> Result<Self, Corrupt> {
-        let (block_area, mut index) = split(&bytes)?;
-        let header = read_header(&mut index)?;
+        let (level, block_area, mut index) = split(&bytes)?;
+        let header = read_header(level, &mut index)?;
         let stored_state_bytes = index.try_get_u32_le().map_err(short)? as usize;
         if stored_state_bytes > index.len() {
             return Err(Corrupt::Malformed("its state runs past the index"));
@@ -133,15 +137,18 @@ pub(crate) fn ends_of_chain(layers: &[Layer]) -> Result<(&Layer, &Layer), Corrup
     layers.first().zip(layers.last()).ok_or(Corrupt::NoBase)
 }
 
-/// Returns where the blocks lie, and the verified index.
-fn split(bytes: &Bytes) -> Result<(Range<usize>, Bytes), Corrupt> {
+/// What the trailer holds for an index, in a layer of this version.
+pub(crate) fn checksum(version: u8, index: &[u8]) -> u64 {
+    xxh3_64_with_seed(index, version.wrapping_sub(1).into())
+}
+
+/// Returns the level, where the blocks lie, and the verified index.
+fn split(bytes: &Bytes) -> Result<(FormatLevel, Range<usize>, Bytes), Corrupt> {
     if bytes.len() < PREAMBLE_BYTES + TRAILER_BYTES || !bytes.starts_with(MAGIC) {
         return Err(Corrupt::NotALayer);
     }
     let version = (&bytes[MAGIC.len()..]).get_u32_le();
-    if version != VERSION {
-        return Err(Corrupt::Version(version));
-    }
+    let version = u8::try_from(version).map_err(|_| Corrupt::NotALayer)?;
     let index_end = bytes.len() - TRAILER_BYTES;
     let mut trailer = &bytes[index_end..];
     let index_start = index_end
@@ -149,14 +156,15 @@ fn split(bytes: &Bytes) -> Result<(Range<usize>, Bytes), Corrupt> {
         .filter(|start| *start >= PREAMBLE_BYTES)
         .ok_or(Corrupt::Index)?;
     let index = bytes.slice(index_start..index_end);
-    if xxh3_64(&index) != trailer.get_u64_le() {
+    if checksum(version, &index) != trailer.get_u64_le() {
         return Err(Corrupt::Index);
     }
-    Ok((PREAMBLE_BYTES..index_start, index))
+    Ok((FormatLevel::of_version(version)?, PREAMBLE_BYTES..index_start, index))
 }
 
-fn read_header(index: &mut Bytes) -> Result<Header, Corrupt> {
+fn read_header(level: FormatLevel, index: &mut Bytes) -> Result<Header, Corrupt> {
     let header = Header {
+        level,
         id: Id(index.try_get_u128_le().map_err(short)?),
         parent: Id(index.try_get_u128_le().map_err(short)?),
         baseline_bytes: read_memory_size(index)?,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use driftwood_protocol::FormatLevel;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
 use crate::PAGE_BYTES;
@@ -67,6 +68,7 @@ impl Snapshot {
         digest.update(&xxh3_64(&state).to_le_bytes());
         digest.update(&copies.digest.to_le_bytes());
         let header = Header {
+            level: FormatLevel::OLDEST,
             id: Id(digest.digest128()),
             parent,
             baseline_bytes,
@@ -74,6 +76,13 @@ impl Snapshot {
             state_bytes: state.len(),
         };
         Self { header, state, copies }
+    }
+
+    /// Makes it a layer at `level` rather than at the oldest. A merge takes its last layer's level.
+    #[must_use]
+    pub fn at_level(mut self, level: FormatLevel) -> Self {
+        self.header.level = level;
+        self
     }
 
     pub(crate) fn id(&self) -> Id {

@@ -7,7 +7,7 @@ use zstd::zstd_safe::{CCtx, compress_bound};
 use crate::PAGE_BYTES;
 use crate::block::{BLOCK_BYTES, BLOCK_PAGES, Block};
 use crate::buffer::Buffer;
-use crate::layer::{Header, MAGIC, VERSION};
+use crate::layer::{self, Header, MAGIC};
 
 pub(crate) const ZSTD_LEVEL: i32 = 1;
 
@@ -36,7 +36,7 @@ impl Writer {
         let capacity = FIXED_BYTES + stored_state.len() + pages * WORST_PAGE_BYTES + kept_bytes;
         let mut layer = Buffer::with_capacity(capacity);
         layer.extend(MAGIC);
-        layer.extend(&VERSION.to_le_bytes());
+        layer.extend(&u32::from(header.level.version()).to_le_bytes());
 
         let mut index = Vec::new();
         index.put_u128_le(header.id.0);
@@ -84,7 +84,7 @@ impl Writer {
         self.flush_zero_pages();
         self.layer.extend(&self.index);
         self.layer.extend(&narrow::<u32>(self.index.len()).to_le_bytes());
-        self.layer.extend(&xxh3_64(&self.index).to_le_bytes());
+        self.layer.extend(&layer::checksum(self.header.level.version(), &self.index).to_le_bytes());
         self.layer.freeze()
     }
 

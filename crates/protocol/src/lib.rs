@@ -4,6 +4,7 @@
 //! sockets, clocks, disks or WebAssembly.
 
 pub mod control;
+pub mod envelope;
 mod format_level;
 mod id;
 mod lineage;

@@ -9,19 +9,23 @@
 //!
 //! Ours is a trailer so that Wasmtime can map the file as it is, and share its pages.
 
-use driftwood_protocol::ModuleHash;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Files, LoadError};
+use crate::LoadError;
 
-const VERSION: u32 = 1;
+/// Part of an engine's fingerprint, so builds that differ in it keep their artifacts apart. Compiled
+/// code can be made again, which is why this need not follow the cluster's format level.
+pub(crate) const VERSION: u32 = 2;
 
 /// What a program needs of its module besides machine code.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Baggage {
-    pub module: ModuleHash,
-    pub files: Files,
+    pub module: String,
+    /// The module's own section, unchanged. It says which builds can run the module, and those are
+    /// not the same as the builds that can load this code.
+    pub section: Option<Bytes>,
 }
 
 pub(crate) fn pack(elf: Vec<u8>, baggage: &Baggage) -> Vec<u8> {

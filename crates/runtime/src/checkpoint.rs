@@ -1,56 +1,51 @@
 //! The state that a checkpoint holds beside the guest's memory.
 //!
 //! ```text
-//! ┌─────────┬─────────────┬────────────┬──────────────────────────┬────────────┬─────────────┐
-//! │ version │ module hash │ unique id  │ stack, globals, tables   │ host state │ (resources) │
-//! └─────────┴─────────────┴────────────┴──────────────────────────┴────────────┴─────────────┘
+//! ┌─────────┬────────────────────────┬────────────────────────┬────────────────────────────┐
+//! │ version │ module hash, unique id │ stack, globals, tables │ host state, WASI's handles │
+//! │ u8      │ a `stored::Checkpoint`                                                       │
+//! └─────────┴──────────────────────────────────────────────────────────────────────────────┘
 //! ```
 //!
-//! All of it is postcard, and only a component has resources. The image that carries it has the
-//! checksum.
+//! The image layer that carries it has the checksum, so the version can be believed.
 
-use driftwood_protocol::ModuleHash;
+use driftwood_protocol::{FormatLevel, ModuleHash};
 
 use crate::Fault;
+use crate::format::{self, Convert, Malformed, convert, stored};
 use crate::guest::Saved;
 use crate::machine::State;
 
-const VERSION: u32 = 1;
-
 /// Whose a checkpoint is.
-#[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct Owner {
     pub module: ModuleHash,
     pub uid: String,
 }
 
-pub(crate) fn encode(owner: &Owner, guest: &Saved, state: &State) -> Vec<u8> {
-    let common = (VERSION, owner, guest, state);
-    let encoded = match &state.preview2 {
-        None => postcard::to_stdvec(&common),
-        Some(resources) => postcard::to_stdvec(&(common, resources)),
-    };
-    encoded.expect("state is plain data")
+convert!(struct Owner as stored::Owner { module, uid });
+
+pub(crate) fn encode(level: FormatLevel, owner: &Owner, guest: &Saved, state: &State) -> Vec<u8> {
+    let checkpoint =
+        stored::Checkpoint { owner: owner.store(), guest: guest.store(), state: state.store() };
+    postcard::to_stdvec(&(level.version(), checkpoint)).expect("stored types are plain data")
 }
 
 pub(crate) fn decode(owner: &Owner, bytes: &[u8]) -> Result<(Saved, State), Fault> {
-    let malformed = |error| Fault::Corrupt(format!("the checkpoint's state is malformed: {error}"));
-    let (version, rest) = postcard::take_from_bytes::<u32>(bytes).map_err(malformed)?;
-    if version != VERSION {
-        return Err(Fault::Host(format!(
-            "its checkpoint has format version {version}; upgrade Driftwood"
-        )));
-    }
-    let (found, rest) = postcard::take_from_bytes::<Owner>(rest).map_err(malformed)?;
+    let (version, body) = bytes.split_first().ok_or(Malformed("it is empty"))?;
+    FormatLevel::of_version(*version).map_err(|format| Fault::Unsupported("checkpoint", format))?;
+    let checkpoint: stored::Checkpoint = format::decode_whole(body)?;
+    let found = Owner::load(checkpoint.owner)?;
     if found != *owner {
         return Err(Fault::Corrupt(format!(
             "the checkpoint belongs to {found:?}, not to {owner:?}"
         )));
     }
-    let ((guest, mut state), rest): ((Saved, State), _) =
-        postcard::take_from_bytes(rest).map_err(malformed)?;
-    if !rest.is_empty() {
-        state.preview2 = Some(postcard::from_bytes(rest).map_err(malformed)?);
+    Ok((Saved::load(checkpoint.guest)?, State::load(checkpoint.state)?))
+}
+
+impl From<Malformed> for Fault {
+    fn from(why: Malformed) -> Self {
+        Self::Corrupt(format!("the checkpoint's state is malformed: {why}"))
     }
-    Ok((guest, state))
 }

@@ -9,31 +9,34 @@
 //!
 //! Counts of calls are relative to the end of the previous chunk. The checksum is seeded with the
 //! previous chunk's, so a chunk that is damaged, missing, repeated or another program's is refused
-//! before the guest runs on it.
+//! before the guest runs on it. The version and the checksum are the same at every format level, so
+//! that a chunk from a newer build can be told from a damaged one.
 
-use serde::{Deserialize, Serialize};
+use driftwood_protocol::FormatLevel;
+use serde::Serialize;
 
 use crate::Fault;
+use crate::format::{Convert, convert, stored};
 use crate::record::Record;
 
-const VERSION: u8 = 1;
-
 /// Where the previous chunk left off.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Seam {
     pub calls: u64,
     checksum: u32,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Summary {
     /// How many calls the guest had finished.
     pub calls: u64,
     /// The most time slices that it used up between two of this chunk's calls.
     pub ticks: u64,
-    #[serde(with = "postcard::fixint::le")]
     pub digest: u32,
 }
+
+convert!(struct Seam as stored::Seam { calls, checksum });
+convert!(struct Summary as stored::Summary { calls, ticks, digest });
 
 impl Seam {
     /// Where the first chunk of the program with this unique id begins.
@@ -51,6 +54,8 @@ impl Seam {
 /// The chunk being written.
 #[derive(Default)]
 pub(crate) struct Writer {
+    /// The cluster's level when the first of `records` was written. All of a chunk is at one level.
+    level: FormatLevel,
     records: Vec<u8>,
 }
 
@@ -59,7 +64,15 @@ impl Writer {
     const KEPT_BYTES: usize = 4096;
     const FRAMING_BYTES: usize = 32;
 
+    /// Writes at `level` from now on, unless a chunk has been begun.
+    pub fn follow(&mut self, level: FormatLevel) {
+        if self.records.is_empty() {
+            self.level = level;
+        }
+    }
+
     pub fn push(&mut self, seam: Seam, calls: u64, record: Record<'_>) {
+        let record: stored::Record = record.store();
         append(&mut self.records, &(calls - seam.calls, record));
     }
 
@@ -69,7 +82,9 @@ impl Writer {
 
     pub fn finish(&mut self, seam: &mut Seam, summary: Summary) -> Vec<u8> {
         let mut chunk = Vec::with_capacity(Self::FRAMING_BYTES + self.records.len());
-        append(&mut chunk, &(VERSION, Summary { calls: summary.calls - seam.calls, ..summary }));
+        let relative: stored::Summary =
+            Summary { calls: summary.calls - seam.calls, ..summary }.store();
+        append(&mut chunk, &(self.level.version(), relative));
         chunk.append(&mut self.records);
         self.records.shrink_to(Self::KEPT_BYTES);
         *seam = Seam { calls: summary.calls, checksum: seam.checksum_of(&chunk) };
@@ -100,17 +115,15 @@ impl Reader {
         let Some(([version, body @ ..], checksum)) = chunk.split_last_chunk() else {
             return Err(corrupt("is cut short"));
         };
-        if *version != VERSION {
-            return Err(corrupt(&format!(
-                "has format version {version}; it is damaged, or needs a newer Driftwood"
-            )));
-        }
         let checksum = u32::from_le_bytes(*checksum);
         if checksum != seam.checksum_of(&chunk[..=body.len()]) {
             return Err(corrupt("is damaged, or is not the one that belongs there"));
         }
-        let (summary, records) =
-            postcard::take_from_bytes::<Summary>(body).map_err(|_| corrupt("is malformed"))?;
+        FormatLevel::of_version(*version)
+            .map_err(|format| Fault::Unsupported("journal", format))?;
+        let (summary, records) = postcard::take_from_bytes::<stored::Summary>(body)
+            .map_err(|_| corrupt("is malformed"))?;
+        let summary = Summary::load(summary).map_err(|_| corrupt("is malformed"))?;
         self.summary = Summary { calls: seam.calls.saturating_add(summary.calls), ..summary };
         self.base_calls = seam.calls;
         self.records.clear();
@@ -127,7 +140,8 @@ impl Reader {
         if self.base_calls.checked_add(key) != Some(calls) {
             return None;
         }
-        let (record, rest) = postcard::take_from_bytes(rest).ok()?;
+        let (record, rest) = postcard::take_from_bytes::<stored::Record>(rest).ok()?;
+        let record = Record::load(record).ok()?;
         self.cursor = self.records.len() - rest.len();
         Some(record)
     }

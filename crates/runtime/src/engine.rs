@@ -6,6 +6,7 @@ use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use driftwood_image::Mode;
 use driftwood_protocol::ModuleHash;
 use wasmtime::{Config, InstancePre, Linker, Module};
@@ -81,6 +82,7 @@ impl Engine {
     /// Engines with the same fingerprint can load each other's artifacts.
     pub fn fingerprint(&self) -> String {
         let mut hasher = Xxh3Default::new();
+        artifact::VERSION.hash(&mut hasher);
         self.linker.engine().precompile_compatibility_hash().hash(&mut hasher);
         format!("{:016x}", hasher.digest())
     }
@@ -88,8 +90,10 @@ impl Engine {
     /// Compiles a module from [`prepare`](crate::prepare) into an artifact, which takes seconds
     /// and every core. A module that was not prepared runs too, but cannot be checkpointed.
     pub fn compile(&self, module: &[u8]) -> Result<Vec<u8>, LoadError> {
-        let baggage =
-            Baggage { module: module::module_hash(module), files: module::files_of(module)? };
+        let section = module::section_of(module)?;
+        module::decode_files(section)?;
+        let section = section.map(Bytes::copy_from_slice);
+        let baggage = Baggage { module: module::module_hash(module).0, section };
         let elf = self.linker.engine().precompile_module(module);
         Ok(artifact::pack(elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))?, &baggage))
     }
@@ -116,6 +120,7 @@ impl Engine {
     }
 
     fn link(&self, module: wasmtime::Result<Module>, baggage: Baggage) -> Result<Code, LoadError> {
+        let files = module::decode_files(baggage.section.as_deref())?;
         let linked = module.and_then(|module| {
             let mut linker = Linker::clone(&self.linker);
             preview2::add_to_linker(&mut linker, &module)?;
@@ -123,8 +128,8 @@ impl Engine {
         });
         Ok(Code {
             linked: linked.map_err(|error| LoadError::Artifact(format!("{error:#}")))?,
-            bundle: Arc::new(module::bundle(&baggage.files)?),
-            module: baggage.module,
+            bundle: Arc::new(module::bundle(&files)?),
+            module: ModuleHash(baggage.module),
             tracking: self.tracking,
         })
     }

@@ -1,5 +1,7 @@
 //! The ways in which a program, or a module, is of no further use.
 
+use driftwood_protocol::UnsupportedFormat;
+
 /// Why an incarnation cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
@@ -24,6 +26,9 @@ pub enum Fault {
     /// A chunk or checkpoint is not what was written. Another copy may be sound.
     #[error("stored state is corrupt: {0}")]
     Corrupt(String),
+    /// This part of the program is sound, but another version of Driftwood is needed to read it.
+    #[error("its {0} cannot be read here: {1}")]
+    Unsupported(&'static str, UnsupportedFormat),
     /// This machine failed the program, and the guest was not told. Another may do better.
     #[error("this machine cannot run the program: {0}")]
     Host(String),
@@ -37,7 +42,12 @@ impl Fault {
 
 impl From<driftwood_image::Corrupt> for Fault {
     fn from(corrupt: driftwood_image::Corrupt) -> Self {
-        Self::Corrupt(corrupt.to_string())
+        match corrupt {
+            driftwood_image::Corrupt::Unsupported(format) => {
+                Self::Unsupported("checkpoint", format)
+            }
+            _ => Self::Corrupt(corrupt.to_string()),
+        }
     }
 }
 
@@ -55,6 +65,9 @@ pub enum LoadError {
         /// What its author can do about that.
         remedy: String,
     },
+    /// The module is sound, but another version of Driftwood prepared it and is needed to run it.
+    #[error("the module cannot be run here: {0}")]
+    Format(#[from] UnsupportedFormat),
     /// It is a component that could not be made into one module.
     #[error(transparent)]
     Flatten(#[from] driftwood_component::FlattenError),

@@ -11,11 +11,11 @@ use driftwood_component::Parcel;
 use driftwood_continuation::{self as continuation, Continuation, Stack};
 use driftwood_image::{Image, Precopy, Snapshot, Tracker};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrace};
 
 use crate::Fault;
 use crate::engine::{Code, RESERVED_BYTES};
+use crate::format::{convert, stored};
 use crate::limits::{Exceeded, Limits, check_memory};
 use crate::machine::{Attempt, Import, Machine, State};
 use crate::module::{ENTRY, MEMORY};
@@ -73,7 +73,7 @@ pub(crate) async fn host_call<T>(
 pub(crate) struct Exited;
 
 /// What the guest is inside of.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 enum Stage {
     StartFunction,
     Entry,
@@ -81,7 +81,6 @@ enum Stage {
 }
 
 /// The guest's part of a checkpoint, apart from its memory.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Saved {
     stage: Stage,
     continuation: Continuation,
@@ -280,3 +279,6 @@ pub(crate) async fn give_up_thread() {
     })
     .await;
 }
+
+convert!(struct Saved as stored::Guest { stage, continuation });
+convert!(enum Stage as stored::Stage { StartFunction, Entry, Returned });

@@ -16,6 +16,7 @@ mod checkpoint;
 mod chunk;
 mod engine;
 mod fault;
+mod format;
 mod guest;
 mod host;
 mod limits;
@@ -29,6 +30,7 @@ mod world;
 
 pub use engine::{Code, Engine};
 pub use fault::{Fault, LoadError};
+pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, Files};
 pub use module::{attach_files, module_hash, prepare};
 pub use program::{Program, Step};

@@ -1,13 +1,14 @@
 //! From an author's Wasm to the self-contained module that programs are pinned to.
 
 use driftwood_component::Import;
-use driftwood_protocol::ModuleHash;
-use serde::{Deserialize, Serialize};
+use driftwood_protocol::envelope::Unreadable;
+use driftwood_protocol::{FormatLevel, ModuleHash};
 use sha2::{Digest, Sha256};
 use wasm_encoder::Section;
 use wasmparser::types::{EntityType, Types};
 use wasmparser::{Parser, Payload, ValidPayload, Validator, WasmFeatures};
 
+use crate::format::{self, Convert, stored};
 use crate::host::Bundle;
 use crate::{Files, LoadError, preview1, preview2};
 
@@ -17,22 +18,20 @@ pub(crate) const MEMORY: &str = "memory";
 /// Tables are not counted in a program's memory limit.
 const MAX_TABLES: u32 = 32;
 
-/// The custom section that holds a [`Cargo`].
+/// The custom section that holds a prepared module's level and its [`Files`].
 const SECTION: &str = "driftwood";
 
 /// The custom section in which an author's Wasm brings [`Files`] of its own.
 const ATTACHMENT: &str = "driftwood.files";
 
-/// Rises whenever a host call would answer differently in the same state, since old journals would
-/// then replay differently. A module keeps the version that it was prepared with.
-const INTERFACE_VERSION: u32 = 1;
-
-/// What a module carries besides code.
-#[derive(Serialize, Deserialize)]
-struct Cargo<F> {
-    interface_version: u32,
-    files: F,
-}
+/// The level that introduced the present interface between a module and its host: what the transform
+/// emits, what each call answers in a given state, and what goes into the digest. A change to any of
+/// those would make old journals replay differently, so it needs a new level, and the old behaviour
+/// for modules marked with the old one.
+///
+/// Modules are marked with this rather than with the cluster's level, so that raising the level does
+/// not change the hash of an unchanged app.
+const INTERFACE: FormatLevel = FormatLevel::V1;
 
 /// Checks that `wasm`, a module or a component, can run here, makes its stack saveable, and embeds
 /// its read-only `files`.
@@ -47,8 +46,7 @@ pub fn prepare(wasm: &[u8], files: &Files) -> Result<Vec<u8>, LoadError> {
     let wasm = &driftwood_continuation::straighten_go(wasm);
     // A guest that never blocks is saved at whichever call it makes next, so all of them count.
     let mut module = driftwood_continuation::transform(wasm, |_, _| true)?;
-    let cargo = postcard::to_stdvec(&Cargo { interface_version: INTERFACE_VERSION, files });
-    let data = cargo.expect("files are plain data").into();
+    let data = encode_files(INTERFACE, files).into();
     wasm_encoder::CustomSection { name: SECTION.into(), data }.append_to(&mut module);
     Ok(module)
 }
@@ -56,13 +54,12 @@ pub fn prepare(wasm: &[u8], files: &Files) -> Result<Vec<u8>, LoadError> {
 /// Makes `files` part of an author's Wasm, such as the library that its interpreter needs. They are
 /// then in its bundle however it is deployed, under whatever is given to [`prepare`].
 pub fn attach_files(wasm: &mut Vec<u8>, files: &Files) {
-    let data = postcard::to_stdvec(files).expect("files are plain data").into();
+    let data = encode_files(FormatLevel::V1, files).into();
     wasm_encoder::CustomSection { name: ATTACHMENT.into(), data }.append_to(wasm);
 }
 
 fn attached_files(wasm: &[u8]) -> Result<Files, LoadError> {
-    let section = last_section(wasm, ATTACHMENT)?;
-    section.map_or_else(|| Ok(Files::default()), |data| postcard::from_bytes(data).map_err(invalid))
+    decode_files(last_section(wasm, ATTACHMENT)?)
 }
 
 /// The name of a module from [`prepare`].
@@ -70,18 +67,25 @@ pub fn module_hash(module: &[u8]) -> ModuleHash {
     ModuleHash(format!("{:x}", Sha256::digest(module)))
 }
 
-/// The files embedded in a module.
-pub(crate) fn files_of(module: &[u8]) -> Result<Files, LoadError> {
+/// What [`prepare`] added to a module besides code, for [`decode_files`].
+pub(crate) fn section_of(module: &[u8]) -> Result<Option<&[u8]>, LoadError> {
     // The last is ours, whatever the author's module had.
-    let Some(section) = last_section(module, SECTION)? else { return Ok(Files::default()) };
-    match postcard::from_bytes::<Cargo<()>>(section).map_err(invalid)?.interface_version {
-        INTERFACE_VERSION => {
-            Ok(postcard::from_bytes::<Cargo<Files>>(section).map_err(invalid)?.files)
+    last_section(module, SECTION)
+}
+
+fn encode_files(level: FormatLevel, files: &Files) -> Vec<u8> {
+    format::wrap::<stored::Files>(level, &files.store())
+}
+
+/// The files in a section, provided that this build knows the level that it is marked with.
+pub(crate) fn decode_files(section: Option<&[u8]>) -> Result<Files, LoadError> {
+    match section.map(format::open::<stored::Files>) {
+        None => Ok(Files::default()),
+        Some(Ok(files)) => Files::load(files).map_err(invalid),
+        Some(Err(Unreadable::Unsupported(format))) => Err(format.into()),
+        Some(Err(Unreadable::Damaged)) => {
+            Err(invalid("the files in it are damaged; build it again"))
         }
-        version => Err(LoadError::unsupported(
-            format!("the module was prepared for version {version} of the host interface"),
-            "upgrade Driftwood on this machine",
-        )),
     }
 }
 

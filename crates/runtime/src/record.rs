@@ -3,14 +3,14 @@
 //! Reads, write counts and readiness follow from host state, so a call at which nothing new had
 //! arrived leaves no trace.
 
-use serde::{Deserialize, Serialize};
+use driftwood_protocol::{Boot, Offset};
 
-use crate::host::{Arrival, Seed};
+use crate::format::stored::Record as Stored;
+use crate::format::{Convert, Malformed};
+use crate::host::{Arrival, Key, Seed};
 
 /// One change to host state that the guest did not cause.
-///
-/// Stored as postcard, which numbers variants by their order: add only at the end.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Record<'a> {
     Network(Arrival<'a>),
     /// The guest's clock catches up with the real one.
@@ -34,7 +34,6 @@ pub(crate) enum Record<'a> {
         seed: Seed,
     },
     Stdin {
-        #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
         more: bool,
     },
@@ -42,4 +41,58 @@ pub(crate) enum Record<'a> {
     MemoryLimit {
         bytes: u64,
     },
+}
+
+/// Arrivals are stored as records in their own right, which saves a byte on every event.
+impl<'a> Convert<Stored<'a>> for Record<'a> {
+    fn store(&self) -> Stored<'a> {
+        match *self {
+            Self::Network(arrival) => match arrival {
+                Arrival::Data(Key(stream), bytes) => Stored::Data { stream, bytes },
+                Arrival::End(Key(stream), ending) => Stored::End { stream, ending: ending.store() },
+                Arrival::Ack(Key(stream), Offset(offset)) => Stored::Ack { stream, offset },
+                Arrival::Stop(Key(stream)) => Stored::Stop { stream },
+                Arrival::Reset(Key(stream), why) => Stored::Reset { stream, failure: why.store() },
+                Arrival::Connection { anchor: Boot(anchor), serial } => {
+                    Stored::Connection { anchor, serial }
+                }
+                Arrival::Route(anchor) => Stored::Route { anchor: anchor.store() },
+                Arrival::AnchorLost(Boot(anchor)) => Stored::AnchorLost { anchor },
+            },
+            Self::Elapsed { us } => Stored::Elapsed { us },
+            Self::Waiting { after_us } => Stored::Waiting { after_us },
+            Self::WallJump { ns } => Stored::WallJump { ns },
+            Self::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed } => {
+                Stored::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed }
+            }
+            Self::Stdin { bytes, more } => Stored::Stdin { bytes, more },
+            Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
+        }
+    }
+
+    fn load(stored: Stored<'a>) -> Result<Self, Malformed> {
+        let arrival = match stored {
+            Stored::Data { stream, bytes } => Arrival::Data(Key(stream), bytes),
+            Stored::End { stream, ending } => Arrival::End(Key(stream), Convert::load(ending)?),
+            Stored::Ack { stream, offset } => Arrival::Ack(Key(stream), Offset(offset)),
+            Stored::Stop { stream } => Arrival::Stop(Key(stream)),
+            Stored::Reset { stream, failure } => {
+                Arrival::Reset(Key(stream), Convert::load(failure)?)
+            }
+            Stored::Connection { anchor, serial } => {
+                Arrival::Connection { anchor: Boot(anchor), serial }
+            }
+            Stored::Route { anchor } => Arrival::Route(anchor.map(Boot)),
+            Stored::AnchorLost { anchor } => Arrival::AnchorLost(Boot(anchor)),
+            Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),
+            Stored::Waiting { after_us } => return Ok(Self::Waiting { after_us }),
+            Stored::WallJump { ns } => return Ok(Self::WallJump { ns }),
+            Stored::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed } => {
+                return Ok(Self::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
+            }
+            Stored::Stdin { bytes, more } => return Ok(Self::Stdin { bytes, more }),
+            Stored::MemoryLimit { bytes } => return Ok(Self::MemoryLimit { bytes }),
+        };
+        Ok(Self::Network(arrival))
+    }
 }

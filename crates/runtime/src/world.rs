@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::{Boot, Frame, StreamId};
+use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
 
-/// The clocks and entropy of the machine that a program is live on.
+/// The clocks, entropy and format level of the machine that a program is live on.
 pub trait World: Send + Sync {
     /// Time since some fixed moment. It never goes back.
     fn uptime(&self) -> Duration;
@@ -13,6 +13,10 @@ pub trait World: Send + Sync {
     fn wall(&self) -> Duration;
     /// Fills `out` with bytes that nobody can predict.
     fn entropy(&self, out: &mut [u8]);
+    /// The level at which to write chunks and checkpoints. It may rise at any time.
+    fn format_level(&self) -> FormatLevel {
+        FormatLevel::OLDEST
+    }
 }
 
 /// News for a live program. Repeating any of it, other than standard input, does no harm.

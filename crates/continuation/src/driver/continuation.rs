@@ -1,6 +1,5 @@
 //! Everything about an instance except its linear memory, as plain data.
 
-use serde::{Deserialize, Serialize};
 use wasmtime::{Global, Instance, Ref, Result, Store, Table, ensure, format_err};
 
 use super::numbered;
@@ -9,12 +8,15 @@ use super::value::{Catalogue, Value};
 use crate::abi::Export;
 
 /// A guest's frames, mutable globals, changed tables and dropped segments. With its linear memory,
-/// that is all of its state.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// that is all of its state. How it is stored is for the embedder to say.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Continuation {
-    frames: Vec<Frame<Value>>,
-    globals: Vec<Value>,
-    tables: Vec<Vec<Value>>,
+    /// Innermost first.
+    pub frames: Vec<Frame<Value>>,
+    /// In the order of the module's exports.
+    pub globals: Vec<Value>,
+    /// Likewise.
+    pub tables: Vec<Vec<Value>>,
 }
 
 impl Continuation {

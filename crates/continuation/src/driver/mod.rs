@@ -7,7 +7,8 @@ mod value;
 use wasmtime::{AsContextMut, Extern, Func, Instance, Memory};
 
 pub use self::continuation::{Continuation, capture, restore};
-pub use self::stack::{Stack, add_to_linker, resume, unwind};
+pub use self::stack::{Frame, Stack, add_to_linker, resume, unwind};
+pub use self::value::Value;
 use crate::abi::Export;
 
 /// The guest's start function. Instantiating a transformed module runs no guest code, so call this

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use wasmtime::{
     Caller, Global, Instance, Linker, Result, Store, Trap, Val, bail, ensure, format_err,
 };
@@ -31,13 +30,17 @@ pub struct Stack {
     slots: Option<Box<Slots>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Frame<V> {
-    shape: u32,
-    function: u32,
-    site: u32,
+/// One call in a saved stack. Its numbers mean something only to the module that it came from.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame<V> {
+    /// Stands for the function's result types.
+    pub shape: u32,
+    /// Which of the functions with that shape.
+    pub function: u32,
+    /// Which of the function's calls it is waiting for.
+    pub site: u32,
     /// The values of each kind fill that kind's slots in order.
-    values: Vec<V>,
+    pub values: Vec<V>,
 }
 
 struct Slots {

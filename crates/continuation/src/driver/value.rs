@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 
-use serde::{Deserialize, Serialize};
 use wasmtime::{AsContextMut, Instance, Result, Table, Val, bail, format_err};
 
 use crate::abi::{Export, Kind};
 
 /// A value that means the same in any instance of one module. Floats are kept as bits.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Value {
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the variants are Wasm's types")]
+pub enum Value {
     I32(i32),
     I64(i64),
     F32(u32),

@@ -115,10 +115,9 @@ impl Guest {
         memories.iter().map(|memory| memory.data(&self.store).to_vec()).collect()
     }
 
-    /// Replaces the store and the instance with fresh ones, carrying over nothing but bytes.
+    /// Replaces the store and the instance with fresh ones, carrying over nothing but plain data.
     pub fn relocate(&mut self) {
         let saved = self.capture();
-        let bytes = postcard::to_stdvec(&saved).unwrap();
         let mut fresh = Self::new(&self.module, self.store.data().schedule).unwrap();
         let memories = continuation::memories(&mut fresh.store, fresh.instance);
         for (memory, contents) in memories.iter().zip(self.memories()) {
@@ -126,8 +125,7 @@ impl Guest {
             memory.grow(&mut fresh.store, pages as u64).unwrap();
             memory.write(&mut fresh.store, 0, &contents).unwrap();
         }
-        let loaded = postcard::from_bytes(&bytes).unwrap();
-        continuation::restore(&mut fresh.store, fresh.instance, &loaded).unwrap();
+        continuation::restore(&mut fresh.store, fresh.instance, &saved).unwrap();
         assert_eq!(fresh.capture(), saved);
         fresh.store.data_mut().log = std::mem::take(&mut self.store.data_mut().log);
         fresh.store.data_mut().suspended_in = self.store.data_mut().suspended_in.take();

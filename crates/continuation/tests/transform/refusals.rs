@@ -2,6 +2,7 @@
 
 use driftwood_continuation::{self as continuation, Continuation, TransformError};
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use wasmtime::{Module, Trap};
 
@@ -83,12 +84,45 @@ fn a_damaged_module_is_refused_or_transformed_into_a_valid_one() {
     assert!((100..4900).contains(&accepted), "{accepted} were accepted");
 }
 
+/// Changes one number of a frame, or replaces, adds or removes one frame or value.
+fn damaged_state(mut saved: Continuation, random: &mut SmallRng) -> Continuation {
+    use continuation::Value::*;
+    let n = if random.random() { random.random_range(0..8u32) } else { random.random() };
+    let values = [
+        I32(n.cast_signed()),
+        I64(n.into()),
+        F32(n),
+        F64(n.into()),
+        V128([1; 16]),
+        Func(n.into()),
+        NullFunc,
+        NullExtern,
+    ];
+    let depth = random.random_range(0..saved.frames.len());
+    match random.random_range(0..8) {
+        0 => saved.frames[depth].shape = n,
+        1 => saved.frames[depth].function = n,
+        2 => saved.frames[depth].site = n,
+        3 => _ = saved.frames.remove(depth),
+        4 => saved.frames.push(saved.frames[depth].clone()),
+        _ => {
+            let frames = saved.frames.iter_mut().map(|frame| &mut frame.values);
+            let lists = frames.chain(&mut saved.tables).chain([&mut saved.globals]);
+            let list = lists.choose(random).unwrap();
+            let start = random.random_range(0..=list.len());
+            let end = list.len().min(start + random.random_range(0..2));
+            list.splice(start..end, values.into_iter().choose(random).filter(|_| random.random()));
+        }
+    }
+    saved
+}
+
 #[test]
 fn damaged_state_never_panics_the_host() {
     let module = transformed(&wat::parse_str(EVERYTHING).unwrap());
-    let bytes = postcard::to_stdvec(&suspended(&module).capture()).unwrap();
+    let (sound, mut random) = (suspended(&module).capture(), SmallRng::seed_from_u64(1));
     let (mut by_restore, mut by_resume) = (0, 0);
-    for saved in damage(&bytes).filter_map(|bytes| postcard::from_bytes(&bytes).ok()).take(3000) {
+    for saved in (0..3000).map(|_| damaged_state(sound.clone(), &mut random)) {
         let mut guest = Guest::new(&module, |_| false).unwrap();
         if continuation::restore(&mut guest.store, guest.instance, &saved).is_err() {
             by_restore += 1;

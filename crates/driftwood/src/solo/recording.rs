@@ -2,10 +2,12 @@
 //!
 //! ```text
 //! ┌───────────────────────────┬──────┬────────┬───────┬───────┬─────
-//! │ "driftwood recording 1\n" │ spec │ module │ chunk │ chunk │ ...
+//! │ "driftwood recording 2\n" │ spec │ module │ chunk │ chunk │ ...
 //! └───────────────────────────┴──────┴────────┴───────┴───────┴─────
 //!   each part:  length u32 │ CRC-32 u32 │ bytes
 //! ```
+//!
+//! That much is the same at every format level. Each part carries its own version.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -17,7 +19,8 @@ use driftwood_protocol::Spec;
 
 use crate::report::failure;
 
-const MAGIC: &[u8] = b"driftwood recording 1\n";
+const MAGIC: &[u8] = b"driftwood recording 2\n";
+const MAGIC_BEFORE_LEVELS: &[u8] = b"driftwood recording 1\n";
 
 /// Writes a recording. It is whole after every chunk, so an interrupted run can be replayed too.
 pub struct Recorder(File);
@@ -29,7 +32,7 @@ impl Recorder {
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path);
         let file = file.and_then(|mut file| file.write_all(MAGIC).map(|()| file));
         let mut recorder = Self(file.with_context(|| format!("cannot write {}", path.display()))?);
-        recorder.append(&postcard::to_stdvec(spec)?)?;
+        recorder.append(&driftwood_runtime::encode_spec(spec))?;
         recorder.append(module)?;
         Ok(recorder)
     }
@@ -54,11 +57,19 @@ impl Recording {
     /// Reads up to the first chunk.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let mut file = BufReader::new(File::open(path)?);
-        if take(&mut file, MAGIC.len() as u64)? != MAGIC {
-            let problem = "it is not a recording, or needs a newer Driftwood";
-            return Err(failure(problem, "make one with `driftwood run --record FILE`"));
+        match &take(&mut file, MAGIC.len() as u64)?[..] {
+            MAGIC => {}
+            MAGIC_BEFORE_LEVELS => {
+                let problem = "it was recorded by Driftwood 0.2 or earlier";
+                return Err(failure(problem, "replay it with the version that made it"));
+            }
+            _ => {
+                let problem = "it is not a recording";
+                return Err(failure(problem, "make one with `driftwood run --record FILE`"));
+            }
         }
-        let spec = postcard::from_bytes(&part(&mut file).context("its header is unusable")?)?;
+        let spec = part(&mut file).context("its header is unusable")?;
+        let spec = driftwood_runtime::decode_spec(&spec)?;
         let module = part(&mut file).context("its module is unusable")?;
         Ok(Self { spec, module, file })
     }

@@ -47,7 +47,7 @@ impl Setback {
     pub fn new(fault: &Fault, place: impl std::fmt::Display) -> Self {
         match fault {
             Fault::Trap { .. } => Self::Trap(fault.to_string()),
-            Fault::Host(_) => Self::Host(fault.to_string()),
+            Fault::Host(_) | Fault::Unsupported(..) => Self::Host(fault.to_string()),
             Fault::Diverged { .. } => Self::Unfaithful(format!("{place}: {fault}")),
             Fault::Corrupt(_) => Self::Corrupt(format!("{place}: {fault}")),
         }

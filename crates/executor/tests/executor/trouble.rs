@@ -7,7 +7,7 @@ use bytes::Bytes;
 use driftwood_protocol::control::{Order, Report, Status};
 use driftwood_protocol::{Epoch, Layer, Position, Span};
 use tokio::time::{sleep, timeout};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::rig::{MINUTE, PROGRAM, Rig};
 
@@ -169,8 +169,9 @@ fn with_last_block_unreadable(layer: &[u8]) -> Bytes {
     let checksum = find_last(&layer, &xxh3_64(&layer[block.clone()]).to_le_bytes());
     let index = block.end..trailer;
     layer[block.start] ^= 1;
-    for (at, covered) in [(checksum, block), (trailer + 4, index)] {
-        let sum = xxh3_64(&layer[covered]);
+    let level = u64::from(layer[4] - 1);
+    for (at, covered, seed) in [(checksum, block, 0), (trailer + 4, index, level)] {
+        let sum = xxh3_64_with_seed(&layer[covered], seed);
         layer[at..at + 8].copy_from_slice(&sum.to_le_bytes());
     }
     layer.into()

@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use driftwood_image::{Corrupt, Image, Mode, PAGE_BYTES, merge};
+use driftwood_protocol::FormatLevel;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::memory::Memory;
 use crate::{MODES, module_data, stamp};
@@ -40,7 +41,9 @@ fn any_flipped_bit_and_any_missing_or_extra_byte_is_reported() {
     for (index, sound) in CHAIN.iter().enumerate() {
         let assert_refused = |damaged: Vec<u8>| {
             let layers = with_layer(index, damaged);
-            assert!(merge(&layers).is_err() && Image::open(layers).is_err());
+            for refusal in [merge(&layers).err(), Image::open(layers).err()] {
+                assert!(!matches!(refusal, None | Some(Corrupt::Unsupported(_))), "{refusal:?}");
+            }
         };
         for at in 0..sound.len() {
             let (before, after) = sound.split_at(at);
@@ -74,14 +77,33 @@ fn a_memory_of_the_wrong_size_is_refused() {
 
 /// Stored checkpoints outlive upgrades, so these bytes must stay readable.
 #[test]
-fn layers_written_by_version_1_still_load() {
-    let layers: [&[u8]; 2] = [include_bytes!("v1-base.layer"), include_bytes!("v1-delta.layer")];
+fn layers_written_at_level_1_still_load() {
+    let layers = [("base", CHAIN[0].clone()), ("delta", merge(&CHAIN[1..]).unwrap())];
+    let layers = layers.map(|(name, fresh)| {
+        let path = format!("{}/tests/fixtures/level-1-{name}.layer", env!("CARGO_MANIFEST_DIR"));
+        if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
+            std::fs::write(&path, fresh).unwrap();
+        }
+        Bytes::from(std::fs::read(path).unwrap())
+    });
     let load = |layers: Vec<Bytes>| {
         let image = Image::open(layers).unwrap();
         let memory = Memory::restore(&module_data(DATA_PAGES), &image, Mode::Fastest).unwrap();
         (image.state().to_vec(), memory.to_vec())
     };
-    assert!(load(layers.map(Bytes::from_static).into()) == load(CHAIN.clone()));
+    assert!(load(layers.into()) == load(CHAIN.clone()));
+}
+
+#[test]
+fn a_layer_from_a_newer_or_an_older_build_is_not_called_damaged() {
+    let next = FormatLevel(FormatLevel::NEWEST.0 + 1);
+    let mut memory = Memory::start(&module_data(DATA_PAGES), Mode::Portable);
+    let newer = memory.capture(b"state").at_level(next).encode();
+    let older = Bytes::from_static(include_bytes!("../fixtures/driftwood-0.2.layer"));
+    for (layer, level) in [(newer, next), (older, FormatLevel(0))] {
+        let expected = Corrupt::Unsupported(level.check().unwrap_err());
+        assert_eq!(Image::open(vec![layer]).err(), Some(expected));
+    }
 }
 
 /// Changes a layer's index and puts its checksum right, as only an attacker or a bug could.
@@ -92,7 +114,13 @@ fn forge(layer: &[u8], edits: &[(Index, u8)], cut: usize) -> Vec<u8> {
     let mut index = index[..index.len().saturating_sub(cut).max(1)].to_vec();
     edits.iter().for_each(|(at, byte)| *at.get_mut(&mut index) = *byte);
     let length = u32::try_from(index.len()).unwrap();
-    [blocks, &index, &length.to_le_bytes(), &xxh3_64(&index).to_le_bytes()].concat()
+    let checksum = xxh3_64_with_seed(&index, FormatLevel::V1.0.into());
+    [blocks, &index, &length.to_le_bytes(), &checksum.to_le_bytes()].concat()
+}
+
+#[test]
+fn a_forgery_gets_past_the_checksum() {
+    assert_eq!(forge(&CHAIN[0], &[], 0), CHAIN[0]);
 }
 
 proptest! {

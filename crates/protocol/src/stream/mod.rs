@@ -19,8 +19,8 @@ mod sender;
 use std::fmt;
 
 use bytes::Bytes;
-pub use receiver::Receiver;
-pub use sender::Sender;
+pub use receiver::{Receiver, ReceiverState};
+pub use sender::{Sender, SenderState};
 use serde::{Deserialize, Serialize};
 
 use crate::{Boot, EgressRule, Offset};
@@ -150,7 +150,7 @@ pub struct Progress {
 
 /// A running checksum that does not depend on how bytes were cut into frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest(u32);
+pub struct Digest(pub u32);
 
 impl Digest {
     #[must_use]

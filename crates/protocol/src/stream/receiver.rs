@@ -1,7 +1,6 @@
 //! The receiving half of one direction of a stream.
 
-use bytes::BytesMut;
-use serde::{Deserialize, Serialize};
+use bytes::{Bytes, BytesMut};
 
 use super::{ACK_BYTES, Ending, Frame, Progress, Violation, WINDOW_BYTES, discard};
 use crate::Offset;
@@ -10,14 +9,13 @@ use crate::sabotage::Safeguard;
 /// Drops what it has seen before, holds the rest until it is consumed, and acknowledges that.
 ///
 /// What it said on the current link is not part of its saved state.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Receiver {
     received: Progress,
     /// The bytes just before `received`, or before the ending.
     unread: BytesMut,
     ending: Option<Ending>,
     stopped: bool,
-    #[serde(skip)]
     said: Said,
 }
 
@@ -29,7 +27,27 @@ struct Said {
     is_in_doubt: bool,
 }
 
+/// What must be kept of a [`Receiver`] for it to go on in another process.
+#[allow(missing_docs, reason = "the fields are the receiver's")]
+pub struct ReceiverState {
+    pub received: Progress,
+    pub unread: Bytes,
+    pub ending: Option<Ending>,
+    pub stopped: bool,
+}
+
 impl Receiver {
+    /// A copy of its state.
+    pub fn state(&self) -> ReceiverState {
+        let Self { received, ref unread, ending, stopped, said: _ } = *self;
+        ReceiverState { received, unread: Bytes::copy_from_slice(unread), ending, stopped }
+    }
+
+    /// The receiver in that state.
+    pub fn restore(ReceiverState { received, unread, ending, stopped }: ReceiverState) -> Self {
+        Self { received, unread: unread.into(), ending, stopped, said: Said::default() }
+    }
+
     /// What the sender must [rewind](super::Sender::rewind) to.
     pub fn progress(&self) -> Progress {
         self.received

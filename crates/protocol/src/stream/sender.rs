@@ -1,7 +1,6 @@
 //! The sending half of one direction of a stream.
 
 use bytes::{Bytes, BytesMut};
-use serde::{Deserialize, Serialize};
 
 use super::{Ending, FRAME_BYTES, Frame, Progress, Violation, WINDOW_BYTES, discard};
 use crate::Offset;
@@ -11,7 +10,7 @@ use crate::sabotage::Safeguard;
 ///
 /// What was sent on the current link is not part of its saved state: a restored sender starts from
 /// the last acknowledgement until it is [rewound](Self::rewind).
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Sender {
     acknowledged: Progress,
     /// The bytes from `acknowledged` on.
@@ -19,11 +18,34 @@ pub struct Sender {
     /// The ending, and its offset.
     end: Option<(Offset, Ending)>,
     stopped: bool,
-    #[serde(skip)]
     sent: Offset,
 }
 
+/// What must be kept of a [`Sender`] for it to go on in another process.
+#[allow(missing_docs, reason = "the fields are the sender's")]
+pub struct SenderState {
+    pub acknowledged: Progress,
+    pub kept: Bytes,
+    pub end: Option<(Offset, Ending)>,
+    pub stopped: bool,
+}
+
 impl Sender {
+    /// A copy of its state.
+    pub fn state(&self) -> SenderState {
+        let Self { acknowledged, ref kept, end, stopped, sent: _ } = *self;
+        SenderState { acknowledged, kept: Bytes::copy_from_slice(kept), end, stopped }
+    }
+
+    /// The sender in that state, unless its ending is not where its bytes end.
+    pub fn restore(SenderState { acknowledged, kept, end, stopped }: SenderState) -> Option<Self> {
+        let after_kept = acknowledged.offset.after(kept.len());
+        let fits = end.is_none_or(|(end, _)| {
+            stopped || end == after_kept || kept.is_empty() && end.after(1) == after_kept
+        });
+        fits.then(|| Self { acknowledged, kept: kept.into(), end, stopped, sent: Offset(0) })
+    }
+
     /// Adds bytes. The caller bounds them by watching [`Self::kept_bytes`].
     pub fn write(&mut self, bytes: &[u8]) {
         if self.is_open() {

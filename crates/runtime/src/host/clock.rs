@@ -4,7 +4,7 @@
 //! readings are equal. A reading takes longer than that, so this clock never overtakes the real
 //! one, and a deadline it has reached has really passed.
 
-use serde::{Deserialize, Serialize};
+use crate::format::{convert, stored};
 
 /// Nanoseconds on the guest's monotonic clock.
 pub(crate) type Instant = u64;
@@ -12,7 +12,7 @@ pub(crate) type Instant = u64;
 /// Go's runtime refuses to start if the monotonic clock reads zero.
 const ORIGIN: Instant = 1_000_000_000;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Clock {
     now: Instant,
     /// Wall time minus monotonic time, modulo 2⁶⁴.
@@ -90,3 +90,5 @@ impl Clock {
 fn distance(from: u64, to: u64) -> u64 {
     to.wrapping_sub(from).cast_signed().max(0).cast_unsigned()
 }
+
+convert!(struct Clock as stored::Clock { now, wall_offset_ns, uptime_offset_ns });

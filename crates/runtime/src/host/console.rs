@@ -2,13 +2,14 @@
 
 use bytes::{Buf, BytesMut};
 use driftwood_protocol::Offset;
-use serde::{Deserialize, Serialize};
+
+use crate::format::{convert, stored};
 
 /// How much of its latest output a program keeps.
 const RING_BYTES: usize = 256 << 10;
 
 /// One of the two standard output streams.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
     /// Standard output.
     Stdout,
@@ -16,7 +17,7 @@ pub enum Channel {
     Stderr,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Console {
     /// Both channels, interleaved as they were written.
     ring: BytesMut,
@@ -24,7 +25,6 @@ pub(crate) struct Console {
     pub(super) stdin: BytesMut,
     /// Whether more input may come. In a cluster none ever does.
     pub(super) stdin_open: bool,
-    #[serde(skip)]
     tap: Option<Tap>,
 }
 
@@ -82,6 +82,9 @@ impl Console {
         self.tap.as_mut().map(|tap| std::mem::take(tap).writes).unwrap_or_default()
     }
 }
+
+convert!(struct Console as stored::Console { ring, ring_start, stdin, stdin_open } without { tap });
+convert!(enum Channel as stored::Channel { Stdout, Stderr });
 
 #[cfg(test)]
 mod tests {

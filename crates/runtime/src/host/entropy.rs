@@ -4,16 +4,16 @@
 
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
-use serde::{Deserialize, Serialize};
 
 use super::Error;
+use crate::format::{convert, stored};
 
 /// A draw can be neither interrupted nor cut short.
 pub(crate) const MAX_DRAW_BYTES: usize = 16 << 20;
 
 pub(crate) type Seed = [u8; 32];
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Entropy {
     seed: Seed,
     draws: u64,
@@ -35,3 +35,5 @@ impl Entropy {
         self.seed = seed;
     }
 }
+
+convert!(struct Entropy as stored::Entropy { seed, draws });

@@ -1,12 +1,12 @@
 //! How far the guest's memory may grow.
 
-use serde::{Deserialize, Serialize};
+use crate::format::{convert, stored};
 
 /// The limit, as the journal last gave it.
 ///
 /// A record says between which two host calls it was admitted, but not where in between. The guest
 /// may have used the old limit by then, so a lower one holds only from the next call on.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct MemoryLimit {
     pub bytes: u64,
     /// The highest that it has been since the last host call.
@@ -22,3 +22,5 @@ impl MemoryLimit {
         self.in_force_bytes = self.bytes;
     }
 }
+
+convert!(struct MemoryLimit as stored::MemoryLimit { bytes, in_force_bytes });

@@ -18,7 +18,6 @@ use std::sync::Arc;
 use bytes::Buf;
 use driftwood_protocol::Spec;
 use driftwood_protocol::stream::{Ending, Failure};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::clock::Clock;
@@ -33,18 +32,17 @@ pub use self::fs::Files;
 pub(crate) use self::fs::{Bundle, Inode, Kind, Open};
 use self::memory_limit::MemoryLimit;
 use self::net::Net;
-pub(crate) use self::net::{Arrival, Misfit, SocketId};
+pub(crate) use self::net::{Arrival, Key, Misfit, SocketId};
 pub use self::wait::Demands;
 use self::wait::Wait;
 pub(crate) use self::wait::{Interest, Timer};
+use crate::format::{convert, stored};
 use crate::record::Record;
 
 /// A host call cannot be interrupted, so a longer write is cut short.
 const MAX_WRITE_BYTES: usize = 1 << 20;
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Host {
-    #[serde(skip)]
     spec: Spec,
     pub clock: Clock,
     pub entropy: Entropy,
@@ -225,3 +223,7 @@ impl Host {
         if self.poll(interest) { Ok(()) } else { Err(Error::WouldBlock) }
     }
 }
+
+convert!(struct Host as stored::Host {
+    clock, entropy, console, fs, net, wait, memory_limit, exit_code, digest,
+} without { spec });

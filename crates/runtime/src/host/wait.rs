@@ -4,9 +4,8 @@
 //! notes here what it found missing, which tells when another is worth making without running, or
 //! even having in memory, the guest. How often a call was attempted is never visible.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Error, Host, Instant, SocketId};
+use crate::format::{convert, stored};
 
 /// Something that is, or one day becomes, possible without blocking. Failing counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,20 +25,15 @@ pub(crate) enum Timer {
     After(u64),
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Wait {
     /// When the present call first blocked, if it has a timeout to count from there.
     pub(super) since: Option<Instant>,
     /// Whether the fields below describe an attempt that blocked.
-    #[serde(skip)]
     pub(super) blocked: bool,
-    #[serde(skip)]
     interests: Vec<Interest>,
-    #[serde(skip)]
     deadline: Option<Instant>,
-    #[serde(skip)]
     timeout_ns: Option<u64>,
-    #[serde(skip)]
     pub demands: Demands,
 }
 
@@ -126,3 +120,7 @@ impl Host {
         }
     }
 }
+
+convert!(struct Wait as stored::Wait { since } without {
+    blocked, interests, deadline, timeout_ns, demands
+});

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::Boot;
+use driftwood_protocol::{Boot, FormatLevel};
 
 use super::{Live, Machine, Mode, SLICE_BYTES, State, nanos};
 use crate::chunk::{Summary, Writer};
@@ -20,6 +20,14 @@ const WALL_JUMP_NS: u64 = 1_000_000;
 impl Machine {
     pub fn is_live(&self) -> bool {
         matches!(self.mode, Mode::Live(_))
+    }
+
+    /// The level to write a checkpoint at. Before it is live it has no cluster to ask.
+    pub fn format_level(&self) -> FormatLevel {
+        match &self.mode {
+            Mode::Live(live) => live.world.format_level(),
+            Mode::Replay { .. } => FormatLevel::OLDEST,
+        }
     }
 
     pub fn go_live(&mut self, world: Arc<dyn World>, stopped_at: Option<Duration>) {
@@ -139,6 +147,7 @@ impl Machine {
         (live.writer.len() > 0 || spoke || printed || exited).then(|| {
             let summary =
                 Summary { calls: *calls, ticks: std::mem::take(most_ticks), digest: host.digest() };
+            live.writer.follow(live.world.format_level());
             live.writer.finish(seam, summary)
         })
     }

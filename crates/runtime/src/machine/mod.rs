@@ -14,10 +14,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use driftwood_protocol::{JournalMode, Offset, Spec};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chunk::{Reader, Seam, Writer};
+use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, Misfit};
 use crate::record::Record;
 use crate::{Input, World, preview1, preview2};
@@ -26,12 +26,10 @@ use crate::{Input, World, preview1, preview2};
 const SLICE_BYTES: usize = 512 << 10;
 
 /// All that a checkpoint holds besides the guest itself.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct State {
     pub host: Host,
     pub preview1: preview1::Descriptors,
-    /// Only a component has these, and its checkpoints hold them after all the rest.
-    #[serde(skip)]
+    /// Only a component has these.
     pub preview2: Option<Box<preview2::Resources>>,
     calls: u64,
     seam: Seam,
@@ -143,6 +141,7 @@ impl Machine {
     fn admit(&mut self, record: Record<'_>) -> Result<(), Misfit> {
         let Mode::Live(live) = &mut self.mode else { unreachable!("replay admits nothing new") };
         self.state.host.apply(record)?;
+        live.writer.follow(live.world.format_level());
         live.writer.push(self.state.seam, self.state.calls, record);
         live.unsynced |= self.strict;
         Ok(())
@@ -211,4 +210,14 @@ impl Machine {
 
 fn nanos(duration: Duration) -> u64 {
     u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
+}
+
+convert!(struct State as stored::State {
+    host, preview1, preview2, calls, seam, ticks, most_ticks,
+} then State::checked);
+
+impl State {
+    fn checked(self) -> Result<Self, Malformed> {
+        require(self.seam.calls <= self.calls, "its last chunk lies ahead of it").map(|()| self)
+    }
 }

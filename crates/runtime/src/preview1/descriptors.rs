@@ -1,26 +1,24 @@
 //! The table of open descriptors.
 
-use serde::{Deserialize, Serialize};
-
 use super::errno::Errno;
+use crate::format::{convert, stored};
 use crate::host::{Channel, Inode, SocketId};
 
 const MAX_DESCRIPTORS: usize = 1024;
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Descriptors(Vec<Option<Descriptor>>);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Descriptor {
     pub object: Object,
     pub flags: Flags,
 }
 
 /// WASI's `fdflags`.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Flags(pub u32);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) enum Object {
     Stdin,
     Console(Channel),
@@ -32,7 +30,7 @@ pub(super) enum Object {
 }
 
 /// An open file or directory.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct File {
     pub inode: Inode,
     pub position: u64,
@@ -119,3 +117,11 @@ impl Descriptors {
         self.0.get_mut(fd as usize).and_then(Option::take).ok_or(Errno::BadDescriptor)
     }
 }
+
+convert!(struct Descriptors(Vec<Option<stored::Descriptor>>));
+convert!(struct Descriptor as stored::Descriptor { object, flags });
+convert!(struct Flags(u32));
+convert!(enum Object as stored::Object {
+    Stdin, Console(channel), Root, File(file), Listener, Socket(socket),
+});
+convert!(struct File as stored::File { inode, position, read, write });

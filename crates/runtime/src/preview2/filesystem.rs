@@ -1,12 +1,12 @@
 //! `wasi:filesystem`.
 
 use driftwood_component::Value;
-use serde::{Deserialize, Serialize};
 
 use super::clocks::{datetime, nanoseconds};
 use super::handles::Handle;
 use super::streams::{Failure, Input, Output, PIECE_BYTES, at_most};
 use super::{Call, Outcome, Stop, functions};
+use crate::format::{convert, stored};
 use crate::host::{Error, Inode, Kind, Open};
 
 const FOLLOW_SYMLINKS: u8 = 1;
@@ -18,13 +18,12 @@ const MUTATE_DIRECTORY: u8 = 32;
 /// The cookie of `..`, which like `.` is not listed.
 const AFTER_DOTS: u64 = 2;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Descriptor {
     pub inode: Inode,
     flags: u8,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
     directory: Inode,
     cookie: u64,
@@ -213,3 +212,6 @@ pub(super) fn spell(error: Error) -> &'static str {
         Error::Forbidden => "not-permitted",
     }
 }
+
+convert!(struct Descriptor as stored::OpenNode { inode, flags });
+convert!(struct Listing as stored::Listing { directory, cookie });

@@ -1,7 +1,6 @@
 //! The guest's handles: one table for every type, which is all that WASI asks of their numbers.
 
 use driftwood_component::Violation;
-use serde::{Deserialize, Serialize};
 
 use super::filesystem::{Descriptor, Listing};
 use super::http::{Body, Fields, Future, Request, Response, Upload};
@@ -11,6 +10,7 @@ use super::poll::Pollable;
 use super::sockets::Tcp;
 use super::streams::{Failure, Input, Output};
 use super::{Call, Outcome, functions};
+use crate::format::{Convert, Malformed, convert, require, stored};
 
 /// Bounds all resources together. JavaScript engines drop theirs late or never, so a count of
 /// handles that suited a heavy one would soon be used up.
@@ -22,7 +22,7 @@ const EXHAUSTED: Violation = Violation("the program holds 64 MiB of resources; d
 /// Never zero.
 pub(super) type Handle = u32;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Handles {
     slots: Vec<Option<Resource>>,
     free: Vec<Handle>,
@@ -30,7 +30,6 @@ pub(super) struct Handles {
 }
 
 /// A resource that has nothing to it, such as the network.
-#[derive(Serialize, Deserialize)]
 pub(super) struct Token;
 
 /// One of the types of [`Resource`].
@@ -42,8 +41,6 @@ pub(super) trait Kind: Into<Resource> {
 
 macro_rules! resources {
     ($($name:ident($type:ty),)*) => {
-        /// Checkpoints name these by position, so new ones go at the end.
-        #[derive(Serialize, Deserialize)]
         pub(super) enum Resource {
             $($name($type),)*
         }
@@ -196,5 +193,36 @@ impl Call<'_> {
             self.exchanges.remove(exchange, self.host);
         }
         Ok(())
+    }
+}
+
+convert!(struct Handles as stored::Handles {
+    slots, free,
+} without { heap_bytes } then Self::recounted);
+convert!(enum Resource as stored::Resource {
+    Token(it), Failure(it), Pollable(it), Input(it), Output(it), Descriptor(it), Listing(it),
+    Lookup(it), Tcp(it), Fields(it), Request(it), Upload(it), Future(it), Response(it), Body(it),
+    Connection(it),
+});
+
+impl Convert<()> for Token {
+    fn store(&self) {}
+
+    fn load((): ()) -> Result<Self, Malformed> {
+        Ok(Self)
+    }
+}
+
+impl Handles {
+    fn recounted(mut self) -> Result<Self, Malformed> {
+        let mut free = self.free.clone();
+        free.sort_unstable();
+        let empty = (1u32..).zip(&self.slots).filter(|(_, slot)| slot.is_none());
+        require(
+            empty.map(|(handle, _)| handle).eq(free),
+            "a handle is both open and free, or neither",
+        )?;
+        self.heap_bytes = self.slots.iter().flatten().map(Resource::heap_bytes).sum();
+        Ok(self)
     }
 }

@@ -5,21 +5,21 @@
 //! interface is defined in `sdk/js/wit/world.wit`.
 
 use driftwood_component::{Value, Violation};
-use serde::{Deserialize, Serialize};
 
 use super::handles::Handle;
 use super::poll::Pollable;
 use super::streams::PIECE_BYTES;
 use super::{Call, Outcome, Stop, functions};
+use crate::format::{convert, stored};
 use crate::host::{Error, SocketId};
 
 pub(super) const INTERFACE: &str = "driftwood:host/ingress@0.1.0";
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Connection(pub SocketId);
 
 /// What a timer can be made to wait for in place of its deadline.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) enum Event {
     Acceptable,
     Readable(Handle),
@@ -77,3 +77,6 @@ impl Call<'_> {
         self.handles.insert(self.tie.take().map_or(Pollable::At(deadline), Pollable::On))
     }
 }
+
+convert!(struct Connection(u64));
+convert!(enum Event as stored::Event { Acceptable, Readable(handle), Writable(handle) });

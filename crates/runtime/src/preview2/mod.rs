@@ -18,15 +18,15 @@ mod sockets;
 mod streams;
 
 use driftwood_component::{Value, Violation};
-use serde::{Deserialize, Serialize};
 
 use self::handles::Handles;
 use self::http::Exchanges;
 pub(crate) use self::link::{Misuse, add_to_linker, is_served};
+use crate::format::{convert, stored};
 use crate::host::{Error, Host};
 
 /// What the guest's handles stand for.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Resources {
     handles: Handles,
     exchanges: Exchanges,
@@ -106,3 +106,5 @@ macro_rules! functions {
     (@type $type:ty) => { $type };
 }
 use functions;
+
+convert!(struct Resources as stored::Resources { handles, exchanges, tie });

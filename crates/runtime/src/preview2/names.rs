@@ -8,15 +8,14 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use driftwood_component::Value;
 use driftwood_protocol::EgressRule;
-use serde::{Deserialize, Serialize};
 
 use super::handles::Token;
 use super::{Stop, functions};
+use crate::format::{convert, stored};
 
 const FIRST_STAND_IN: u32 = Ipv4Addr::new(240, 0, 0, 1).to_bits();
 
 /// The address that has yet to be read.
-#[derive(Serialize, Deserialize)]
 pub(super) struct Lookup(Option<IpAddr>);
 
 functions! { call;
@@ -55,3 +54,5 @@ pub(super) fn authority_of(rules: &[EgressRule], address: SocketAddr) -> Option<
     let mut on_port = rules.iter().filter(|rule| rule.to.port == address.port());
     on_port.find(|rule| resolve(rules, &rule.to.host) == Some(ip)).map(|rule| rule.to.authority())
 }
+
+convert!(struct Lookup(Option<stored::IpAddress>));

@@ -1,16 +1,16 @@
 //! `wasi:io/poll`.
 
 use driftwood_component::{Value, Violation};
-use serde::{Deserialize, Serialize};
 
 use super::handles::{Handle, Kind, Resource};
 use super::http::Future;
 use super::ingress::{Connection, Event};
 use super::streams::{Input, Output};
 use super::{Call, Outcome, Stop, functions};
+use crate::format::{convert, stored};
 use crate::host::{Instant, Interest, Timer};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) enum Pollable {
     At(Instant),
     /// Whatever that resource waits for by the time it is polled.
@@ -76,3 +76,5 @@ impl Call<'_> {
         self.host.poll(interest)
     }
 }
+
+convert!(enum Pollable as stored::Pollable { At(instant), Of(handle), On(event) });

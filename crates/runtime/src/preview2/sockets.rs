@@ -6,17 +6,17 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use driftwood_component::Value;
-use serde::{Deserialize, Serialize};
 
 use super::handles::{Handle, Token};
 use super::streams::{Input, Output};
 use super::{Call, Outcome, Stop, functions, names};
+use crate::format::{convert, stored};
 use crate::host::{Error, SocketId};
 
 /// Stands in for whichever port a kernel would have chosen.
 const EPHEMERAL_PORT: u16 = 49152;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(super) struct Tcp {
     stage: Stage,
     local: SocketAddr,
@@ -25,7 +25,7 @@ pub(super) struct Tcp {
     settings: [u64; 7],
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Fresh,
     Binding,
@@ -246,3 +246,8 @@ pub(super) fn spell(error: Error) -> &'static str {
         _ => "unknown",
     }
 }
+
+convert!(struct Tcp as stored::Tcp { stage, local, remote, settings });
+convert!(enum Stage as stored::TcpStage {
+    Fresh, Binding, Bound, StartingToListen, Listening, Connecting(socket), Connected(socket),
+});

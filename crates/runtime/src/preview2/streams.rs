@@ -3,7 +3,6 @@
 //! Whatever is written belongs to the host at once, so flushing has nothing to wait for.
 
 use driftwood_component::{Value, Violation};
-use serde::{Deserialize, Serialize};
 
 use super::handles::Handle;
 use super::http::ExchangeId;
@@ -13,7 +12,7 @@ use crate::host::{Channel, Error, Inode, Interest, SocketId};
 /// The most that one read gives, and that one write may hold.
 pub(super) const PIECE_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) enum Input {
     Stdin,
     Socket(SocketId),
@@ -26,7 +25,7 @@ pub(super) enum Input {
     Closed,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) enum Output {
     Stdout,
     Stderr,
@@ -42,7 +41,7 @@ pub(super) enum Output {
 }
 
 /// Why a stream failed.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Failure(pub Error);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +51,8 @@ enum Mode {
 }
 
 use Mode::{Blocking, Immediate};
+
+use crate::format::{convert, stored};
 
 functions! { call;
     "error#[method]error.to-debug-string"(this) => {
@@ -194,3 +195,11 @@ pub(super) fn at_most(len: u64, most: usize) -> usize {
 fn zeroes(len: u64) -> Vec<u8> {
     vec![0; at_most(len, PIECE_BYTES + 1)]
 }
+
+convert!(struct Failure(stored::Error));
+convert!(enum Input as stored::Input {
+    Stdin, Socket(socket), File { inode, position }, Body(exchange), Closed,
+});
+convert!(enum Output as stored::Output {
+    Stdout, Stderr, Socket(socket), File { inode, position }, Upload(exchange), Closed,
+});

@@ -97,8 +97,9 @@ impl Program {
             }
         }
         let machine = self.machine.lock();
-        let snapshot =
-            guest.capture(|saved| checkpoint::encode(&self.owner, saved, &machine.state))?;
+        let level = machine.format_level();
+        let encode = |saved: &_| checkpoint::encode(level, &self.owner, saved, &machine.state);
+        let snapshot = guest.capture(encode)?.at_level(level);
         self.saved = true;
         Ok(Some(snapshot))
     }

@@ -7,7 +7,7 @@ use std::{env, fs};
 
 use bytes::Bytes;
 use driftwood_image::Image;
-use driftwood_runtime::{Channel, Files, Program, Step, World, prepare};
+use driftwood_runtime::{Files, Program, Step, World, prepare};
 use serde::{Deserialize, Serialize};
 
 use crate::guests::{self, ENGINE};
@@ -22,7 +22,7 @@ struct Baton {
     layers: Vec<Bytes>,
     chunks: Vec<Vec<u8>>,
     stopped_at: Option<Duration>,
-    output: Vec<(Channel, Vec<u8>)>,
+    output: Vec<u8>,
     /// The exit code and the hash of the memory.
     end: Option<(i32, u128)>,
 }
@@ -50,7 +50,7 @@ fn hop(dir: &Path) {
     loop {
         let step = program.run().unwrap();
         baton.chunks.extend(program.take_chunk());
-        baton.output.extend(program.take_console());
+        baton.output.extend(program.take_console().into_iter().flat_map(|(_, bytes)| bytes));
         match step {
             Step::Blocked { until } if program.calls() == calls => {
                 sky.pass(until.unwrap().saturating_sub(sky.uptime()))
@@ -93,8 +93,7 @@ fn check(name: &str, build: impl FnOnce() -> Vec<u8>) {
         ENGINE.load_file(&guests::artifact(&format!("{name}-untransformed"), &wasm)).unwrap();
     let mut replica = Program::new(&untransformed, &spec()).unwrap();
     baton.chunks.iter().for_each(|chunk| replica.replay(chunk).unwrap());
-    let output =
-        String::from_utf8(baton.output.into_iter().flat_map(|(_, bytes)| bytes).collect()).unwrap();
+    let output = String::from_utf8(baton.output).unwrap();
     assert_eq!(ending, (42, replica.memory_hash().unwrap()), "{output}");
     assert_eq!(replica.exit_code(), Some(42));
     assert_eq!(output.as_bytes(), replica.console(Default::default()).1);

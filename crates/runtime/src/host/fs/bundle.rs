@@ -5,12 +5,12 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::node::{Content, Inode, Node};
+use crate::format::{convert, stored};
 
 /// Files to embed in a module, by their path from the guest's root, such as `lib/data.json`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Files(BTreeMap<String, Bytes>);
 
 impl From<BTreeMap<String, Bytes>> for Files {
@@ -112,3 +112,5 @@ impl Bundle {
         self.nodes.get(&inode)
     }
 }
+
+convert!(struct Files(stored::Files));

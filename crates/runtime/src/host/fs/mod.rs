@@ -9,14 +9,13 @@ mod tree;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 pub(crate) use self::bundle::Bundle;
 pub use self::bundle::Files;
 use self::node::{Content, Directory, Node};
 pub(crate) use self::node::{Inode, Kind, Metadata};
 pub(crate) use self::tree::Open;
 use super::Error;
+use crate::format::{Malformed, convert, require, stored};
 
 /// Every checkpoint carries all of `/tmp`.
 const TMP_BYTES: usize = 32 << 20;
@@ -24,9 +23,7 @@ const TMP_BYTES: usize = 32 << 20;
 /// What a name costs, so that empty files and links cannot be made without end.
 const ENTRY_BYTES: usize = 1024;
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct FileSystem {
-    #[serde(skip)]
     bundle: Arc<Bundle>,
     /// A node can be changed if and only if it is here.
     tmp: BTreeMap<Inode, Node>,
@@ -197,5 +194,36 @@ impl FileSystem {
             Node { content: Content::Directory(directory), .. } => Ok(directory),
             _ => Err(Error::NotDirectory),
         }
+    }
+}
+
+convert!(struct FileSystem as stored::FileSystem {
+    tmp, next_inode,
+} without { bundle, used_bytes } then Self::recounted);
+
+impl FileSystem {
+    /// Checks that `/tmp` is a tree whose link counts are right, and works out what it uses.
+    fn recounted(mut self) -> Result<Self, Malformed> {
+        let mut links = BTreeMap::<_, u64>::new();
+        let mut names = vec![(Inode::ROOT, Inode::TMP)];
+        while let Some((parent, inode)) = names.pop() {
+            let node = self.tmp.get(&inode).ok_or(Malformed("a name in /tmp leads nowhere"))?;
+            let found = links.entry(inode).or_default();
+            *found += 1;
+            if let Content::Directory(directory) = &node.content {
+                require(*found == 1 && directory.parent == parent, "/tmp is not a tree")?;
+                names.extend(directory.entries.values().map(|entry| (inode, entry.inode)));
+                self.used_bytes += directory.entries.len() * ENTRY_BYTES;
+            }
+        }
+        for (inode, node) in &self.tmp {
+            let found = links.get(inode).copied().unwrap_or_default();
+            require(node.links == found, "a link count in /tmp is wrong")?;
+            let was_issued =
+                *inode == Inode::TMP || (Inode::NULL < *inode && *inode < self.next_inode);
+            require(was_issued, "/tmp has an inode that was never issued")?;
+            self.used_bytes += node.size();
+        }
+        require(self.used_bytes <= TMP_BYTES, "/tmp is over its quota").map(|()| self)
     }
 }

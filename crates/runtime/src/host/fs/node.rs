@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::BytesMut;
-use serde::{Deserialize, Serialize};
+
+use crate::format::{convert, stored};
 
 /// Names a node for life, and is never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Inode(pub u64);
 
 impl Inode {
@@ -36,7 +37,6 @@ pub(crate) struct Metadata {
     pub modified: u64,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Node {
     pub content: Content,
     pub links: u64,
@@ -46,7 +46,6 @@ pub(super) struct Node {
     pub modified: u64,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) enum Content {
     File(BytesMut),
     Directory(Directory),
@@ -54,14 +53,13 @@ pub(super) enum Content {
     Null,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Directory {
     pub parent: Inode,
     pub entries: BTreeMap<String, Entry>,
     last_serial: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Entry {
     pub inode: Inode,
     /// Orders a listing, so that one resumed after a deletion skips nothing.
@@ -104,3 +102,9 @@ impl Directory {
         self.entries.insert(name.to_owned(), Entry { inode, serial: self.last_serial });
     }
 }
+
+convert!(struct Inode(u64));
+convert!(struct Node as stored::Node { content, links, opens, accessed, modified });
+convert!(enum Content as stored::Content { File(bytes), Directory(directory), Symlink(to), Null });
+convert!(struct Directory as stored::Directory { parent, entries, last_serial });
+convert!(struct Entry as stored::Entry { inode, serial });

@@ -10,11 +10,11 @@ use bytes::{Buf, Bytes};
 use driftwood_http::{Notice, Outcome, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
-use serde::{Deserialize, Serialize};
 
 use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
+use crate::format::{Malformed, convert, stored};
 use crate::host::Error;
 
 /// How many streams one effect may be sent on. An anchor lets each reach the server at most once.
@@ -24,13 +24,11 @@ const MAX_SENDS: u8 = 8;
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 
 /// Hands out idempotency keys.
-#[derive(Serialize, Deserialize)]
 pub(super) struct EffectKeys {
     pub uid: String,
     pub issued: u64,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Connection {
     rule: EgressRule,
     splitter: Splitter,
@@ -45,7 +43,6 @@ pub(super) struct Connection {
 }
 
 /// What the guest reads next.
-#[derive(Serialize, Deserialize)]
 enum Answer {
     Idle,
     /// Nothing of it has arrived, so the effect may still be sent again.
@@ -57,7 +54,6 @@ enum Answer {
     Broken,
 }
 
-#[derive(Serialize, Deserialize)]
 struct Effect {
     request: Request,
     key: String,
@@ -277,5 +273,30 @@ impl Answer {
     /// failure is an answer, which can tell them not to.
     fn local(notice: &Notice, outcome: Outcome, request: &Request) -> Self {
         Self::Local(notice.to_guest(outcome, !request.traits.bodiless_answer).into())
+    }
+}
+
+convert!(struct EffectKeys as stored::EffectKeys { uid, issued });
+convert!(struct Connection as stored::HttpConnection {
+    rule, splitter, waiting, answer, closing, refusal,
+} without { waiting_bytes } then Self::recounted);
+convert!(enum Answer as stored::Answer {
+    Idle, Awaited(effect), Streaming(stream), Local(bytes), Broken,
+});
+convert!(struct Effect as stored::Effect { request, key, stream, sends });
+
+impl Connection {
+    /// The stream that its answer comes on, if one is coming.
+    pub fn stream(&self) -> Option<Key> {
+        match self.answer {
+            Answer::Awaited(Effect { stream, .. }) | Answer::Streaming(stream) => Some(stream),
+            Answer::Idle | Answer::Local(_) | Answer::Broken => None,
+        }
+    }
+
+    fn recounted(mut self) -> Result<Self, Malformed> {
+        let cost = |request: &Request| request.bytes.len() + REQUEST_OVERHEAD_BYTES;
+        self.waiting_bytes = self.waiting.iter().map(cost).sum();
+        Ok(self)
     }
 }

@@ -9,12 +9,11 @@ use std::collections::BTreeMap;
 
 use driftwood_protocol::EgressRule;
 use driftwood_protocol::stream::{Ending, Opening};
-use serde::{Deserialize, Serialize};
 
 use self::http::{Connection, EffectKeys};
-use self::streams::Key;
-pub(crate) use self::streams::{Arrival, Misfit, Streams};
+pub(crate) use self::streams::{Arrival, Key, Misfit, Streams};
 use super::{Error, MAX_WRITE_BYTES};
+use crate::format::{Malformed, convert, require, stored};
 
 const MAX_SOCKETS: usize = 1024;
 
@@ -22,10 +21,9 @@ const MAX_SOCKETS: usize = 1024;
 const REQUEST_BUDGET_BYTES: usize = 2 * driftwood_http::REQUEST_BYTES_MAX;
 
 /// Never reused. Once closed, it is merely invalid.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SocketId(u64);
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Net {
     pub streams: Streams,
     sockets: BTreeMap<SocketId, Socket>,
@@ -33,7 +31,6 @@ pub(crate) struct Net {
     keys: EffectKeys,
 }
 
-#[derive(Serialize, Deserialize)]
 enum Socket {
     Stream(Key),
     Http(Box<Connection>),
@@ -186,5 +183,20 @@ impl Net {
             if let Socket::Http(connection) = socket { connection.held_bytes() } else { 0 }
         };
         self.sockets.values().map(held).sum::<usize>() + self.streams.orphaned_request_bytes()
+    }
+}
+
+convert!(struct SocketId(u64));
+convert!(enum Socket as stored::Socket { Stream(key), Http(connection) });
+convert!(struct Net as stored::Net { streams, sockets, last_socket, keys } then Self::checked);
+
+impl Net {
+    fn checked(self) -> Result<Self, Malformed> {
+        self.streams.check_holders(self.sockets.values().filter_map(|socket| match socket {
+            Socket::Stream(key) => Some(*key),
+            Socket::Http(connection) => connection.stream(),
+        }))?;
+        let were_issued = self.sockets.keys().all(|socket| *socket <= self.last_socket);
+        require(were_issued, "a socket has a number that was never issued").map(|()| self)
     }
 }

@@ -4,16 +4,17 @@
 
 use bytes::{Bytes, BytesMut};
 use driftwood_http::{Body, Malformed, Notice, REQUEST_BYTES_MAX, StatusCode};
-use serde::{Deserialize, Serialize};
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+use crate::format::{self, convert, require, stored};
+
+#[derive(Debug, PartialEq, Eq)]
 pub(super) struct Request {
     pub bytes: Bytes,
     pub traits: Traits,
 }
 
 /// What a request asks of the connection that carries it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Traits {
     /// The method is `HEAD`, so the answer has no body.
     pub bodiless_answer: bool,
@@ -22,7 +23,7 @@ pub(super) struct Traits {
     expects_continue: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Splitter {
     buffer: BytesMut,
     /// How much of the buffer is known to belong to the first request.
@@ -88,6 +89,17 @@ fn explain(problem: Malformed) -> Notice {
     let help =
         "write plaintext, as the anchor adds TLS; other protocols need a tcp:// or tls:// rule";
     Notice::new(StatusCode::BAD_REQUEST, format!("{problem} ({help})"))
+}
+
+convert!(struct Request as stored::Request { bytes, traits });
+convert!(struct Traits as stored::Traits { bodiless_answer, last, expects_continue });
+convert!(struct Splitter as stored::Splitter { buffer, cursor, body, traits } then Self::checked);
+
+impl Splitter {
+    fn checked(self) -> Result<Self, format::Malformed> {
+        require(self.cursor <= self.buffer.len(), "a request lacks bytes that it has read")
+            .map(|()| self)
+    }
 }
 
 #[cfg(test)]

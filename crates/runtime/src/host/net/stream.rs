@@ -2,15 +2,14 @@
 
 use driftwood_protocol::stream::{ACK_BYTES, Ending, Failure, Opening, Receiver, Sender, Summary};
 use driftwood_protocol::{Boot, Frame, Retry, StreamId};
-use serde::{Deserialize, Serialize};
 
+use crate::format::{convert, stored};
 use crate::host::Error;
 
 /// How much unacknowledged output makes a write block.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 const _: () = assert!(SEND_BUFFER_BYTES >= 2 * ACK_BYTES, "a writer would wait for ever");
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Stream {
     pub place: Place,
     /// What the anchor is to be told, if the program opened it.
@@ -20,11 +19,10 @@ pub(super) struct Stream {
     /// The guest has let go. The stream stays until its output is acknowledged.
     pub closed: bool,
     /// Whether `Open` was said on the current link.
-    #[serde(skip)]
     pub announced: bool,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) enum Place {
     /// Waits for a route, to any anchor but the one that it is fleeing.
     Unrouted {
@@ -120,3 +118,8 @@ impl Stream {
 fn error_of(failure: Failure) -> Error {
     if failure == Failure::Unreachable { Error::Refused } else { Error::Reset }
 }
+
+convert!(struct Stream as stored::Stream {
+    place, opening, sender, receiver, closed,
+} without { announced });
+convert!(enum Place as stored::Place { Unrouted { avoid }, At(id), Dead { anchor, failure } });

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_http::Body;
-use serde::{Deserialize, Serialize};
 
 use super::Fields;
 use super::peek::{self, Found};
+use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Error, Host, Interest, SocketId};
 
 /// Bounds all the bodies that are being written.
@@ -20,10 +20,10 @@ const UPLOAD_BUDGET_BYTES: usize = 64 << 20;
 const MAX_UNREAD_ANSWERS: usize = 128;
 
 /// Never reused.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::preview2) struct ExchangeId(u64);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(in crate::preview2) struct Exchanges {
     all: BTreeMap<ExchangeId, Exchange>,
     /// Those that are [`Exchange::Reading`].
@@ -32,7 +32,6 @@ pub(in crate::preview2) struct Exchanges {
     upload_bytes: usize,
 }
 
-#[derive(Serialize, Deserialize)]
 enum Exchange {
     Writing(Box<Outgoing>),
     Awaiting { socket: SocketId, bodiless: bool },
@@ -41,16 +40,13 @@ enum Exchange {
     Failed(Error),
 }
 
-#[derive(Serialize, Deserialize)]
 struct Outgoing {
-    #[serde(with = "serde_bytes")]
     body: Vec<u8>,
     promised_bytes: Option<u64>,
     finished: bool,
     submitted: Option<(SocketId, Head)>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Head {
     /// All but the length and the empty line.
     pub lines: Vec<u8>,
@@ -279,5 +275,29 @@ fn look<T>(
             Err(Error::Reset)
         }
         (_, found) => found,
+    }
+}
+
+convert!(struct ExchangeId(u64));
+convert!(struct Exchanges as stored::Exchanges {
+    all, last,
+} without { reading, upload_bytes } then Self::indexed);
+convert!(enum Exchange as stored::Exchange {
+    Writing(outgoing), Awaiting { socket, bodiless }, Reading { socket, next }, Done, Failed(error),
+});
+convert!(struct Outgoing as stored::Outgoing { body, promised_bytes, finished, submitted });
+convert!(struct Head as stored::Head { lines, awaits_body, states_length, bodiless_answer });
+
+impl Exchanges {
+    fn indexed(mut self) -> Result<Self, Malformed> {
+        for (id, exchange) in &self.all {
+            require(*id <= self.last, "an exchange has a number that was never issued")?;
+            match exchange {
+                Exchange::Writing(outgoing) => self.upload_bytes += outgoing.body.len(),
+                Exchange::Reading { .. } => _ = self.reading.insert(*id),
+                Exchange::Awaiting { .. } | Exchange::Done | Exchange::Failed(_) => {}
+            }
+        }
+        Ok(self)
     }
 }

@@ -3,8 +3,8 @@
 use driftwood_component::Value;
 use driftwood_http::Headers;
 use http::{HeaderName, HeaderValue};
-use serde::{Deserialize, Serialize};
 
+use crate::format::{convert, stored};
 use crate::preview2::handles::Handle;
 use crate::preview2::{Call, Outcome, Stop, functions};
 
@@ -12,7 +12,7 @@ use crate::preview2::{Call, Outcome, Stop, functions};
 const MAX_BYTES: usize = 64 << 10;
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(in crate::preview2) struct Fields {
     entries: Vec<(String, Vec<u8>)>,
     frozen: bool,
@@ -99,3 +99,5 @@ impl Fields {
         Ok(())
     }
 }
+
+convert!(struct Fields as stored::Fields { entries, frozen });

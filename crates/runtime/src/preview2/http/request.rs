@@ -3,10 +3,10 @@
 use driftwood_component::Value;
 use http::Method;
 use http::uri::{Authority, PathAndQuery};
-use serde::{Deserialize, Serialize};
 
 use super::exchange::Head;
 use super::{ExchangeId, Fields, Future};
+use crate::format::{convert, stored};
 use crate::host::Error;
 use crate::preview2::handles::{Handle, Token};
 use crate::preview2::streams::Output;
@@ -21,7 +21,6 @@ const OURS: [&str; 5] = ["host", "content-length", "transfer-encoding", "connect
 /// Bounds a method, and an authority.
 const MAX_WORD_BYTES: usize = 512;
 
-#[derive(Serialize, Deserialize)]
 pub(in crate::preview2) struct Request {
     pub exchange: ExchangeId,
     method: String,
@@ -33,7 +32,6 @@ pub(in crate::preview2) struct Request {
 }
 
 /// An `outgoing-body`.
-#[derive(Serialize, Deserialize)]
 pub(in crate::preview2) struct Upload {
     pub exchange: ExchangeId,
     has_stream: bool,
@@ -224,3 +222,8 @@ fn require(condition: bool) -> Outcome {
 pub(super) fn once(taken: &mut bool) -> Outcome {
     require(!std::mem::replace(taken, true))
 }
+
+convert!(struct Request as stored::OutgoingRequest {
+    exchange, method, secure, authority, path, headers, has_body,
+});
+convert!(struct Upload as stored::Upload { exchange, has_stream });

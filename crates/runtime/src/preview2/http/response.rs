@@ -1,16 +1,16 @@
 //! The answer to a request.
 
 use driftwood_component::Value;
-use serde::{Deserialize, Serialize};
 
 use super::request::once;
 use super::{ExchangeId, Fields, spell};
+use crate::format::{convert, stored};
 use crate::host::Error;
 use crate::preview2::handles::Handle;
 use crate::preview2::streams::{Failure, Input};
 use crate::preview2::{Call, Outcome, Stop, functions};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(in crate::preview2) enum Future {
     Response(ExchangeId),
     /// There are never any, but the body may have failed.
@@ -18,14 +18,12 @@ pub(in crate::preview2) enum Future {
     Taken,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(in crate::preview2) struct Response {
     status: u16,
     headers: Fields,
     pub body: Option<ExchangeId>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(in crate::preview2) struct Body {
     pub exchange: ExchangeId,
     has_stream: bool,
@@ -91,3 +89,7 @@ impl Call<'_> {
 fn code(error: Error) -> Value<'static> {
     Value::case(spell(error), ())
 }
+
+convert!(enum Future as stored::Future { Response(exchange), Trailers(failure), Taken });
+convert!(struct Response as stored::Response { status, headers, body });
+convert!(struct Body as stored::Body { exchange, has_stream });

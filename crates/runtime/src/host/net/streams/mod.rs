@@ -10,21 +10,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
-use serde::{Deserialize, Serialize};
 
 use super::stream::{Place, Stream};
+use crate::format::{Malformed, convert, require, stored};
 
 /// Each buffers at most one window of input and a send buffer of output.
 const MAX_STREAMS: usize = 256;
 
 /// A stream's number within its program: much shorter in a record than a [`StreamId`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Key(u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key(pub u64);
 
-/// Something new from the network. Part of the journal's format.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// Something new from the network.
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Arrival<'a> {
-    Data(Key, #[serde(with = "serde_bytes")] &'a [u8]),
+    Data(Key, &'a [u8]),
     End(Key, Ending),
     Ack(Key, Offset),
     Stop(Key),
@@ -38,7 +38,7 @@ pub(crate) enum Arrival<'a> {
 #[derive(Debug)]
 pub(crate) struct Misfit;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Streams {
     all: BTreeMap<Key, Stream>,
     last_key: Key,
@@ -50,15 +50,13 @@ pub(crate) struct Streams {
     backlog: VecDeque<Key>,
     refusing: bool,
     /// Those that may have something to say. Their order is the order in which they must open.
-    #[serde(skip)]
     touched: BTreeSet<StreamId>,
     /// Last words of forgotten streams. If one is lost, the next attach says as much.
-    #[serde(skip)]
     farewells: VecDeque<(StreamId, Frame)>,
 }
 
 /// The highest of each kind at one anchor.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 struct Serials {
     ingress: u64,
     egress: u64,
@@ -167,5 +165,33 @@ impl Streams {
         self.placed
             .range(id(Serial::Ingress(0))..=id(Serial::Egress(u64::MAX)))
             .map(|(id, key)| (id.serial, *key))
+    }
+}
+
+convert!(struct Key(u64));
+convert!(struct Serials as stored::Serials { ingress, egress });
+convert!(struct Streams as stored::Streams {
+    all, last_key, serials, route, backlog, refusing,
+} without { placed, touched, farewells } then Self::indexed);
+
+/// Loading.
+impl Streams {
+    /// Checks that each stream that a socket or the backlog names is open, and is named only once.
+    pub(super) fn check_holders(&self, held: impl Iterator<Item = Key>) -> Result<(), Malformed> {
+        let mut seen = BTreeSet::new();
+        held.chain(self.backlog.iter().copied()).try_for_each(|key| {
+            let is_open = self.all.get(&key).is_some_and(|stream| !stream.closed);
+            require(is_open && seen.insert(key), "a socket has no stream of its own")
+        })
+    }
+
+    fn indexed(mut self) -> Result<Self, Malformed> {
+        for (key, stream) in &self.all {
+            require(*key <= self.last_key, "a stream has a number that was never issued")?;
+            if let Place::At(id) = stream.place {
+                self.placed.insert(id, *key);
+            }
+        }
+        Ok(self)
     }
 }

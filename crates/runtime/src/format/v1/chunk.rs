@@ -1,0 +1,77 @@
+//! What the journal holds.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ending, Failure};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub calls: u64,
+    pub ticks: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u32,
+}
+
+/// Borrows its bytes, because one is made for every event.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    Data {
+        stream: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    End {
+        stream: u64,
+        ending: Ending,
+    },
+    Ack {
+        stream: u64,
+        offset: u64,
+    },
+    Stop {
+        stream: u64,
+    },
+    Reset {
+        stream: u64,
+        failure: Failure,
+    },
+    Connection {
+        anchor: u64,
+        serial: u64,
+    },
+    Route {
+        anchor: Option<u64>,
+    },
+    AnchorLost {
+        anchor: u64,
+    },
+    Elapsed {
+        us: u64,
+    },
+    Waiting {
+        after_us: u64,
+    },
+    WallJump {
+        ns: i64,
+    },
+    Incarnation {
+        elapsed_ns: u64,
+        uptime_ns: u64,
+        wall_ns: u64,
+        seed: [u8; 32],
+    },
+    Stdin {
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+        more: bool,
+    },
+    MemoryLimit {
+        bytes: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Seam {
+    pub calls: u64,
+    pub checksum: u32,
+}

@@ -1,0 +1,53 @@
+//! What a program is and may do. A checkpoint holds the rules that its open connections follow.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Spec {
+    pub id: u64,
+    pub uid: String,
+    pub name: String,
+    pub app: String,
+    pub module: String,
+    pub args: Vec<String>,
+    pub env: BTreeMap<String, String>,
+    pub memory_bytes: u64,
+    pub journal: JournalMode,
+    pub egress: Vec<EgressRule>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum JournalMode {
+    Pipelined,
+    Strict,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EgressRule {
+    pub to: Target,
+    pub retry: Retry,
+    pub headers: BTreeMap<String, String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub scheme: Scheme,
+    pub host: String,
+    pub port: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Scheme {
+    Http,
+    Https,
+    Tcp,
+    Tls,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Retry {
+    Idempotent,
+    Never,
+}
