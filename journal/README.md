@@ -18,6 +18,9 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Effects](effects.md)
 - [Mutual TLS](mutual-tls.md)
 
+**Keeping programs apart**
+- [Signing compiled code](signing-compiled-code.md)
+
 **The stores**
 - [Why BookKeeper](why-bookkeeper.md), [why ZooKeeper](why-zookeeper.md), and [which S3 server](choosing-an-s3-server.md)
 - [Metrics for servers that are not ours](watching-the-stores.md)

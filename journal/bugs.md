@@ -105,6 +105,15 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | A move to a standby whose copy of a layer had gone bad failed at every try. | Only an assignment verified the copies afresh, and not a replica. | `a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_stores` |
 | A draft could be larger than a standby counted it. | Its last piece was not measured. | `a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused` |
 
+## Holes between programs, and output lost to slow readers
+
+Found by an independent review, and by following up what it found.
+
+| Symptom | Cause | Why the checks missed it | Test |
+|---|---|---|---|
+| Write access to the bucket ran native code on executors. | Compiled code had [a checksum and no signature](signing-compiled-code.md). | Tests damaged artifacts, and never fixed the checksum afterwards. | `machine_code_that_the_cluster_did_not_compile_for_a_module_is_reported_and_replaced` |
+| Writing to an executor's cached file changed code that was already loaded. | The file was checked, and then mapped. | Files were only damaged while the executor was down. | `writing_to_an_executors_copy_after_it_was_checked_changes_no_code` |
+
 ## Found by the review after drafts
 
 Both were in the checks. [That review](reviewing-the-promises.md#after-drafts-and-quicker-evictions) found none in Driftwood itself.

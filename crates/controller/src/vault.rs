@@ -1,23 +1,39 @@
 //! Encrypts the cluster's secrets, so that a copy of the metadata store does not give them away.
 
+use driftwood_protocol::control::{CodeKey, Secret};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac;
 use sha2::{Digest, Sha256};
 
 /// A key that every controller holds and the metadata store does not.
 #[derive(Clone, Debug)]
-pub struct Vault(LessSafeKey);
+pub struct Vault {
+    sealing: LessSafeKey,
+    code_key: CodeKey,
+}
 
 impl Vault {
     /// Derives the key from `material`, which must be random: it is hashed, not stretched.
     pub fn new(material: &[u8]) -> Self {
         let key = UnboundKey::new(&CHACHA20_POLY1305, &Sha256::digest(material));
-        Self(LessSafeKey::new(key.expect("a SHA-256 is as long as a key")))
+        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, material), b"compiled code");
+        Self {
+            sealing: LessSafeKey::new(key.expect("a SHA-256 is as long as a key")),
+            code_key: CodeKey(Secret(hex::encode(derived))),
+        }
+    }
+
+    /// The key for compiled code. Executors are given it, and it tells nothing of the vault's own.
+    pub fn code_key(&self) -> &CodeKey {
+        &self.code_key
     }
 
     /// The nonce, then the ciphertext, then the tag.
     pub(crate) fn seal(&self, nonce: [u8; NONCE_LEN], mut text: Vec<u8>) -> Vec<u8> {
         let unique = Nonce::assume_unique_for_key(nonce);
-        self.0.seal_in_place_append_tag(unique, Aad::empty(), &mut text).expect("it is short");
+        self.sealing
+            .seal_in_place_append_tag(unique, Aad::empty(), &mut text)
+            .expect("it is short");
         [&nonce[..], &text].concat()
     }
 
@@ -25,6 +41,6 @@ impl Vault {
     pub(crate) fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
         let (nonce, text) = sealed.split_first_chunk()?;
         let (nonce, mut text) = (Nonce::assume_unique_for_key(*nonce), text.to_vec());
-        self.0.open_in_place(nonce, Aad::empty(), &mut text).ok().map(|text| text.to_vec())
+        self.sealing.open_in_place(nonce, Aad::empty(), &mut text).ok().map(|text| text.to_vec())
     }
 }

@@ -1,4 +1,7 @@
 //! Compiled modules, loaded ahead of need: a failover must never wait for a compiler.
+//!
+//! Neither the store nor this machine's disk is trusted. A module must have the hash that the
+//! controller names, and machine code the tag that only the controller's key makes.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -7,9 +10,9 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use driftwood_protocol::ModuleHash;
-use driftwood_runtime::{Code, Engine};
+use driftwood_protocol::control::{CodeKey, Report};
+use driftwood_runtime::{Code, Engine, LoadError, module_hash};
 use parking_lot::Mutex;
-use sha2::{Digest, Sha256};
 use tokio::sync::OnceCell;
 
 use crate::machine::Urgency;
@@ -17,15 +20,21 @@ use crate::services::{News, Services};
 
 /// The modules that this process has loaded or is loading. They outlive its boots.
 pub struct Modules {
-    engine: Engine,
-    /// Machine code is mapped from files here, so that unused parts of it cost no memory.
+    engine: Mutex<Engine>,
+    /// Machine code is kept and mapped here, so that unused parts of it cost no memory.
     dir: Option<PathBuf>,
     cells: Mutex<BTreeMap<ModuleHash, Arc<OnceCell<Code>>>>,
 }
 
 impl Modules {
     pub fn new(engine: Engine, dir: Option<PathBuf>) -> Self {
-        Self { engine, dir, cells: Mutex::default() }
+        Self { engine: Mutex::new(engine), dir, cells: Mutex::default() }
+    }
+
+    /// From now on, loads only machine code that was signed with `key`.
+    pub fn trust(&self, key: CodeKey) {
+        let mut engine = self.engine.lock();
+        *engine = engine.with_key(key);
     }
 
     pub fn loaded(&self) -> Vec<ModuleHash> {
@@ -48,21 +57,35 @@ impl Modules {
         Some(self.dir.as_ref()?.join(&hash.0))
     }
 
-    fn load_from_disk(&self, hash: &ModuleHash) -> Option<Code> {
-        self.engine.load_file(&self.path(hash)?).ok()
+    fn engine(&self) -> Engine {
+        self.engine.lock().clone()
+    }
+
+    /// Nothing if there is no copy on disk.
+    fn load_from_disk(&self, hash: &ModuleHash) -> Option<Result<Code, String>> {
+        let path = self.path(hash).filter(|path| path.exists())?;
+        Some(expect_module(hash, self.engine().load_file(&path)))
     }
 
     /// A disk that is full or broken costs only memory.
     fn load(&self, hash: &ModuleHash, artifact: &[u8]) -> Result<Code, String> {
         let saved = self.path(hash).is_some_and(|path| replace(&path, artifact).is_ok());
         match saved.then(|| self.load_from_disk(hash)).flatten() {
-            Some(code) => Ok(code),
-            None => self.engine.load(artifact).map_err(|error| error.to_string()),
+            Some(Ok(code)) => Ok(code),
+            _ => expect_module(hash, self.engine().load(artifact)),
         }
     }
 }
 
-/// Never writes to a file that may be mapped.
+/// One module's genuine machine code could have been copied over another's.
+fn expect_module(hash: &ModuleHash, loaded: Result<Code, LoadError>) -> Result<Code, String> {
+    match loaded.map_err(|error| error.to_string())? {
+        code if code.module() == hash => Ok(code),
+        code => Err(format!("it was compiled from another module, {:.12}", code.module().0)),
+    }
+}
+
+/// Leaves the old contents or the new, even if the process dies meanwhile.
 fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     let new = path.with_extension("new");
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
@@ -84,16 +107,18 @@ impl Services {
     }
 
     async fn find_code(&self, hash: &ModuleHash) -> Result<Code, String> {
-        if let Some(code) = self.with_modules(hash, Modules::load_from_disk).await {
-            return Ok(code);
+        match self.with_modules(hash, Modules::load_from_disk).await {
+            Some(Ok(code)) => return Ok(code),
+            Some(Err(why)) => self.refuse_code(hash, "on its disk", &why),
+            None => {}
         }
         let store = self.cache.store();
-        let key = hash.artifact_key(&self.modules.engine.fingerprint());
+        let key = hash.artifact_key(&self.modules.engine().fingerprint());
         if let Ok(artifact) = self.insist(|| store.get(&key)).await {
             match self.with_modules(hash, move |modules, hash| modules.load(hash, &artifact)).await
             {
                 Ok(code) => return Ok(code),
-                Err(error) => tracing::warn!(key, error, "compiling afresh"),
+                Err(why) => self.refuse_code(hash, "in the store", &why),
             }
         }
 
@@ -101,10 +126,10 @@ impl Services {
         let module =
             self.insist(|| store.get(&module_key)).await.map_err(|error| error.to_string())?;
         let compile = move |modules: &Modules, hash: &ModuleHash| {
-            if format!("{:x}", Sha256::digest(&module)) != hash.0 {
+            if module_hash(&module) != *hash {
                 return Err("its copy in the store is corrupt; deploy it again".to_owned());
             }
-            let artifact = modules.engine.compile(&module).map_err(|error| error.to_string())?;
+            let artifact = modules.engine().compile(&module).map_err(|error| error.to_string())?;
             Ok((modules.load(hash, &artifact)?, Bytes::from(artifact)))
         };
         let (code, artifact) = self.with_modules(hash, compile).await?;
@@ -112,6 +137,12 @@ impl Services {
             tracing::warn!(key, %error, "cannot share the compiled module");
         }
         Ok(code)
+    }
+
+    fn refuse_code(&self, module: &ModuleHash, place: &str, why: &str) {
+        let why = format!("the copy {place}: {why}");
+        tracing::error!(%module, "refusing machine code: {why}");
+        _ = self.reports.send(Report::RefusedCode(module.clone(), why));
     }
 
     async fn with_modules<T: Send + 'static>(

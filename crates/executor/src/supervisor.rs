@@ -79,6 +79,7 @@ impl Supervisor {
             Order::Sync(assignments) => self.sync(assignments),
             Order::Surroundings(surroundings) => {
                 self.connect(surroundings.anchors);
+                self.services.modules.trust(surroundings.code_key);
                 self.preload(surroundings.modules);
                 self.relay(surroundings.retirements);
             }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::link::Retirement;
-pub use crate::secret::{Secret, UrlKey};
+pub use crate::secret::{CodeKey, Secret, UrlKey};
 use crate::stream::Summary;
 use crate::{
     Boot, Checkpoint, Epoch, Floors, History, Layer, ModuleHash, Offset, Position, ProgramId, Spec,
@@ -173,6 +173,8 @@ pub struct Surroundings {
     pub anchors: BTreeMap<Boot, AnchorContact>,
     /// Every module of an app or a program, to be loaded before a failover needs it.
     pub modules: Vec<ModuleHash>,
+    /// Signs their machine code, which comes from disks and a store that others may write to.
+    pub code_key: CodeKey,
     /// Programs that have ended lately, to be passed on to anchors that the controller cannot tell.
     pub retirements: BTreeMap<Boot, Vec<Retirement>>,
 }
@@ -214,6 +216,9 @@ pub enum Report {
     Diverged(Incarnation, String),
     /// Every module that is loaded. Sent when that changes.
     Modules(Vec<ModuleHash>),
+    /// A copy of this module's machine code was not loaded, for this reason. The executor goes on
+    /// to the next copy, or compiles the module again.
+    RefusedCode(ModuleHash, String),
     /// The answer to `ReadConsole`. Nothing if the program is not live here.
     Console {
         /// The request's number.

@@ -1,4 +1,4 @@
-//! Secrets, and the credentials in programs' URLs that one of them signs.
+//! Secrets, and the keys that sign programs' URLs and compiled code.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +8,14 @@ use crate::ProgramId;
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Secret(pub String);
+
+impl Secret {
+    fn mac(&self, message: &[u8]) -> hmac::Hmac<sha2::Sha256> {
+        let mac: hmac::Hmac<_> =
+            hmac::Mac::new_from_slice(self.0.as_bytes()).expect("HMAC takes any key");
+        hmac::Mac::chain_update(mac, message)
+    }
+}
 
 impl std::fmt::Debug for Secret {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -38,9 +46,27 @@ impl UrlKey {
     }
 
     fn mac(&self, program: ProgramId) -> hmac::Hmac<sha2::Sha256> {
-        let mac: hmac::Hmac<_> =
-            hmac::Mac::new_from_slice(self.0.0.as_bytes()).expect("HMAC takes any key");
-        hmac::Mac::chain_update(mac, program.0.to_be_bytes())
+        self.0.mac(&program.0.to_be_bytes())
+    }
+}
+
+/// Tells the machine code that the cluster has compiled from any other. No store holds it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct CodeKey(pub Secret);
+
+impl CodeKey {
+    /// The length of a tag.
+    pub const TAG_BYTES: usize = 32;
+
+    /// The HMAC-SHA256 of `code`.
+    pub fn tag(&self, code: &[u8]) -> [u8; Self::TAG_BYTES] {
+        hmac::Mac::finalize(self.0.mac(code)).into_bytes().into()
+    }
+
+    /// Whether this key made `tag` for `code`. It takes the same time wherever they differ.
+    pub fn verify(&self, code: &[u8], tag: &[u8; Self::TAG_BYTES]) -> bool {
+        hmac::Mac::verify_slice(self.0.mac(code), tag).is_ok()
     }
 }
 

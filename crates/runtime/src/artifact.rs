@@ -1,23 +1,26 @@
 //! Compiled code as it is stored.
 //!
 //! ```text
-//! ┌────────────────┬──────────┬────────────┬─────────┬──────────┐
-//! │ Wasmtime's ELF │ baggage  │ ELF length │ version │ checksum │
-//! │                │ postcard │ u64        │ u32     │ xxh3-128 │
-//! └────────────────┴──────────┴────────────┴─────────┴──────────┘
+//! ┌────────────────┬──────────┬────────────┬─────────┬─────────────┐
+//! │ Wasmtime's ELF │ baggage  │ ELF length │ version │ tag         │
+//! │                │ postcard │ u64        │ u32     │ HMAC-SHA256 │
+//! └────────────────┴──────────┴────────────┴─────────┴─────────────┘
 //! ```
 //!
 //! Ours is a trailer so that Wasmtime can map the file as it is, and share its pages.
+//!
+//! The ELF runs outside the sandbox, and whoever can write to a store can also compute a checksum.
+//! So the tag, over all that precedes it, is made with a key, and is checked before anything is parsed.
 
 use bytes::Bytes;
+use driftwood_protocol::control::CodeKey;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::LoadError;
 
 /// Part of an engine's fingerprint, so builds that differ in it keep their artifacts apart. Compiled
 /// code can be made again, which is why this need not follow the cluster's format level.
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 
 /// What a program needs of its module besides machine code.
 #[derive(Serialize, Deserialize)]
@@ -28,20 +31,23 @@ pub(crate) struct Baggage {
     pub section: Option<Bytes>,
 }
 
-pub(crate) fn pack(elf: Vec<u8>, baggage: &Baggage) -> Vec<u8> {
+pub(crate) fn pack(elf: Vec<u8>, baggage: &Baggage, key: &CodeKey) -> Vec<u8> {
     let elf_bytes = elf.len() as u64;
     let mut artifact = postcard::to_extend(baggage, elf).expect("baggage is plain data");
     artifact.extend(elf_bytes.to_le_bytes());
     artifact.extend(VERSION.to_le_bytes());
-    artifact.extend(xxh3_128(&artifact).to_le_bytes());
+    artifact.extend(key.tag(&artifact));
     artifact
 }
 
 /// Verifies every byte, and returns the ELF and the baggage.
-pub(crate) fn open(artifact: &[u8]) -> Result<(&[u8], Baggage), LoadError> {
-    let damaged = || LoadError::Artifact("it is damaged or cut short".into());
-    let (rest, checksum) = artifact.split_last_chunk().ok_or_else(damaged)?;
-    if xxh3_128(rest) != u128::from_le_bytes(*checksum) {
+pub(crate) fn open<'a>(
+    artifact: &'a [u8],
+    key: &CodeKey,
+) -> Result<(&'a [u8], Baggage), LoadError> {
+    let damaged = || LoadError::Artifact("it is damaged, forged or signed with another key".into());
+    let (rest, tag) = artifact.split_last_chunk().ok_or_else(damaged)?;
+    if !key.verify(rest, tag) {
         return Err(damaged());
     }
     let (rest, version) = rest.split_last_chunk().ok_or_else(damaged)?;

@@ -1,14 +1,15 @@
 //! Wasmtime, set up so that a module behaves the same on every machine.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::hash::Hash;
-use std::io::Read;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_image::Mode;
 use driftwood_protocol::ModuleHash;
+use driftwood_protocol::control::{CodeKey, Secret};
 use wasmtime::{Config, InstancePre, Linker, Module};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -32,6 +33,7 @@ const DENSE_IMAGE_BYTES: u64 = 128 << 20;
 #[derive(Clone)]
 pub struct Engine {
     linker: Arc<Linker<Context>>,
+    key: CodeKey,
     tracking: Mode,
 }
 
@@ -70,7 +72,15 @@ impl Engine {
         let mut linker = Linker::new(&engine);
         driftwood_continuation::add_to_linker(&mut linker).expect("each import is defined once");
         preview1::add_to_linker(&mut linker).expect("each import is defined once");
-        Self { linker: Arc::new(linker), tracking }
+        let key = CodeKey(Secret(format!("{:032x}", rand::random::<u128>())));
+        Self { linker: Arc::new(linker), key, tracking }
+    }
+
+    /// The same engine, signing artifacts with `key` and loading no others. A new engine has a
+    /// random key, so it loads only what it has compiled itself.
+    #[must_use]
+    pub fn with_key(&self, key: CodeKey) -> Self {
+        Self { key, ..self.clone() }
     }
 
     /// Ends the slice of every running guest. Call it every few milliseconds: nothing else stops
@@ -79,7 +89,7 @@ impl Engine {
         self.linker.engine().increment_epoch();
     }
 
-    /// Engines with the same fingerprint can load each other's artifacts.
+    /// Engines with the same fingerprint and key can load each other's artifacts.
     pub fn fingerprint(&self) -> String {
         let mut hasher = Xxh3Default::new();
         artifact::VERSION.hash(&mut hasher);
@@ -95,28 +105,32 @@ impl Engine {
         let section = section.map(Bytes::copy_from_slice);
         let baggage = Baggage { module: module::module_hash(module).0, section };
         let elf = self.linker.engine().precompile_module(module);
-        Ok(artifact::pack(elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))?, &baggage))
+        Ok(artifact::pack(
+            elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))?,
+            &baggage,
+            &self.key,
+        ))
     }
 
-    /// Loads an artifact.
-    ///
-    /// It is machine code. The checksum catches damage, not forgery, so it must come from a place
-    /// that only the cluster can write to.
+    /// Loads an artifact, if it was signed with this engine's key. That may be any module's, so
+    /// check [`Code::module`].
     pub fn load(&self, artifact: &[u8]) -> Result<Code, LoadError> {
-        let (elf, baggage) = artifact::open(artifact)?;
-        // SAFETY: these are the bytes that `compile` made.
+        let (elf, baggage) = artifact::open(artifact, &self.key)?;
+        // SAFETY: the tag shows that these are the bytes that `compile` made.
         self.link(unsafe { Module::deserialize(self.linker.engine(), elf) }, baggage)
     }
 
-    /// Like [`Self::load`], but maps the file, so that only the code that runs takes memory. The
-    /// file may be replaced or deleted afterwards, but not written to.
+    /// Like [`Self::load`], but only the code that runs takes memory, if the disk has room.
+    ///
+    /// Mapping the file itself would let whoever can write to it change the code after the check.
+    /// So the checked bytes are copied to a file beside it that has no name, and that is mapped.
     pub fn load_file(&self, path: &Path) -> Result<Code, LoadError> {
-        let mut file = File::open(path)?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        let (_, baggage) = artifact::open(&bytes)?;
-        // SAFETY: this very file holds the bytes that `compile` made.
-        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), file) }, baggage)
+        let artifact = fs::read(path)?;
+        let (elf, baggage) = artifact::open(&artifact, &self.key)?;
+        let Ok(copy) = private_copy(elf, path) else { return self.load(&artifact) };
+        // SAFETY: the tag shows that these are the bytes that `compile` made, and nobody else can
+        // open the copy.
+        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), copy) }, baggage)
     }
 
     fn link(&self, module: wasmtime::Result<Module>, baggage: Baggage) -> Result<Code, LoadError> {
@@ -133,6 +147,12 @@ impl Engine {
             tracking: self.tracking,
         })
     }
+}
+
+fn private_copy(bytes: &[u8], beside: &Path) -> io::Result<File> {
+    let mut file = tempfile::tempfile_in(beside.parent().ok_or(io::ErrorKind::NotFound)?)?;
+    file.write_all(bytes)?;
+    Ok(file)
 }
 
 impl Default for Engine {

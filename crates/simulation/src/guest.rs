@@ -4,10 +4,11 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use driftwood_controller::Vault;
 use driftwood_image::Mode;
 use driftwood_protocol::ModuleHash;
+use driftwood_protocol::control::CodeKey;
 use driftwood_runtime::{Engine, Files, module_hash, prepare};
-use xxhash_rust::xxh3::xxh3_128;
 
 /// How long [`Command::SetTimer`] waits.
 pub const TIMER: Duration = Duration::from_millis(700);
@@ -95,14 +96,14 @@ pub struct Build {
     pub hash: ModuleHash,
     pub artifact_key: String,
     pub artifact: Bytes,
-    /// Machine code that passes every checksum and multiplies wrongly, as on a faulty processor.
+    /// Machine code that is properly signed and multiplies wrongly, as on a faulty processor.
     pub flawed_artifact: Bytes,
 }
 
 pub static BUILD: LazyLock<Build> = LazyLock::new(|| {
     let wasm = wat::parse_str(include_str!("guest.wat")).expect("the guest is well formed");
     let module = prepare(&wasm, &Files::default()).expect("the guest can be prepared");
-    let (hash, engine) = (module_hash(&module), engine());
+    let (hash, engine) = (module_hash(&module), engine().with_key(vault().code_key().clone()));
     let artifact = engine.compile(&module).expect("the guest compiles");
     Build {
         artifact_key: hash.artifact_key(&engine.fingerprint()),
@@ -111,6 +112,11 @@ pub static BUILD: LazyLock<Build> = LazyLock::new(|| {
         artifact: artifact.into(),
     }
 });
+
+/// Every controller's key.
+pub fn vault() -> Vault {
+    Vault::new(b"key")
+}
 
 /// One per thread: an engine's ticks end the time slices of all its guests.
 pub fn engine() -> Engine {
@@ -121,12 +127,12 @@ pub fn engine() -> Engine {
 /// Changes the multiplier. Where the compiler has split it into pieces, they are left alone, and
 /// the test that needs a divergence fails.
 fn miscompile(artifact: &[u8]) -> Vec<u8> {
-    let mut flawed = artifact[..artifact.len() - size_of::<u128>()].to_vec();
+    let mut flawed = artifact[..artifact.len() - CodeKey::TAG_BYTES].to_vec();
     for at in 0..flawed.len() {
         if flawed[at..].starts_with(&MULTIPLIER.to_le_bytes()) {
             flawed[at] ^= 2;
         }
     }
-    flawed.extend(xxh3_128(&flawed).to_le_bytes());
+    flawed.extend(vault().code_key().tag(&flawed));
     flawed
 }

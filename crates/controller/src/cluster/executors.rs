@@ -174,6 +174,10 @@ impl Cluster {
                 let text = format!("had a replay revoked in epoch {epoch}: {text}");
                 self.note(name.unwrap_or_else(|| program.to_string()), text);
             }
+            Report::RefusedCode(module, why) => {
+                let text = format!("refused machine code for module {:.12}: {why}", module.0);
+                self.note(self.executors[&boot].name.clone(), text);
+            }
             Report::Modules(modules) => {
                 self.executor(boot).modules = modules.into_iter().collect();
                 self.progressed = true;
@@ -225,7 +229,12 @@ impl Cluster {
 
     pub(super) fn surroundings(&self) -> Surroundings {
         let modules = self.module_users.keys().cloned().collect();
-        Surroundings { anchors: self.anchor_contacts(), modules, retirements: BTreeMap::new() }
+        Surroundings {
+            anchors: self.anchor_contacts(),
+            modules,
+            code_key: self.leader.vault.code_key().clone(),
+            retirements: BTreeMap::new(),
+        }
     }
 
     pub(super) fn tell_surroundings(&mut self) {

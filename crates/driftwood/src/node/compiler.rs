@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use driftwood_controller::api;
 use driftwood_protocol::ModuleHash;
+use driftwood_protocol::control::CodeKey;
 use driftwood_runtime::Engine;
 
 /// Makes an engine for each use, because one that has compiled keeps its scratch space for life.
-pub(super) struct Compiler;
+pub(super) struct Compiler(pub CodeKey);
 
 impl api::Compiler for Compiler {
     fn prepare(
@@ -22,7 +23,8 @@ impl api::Compiler for Compiler {
     }
 
     fn compile(&self, module: &[u8]) -> Result<Vec<u8>, String> {
-        thriftily(|| Engine::new().compile(module)).map_err(|error| error.to_string())
+        thriftily(|| Engine::new().with_key(self.0.clone()).compile(module))
+            .map_err(|error| error.to_string())
     }
 
     fn fingerprint(&self) -> String {

@@ -45,7 +45,7 @@ pub struct Args {
     advertise: Option<String>,
     #[command(flatten)]
     stores: Stores,
-    /// Encrypt secrets with the random bytes in this file, the same on every controller
+    /// Encrypt secrets, and sign compiled code, with the random bytes in this file, the same on every controller
     #[arg(long, env = "DRIFTWOOD_SECRETS_KEY_FILE", value_name = "FILE")]
     secrets_key_file: PathBuf,
     /// How long an executor may be silent before its programs are failed over. One that has been late
@@ -94,6 +94,7 @@ impl Args {
             listener.port()
         );
         let config = self.config(api_url.clone(), security)?;
+        let compiler = Arc::new(Compiler(config.vault.code_key().clone()));
         let stores = driftwood_controller::Stores { metadata, journal, store };
         tokio::spawn(stores.journal.clone().rehearse(rand::random()));
         let controller = Controller::bind(config, stores.clone()).await;
@@ -103,8 +104,7 @@ impl Args {
 
         self.metrics.serve(security, controller.handle()).await?;
         let tls = security.tls().map(|tls| tls.connector().clone()).unwrap_or_default();
-        let router =
-            api::router(controller.handle(), stores, Arc::new(Compiler), access.clone(), &tls);
+        let router = api::router(controller.handle(), stores, compiler, access.clone(), &tls);
         let serve_shared = async {
             let Some(port) = shared else { return pending().await };
             let port = security.for_visitors(Box::new(port.await.context("cannot share a port")?));

@@ -20,22 +20,30 @@ pub fn module(path: &Path, files: Option<&Path>) -> anyhow::Result<Vec<u8>> {
 
 /// Loads a prepared module, compiling it unless the cache has it.
 pub fn code(engine: &Engine, module: &[u8]) -> anyhow::Result<Code> {
-    let name = format!("{}-{}", module_hash(module), engine.fingerprint());
-    let dir = crate::cache::dir().map(|dir| dir.join("compiled"));
-    if let Some(code) = dir.as_ref().and_then(|dir| engine.load_file(&dir.join(&name)).ok()) {
-        return Ok(code);
+    let (Some(cache), Some(key)) = (crate::cache::dir(), crate::cache::code_key()) else {
+        return Ok(engine.load(&engine.compile(module)?)?);
+    };
+    let (engine, hash, dir) = (engine.with_key(key), module_hash(module), cache.join("compiled"));
+    let name = format!("{hash}-{}", engine.fingerprint());
+    let path = dir.join(&name);
+    if let Ok(cached) = fs::read(&path) {
+        match engine.load(&cached) {
+            Ok(code) if *code.module() == hash => return Ok(code),
+            _ => eprintln!(
+                "warning: {} is not what you compiled from this module; compiling it again",
+                path.display()
+            ),
+        }
     }
     let artifact = engine.compile(module)?;
-    if let Some(dir) = dir {
-        // A cache that cannot be written costs the next run some time, and nothing else.
-        _ = keep(&dir, &name, &artifact);
-    }
+    // A cache that cannot be written costs the next run some time, and nothing else.
+    _ = keep(&dir, &name, &artifact);
     Ok(engine.load(&artifact)?)
 }
 
 fn keep(dir: &Path, name: &str, artifact: &[u8]) -> io::Result<()> {
     fs::create_dir_all(dir)?;
-    // Another run may have the old file mapped, so it is replaced and never written to.
+    // Another run may be reading the old file, so it is replaced and never written to.
     let fresh = tempfile::NamedTempFile::new_in(dir)?;
     fs::write(&fresh, artifact)?;
     fresh.persist(dir.join(name))?;

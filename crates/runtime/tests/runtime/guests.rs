@@ -11,7 +11,8 @@ use driftwood_runtime::{Code, Engine, Files, module_hash, prepare};
 const ZIG: &str = "ziglang==0.17.0";
 
 pub static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
-    let engine = Engine::new();
+    // A fixed key, so that other processes and later runs can load what this one compiles.
+    let engine = Engine::new().with_key(Default::default());
     let ticked = engine.clone();
     std::thread::spawn(move || {
         loop {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftwood_anchor::{Anchor, Membership, Trust};
 use driftwood_checkpoint::{Cache, Store};
-use driftwood_controller::{Controller, Policy, Stores, Vault};
+use driftwood_controller::{Controller, Policy, Stores};
 use driftwood_executor::{Door, Executor, Machine, Urgency};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
@@ -81,7 +81,7 @@ impl Cluster {
             advertise: host.to_string(),
             api_url: format!("http://{host}"),
             policy: Policy::default(),
-            vault: Vault::new(b"key"),
+            vault: guest::vault(),
             network: Arc::new(Tcp),
             rng: StdRng::seed_from_u64(chance::bits()),
             wall: self.wall(host),

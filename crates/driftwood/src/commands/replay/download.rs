@@ -33,6 +33,11 @@ pub async fn past(cluster: &Discovery, name: &str, from_fallback: bool) -> anyho
     let progress = spinner("fetching and compiling the module".to_owned());
     let inspection = client.inspect(name).await?;
     let module = client.object(&inspection.module.key()).await?;
+    anyhow::ensure!(
+        driftwood_runtime::module_hash(&module) == inspection.module,
+        "the store's copy of module {} is corrupt; deploy it again",
+        inspection.module
+    );
     let code = compile::code(&solo::engine(), &module)?;
 
     // Asked for only now, because a live program's old checkpoints are deleted within seconds.
