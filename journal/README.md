@@ -19,6 +19,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Mutual TLS](mutual-tls.md)
 
 **Keeping programs apart**
+- [Binding secrets to apps and hosts](binding-secrets.md)
 - [Signing compiled code](signing-compiled-code.md)
 
 **The stores**

@@ -87,6 +87,10 @@ impl Port {
         .await
     }
 
+    pub fn app(&self) -> String {
+        self.hub.switchboard().app(self.slot).to_owned()
+    }
+
     pub fn read_ahead_bytes(&self) -> usize {
         self.hub.switchboard().read_ahead_bytes(self.slot)
     }

@@ -4,7 +4,7 @@ use driftwood_protocol::control::Assignment;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cluster::Cluster;
-use crate::view::{AppView, Event, Inspection, NodeView, ProgramView};
+use crate::view::{AppView, Event, Inspection, NodeView, ProgramView, SecretView};
 use crate::view::{Refusal, RefusalKind, StatusView};
 use crate::{Answer, Command};
 
@@ -87,9 +87,9 @@ impl Handle {
         self.read(Cluster::apps).await
     }
 
-    /// The names of the secrets.
-    pub async fn secrets(&self) -> Result<Vec<String>, Refusal> {
-        self.read(Cluster::secret_names).await
+    /// The secrets, without their values.
+    pub async fn secrets(&self) -> Result<Vec<SecretView>, Refusal> {
+        self.read(Cluster::secrets).await
     }
 
     /// The cluster in brief.

@@ -1,10 +1,10 @@
 //! `driftwood.toml`: what an app is made of and what it may do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use driftwood_protocol::{EgressRule, JournalMode};
+use driftwood_protocol::{EgressRule, JournalMode, Target};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::view::{Refusal, RefusalKind};
@@ -63,6 +63,24 @@ impl FromStr for Manifest {
     }
 }
 
+impl Manifest {
+    /// Every secret that it names, and where it would send each.
+    pub(crate) fn secrets(&self) -> BTreeMap<&str, BTreeSet<&Target>> {
+        let mut secrets = BTreeMap::<_, BTreeSet<_>>::new();
+        for rule in &self.egress {
+            for name in rule.headers.values().flat_map(|value| references(value)).flatten() {
+                secrets.entry(name).or_default().insert(&rule.to);
+            }
+        }
+        secrets
+    }
+}
+
+/// For each `${` in a header's value, the secret that it names, if it is well formed.
+fn references(value: &str) -> impl Iterator<Item = Option<&str>> {
+    value.split("${").skip(1).map(|rest| Some(rest.strip_prefix("secret.")?.split_once('}')?.0))
+}
+
 fn check_rule(rule: &EgressRule, earlier: &[EgressRule]) -> Result<(), Refusal> {
     let to = &rule.to;
     if earlier.iter().any(|other| other.to.authority() == to.authority()) {
@@ -77,9 +95,8 @@ fn check_rule(rule: &EgressRule, earlier: &[EgressRule]) -> Result<(), Refusal> 
         {
             return Err(invalid(format!("{name:?} of {to} is not a valid HTTP header")));
         }
-        for reference in value.split("${").skip(1) {
-            let secret = reference.strip_prefix("secret.").and_then(|rest| rest.split_once('}'));
-            let Some((secret, _)) = secret else {
+        for reference in references(value) {
+            let Some(secret) = reference else {
                 return Err(invalid(format!(
                     "header {name} of {to} has a `${{` that means nothing"
                 ))

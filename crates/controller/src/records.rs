@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use driftwood_protocol::control::{Hello, Incarnation, Outcome, Secret, UrlKey};
+use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
 use driftwood_protocol::{Boot, Epoch, Floors, History, ModuleHash, ProgramId, Spec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,9 @@ fn unseal<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String>
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secrets {
     pub url_key: UrlKey,
-    pub values: BTreeMap<String, Secret>,
+    pub values: BTreeMap<String, BoundSecret>,
+    /// For each secret that manifests name, set or not: their apps, the earliest to name it first.
+    pub named_by: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,13 +213,18 @@ fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, String> {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::control::{Binding, Secret};
     use proptest::prelude::*;
 
     use super::*;
 
     #[test]
     fn encrypted_secrets_open_with_their_own_key_only() {
-        let values = [("KEY".to_owned(), Secret("hunter2".into()))].into();
+        let values = [(
+            "KEY".to_owned(),
+            BoundSecret { value: Secret("hunter2".into()), binding: Binding::default() },
+        )]
+        .into();
         let secrets = Secrets { values, ..Secrets::default() };
         let vault = Vault::new(b"one");
         let stored = seal(&secrets, &vault, [7; 12]);

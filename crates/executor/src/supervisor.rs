@@ -194,7 +194,13 @@ impl Supervisor {
         // An owner is no longer the program's standby, and nobody will say so.
         self.services.shelf.fetch(id.program, Vec::new());
         let gauges = Arc::<Gauges>::default();
-        let life = Life::new(self.services.clone(), id, gauges.clone(), self.anchors.clone());
+        let life = Life::new(
+            self.services.clone(),
+            id,
+            assignment.spec.app.clone(),
+            gauges.clone(),
+            self.anchors.clone(),
+        );
         let mailbox = life.mailbox();
         self.directory.write().insert(id.program, mailbox.clone());
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::link::Retirement;
 pub use crate::secret::{CodeKey, Secret, UrlKey};
 use crate::stream::Summary;
@@ -344,8 +345,8 @@ pub enum AnchorOrder {
 pub struct AnchorSettings {
     /// Checks the credentials in programs' URLs.
     pub url_key: UrlKey,
-    /// Values for `${secret.NAME}`.
-    pub secrets: BTreeMap<String, Secret>,
+    /// Values for `${secret.NAME}`, by name.
+    pub secrets: BTreeMap<String, BoundSecret>,
     /// Every executor boot that is not sealed. Links from others are closed and refused.
     pub executors: Vec<Boot>,
     /// While draining: how many more milliseconds its connections may last.

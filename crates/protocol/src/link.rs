@@ -39,6 +39,9 @@ pub enum ToAnchor {
         program: ProgramId,
         /// The incarnation.
         epoch: Epoch,
+        /// The app that decides which secrets it may use. It is taken from the controller's
+        /// assignment, so neither a guest nor a forged checkpoint can change it.
+        app: String,
         /// What it has of this anchor's streams.
         holdings: Holdings,
     },

@@ -36,7 +36,12 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
     let prompter = ProgramId(args.streams + boot);
     let programs = (0..args.streams).filter(|program| program % args.executors == boot);
     for program in programs.map(ProgramId).chain([prompter]) {
-        link.push(&ToAnchor::Attach { program, epoch: Epoch(1), holdings: Holdings::default() });
+        link.push(&ToAnchor::Attach {
+            program,
+            epoch: Epoch(1),
+            app: String::new(),
+            holdings: Holdings::default(),
+        });
     }
     let to = format!("http://{model}").parse()?;
     let rule = EgressRule { to, retry: Retry::Idempotent, headers: BTreeMap::new() };

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::answer::Answer;
 use super::request::Outgoing;
+use super::secrets::Secrets;
 use super::upstreams;
 use crate::hub::Port;
 use crate::outside;
@@ -43,7 +44,8 @@ type Reader = dyn AsyncRead + Send + Unpin;
 
 pub async fn perform(port: Port, rule: EgressRule, key: String) {
     let settings = port.hub.settings().await;
-    let mut outgoing = Outgoing::new(&rule, &key, &settings.secrets);
+    let secrets = Secrets { all: &settings.secrets, app: port.app() };
+    let mut outgoing = Outgoing::new(&rule, &key, secrets);
     if receive(&port, &mut outgoing).await != Ending::Clean {
         return port.with(|stream| stream.cut(Failure::Aborted));
     }

@@ -3,6 +3,7 @@
 mod answer;
 mod effect;
 mod request;
+mod secrets;
 mod setbacks;
 mod upstreams;
 

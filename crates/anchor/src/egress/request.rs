@@ -1,12 +1,11 @@
 //! Turns the request that a guest wrote into the bytes that every attempt sends.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use driftwood_http::{Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Request, StatusCode};
 use driftwood_protocol::EgressRule;
-use driftwood_protocol::control::Secret;
 use http::{HeaderName, HeaderValue};
+
+use super::secrets::Secrets;
 
 /// A rule's headers cannot change where a request goes or where it ends.
 const RESERVED: [&str; 3] = ["host", "content-length", "transfer-encoding"];
@@ -24,14 +23,14 @@ enum Stage {
 pub struct Outgoing<'a> {
     rule: &'a EgressRule,
     key: &'a str,
-    secrets: &'a BTreeMap<String, Secret>,
+    secrets: Secrets<'a>,
     bytes: Vec<u8>,
     stage: Stage,
     asks_for_head: bool,
 }
 
 impl<'a> Outgoing<'a> {
-    pub fn new(rule: &'a EgressRule, key: &'a str, secrets: &'a BTreeMap<String, Secret>) -> Self {
+    pub fn new(rule: &'a EgressRule, key: &'a str, secrets: Secrets<'a>) -> Self {
         Self { rule, key, secrets, bytes: Vec::new(), stage: Stage::Head, asks_for_head: false }
     }
 
@@ -117,7 +116,7 @@ impl<'a> Outgoing<'a> {
 
     fn add_rule_headers(&self, headers: &mut Headers) -> Result<(), String> {
         for (name, template) in &self.rule.headers {
-            let value = self.expand(template)?;
+            let value = self.secrets.expand(template, &self.rule.to)?;
             if !HeaderName::try_from(name).is_ok_and(|name| !RESERVED.contains(&name.as_str())) {
                 return Err(format!("may not set a header named `{name}`"));
             }
@@ -127,18 +126,5 @@ impl<'a> Outgoing<'a> {
             headers.set(name, value);
         }
         Ok(())
-    }
-
-    fn expand(&self, mut template: &str) -> Result<String, String> {
-        let mut value = String::new();
-        while let Some((before, rest)) = template.split_once("${secret.") {
-            let (name, after) = rest.split_once('}').ok_or("has a `${secret.` with no `}`")?;
-            let secret = self.secrets.get(name).ok_or_else(|| {
-                format!("needs the secret {name}: store it with `driftwood secret set {name}`")
-            })?;
-            value.extend([before, &secret.0]);
-            template = after;
-        }
-        Ok(value + template)
     }
 }

@@ -1,12 +1,13 @@
 use std::collections::BTreeMap;
 
 use driftwood_http::{Notice, REQUEST_BYTES_MAX, Request, Response};
-use driftwood_protocol::control::Secret;
+use driftwood_protocol::control::{Binding, BoundSecret, Secret};
 use driftwood_protocol::{EgressRule, Retry};
 use proptest::prelude::*;
 
 use super::answer::Answer;
 use super::request::Outgoing;
+use super::secrets::Secrets;
 
 fn prepare<'a>(
     header: (&str, &str),
@@ -15,8 +16,10 @@ fn prepare<'a>(
     let headers = BTreeMap::from([(header.0.into(), header.1.into())]);
     let rule = EgressRule { to: "https://api.test".parse().unwrap(), retry: Retry::Never, headers };
     let secrets = [("KEY", "k-${secret.KEY}"), ("EVIL", "a\r\nb: c")];
-    let secrets = secrets.map(|(name, value)| (name.into(), Secret(value.into()))).into();
-    let mut outgoing = Outgoing::new(&rule, "key-1", &secrets);
+    let binding = Binding { apps: ["app".into()].into(), hosts: [(&rule.to).into()].into() };
+    let bind = |value: &str| BoundSecret { value: Secret(value.into()), binding: binding.clone() };
+    let all = &secrets.map(|(name, value)| (name.into(), bind(value))).into();
+    let mut outgoing = Outgoing::new(&rule, "key-1", Secrets { all, app: "app".into() });
     pieces.into_iter().for_each(|piece| outgoing.push(piece));
     Ok(String::from_utf8_lossy(&outgoing.finish()?).into())
 }

@@ -10,7 +10,14 @@ use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
 use super::{LinkId, Switchboard};
 
 impl Switchboard {
-    pub(super) fn attach(&mut self, link: LinkId, id: ProgramId, epoch: Epoch, theirs: &Holdings) {
+    pub(super) fn attach(
+        &mut self,
+        link: LinkId,
+        id: ProgramId,
+        epoch: Epoch,
+        app: String,
+        theirs: &Holdings,
+    ) {
         let program = self.programs.entry(id).or_default();
         let is_fenced = epoch < program.epoch || epoch == program.epoch && program.retired;
         if is_fenced && !Safeguard::AnchorFencing.is_disabled() {
@@ -18,6 +25,7 @@ impl Switchboard {
             return;
         }
         (program.epoch, program.retired, program.link) = (epoch, false, Some(link));
+        program.app = app;
         let (ours, egress_floor) = (program.streams.clone(), program.egress_floor);
         let held: BTreeMap<_, _> = theirs.streams.iter().map(|s| (s.serial, s.progress)).collect();
         let is_new = |serial| matches!(serial, Serial::Ingress(number) if number > theirs.accepted);

@@ -59,6 +59,8 @@ pub enum Refusal {
 #[derive(Debug, Default)]
 struct Program {
     epoch: Epoch,
+    /// As its last `Attach` said.
+    app: String,
     retired: bool,
     link: Option<LinkId>,
     last_ingress: u64,
@@ -172,8 +174,8 @@ impl Switchboard {
             ToAnchor::Frame(id, serial, frame) => {
                 return self.handle_frame(link, id, serial, frame);
             }
-            ToAnchor::Attach { program, epoch, holdings } => {
-                self.attach(link, program, epoch, &holdings);
+            ToAnchor::Attach { program, epoch, app, holdings } => {
+                self.attach(link, program, epoch, app, &holdings);
             }
             ToAnchor::Retire(retirement) => self.retire(retirement),
             ToAnchor::Ping => self.links.notify(link, FromAnchor::Pong),
@@ -306,6 +308,11 @@ impl Switchboard {
             self.request_bytes = of_all;
         }
         fits
+    }
+
+    /// The app of the program that has the stream.
+    pub fn app(&self, slot: Slot) -> &str {
+        self.programs.get(&self.streams[slot.0].program).map_or("", |program| &program.app)
     }
 
     /// How far ahead of its program an answer may be read. One that asks much at once gets less.

@@ -29,7 +29,8 @@ fn with_user() -> (Switchboard, Slot) {
 }
 
 fn attach(board: &mut Switchboard, link: LinkId, epoch: u64, holdings: Holdings) {
-    let attach = ToAnchor::Attach { program: PROGRAM, epoch: Epoch(epoch), holdings };
+    let attach =
+        ToAnchor::Attach { program: PROGRAM, epoch: Epoch(epoch), app: String::new(), holdings };
     board.handle_message(link, attach);
 }
 

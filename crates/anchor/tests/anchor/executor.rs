@@ -8,6 +8,7 @@ use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
 use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
 use tokio::sync::mpsc;
 
+pub const APP: &str = "app";
 pub const PROGRAM: ProgramId = ProgramId(7);
 
 pub struct Link {
@@ -79,7 +80,12 @@ impl Executor {
         let seen = |(&serial, s): (_, &Stream)| Seen { serial, progress: s.receiver.progress() };
         let streams = self.streams.iter().map(seen).collect();
         let holdings = Holdings { accepted: self.announced, streams };
-        self.send(ToAnchor::Attach { program: PROGRAM, epoch: self.epoch, holdings });
+        self.send(ToAnchor::Attach {
+            program: PROGRAM,
+            epoch: self.epoch,
+            app: APP.into(),
+            holdings,
+        });
         let FromAnchor::Attached { seen, .. } = self.next().await else { panic!("not attached") };
         for Seen { serial, progress } in seen {
             self.change(serial, |stream| {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Config, Error, Membership, OutsideTcp, Trust};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Pipes, Socket, Tcp, channel};
 use driftwood_protocol::control::{
-    AnchorOrder, AnchorReport, AnchorSettings, Down, HEARTBEAT, Hello, Secret, Up, UrlKey,
+    AnchorOrder, AnchorReport, AnchorSettings, Binding, BoundSecret, Down, HEARTBEAT, Hello,
+    Secret, Up, UrlKey,
 };
 use driftwood_protocol::link::{ToAnchor, VERSION};
 use driftwood_protocol::{Boot, EgressRule, Retry, Serial, Term};
@@ -16,16 +17,18 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::executor::{Executor, Link, PROGRAM};
+use crate::executor::{APP, Executor, Link, PROGRAM};
 
 pub const ANCHOR: Boot = Boot(100);
 pub const EXECUTOR: Boot = Boot(1);
 pub const SWITCHING: &str = "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n";
 
 pub fn settings() -> AnchorSettings {
+    let hosts = ["localhost", "127.0.0.1"].map(|host| host.parse().unwrap()).into();
+    let binding = Binding { apps: [APP.into()].into(), hosts };
     AnchorSettings {
         url_key: UrlKey(Secret("url key".into())),
-        secrets: [("KEY".into(), Secret("sesame".into()))].into(),
+        secrets: [("KEY".into(), BoundSecret { value: Secret("sesame".into()), binding })].into(),
         executors: vec![EXECUTOR],
         ..AnchorSettings::default()
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::Assignment;
+use driftwood_protocol::control::Binding;
 use driftwood_protocol::{Boot, Offset, Position};
 use driftwood_tls::Connector;
 use futures::future::select_ok;
@@ -19,7 +20,7 @@ use super::{ENDED_HEADER, OFFSET_HEADER, Upload};
 use crate::check_name;
 use crate::records::encode;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
-use crate::view::{AppView, Drain, Event, Inspection, Migrate, NodeView, ProgramView};
+use crate::view::{AppView, Drain, Event, Inspection, Migrate, NodeView, ProgramView, SecretView};
 use crate::view::{Refusal, Retry, Start, StatusView, StreamView};
 
 /// How long to go on when nothing listens at all, when there is no leader, and when work is slow.
@@ -87,8 +88,8 @@ impl Client {
         self.get("/v1/events").await
     }
 
-    /// The names of the secrets.
-    pub async fn secrets(&self) -> Result<Vec<String>, Refusal> {
+    /// The secrets, without their values.
+    pub async fn secrets(&self) -> Result<Vec<SecretView>, Refusal> {
         self.get("/v1/secrets").await
     }
 
@@ -177,12 +178,26 @@ impl Client {
         self.call(Method::POST, &format!("/v1/nodes/{node}/undrain"), Bytes::new()).await.map(drop)
     }
 
-    /// Sets a secret, or without a value deletes it.
-    pub async fn set_secret(&self, name: &str, value: Option<String>) -> Result<(), Refusal> {
+    /// Sets a secret. An empty half of `binding` stays as it was, or is left to the first deploy.
+    pub async fn set_secret(
+        &self,
+        name: &str,
+        value: String,
+        binding: &Binding,
+    ) -> Result<(), Refusal> {
         check_name("a secret", name)?;
-        let method = if value.is_some() { Method::PUT } else { Method::DELETE };
-        let body = value.unwrap_or_default().into();
-        self.call(method, &format!("/v1/secrets/{name}"), body).await.map(drop)
+        let apps = binding.apps.iter().map(|app| ("app", app.clone()));
+        let hosts = binding.hosts.iter().map(|host| ("host", host.to_string()));
+        let query = url::form_urlencoded::Serializer::new(String::new())
+            .extend_pairs(apps.chain(hosts))
+            .finish();
+        self.call(Method::PUT, &format!("/v1/secrets/{name}?{query}"), value.into()).await.map(drop)
+    }
+
+    /// Deletes a secret.
+    pub async fn remove_secret(&self, name: &str) -> Result<(), Refusal> {
+        check_name("a secret", name)?;
+        self.call(Method::DELETE, &format!("/v1/secrets/{name}"), Bytes::new()).await.map(drop)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Refusal> {

@@ -13,7 +13,7 @@
 //!   GET    /v1/programs/NAME/streams       its connections and effects
 //!   GET    /v1/programs/NAME/past          names /v1/objects/KEY and /v1/journal/LOG?from=N&to=N
 //!   POST   /v1/nodes/NAME/drain            Drain; also /undrain
-//!   PUT    /v1/secrets/NAME                the value as text; DELETE removes it
+//!   PUT    /v1/secrets/NAME?app=A&host=H   the value as text; DELETE removes it
 //! ```
 
 mod access;

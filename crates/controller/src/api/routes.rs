@@ -5,7 +5,7 @@ use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use driftwood_checkpoint::{Error, Store};
-use driftwood_protocol::control::Secret;
+use driftwood_protocol::control::{Binding, Secret};
 use driftwood_protocol::{Offset, ProgramId};
 use http::StatusCode;
 use serde::Deserialize;
@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Api, ENDED_HEADER, OFFSET_HEADER};
 use crate::view::{AppView, Event, Inspection, NodeView, ProgramView};
-use crate::view::{Refusal, RefusalKind, Start, StatusView, StreamView};
+use crate::view::{Refusal, RefusalKind, SecretView, Start, StatusView, StreamView};
 use crate::{Answer, Command, Leadership};
 
 type Reply<T> = Result<Json<T>, Refusal>;
@@ -154,14 +154,30 @@ pub async fn undrain(State(api): State<Api>, Path(name): Path<String>) -> Done {
     api.carry_out(Command::Undrain(name)).await
 }
 
-pub async fn secrets(State(api): State<Api>) -> Reply<Vec<String>> {
+pub async fn secrets(State(api): State<Api>) -> Reply<Vec<SecretView>> {
     api.handle.secrets().await.map(Json)
 }
 
-pub async fn set_secret(State(api): State<Api>, Path(name): Path<String>, value: String) -> Done {
-    api.carry_out(Command::SetSecret(name, Some(Secret(value)))).await
+pub async fn set_secret(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(query): Query<Vec<(String, String)>>,
+    value: String,
+) -> Done {
+    let invalid = |error| RefusalKind::Invalid.because(error);
+    let mut binding = Binding::default();
+    for (key, text) in query {
+        match key.as_str() {
+            "app" => binding.apps.insert(text),
+            "host" => binding.hosts.insert(text.parse().map_err(invalid)?),
+            _ => {
+                return Err(invalid(format!("a secret is bound by `app` and `host`, not `{key}`")));
+            }
+        };
+    }
+    api.carry_out(Command::SetSecret(name, Secret(value), binding)).await
 }
 
 pub async fn remove_secret(State(api): State<Api>, Path(name): Path<String>) -> Done {
-    api.carry_out(Command::SetSecret(name, None)).await
+    api.carry_out(Command::RemoveSecret(name)).await
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Order, Outcome, Secret};
+use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
 use driftwood_protocol::{Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 use rand::Rng;
 
@@ -19,7 +19,6 @@ use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending,
 use crate::view::{Drain, Migrate, NodeRole, Refusal, Retry, Start, StreamView};
 
 const SPEC_BYTES_MAX: usize = 128 << 10;
-const SECRETS_BYTES_MAX: usize = 256 << 10;
 const REQUEST_BYTES_MAX: usize = 100;
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
 
@@ -44,8 +43,10 @@ pub enum Command {
     Drain(String, Drain),
     /// Let a drained node take work again.
     Undrain(String),
-    /// Set a secret, or without a value delete it.
-    SetSecret(String, Option<Secret>),
+    /// Set a secret. An empty half of the binding stays as it was, or is left to the first deploy.
+    SetSecret(String, Secret, Binding),
+    /// Delete a secret, and its binding.
+    RemoveSecret(String),
     /// Read the program's stdout and stderr from an offset on.
     ReadConsole(String, Offset),
     /// List the program's connections and effects.
@@ -86,7 +87,7 @@ impl Cluster {
     fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
         match command {
             Command::Reserve(module) => Ok(Goal::Reserved(module)),
-            Command::Deploy(app) => Ok(self.deploy(app)),
+            Command::Deploy(app) => self.deploy(app),
             Command::Start(start) => self.start(start).map(Goal::Live),
             Command::Migrate(name, Migrate { to, from_epoch }) => {
                 let id = self.program_named(&name)?;
@@ -106,7 +107,8 @@ impl Cluster {
                 }
                 self.role_of(&name).map(|_| Goal::Undrained(name))
             }
-            Command::SetSecret(name, value) => self.set_secret(name, value),
+            Command::SetSecret(name, value, binding) => self.set_secret(name, value, binding),
+            Command::RemoveSecret(name) => self.remove_secret(&name),
             Command::ReadConsole(name, from) => {
                 let order = |program| Order::ReadConsole { request: request.0, program, from };
                 self.ask_owner(&name, order).map(Goal::Console)
@@ -124,7 +126,8 @@ impl Cluster {
         })
     }
 
-    fn deploy(&mut self, app: App) -> Goal {
+    fn deploy(&mut self, app: App) -> Result<Goal, Refusal> {
+        self.bind_secrets(&app.manifest)?;
         let (name, module) = (app.manifest.name.clone(), app.module.clone());
         if self.apps.get(&name) != Some(&app) {
             self.use_module(&module);
@@ -134,7 +137,7 @@ impl Cluster {
             self.unsaved.urgently(Key::App(name.clone()));
             self.note(name.clone(), format!("was deployed as module {:.12}", module.0));
         }
-        Goal::Deployed(name)
+        Ok(Goal::Deployed(name))
     }
 
     fn start(&mut self, start: Start) -> Result<ProgramId, Refusal> {
@@ -310,29 +313,6 @@ impl Cluster {
         self.rebalancer.disturb(self.now);
         self.unsaved.urgently(Key::Settings);
         self.note(name.to_owned(), text);
-    }
-
-    fn set_secret(&mut self, name: String, value: Option<Secret>) -> Result<Goal, Refusal> {
-        check_name("a secret", &name)?;
-        let mut secrets = self.secrets.clone();
-        match value {
-            Some(value) if http::HeaderValue::from_str(&value.0).is_err() => {
-                return Err(Invalid
-                    .because("a secret goes into HTTP headers, so it cannot hold a line break"));
-            }
-            Some(value) => _ = secrets.values.insert(name, value),
-            None if secrets.values.remove(&name).is_some() => {}
-            None => return Err(NotFound.because(format!("there is no secret `{name}`"))),
-        }
-        if encode(&secrets).len() > SECRETS_BYTES_MAX {
-            return Err(
-                Invalid.because(format!("secrets may take {SECRETS_BYTES_MAX} bytes in all"))
-            );
-        }
-        self.secrets = secrets;
-        self.unsaved.urgently(Key::Secrets);
-        self.tell_anchor_settings();
-        Ok(Goal::Saved(Key::Secrets))
     }
 
     fn ask_owner(

@@ -132,6 +132,7 @@ impl Cluster {
     }
 
     fn check_deployed(&self, app: &str) -> Result<(), Refusal> {
+        self.check_saved(&Key::Secrets)?;
         self.check_saved(&Key::App(app.to_owned()))?;
         let module = &self.apps[app].module;
         let mut speaking = self.executors.values().filter(|it| it.presence.is_speaking());

@@ -27,6 +27,7 @@ mod presence;
 mod program;
 mod retirements;
 mod saving;
+mod secrets;
 mod sessions;
 mod standbys;
 #[cfg(test)]
@@ -203,7 +204,7 @@ impl Cluster {
         let Records { secrets, next_id, settings, boots, apps, programs, unreadable } = records;
         let secrets = secrets.unwrap_or_else(|| Secrets {
             url_key: UrlKey(Secret(hex::encode(leader.rng.random::<[u8; 32]>()))),
-            values: BTreeMap::new(),
+            ..Secrets::default()
         });
         let mut cluster = Self {
             leader,

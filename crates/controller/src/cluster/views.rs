@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
+use driftwood_protocol::control::BoundSecret;
 use driftwood_protocol::control::{Assignment, Hello, Outcome, Role, UrlKey};
 use driftwood_protocol::stream::Summary;
 
@@ -11,7 +12,7 @@ use super::Cluster;
 use super::executors::Executor;
 use super::moves::Purpose;
 use super::program::{Activity, Program};
-use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView};
+use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView, SecretView};
 use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
 use crate::view::{StreamKind, StreamView};
 
@@ -149,8 +150,12 @@ impl Cluster {
         apps.map(|(name, app)| AppView { name: name.clone(), module: app.module.clone() }).collect()
     }
 
-    pub fn secret_names(&self) -> Vec<String> {
-        self.secrets.values.keys().cloned().collect()
+    pub fn secrets(&self) -> Vec<SecretView> {
+        let view = |(name, secret): (&String, &BoundSecret)| SecretView {
+            name: name.clone(),
+            binding: secret.binding.clone(),
+        };
+        self.secrets.values.iter().map(view).collect()
     }
 
     /// The latest boot of every name.

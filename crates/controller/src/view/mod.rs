@@ -9,6 +9,7 @@ mod requests;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use driftwood_protocol::control::Binding;
 use driftwood_protocol::{ModuleHash, Term};
 use serde::{Deserialize, Serialize};
 
@@ -57,4 +58,14 @@ pub struct AppView {
     pub name: String,
     /// The code that new programs get.
     pub module: ModuleHash,
+}
+
+/// A secret, without its value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecretView {
+    /// Its name.
+    pub name: String,
+    /// Who may use it. An empty half waits for the first deploy that names the secret.
+    #[serde(flatten)]
+    pub binding: Binding,
 }

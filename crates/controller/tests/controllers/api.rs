@@ -125,7 +125,7 @@ async fn calls_through_a_follower_outlive_the_leader() {
     let _executor = rig.executor(1);
     until("it joins", async || client.status().await.unwrap().executors_up == 1).await;
     client.deploy(&upload("m")).await.unwrap();
-    client.set_secret("KEY", Some("hunter2".into())).await.unwrap();
+    client.set_secret("KEY", "hunter2".into(), &Default::default()).await.unwrap();
 
     let start = async |n| {
         let start = Start { app: "chat".into(), name: format!("p{n}"), ..Start::default() };
@@ -140,7 +140,7 @@ async fn calls_through_a_follower_outlive_the_leader() {
     let (states, ()) = tokio::join!(futures::future::join_all((0..50).map(start)), kill);
     assert_eq!(states, [ProgramState::Running; 50]);
     assert_eq!(client.status().await.unwrap().leader, "c1");
-    assert_eq!(client.secrets().await.unwrap(), ["KEY"]);
+    assert_eq!(client.secrets().await.unwrap()[0].name, "KEY");
     let stored = rig.metadata.get("cluster/secrets").await.unwrap().unwrap().value;
     assert!(!stored.windows(7).any(|window| window == b"hunter2"));
 

@@ -75,7 +75,7 @@ async fn a_deposed_leader_that_nobody_told_cannot_write() {
 
     *old.metadata.mood.lock() = Mood::Honest;
     let before = rig.metadata.get("cluster/secrets").await.unwrap();
-    let set = Command::SetSecret("KEY".into(), Some(Secret("value".into())));
+    let set = Command::SetSecret("KEY".into(), Secret("value".into()), Default::default());
     old.handle.command(set).await.unwrap_err();
     assert_eq!(rig.metadata.get("cluster/secrets").await.unwrap(), before);
 }

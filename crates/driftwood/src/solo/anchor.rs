@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use driftwood_anchor::{Anchor, Config, OutsideTcp, Trust};
 use driftwood_net::{Encoding, Inbound, Network, Outbound, Tcp, channel};
-use driftwood_protocol::control::{AnchorSettings, Secret, UrlKey};
+use driftwood_protocol::control::{AnchorSettings, Binding, BoundSecret, Secret, UrlKey};
 use driftwood_protocol::link::{FromAnchor, KEEPALIVE, Retirement, ToAnchor, VERSION};
 use driftwood_protocol::{Boot, Epoch, ProgramId, Spec, StreamId};
 use driftwood_runtime::{Input, Program};
@@ -21,6 +21,7 @@ const LINK_BROKE: &str = "lost the link to the program's anchor";
 pub struct OwnAnchor {
     boot: Boot,
     program: ProgramId,
+    app: String,
     /// Until it has been shown.
     url: Option<String>,
     inbound: Inbound,
@@ -55,9 +56,13 @@ impl OwnAnchor {
         let url_key = UrlKey(Secret(format!("{:032x}", rand::random::<u128>())));
         let url = Some(format!("{}/{}", anchor.url(), url_key.credential(spec.id)));
         let socket = Tcp.connect(anchor.link_address()).await.context(LINK_BROKE)?;
+        // Whoever runs the program has chosen both the secrets and the rules.
+        let hosts = spec.egress.iter().map(|rule| (&rule.to).into()).collect();
+        let binding = Binding { apps: [spec.app.clone()].into(), hosts };
+        let bind = |(name, value)| (name, BoundSecret { value, binding: binding.clone() });
         let settings = AnchorSettings {
             url_key,
-            secrets,
+            secrets: secrets.into_iter().map(bind).collect(),
             executors: vec![executor],
             ..AnchorSettings::default()
         };
@@ -70,7 +75,17 @@ impl OwnAnchor {
         outbound.push(&ToAnchor::Hello { version: VERSION, executor, anchor: boot });
         let mut keepalive = interval(KEEPALIVE);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Self { boot, program: spec.id, url, inbound, outbound, keepalive, stop, served })
+        Ok(Self {
+            boot,
+            program: spec.id,
+            app: spec.app.clone(),
+            url,
+            inbound,
+            outbound,
+            keepalive,
+            stop,
+            served,
+        })
     }
 
     /// Lets peers have the program's last output, and closes their connections.
@@ -85,6 +100,7 @@ impl OwnAnchor {
         let attach = ToAnchor::Attach {
             program: self.program,
             epoch: EPOCH,
+            app: self.app.clone(),
             holdings: program.attach(self.boot),
         };
         self.outbound.send(&attach).await.context(LINK_BROKE)?;

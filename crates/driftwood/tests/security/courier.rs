@@ -57,13 +57,18 @@ pub struct Courier {
 impl Courier {
     /// `rules` is the end of its manifest.
     pub fn start(cluster: &Cluster, request: &str, rules: &str) -> Result<Self> {
+        Self::start_as(NAME, cluster, request, rules)
+    }
+
+    /// `name` is both its own and its app's.
+    pub fn start_as(name: &str, cluster: &Cluster, request: &str, rules: &str) -> Result<Self> {
         let text = COURIER.replace("LENGTH", &request.len().to_string());
         let text = text.replace("REQUEST", &request.escape_default().to_string());
         let dir = tempfile::tempdir()?;
         let module = dir.path().join("courier.wasm");
         std::fs::write(&module, wat::parse_str(text)?)?;
-        cluster.deploy(&format!("name = '{NAME}'\nmodule = {module:?}\n{rules}"))?;
-        let url = cluster.start(NAME, NAME, &[])?.urls.into_values().next();
+        cluster.deploy(&format!("name = '{name}'\nmodule = {module:?}\n{rules}"))?;
+        let url = cluster.start(name, name, &[])?.urls.into_values().next();
         Ok(Self { url: url.context("it has no URL")? })
     }
 

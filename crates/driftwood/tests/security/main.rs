@@ -1,5 +1,6 @@
 //! What SECURITY.md claims, tried on real processes.
 
+mod bindings;
 mod code;
 mod courier;
 mod egress;

@@ -118,6 +118,7 @@ impl Mailbox {
 pub struct Life {
     services: Arc<Services>,
     id: Incarnation,
+    app: String,
     gauges: Arc<Gauges>,
     mailbox: Mailbox,
     inbox: mpsc::UnboundedReceiver<Mail>,
@@ -128,12 +129,13 @@ impl Life {
     pub fn new(
         services: Arc<Services>,
         id: Incarnation,
+        app: String,
         gauges: Arc<Gauges>,
         anchors: Anchors,
     ) -> Self {
         let (mail, inbox) = mpsc::unbounded_channel();
         let mailbox = Mailbox { mail, halted: CancellationToken::new() };
-        Self { services, id, gauges, mailbox, inbox, anchors }
+        Self { services, id, app, gauges, mailbox, inbox, anchors }
     }
 
     pub fn mailbox(&self) -> Mailbox {

@@ -139,11 +139,12 @@ fn the_console_is_read_from_the_owner_and_after_the_end_from_the_store() {
 #[test]
 fn secrets_reach_anchors_and_outlive_the_leader() {
     let mut world = World::new(1, 1);
-    let set = |value: &str| Command::SetSecret("KEY".into(), Some(Secret(value.into())));
+    let set =
+        |value: &str| Command::SetSecret("KEY".into(), Secret(value.into()), Default::default());
     world.command(set("one")).unwrap();
     assert_eq!(world.command(set("a\r\nHost: evil")).unwrap_err().kind, RefusalKind::Invalid);
     world.elect();
-    assert_eq!(world.node("a1").settings.secrets["KEY"].0, "one");
-    world.command(Command::SetSecret("KEY".into(), None)).unwrap();
+    assert_eq!(world.node("a1").settings.secrets["KEY"].value.0, "one");
+    world.command(Command::RemoveSecret("KEY".into())).unwrap();
     assert!(world.node("a1").settings.secrets.is_empty());
 }

@@ -7,5 +7,6 @@ mod failover;
 mod housekeeping;
 mod moves;
 mod node;
+mod secrets;
 mod succession;
 mod world;

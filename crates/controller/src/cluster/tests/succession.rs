@@ -161,11 +161,13 @@ fn is_stored_bare(world: &World, text: &str) -> bool {
 fn secrets_and_specs_are_stored_sealed_and_outlive_their_leader() {
     let mut world = World::new(1, 1);
     world.start("confidential").unwrap();
-    world.command(Command::SetSecret("KEY".into(), Some(Secret("hunter2".into())))).unwrap();
+    world
+        .command(Command::SetSecret("KEY".into(), Secret("hunter2".into()), Default::default()))
+        .unwrap();
     world.elect();
     world.pass(secs(1));
 
     assert!(!is_stored_bare(&world, "hunter2") && !is_stored_bare(&world, "confidential"));
-    assert_eq!(world.nodes["a0"].settings.secrets["KEY"].0, "hunter2");
+    assert_eq!(world.nodes["a0"].settings.secrets["KEY"].value.0, "hunter2");
     assert_eq!(world.state("confidential"), ProgramState::Running);
 }

@@ -1,11 +1,14 @@
 //! `driftwood secret`.
 
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 
 use anyhow::Context;
 use driftwood_controller::api::Client;
+use driftwood_controller::view::SecretView;
+use driftwood_protocol::control::{Binding, HostPattern};
 
-use crate::commands::print::Format;
+use crate::commands::print::{Format, table};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -15,8 +18,15 @@ pub enum Command {
         name: String,
         /// Its value [default: from stdin, which keeps it out of your shell's history]
         value: Option<String>,
+        /// An app that may use it [default: as before, or the first that is deployed with it]
+        #[arg(long, value_name = "APP")]
+        app: Vec<String>,
+        /// Where it may be sent: HOST, HOST:PORT or SCHEME://HOST[:PORT] [default: as before, or
+        /// wherever the first app that is deployed with it sends it]
+        #[arg(long, value_name = "HOST")]
+        host: Vec<HostPattern>,
     },
-    /// List the secrets' names. Their values cannot be read back
+    /// List the secrets, and who may use them. Their values cannot be read back
     List(Format),
     /// Delete a secret
     Rm {
@@ -28,18 +38,29 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
-            Self::Set { name, value } => {
+            Self::Set { name, value, app, host } => {
                 let value =
                     value.map_or_else(|| ask(&name), Ok).context("cannot read the value")?;
                 anyhow::ensure!(!value.is_empty(), "the value is empty");
-                Ok(client.set_secret(&name, Some(value)).await?)
+                let binding =
+                    Binding { apps: app.into_iter().collect(), hosts: host.into_iter().collect() };
+                Ok(client.set_secret(&name, value, &binding).await?)
             }
-            Self::List(format) => format.print(&client.secrets().await?, |names| {
-                names.iter().map(|name| format!("{name}\n")).collect()
+            Self::List(format) => format.print(&client.secrets().await?, |secrets| {
+                table(["NAME", "APPS", "HOSTS"], secrets.iter().map(row))
             }),
-            Self::Rm { name } => Ok(client.set_secret(&name, None).await?),
+            Self::Rm { name } => Ok(client.remove_secret(&name).await?),
         }
     }
+}
+
+fn row(SecretView { name, binding }: &SecretView) -> [String; 3] {
+    [name.clone(), listed(&binding.apps), listed(&binding.hosts)]
+}
+
+fn listed(items: &BTreeSet<impl ToString>) -> String {
+    let items: Vec<_> = items.iter().map(ToString::to_string).collect();
+    if items.is_empty() { "(not bound yet)".into() } else { items.join(",") }
 }
 
 fn ask(name: &str) -> io::Result<String> {

@@ -73,7 +73,12 @@ impl Live<'_> {
             self.attachments.handle_anchors(anchors).into_iter().map(|(anchor, link)| {
                 Output::Anchor(
                     link,
-                    ToAnchor::Attach { program, epoch, holdings: self.guest.attach(anchor) },
+                    ToAnchor::Attach {
+                        program,
+                        epoch,
+                        app: self.life.app.clone(),
+                        holdings: self.guest.attach(anchor),
+                    },
                 )
             });
         self.life.services.log.submit(None, attaches.collect::<Vec<_>>());

@@ -1,0 +1,134 @@
+//! Secrets, and the apps and hosts that each is bound to.
+//!
+//! An operator may name the apps, the hosts, both or neither. Whichever half is left out is taken
+//! from the first app that is deployed with the secret, and after that only `secret set` changes it.
+
+use std::collections::BTreeSet;
+
+use driftwood_protocol::Target;
+use driftwood_protocol::control::{Binding, BoundSecret, Secret};
+
+use super::Cluster;
+use super::goals::Goal;
+use crate::Manifest;
+use crate::manifest::check_name;
+use crate::records::{Key, Secrets, encode};
+use crate::view::Refusal;
+use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
+
+const SECRETS_BYTES_MAX: usize = 256 << 10;
+
+impl Cluster {
+    pub(super) fn set_secret(
+        &mut self,
+        name: String,
+        value: Secret,
+        mut binding: Binding,
+    ) -> Result<Goal, Refusal> {
+        check_name("a secret", &name)?;
+        binding.apps.iter().try_for_each(|app| check_name("an app", app))?;
+        if http::HeaderValue::from_str(&value.0).is_err() {
+            return Err(
+                Invalid.because("a secret goes into HTTP headers, so it cannot hold a line break")
+            );
+        }
+        if let Some(old) = self.secrets.values.get(&name) {
+            binding = completed(binding, old.binding.clone());
+        }
+        // Apps may have been deployed before the secret was set.
+        let mut apps = self.secrets.named_by.get(&name).into_iter().flatten();
+        let bound = apps.find_map(|app| {
+            let named = self.apps.get(app)?.manifest.secrets();
+            bind(&binding, app, named.get(name.as_str())?).ok()
+        });
+        let mut secrets = self.secrets.clone();
+        secrets.values.insert(name, BoundSecret { value, binding: bound.unwrap_or(binding) });
+        self.replace_secrets(secrets)?;
+        Ok(Goal::Saved(Key::Secrets))
+    }
+
+    pub(super) fn remove_secret(&mut self, name: &str) -> Result<Goal, Refusal> {
+        let mut secrets = self.secrets.clone();
+        if secrets.values.remove(name).is_none() {
+            return Err(NotFound.because(format!("there is no secret `{name}`")));
+        }
+        self.replace_secrets(secrets)?;
+        Ok(Goal::Saved(Key::Secrets))
+    }
+
+    /// Binds the secrets that a deploy is the first to name, or refuses it and changes nothing.
+    pub(super) fn bind_secrets(&mut self, manifest: &Manifest) -> Result<(), Refusal> {
+        let (app, named) = (&manifest.name, manifest.secrets());
+        let mut secrets = self.secrets.clone();
+        secrets.named_by.retain(|name, apps| {
+            apps.retain(|known| known != app || named.contains_key(name.as_str()));
+            !apps.is_empty()
+        });
+        for (&name, targets) in &named {
+            if let Some(BoundSecret { binding, .. }) = secrets.values.get_mut(name) {
+                *binding =
+                    bind(binding, app, targets).map_err(|to| refusal(name, binding, app, to))?;
+            }
+            let apps = secrets.named_by.entry(name.to_owned()).or_default();
+            if !apps.contains(app) {
+                apps.push(app.clone());
+            }
+        }
+        self.replace_secrets(secrets)
+    }
+
+    fn replace_secrets(&mut self, secrets: Secrets) -> Result<(), Refusal> {
+        if encode(&secrets).len() > SECRETS_BYTES_MAX {
+            return Err(Invalid.because(format!(
+                "secrets and the names of their apps may take {SECRETS_BYTES_MAX} bytes in all"
+            )));
+        }
+        if secrets != self.secrets {
+            self.secrets = secrets;
+            self.unsaved.urgently(Key::Secrets);
+            self.tell_anchor_settings();
+        }
+        Ok(())
+    }
+}
+
+/// The binding once `app` has named the secret for `targets`, or the first target that it forbids.
+fn bind<'a>(
+    binding: &Binding,
+    app: &str,
+    targets: &BTreeSet<&'a Target>,
+) -> Result<Binding, &'a Target> {
+    let hosts = targets.iter().map(|&to| to.into()).collect();
+    let bound = completed(binding.clone(), Binding { apps: [app.to_owned()].into(), hosts });
+    match targets.iter().find(|to| !bound.allows(app, to)) {
+        Some(to) => Err(to),
+        None => Ok(bound),
+    }
+}
+
+/// Takes each half that `binding` leaves empty from `other`.
+fn completed(binding: Binding, other: Binding) -> Binding {
+    Binding {
+        apps: if binding.apps.is_empty() { other.apps } else { binding.apps },
+        hosts: if binding.hosts.is_empty() { other.hosts } else { binding.hosts },
+    }
+}
+
+fn refusal(name: &str, binding: &Binding, app: &str, to: &Target) -> Refusal {
+    let apps = binding.apps.iter().map(|app| format!("app `{app}`"));
+    let bound: Vec<_> = apps.chain(binding.hosts.iter().map(ToString::to_string)).collect();
+    let mut wider = binding.clone();
+    wider.apps.insert(app.to_owned());
+    if !wider.allows(app, to) {
+        wider.hosts.insert(to.into());
+    }
+    let apps = wider.apps.iter().map(|app| format!(" --app {app}"));
+    let flags: String =
+        apps.chain(wider.hosts.iter().map(|host| format!(" --host {host}"))).collect();
+    Conflict
+        .because(format!(
+            "app `{app}` may not send the secret {name} to {to}: it is bound to {}",
+            bound.join(", ")
+        ))
+        .help(format!("to allow that, set it again with `driftwood secret set {name}{flags}`"))
+}

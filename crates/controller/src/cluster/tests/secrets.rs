@@ -1,0 +1,79 @@
+use driftwood_protocol::ModuleHash;
+use driftwood_protocol::control::{Binding, Secret};
+
+use super::world::World;
+use crate::view::Refusal;
+use crate::{App, Command};
+
+fn binding(apps: &[&str], hosts: &[&str]) -> Binding {
+    Binding {
+        apps: apps.iter().map(|&app| app.into()).collect(),
+        hosts: hosts.iter().map(|host| host.parse().unwrap()).collect(),
+    }
+}
+
+fn set(world: &mut World, apps: &[&str], hosts: &[&str]) {
+    let set = Command::SetSecret("KEY".into(), Secret("value".into()), binding(apps, hosts));
+    world.command(set).unwrap();
+}
+
+/// Deploys an app that sends the secret to `hosts`, and has one more rule that does not.
+fn deploy(world: &mut World, app: &str, hosts: &[&str]) -> Result<(), Refusal> {
+    let rule = |to| format!("[[egress]]\nto = '{to}'\nheaders = {{ Key = '${{secret.KEY}}' }}\n");
+    let rules: String = hosts.iter().map(rule).collect();
+    let text = format!("name = '{app}'\nmodule = 'm'\n{rules}[[egress]]\nto = 'https://tool'");
+    let app = App { manifest: text.parse().unwrap(), module: ModuleHash("m".into()) };
+    world.command(Command::Deploy(app)).map(drop)
+}
+
+/// What the next leader tells anchors.
+fn bound(world: &mut World) -> Binding {
+    world.elect();
+    world.node("a0").settings.secrets["KEY"].binding.clone()
+}
+
+#[test]
+fn a_secret_is_bound_by_the_first_deploy_and_a_new_value_keeps_the_binding() {
+    let mut world = World::new(1, 1);
+    set(&mut world, &[], &[]);
+    deploy(&mut world, "a", &["https://one", "https://two"]).unwrap();
+    set(&mut world, &[], &[]);
+    assert!(deploy(&mut world, "b", &["https://one"]).is_err());
+    for elsewhere in ["https://three", "https://one:444", "http://one:443"] {
+        assert!(deploy(&mut world, "a", &[elsewhere]).is_err());
+    }
+    deploy(&mut world, "a", &["https://one"]).unwrap();
+    deploy(&mut world, "a", &[]).unwrap();
+    assert_eq!(bound(&mut world), binding(&["a"], &["https://one", "https://two"]));
+}
+
+#[test]
+fn a_secret_that_is_set_late_goes_to_the_first_app_that_still_names_it() {
+    let mut world = World::new(1, 1);
+    for app in ["gone", "z", "a", "z"] {
+        deploy(&mut world, app, &[&format!("https://{app}")]).unwrap();
+    }
+    deploy(&mut world, "gone", &[]).unwrap();
+    world.elect();
+    set(&mut world, &[], &[]);
+    assert_eq!(bound(&mut world), binding(&["z"], &["https://z"]));
+
+    world.command(Command::RemoveSecret("KEY".into())).unwrap();
+    set(&mut world, &["a"], &[]);
+    assert_eq!(bound(&mut world), binding(&["a"], &["https://a"]));
+}
+
+#[test]
+fn the_half_that_an_operator_leaves_out_is_filled_in_once_and_then_kept() {
+    let mut world = World::new(1, 1);
+    set(&mut world, &[], &["one"]);
+    assert!(deploy(&mut world, "evil", &["https://one", "https://evil"]).is_err());
+    deploy(&mut world, "a", &["https://one"]).unwrap();
+    assert_eq!(bound(&mut world), binding(&["a"], &["one"]));
+
+    let refusal = deploy(&mut world, "b", &["https://one"]).unwrap_err();
+    assert!(refusal.help.unwrap().ends_with("secret set KEY --app a --app b --host one`"));
+    set(&mut world, &["a", "b"], &[]);
+    deploy(&mut world, "b", &["https://one"]).unwrap();
+    assert_eq!(bound(&mut world), binding(&["a", "b"], &["one"]));
+}
