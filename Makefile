@@ -1,4 +1,4 @@
-.PHONY: browser build componentizers demo deps jars lint test
+.PHONY: browser build componentizers demo deps fixtures jars lint test
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -20,6 +20,11 @@ lint:
 
 test: lint deps componentizers browser
 	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked
+
+# Rewrites the stored programs and layouts that tests hold this build to. Read "Stored and wire
+# formats" in CONTRIBUTING.md first.
+fixtures:
+	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test image --test runtime level_1
 
 # The servers that `driftwood up --replicated` starts.
 deps: jars .deps/driftwood-s3

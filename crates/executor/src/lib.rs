@@ -47,7 +47,7 @@ use tracing::Instrument;
 use self::boot::{Farewell, Fixtures};
 use self::drafts::Tray;
 pub use self::incarnation::{Limit, Pace};
-pub use self::log::batch::{Chunk, Unreadable, decode as decode_entry};
+pub use self::log::batch::{Chunk, decode as decode_entry};
 pub use self::machine::{Computer, Machine, Urgency};
 use self::modules::Modules;
 pub use self::monitor::Monitor;

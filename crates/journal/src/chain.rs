@@ -7,12 +7,12 @@
 use std::ops::Range;
 
 use driftwood_protocol::Position;
-use serde::{Deserialize, Serialize};
 
 use crate::Sealed;
+use crate::format::{ChainV1, SegmentV1};
 
 /// A ledger that will get no more entries, and the positions that it contributes to the log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Segment {
     pub index: u64,
     /// Starts at the ledger's first entry. Empty if nothing in the ledger counts.
@@ -30,7 +30,7 @@ impl Segment {
 }
 
 /// The default is the chain of a log that has not been created.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chain {
     /// Finished ledgers that have not been trimmed. Those that are not empty are in log order.
     finished: Vec<Segment>,
@@ -123,6 +123,34 @@ impl Chain {
 
     pub fn forget(&mut self, deleted: &[u64]) {
         self.finished.retain(|segment| !deleted.contains(&segment.index));
+    }
+}
+
+impl From<&Chain> for ChainV1 {
+    fn from(Chain { finished, open, frontier, next_index, frozen }: &Chain) -> Self {
+        let segment = |Segment { index, range }: &Segment| SegmentV1 {
+            index: *index,
+            start: range.start.0,
+            end: range.end.0,
+        };
+        Self {
+            finished: finished.iter().map(segment).collect(),
+            open: open.clone(),
+            frontier: frontier.0,
+            next_index: *next_index,
+            frozen: *frozen,
+        }
+    }
+}
+
+impl From<ChainV1> for Chain {
+    fn from(ChainV1 { finished, open, frontier, next_index, frozen }: ChainV1) -> Self {
+        let segment = |SegmentV1 { index, start, end }| Segment {
+            index,
+            range: Position(start)..Position(end),
+        };
+        let finished = finished.into_iter().map(segment).collect();
+        Self { finished, open, frontier: Position(frontier), next_index, frozen }
     }
 }
 

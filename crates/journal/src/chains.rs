@@ -1,7 +1,7 @@
 //! Chains in the metadata store.
 //!
 //! ```text
-//!   logs/<boot>           format: u8 = 1 │ the chain, in postcard
+//!   logs/<boot>           the chain, as `format` lays it out
 //!   deleted-logs/<boot>   the same, with no ledgers left
 //! ```
 //!
@@ -12,17 +12,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_metadata::{self as metadata, Expect, Metadata, Op, Version};
-use driftwood_protocol::Boot;
+use driftwood_protocol::{Boot, FormatLevel};
+use tokio::sync::watch;
 
-use crate::Error;
 use crate::chain::Chain;
+use crate::{Error, format};
 
 const LIVE: &str = "logs";
 const DELETED: &str = "deleted-logs";
-const FORMAT: u8 = 1;
 
 #[derive(Clone)]
-pub struct Chains(pub Arc<dyn Metadata>);
+pub struct Chains {
+    pub metadata: Arc<dyn Metadata>,
+    pub format_level: watch::Receiver<FormatLevel>,
+}
 
 impl Chains {
     pub async fn get(&self, log: Boot) -> Result<Chain, Error> {
@@ -37,7 +40,7 @@ impl Chains {
                 .map_err(|_| Error::Corrupt(format!("`{key}` does not name a log")))?;
             Ok((Boot(boot), decode(&key, &stored.value)?))
         };
-        self.0.list(LIVE).await?.into_iter().map(parse).collect()
+        self.metadata.list(LIVE).await?.into_iter().map(parse).collect()
     }
 
     /// Applies `change` to the latest chain by compare-and-swap, and returns the result.
@@ -54,7 +57,7 @@ impl Chains {
                 return Ok(chain);
             }
             let ops = vec![
-                Op::Put { key: key(LIVE, log), value: encode(&chain), expect: version.into() },
+                Op::Put { key: key(LIVE, log), value: self.encode(&chain), expect: version.into() },
                 Op::Check { key: key(DELETED, log), expect: Expect::Absent },
             ];
             if self.swap(ops).await? {
@@ -67,7 +70,7 @@ impl Chains {
     pub async fn enlist(&self, log: Boot) -> Result<Chain, Error> {
         let chain = Chain::default();
         let ops = vec![
-            Op::Put { key: key(LIVE, log), value: encode(&chain), expect: Expect::Absent },
+            Op::Put { key: key(LIVE, log), value: self.encode(&chain), expect: Expect::Absent },
             Op::Check { key: key(DELETED, log), expect: Expect::Absent },
         ];
         if self.swap(ops).await? { Ok(chain) } else { self.get(log).await }
@@ -79,7 +82,11 @@ impl Chains {
             chain.forget(&chain.unneeded(&[]));
             let ops = vec![
                 Op::Delete { key: key(LIVE, log), expect: Expect::Version(version) },
-                Op::Put { key: key(DELETED, log), value: encode(&chain), expect: Expect::Absent },
+                Op::Put {
+                    key: key(DELETED, log),
+                    value: self.encode(&chain),
+                    expect: Expect::Absent,
+                },
             ];
             if self.swap(ops).await? {
                 break;
@@ -91,16 +98,21 @@ impl Chains {
     /// The chain, and the version of its live key if it has one.
     async fn load(&self, log: Boot) -> Result<(Chain, Option<Version>), Error> {
         let (live, deleted) = (key(LIVE, log), key(DELETED, log));
-        if let Some(stored) = self.0.get(&live).await? {
+        if let Some(stored) = self.metadata.get(&live).await? {
             return Ok((decode(&live, &stored.value)?, Some(stored.version)));
         }
-        let buried = self.0.get(&deleted).await?.map(|stored| decode(&deleted, &stored.value));
+        let buried =
+            self.metadata.get(&deleted).await?.map(|stored| decode(&deleted, &stored.value));
         Ok((buried.transpose()?.unwrap_or_default(), None))
+    }
+
+    fn encode(&self, chain: &Chain) -> Bytes {
+        format::encode_chain(*self.format_level.borrow(), chain)
     }
 
     /// Whether `ops` were applied, rather than beaten to it.
     async fn swap(&self, ops: Vec<Op>) -> Result<bool, Error> {
-        match self.0.commit(ops).await {
+        match self.metadata.commit(ops).await {
             Ok(_) => Ok(true),
             Err(metadata::Error::Conflict) => Ok(false),
             Err(error) => Err(error.into()),
@@ -112,32 +124,6 @@ fn key(dir: &str, log: Boot) -> String {
     format!("{dir}/{log}")
 }
 
-fn encode(chain: &Chain) -> Bytes {
-    postcard::to_extend(chain, vec![FORMAT]).expect("a chain is plain data").into()
-}
-
 fn decode(key: &str, value: &[u8]) -> Result<Chain, Error> {
-    value
-        .strip_prefix(&[FORMAT])
-        .and_then(|value| postcard::from_bytes(value).ok())
-        .ok_or_else(|| Error::Corrupt(format!("`{key}` is not a chain in format {FORMAT}")))
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn any_bytes_are_refused_or_make_a_usable_chain(
-            bytes in prop::collection::vec(prop_oneof![0..3_u8, any::<u8>()], 0..40),
-        ) {
-            if let Ok(chain) = decode("key", &[&[FORMAT], &bytes[..]].concat()) {
-                prop_assert!(chain.sealed_range().is_none_or(|range| range.start <= range.end));
-                prop_assert_eq!(decode("key", &encode(&chain)), Ok(chain));
-            }
-        }
-    }
+    format::decode_chain(value).map_err(|why| Error::unreadable(format!("the chain `{key}`"), why))
 }

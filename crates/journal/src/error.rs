@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use driftwood_protocol::{Boot, Position};
+use driftwood_protocol::envelope::Unreadable;
+use driftwood_protocol::{Boot, Position, UnsupportedFormat};
 
 /// The log was sealed. Its writer will never have another append acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,9 +33,21 @@ pub enum Error {
     /// Stored bytes fail their checksum or make no sense.
     #[error("the journal is corrupt: {0}")]
     Corrupt(String),
+    /// This part of the journal is sound, but another version of Driftwood is needed to read it.
+    #[error("{0} cannot be read here: {1}")]
+    Unsupported(String, UnsupportedFormat),
     /// The URL names no backend.
     #[error("`{0}` is not the URL of a journal; use file:///DIR or bk://HOST:PORT,HOST:PORT,...")]
     Url(String),
+}
+
+impl Error {
+    pub(crate) fn unreadable(what: String, why: Unreadable) -> Self {
+        match why {
+            Unreadable::Damaged => Self::Corrupt(format!("{what} is damaged")),
+            Unreadable::Unsupported(format) => Self::Unsupported(what, format),
+        }
+    }
 }
 
 impl From<driftwood_metadata::Error> for Error {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use driftwood_bookkeeper::{Client, Recent, ZooKeeper, transport};
 use driftwood_metadata::Metadata;
-use driftwood_protocol::{Boot, Position};
+use driftwood_protocol::{Boot, FormatLevel, Position};
 use driftwood_tls::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::watch;
 
 use crate::chain::Chain;
 use crate::chains::Chains;
@@ -26,14 +27,17 @@ pub struct Journal {
     /// Only for reads, which can tell when a chain is out of date.
     pub(crate) recent_chains: Arc<Recent<Boot, Chain>>,
     pub(crate) rolling: Rolling,
+    pub(crate) format_level: watch::Sender<FormatLevel>,
 }
 
 impl Journal {
     /// A journal that keeps its entries in `ledgers` and its chains in `metadata`.
     pub fn new(ledgers: Arc<dyn Ledgers>, metadata: Arc<dyn Metadata>) -> Self {
+        let format_level = watch::Sender::new(FormatLevel::OLDEST);
         Self {
             ledgers,
-            chains: Chains(metadata),
+            chains: Chains { metadata, format_level: format_level.subscribe() },
+            format_level,
             recent_chains: Arc::default(),
             rolling: Rolling::default(),
         }
@@ -59,6 +63,12 @@ impl Journal {
     #[must_use]
     pub fn with_rolling(self, rolling: Rolling) -> Self {
         Self { rolling, ..self }
+    }
+
+    /// Makes this handle, its clones and their writers store chains and ledger headers at `level`.
+    /// Until then they use the oldest.
+    pub fn set_format_level(&self, level: FormatLevel) {
+        self.format_level.send_replace(level);
     }
 
     /// Creates a log, waiting out any outage. Fails if the log was ever sealed, even before it

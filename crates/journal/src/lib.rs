@@ -22,6 +22,7 @@ mod chains;
 pub mod contract;
 mod error;
 mod files;
+mod format;
 mod header;
 mod journal;
 mod ledgers;

@@ -15,6 +15,7 @@ use crate::{FormatLevel, UnsupportedFormat};
 
 /// What Driftwood 0.2 and earlier began everything with. It stands for level 0.
 const VERSION_BEFORE_LEVELS: u8 = 1;
+const CHECKSUM_BYTES: usize = 4;
 
 /// Why stored bytes cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,10 +48,9 @@ pub fn wrap(level: FormatLevel, body: &[u8]) -> Vec<u8> {
 
 /// Verifies what [`wrap`] made, and returns its level and its body.
 pub fn open(bytes: &[u8]) -> Result<(FormatLevel, &[u8]), Unreadable> {
-    let Some(([version, body @ ..], found)) = bytes.split_last_chunk() else {
-        return Err(Unreadable::Damaged);
-    };
-    let is_sound_as = |version| checksum(version, body) == *found;
+    let [version, rest @ ..] = bytes else { return Err(Unreadable::Damaged) };
+    let (body, found) = rest.split_at(rest.len().saturating_sub(CHECKSUM_BYTES));
+    let is_sound_as = |version| checksum(version, body) == found;
     // Before levels there was no checksum here. Such bytes are told from ours with a damaged version
     // by the checksum failing under every version that we write.
     let mut ours = (FormatLevel::OLDEST.0..=FormatLevel::NEWEST.0).map(FormatLevel);
@@ -62,7 +62,7 @@ pub fn open(bytes: &[u8]) -> Result<(FormatLevel, &[u8]), Unreadable> {
     Ok((FormatLevel::of_version(*version)?, body))
 }
 
-fn checksum(version: u8, body: &[u8]) -> [u8; 4] {
+fn checksum(version: u8, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&[version]);
     hasher.update(body);

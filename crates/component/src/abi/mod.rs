@@ -3,12 +3,11 @@
 //! Those types are as untrusted as its pointers. A guest that declares a function wrongly gets a
 //! [`Violation`] when it calls it.
 
+mod format;
 mod lift;
 mod lower;
 mod types;
 mod value;
-
-use serde::{Deserialize, Serialize};
 
 pub use self::lower::Parcel;
 pub(crate) use self::types::{Shape, Type};
@@ -27,8 +26,8 @@ impl Violation {
     const TYPE: Self = Self("the component declares it with the wrong type");
 }
 
-/// A function that the component imports. Its name in the flattened module is this, as JSON.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A function that the component imports. Its name in the flattened module spells all of it out.
+#[derive(Clone, Debug)]
 pub struct Import {
     /// Such as `wasi:io/poll@0.2.3`.
     pub interface: String,
@@ -42,11 +41,11 @@ pub struct Import {
 impl Import {
     /// The import with this name in a flattened module.
     pub fn parse(name: &str) -> Option<Self> {
-        serde_json::from_str(name).ok()
+        format::decode(name)
     }
 
     pub(crate) fn name(&self) -> String {
-        serde_json::to_string(self).expect("an import is plain data")
+        format::encode(self)
     }
 
     /// Whether it returns a `result`.

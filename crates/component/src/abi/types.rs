@@ -1,9 +1,8 @@
 //! WIT's types, reduced to those that differ in memory.
 
-use serde::{Deserialize, Serialize};
 use wasm_encoder::ValType;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Shape {
     // Booleans, flags and handles are integers too.
     U8,
@@ -20,8 +19,7 @@ pub(crate) enum Shape {
 }
 
 /// A shape with its layout, which is worked out once so that no call has to.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "Shape", into = "Shape")]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Type {
     pub shape: Shape,
     pub size: usize,
@@ -98,11 +96,5 @@ impl From<Shape> for Type {
             }
         };
         Self { shape, size: end.next_multiple_of(align), align, words }
-    }
-}
-
-impl From<Type> for Shape {
-    fn from(ty: Type) -> Self {
-        ty.shape
     }
 }

@@ -1,7 +1,8 @@
 //! The format of a log entry: many programs' chunks of records, compressed together.
 //!
 //! ```text
-//! entry = version: u8 │ zstd frame, with its checksum, of:  uptime_ns: u64 le │ chunk*
+//! entry = version: u8 │ zstd frame of body │ CRC-32                (an envelope)
+//! body  = uptime_ns: u64 le │ chunk*
 //! chunk = program │ epoch │ sequence │ length │ records           (the first four are varints)
 //! ```
 //!
@@ -12,10 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::envelope::{self, Unreadable};
+use driftwood_protocol::{Epoch, FormatLevel, ProgramId};
+use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
-use zstd::zstd_safe::CParameter;
 
-const VERSION: u8 = 1;
 const UPTIME_BYTES: usize = 8;
 const COMPRESSION_LEVEL: i32 = 1;
 /// Far above any batch that we write, so that a damaged entry cannot inflate without end.
@@ -32,6 +34,15 @@ pub struct Chunk {
     pub records: Bytes,
 }
 
+/// What precedes a chunk's records, as it is stored at format level 1.
+#[derive(Serialize, Deserialize)]
+struct ChunkHeaderV1 {
+    program: u64,
+    epoch: u64,
+    sequence: u64,
+    length: u64,
+}
+
 /// An entry that is being filled.
 pub struct Batch {
     body: Vec<u8>,
@@ -46,7 +57,8 @@ impl Default for Batch {
 
 impl Batch {
     pub fn push(&mut self, incarnation: Incarnation, sequence: u64, records: &[u8]) {
-        let header = (incarnation, sequence, records.len());
+        let Incarnation { program: ProgramId(program), epoch: Epoch(epoch) } = incarnation;
+        let header = ChunkHeaderV1 { program, epoch, sequence, length: records.len() as u64 };
         postcard::to_io(&header, &mut self.body).expect("a vector has room");
         self.body.extend_from_slice(records);
         self.chunks += 1;
@@ -66,38 +78,28 @@ pub struct Encoder(Compressor<'static>);
 
 impl Default for Encoder {
     fn default() -> Self {
-        let mut compressor = Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
-        compressor.set_parameter(CParameter::ChecksumFlag(true)).expect("the flag is valid");
-        Self(compressor)
+        Self(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"))
     }
 }
 
 impl Encoder {
-    pub fn encode(&mut self, Batch { mut body, .. }: Batch, uptime: Duration) -> Bytes {
+    pub fn encode(
+        &mut self,
+        Batch { mut body, .. }: Batch,
+        uptime: Duration,
+        level: FormatLevel,
+    ) -> Bytes {
         let uptime_ns = u64::try_from(uptime.as_nanos()).unwrap_or(u64::MAX);
         body[..UPTIME_BYTES].copy_from_slice(&uptime_ns.to_le_bytes());
         let frame = self.0.compress(&body).expect("zstd compresses anything");
-        [&[VERSION], &frame[..]].concat().into()
+        envelope::wrap(level, &frame).into()
     }
-}
-
-/// Why an entry could not be read.
-#[derive(Clone, Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages explain the variants")]
-pub enum Unreadable {
-    #[error("it has format {0}, and this version of Driftwood knows only {VERSION}")]
-    Version(u8),
-    #[error("it is damaged")]
-    Damaged,
 }
 
 /// Reads an entry: when it was written, and its chunks.
 pub fn decode(entry: &[u8]) -> Result<(Duration, Vec<Chunk>), Unreadable> {
-    match entry {
-        [VERSION, frame @ ..] => inflate(frame).and_then(parse).ok_or(Unreadable::Damaged),
-        [version, ..] => Err(Unreadable::Version(*version)),
-        [] => Err(Unreadable::Damaged),
-    }
+    let (_level, frame) = envelope::open(entry)?;
+    inflate(frame).and_then(parse).ok_or(Unreadable::Damaged)
 }
 
 fn inflate(frame: &[u8]) -> Option<Bytes> {
@@ -113,8 +115,10 @@ fn parse(body: Bytes) -> Option<(Duration, Vec<Chunk>)> {
     let (uptime_ns, mut rest) = body.split_first_chunk::<UPTIME_BYTES>()?;
     let mut chunks = Vec::new();
     while !rest.is_empty() {
-        let ((incarnation, sequence, length), after) = postcard::take_from_bytes(rest).ok()?;
-        let (records, after) = after.split_at_checked(length)?;
+        let (header, after) = postcard::take_from_bytes(rest).ok()?;
+        let ChunkHeaderV1 { program, epoch, sequence, length } = header;
+        let (records, after) = after.split_at_checked(length.try_into().ok()?)?;
+        let incarnation = Incarnation { program: ProgramId(program), epoch: Epoch(epoch) };
         chunks.push(Chunk { incarnation, sequence, records: body.slice_ref(records) });
         rest = after;
     }
@@ -123,7 +127,6 @@ fn parse(body: Bytes) -> Option<(Duration, Vec<Chunk>)> {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::{Epoch, ProgramId};
     use proptest::prelude::*;
 
     use super::*;
@@ -144,7 +147,16 @@ mod tests {
         chunks
             .iter()
             .for_each(|chunk| batch.push(chunk.incarnation, chunk.sequence, &chunk.records));
-        Encoder::default().encode(batch, UPTIME).into()
+        Encoder::default().encode(batch, UPTIME, FormatLevel::NEWEST).into()
+    }
+
+    #[test]
+    fn an_entry_written_at_level_1_still_reads() {
+        let stored = b"\x02\x28\xb5\x2f\xfd\x20\x0f\x79\x00\x00\x80\x58\x8d\x49\x00\x00\x00\x00\
+            \xac\x02\x02\x03\x02\x61\x62\x48\x37\xcd\x21";
+        let incarnation = Incarnation { program: ProgramId(300), epoch: Epoch(2) };
+        let chunk = Chunk { incarnation, sequence: 3, records: "ab".into() };
+        assert_eq!(decode(stored), Ok((UPTIME, vec![chunk])));
     }
 
     proptest! {
@@ -154,14 +166,12 @@ mod tests {
         }
 
         #[test]
-        fn a_changed_byte_never_changes_what_is_read(
+        fn a_changed_byte_is_damage_even_if_it_is_the_version(
             chunks in chunks(), at: prop::sample::Index, flip in 1..=255u8
         ) {
             let mut entry = entry(&chunks);
             *at.get_mut(&mut entry) ^= flip;
-            if let Ok(read) = decode(&entry) {
-                prop_assert_eq!(read, (UPTIME, chunks));
-            }
+            prop_assert_eq!(decode(&entry), Err(Unreadable::Damaged));
         }
 
         #[test]

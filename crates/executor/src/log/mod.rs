@@ -13,6 +13,7 @@ use driftwood_journal::{LogWriter, Sealed};
 use driftwood_protocol::Position;
 use driftwood_protocol::control::{Incarnation, Report};
 use driftwood_protocol::link::ToAnchor;
+use driftwood_runtime::World;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::sleep;
@@ -129,7 +130,7 @@ impl Log {
             timeout.as_mut().reset(self.clock.instant(poll_at));
             outputs.drain(..).for_each(Output::release);
             for batch in batches.drain(..) {
-                let entry = encoder.encode(batch, now);
+                let entry = encoder.encode(batch, now, self.clock.format_level());
                 meters.journal_bytes.add(entry.len());
                 in_flight.push_back((writer.append(entry), now));
             }

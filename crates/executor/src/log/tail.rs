@@ -263,7 +263,7 @@ mod tests {
         for sequence in 0..END {
             let mut batch = Batch::default();
             (0..3).for_each(|it| batch.push(incarnation(it), sequence, it.to_string().as_bytes()));
-            writer.append(encoder.encode(batch, Duration::ZERO));
+            writer.append(encoder.encode(batch, Duration::ZERO, Default::default()));
         }
         while writer.committed().await.unwrap() < Position(END) {}
 

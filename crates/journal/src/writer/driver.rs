@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::Position;
+use driftwood_protocol::{FormatLevel, Position};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -22,18 +22,21 @@ const BURST_ENTRIES: usize = 256;
 /// Runs until the log is sealed or its writer dropped. Dropping `progress` tells the writer.
 pub async fn run(
     rolling: Rolling,
+    format_level: watch::Receiver<FormatLevel>,
     linker: Linker,
     first: Spare,
     queue: mpsc::UnboundedReceiver<Bytes>,
     progress: watch::Sender<Position>,
 ) {
-    let mut driver = Driver { pipeline: Pipeline::new(rolling), linker, ledgers: BTreeMap::new() };
+    let mut driver =
+        Driver { pipeline: Pipeline::new(rolling), format_level, linker, ledgers: BTreeMap::new() };
     driver.adopt(first);
     driver.drive(queue, &progress).await.ok();
 }
 
 struct Driver {
     pipeline: Pipeline,
+    format_level: watch::Receiver<FormatLevel>,
     linker: Linker,
     ledgers: BTreeMap<u64, Box<dyn LedgerWriter>>,
 }
@@ -71,6 +74,7 @@ impl Driver {
 
     fn adopt(&mut self, Spare { index, writer }: Spare) {
         self.ledgers.insert(index, writer);
+        self.pipeline.format_level = *self.format_level.borrow();
         self.pipeline.handle_spare(index, Instant::now());
     }
 

@@ -36,11 +36,11 @@ pub struct LogWriter {
 
 impl LogWriter {
     pub(crate) async fn create(journal: Journal, log: Boot) -> Result<Self, Error> {
-        let rolling = journal.rolling;
+        let (rolling, level) = (journal.rolling, journal.format_level.subscribe());
         let (linker, first) = Linker::start(journal, log).await?;
         let (entries, queue) = mpsc::unbounded_channel();
         let (progress, committed) = watch::channel(Position(0));
-        let driver = tokio::spawn(driver::run(rolling, linker, first, queue, progress));
+        let driver = tokio::spawn(driver::run(rolling, level, linker, first, queue, progress));
         Ok(Self { entries, committed, next: Position(0), _driver: AbortOnDropHandle::new(driver) })
     }
 

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::Position;
+use driftwood_protocol::{FormatLevel, Position};
 use tokio::time::Instant;
 
 use crate::chain::Segment;
-use crate::{LedgerEvent, Sealed, header};
+use crate::{LedgerEvent, Sealed, format, header};
 
 /// When a writer moves on to a new ledger.
 ///
@@ -69,6 +69,8 @@ impl Run {
 }
 
 pub struct Pipeline {
+    /// What the headers of new ledgers are written at.
+    pub format_level: FormatLevel,
     rolling: Rolling,
     committed: Position,
     /// Every entry from `committed` on, kept in case it has to be sent again.
@@ -84,6 +86,7 @@ impl Pipeline {
     /// A pipeline that expects its first spare without asking.
     pub fn new(rolling: Rolling) -> Self {
         Self {
+            format_level: FormatLevel::OLDEST,
             rolling,
             committed: Position(0),
             pending: VecDeque::new(),
@@ -155,7 +158,8 @@ impl Pipeline {
         };
         let (durable, end) = (start, start);
         self.runs.push_back(Run { index, start, durable, end, bytes: 0, since, worn: false });
-        self.actions.push_back(Action::Append(index, header::encode(start)));
+        let header = format::encode_header(self.format_level, start);
+        self.actions.push_back(Action::Append(index, header));
         unsent.into_iter().for_each(|entry| self.send(entry));
     }
 
@@ -279,7 +283,8 @@ mod tests {
             let fence = |&index: &u64| {
                 let (entries, durable) = &self.ledgers[&index];
                 let kept = entries.len().min(durable + luck) as u64;
-                let start = entries.first().map_or(Position(0), |e| header::decode(e).unwrap());
+                let start =
+                    entries.first().map_or(Position(0), |e| format::decode_header(e).unwrap());
                 Segment { index, range: start..header::end(start, kept) }
             };
             let mut chain = self.chain.clone();

@@ -11,6 +11,8 @@
 
 mod convert;
 mod foreign;
+#[cfg(test)]
+mod tests;
 pub(crate) mod v1;
 
 use driftwood_protocol::envelope::{self, Unreadable};

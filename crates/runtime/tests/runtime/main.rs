@@ -17,3 +17,4 @@ mod python;
 mod replay;
 mod rig;
 mod sockets;
+mod stored;

@@ -37,12 +37,16 @@ pub const PAGE: u64 = 1024;
 const PAGE_BYTES: usize = 1024;
 /// Addresses in the page: a call's result, an iovec, and its data.
 pub const OUT: u64 = PAGE + 96;
-const IOVEC: u64 = PAGE + 112;
+pub const IOVEC: u64 = PAGE + 112;
 pub const DATA: u64 = PAGE + 128;
 /// Four MiB of zeros.
 const BULK: u64 = 1 << 16;
 
-static CODE: LazyLock<Code> = LazyLock::new(|| {
+static CODE: LazyLock<Code> =
+    LazyLock::new(|| guests::wat_with(&source(r#"(export "_start" (func $obey))"#), &files()));
+
+/// `entry` defines `_start`, which should call `$obey`. That returns at the end of standard input.
+pub fn source(entry: &str) -> String {
     let (mut imports, mut calls) = (String::new(), String::new());
     for (index, import) in IMPORTS.split(' ').enumerate() {
         let (name, params) = import.split_once(':').unwrap();
@@ -66,24 +70,41 @@ static CODE: LazyLock<Code> = LazyLock::new(|| {
         writeln!(calls, "(if (i32.eq (local.get $index) (i32.const {index})) (then {call}))")
             .unwrap();
     }
-    let text = format!(
-        r#"(module {imports} (memory (export "memory") 65)
+    format!(
+        r#"(module {imports} {entry} (memory (export "memory") 65)
             (func $page (result i32)
                 (i32.store (i32.const 0) (i32.const {PAGE}))
                 (i32.store (i32.const 4) (i32.const {PAGE_BYTES}))
                 (i32.const 0))
-            (func (export "_start") (local $index i32) (loop $next
+            (func $obey (local $index i32) (loop $next
                 (drop (call $fd_read (i32.const 0) (call $page) (i32.const 1) (i32.const 8)))
                 (br_if 1 (i32.eqz (i32.load (i32.const 8))))
                 (local.set $index (i32.load (i32.const {PAGE})))
                 {calls}
                 (drop (call $fd_write (i32.const 1) (call $page) (i32.const 1) (i32.const 8)))
                 (br $next))))"#
-    );
+    )
+}
+
+pub fn files() -> Files {
     let mut files = Files::default();
     files.insert("etc/motd", "hello");
-    guests::wat_with(&text, &files)
-});
+    files
+}
+
+/// The input that makes a puppet call `name`.
+pub fn command(name: &str, args: &[u64], iovec: (u64, u64), data: &[u8]) -> Input {
+    let index =
+        IMPORTS.split(' ').position(|import| import.split(':').next() == Some(name)).unwrap();
+    let mut page =
+        Vec::from_iter([index as u64].iter().chain(args).flat_map(|word| word.to_le_bytes()));
+    page.resize(112, 0);
+    page.extend((iovec.0 | iovec.1 << 32).to_le_bytes());
+    page.resize(128, 0);
+    page.extend(data);
+    page.resize(PAGE_BYTES, 0);
+    Input::Stdin { bytes: page.into(), more: true }
+}
 
 pub struct Puppet(Rig);
 
@@ -117,7 +138,12 @@ impl Puppet {
     }
 
     pub fn with(spec: Spec, upset: Upset) -> Self {
-        let mut rig = Rig::new(&CODE, spec, Sky::still());
+        Self::running(&CODE, spec, upset)
+    }
+
+    /// `code` comes from [`source`].
+    pub fn running(code: &Code, spec: Spec, upset: Upset) -> Self {
+        let mut rig = Rig::new(code, spec, Sky::still());
         rig.upset = upset;
         rig.program.deliver(Input::Stdin { bytes: [][..].into(), more: true });
         rig.settle();
@@ -126,16 +152,7 @@ impl Puppet {
 
     /// Queues a call, with `data` at [`DATA`] and an iovec of `iovec`'s address and length.
     pub fn order(&mut self, name: &str, args: &[u64], iovec: (u64, u64), data: &[u8]) {
-        let index =
-            IMPORTS.split(' ').position(|import| import.split(':').next() == Some(name)).unwrap();
-        let mut page =
-            Vec::from_iter([index as u64].iter().chain(args).flat_map(|word| word.to_le_bytes()));
-        page.resize(112, 0);
-        page.extend((iovec.0 | iovec.1 << 32).to_le_bytes());
-        page.resize(128, 0);
-        page.extend(data);
-        page.resize(PAGE_BYTES, 0);
-        self.program.deliver(Input::Stdin { bytes: page.into(), more: true });
+        self.program.deliver(command(name, args, iovec, data));
     }
 
     /// The outcome of the call, or `None` while it blocks.

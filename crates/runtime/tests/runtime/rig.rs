@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image::Image;
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::stream::{Opening, Receiver, Sender};
-use driftwood_protocol::{Boot, EgressRule, Frame, Retry, Serial, Spec, StreamId};
+use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame, Retry, Serial, Spec, StreamId};
 use driftwood_runtime::{Channel, Code, Fault, Input, Program, Step, World};
 
 pub const ANCHOR: Boot = Boot(0xa);
@@ -40,6 +40,7 @@ pub struct Sky {
     uptime_ns: AtomicU64,
     /// The wall time at an uptime of zero.
     boot_wall_ns: AtomicU64,
+    format_level: AtomicU8,
 }
 
 impl Sky {
@@ -47,7 +48,8 @@ impl Sky {
     fn new(wall: Duration, tick: Duration) -> Arc<Self> {
         let uptime_ns = rand::random_range(0..1 << 50);
         let boot_wall_ns = (nanos(wall) - uptime_ns).into();
-        Arc::new(Self { tick, uptime_ns: uptime_ns.into(), boot_wall_ns })
+        let format_level = FormatLevel::OLDEST.0.into();
+        Arc::new(Self { tick, uptime_ns: uptime_ns.into(), boot_wall_ns, format_level })
     }
 
     pub fn still() -> Arc<Self> {
@@ -66,6 +68,10 @@ impl Sky {
         self.uptime_ns.fetch_add(nanos(time), Relaxed);
     }
 
+    pub fn set_format_level(&self, level: FormatLevel) {
+        self.format_level.store(level.0, Relaxed);
+    }
+
     pub fn set_wall_back(&self, time: Duration) {
         self.boot_wall_ns.fetch_sub(nanos(time), Relaxed);
     }
@@ -82,6 +88,10 @@ impl World for Sky {
 
     fn entropy(&self, out: &mut [u8]) {
         rand::fill(out);
+    }
+
+    fn format_level(&self) -> FormatLevel {
+        FormatLevel(self.format_level.load(Relaxed))
     }
 }
 
@@ -129,7 +139,7 @@ pub struct Rig {
     pub chunks: Vec<Vec<u8>>,
     pub layers: Vec<Bytes>,
     /// How many chunks the layers cover.
-    covered: usize,
+    pub covered: usize,
     pub peers: BTreeMap<StreamId, Peer>,
     users: u64,
     pub stdout: Vec<u8>,

@@ -8,7 +8,7 @@ use crate::puppet::*;
 use crate::rig::{ANCHOR, OTHER_ANCHOR, egress};
 
 /// A user, and the guest's blocking socket for them.
-fn accept(guest: &mut Puppet) -> (StreamId, u64) {
+pub fn accept(guest: &mut Puppet) -> (StreamId, u64) {
     let user = guest.connect_user();
     let listener = guest.get("listen", &[], b"").unwrap();
     (user, guest.get("sock_accept", &[listener, 0], b"").unwrap())

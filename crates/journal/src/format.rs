@@ -1,0 +1,77 @@
+//! What the journal stores about itself. Both are wrapped in an [`envelope`].
+//!
+//! ```text
+//!   chain    version: u8 │ ChainV1, in postcard   │ CRC-32      in the metadata store
+//!   header   version: u8 │ start: u64, big-endian │ CRC-32      the first entry of a ledger
+//! ```
+//!
+//! These layouts are those of format level 1, and are frozen once Driftwood 0.3.0 is released.
+
+use bytes::Bytes;
+use driftwood_protocol::envelope::{self, Unreadable};
+use driftwood_protocol::{FormatLevel, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::chain::Chain;
+
+#[derive(Serialize, Deserialize)]
+pub struct ChainV1 {
+    pub finished: Vec<SegmentV1>,
+    pub open: Vec<u64>,
+    pub frontier: u64,
+    pub next_index: u64,
+    pub frozen: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SegmentV1 {
+    pub index: u64,
+    pub start: u64,
+    pub end: u64,
+}
+
+pub fn encode_chain(level: FormatLevel, chain: &Chain) -> Bytes {
+    let body = postcard::to_stdvec(&ChainV1::from(chain)).expect("a chain is plain data");
+    envelope::wrap(level, &body).into()
+}
+
+pub fn decode_chain(value: &[u8]) -> Result<Chain, Unreadable> {
+    let (_level, body) = envelope::open(value)?;
+    match postcard::take_from_bytes::<ChainV1>(body) {
+        Ok((chain, [])) => Ok(chain.into()),
+        _ => Err(Unreadable::Damaged),
+    }
+}
+
+pub fn encode_header(level: FormatLevel, start: Position) -> Bytes {
+    envelope::wrap(level, &start.0.to_be_bytes()).into()
+}
+
+pub fn decode_header(entry: &[u8]) -> Result<Position, Unreadable> {
+    let (_level, body) = envelope::open(entry)?;
+    body.try_into().map(u64::from_be_bytes).map(Position).map_err(|_| Unreadable::Damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::Segment;
+
+    #[test]
+    fn a_chain_is_stored_as_it_was_at_level_1() {
+        let mut chain = Chain::default();
+        (0..3).for_each(|index| chain.advance(&[], Some(index)).unwrap());
+        chain.advance(&[Segment { index: 1, range: Position(7)..Position(300) }], None).unwrap();
+        chain.freeze();
+        let stored = b"\x02\x01\x01\x07\xac\x02\x02\x00\x02\xac\x02\x03\x01\x55\x5e\x26\x22";
+        assert_eq!(encode_chain(FormatLevel::V1, &chain), &stored[..]);
+        assert_eq!(decode_chain(stored), Ok(chain));
+    }
+
+    #[test]
+    fn a_header_is_stored_as_it_was_at_level_1() {
+        let stored = b"\x02\x00\x00\x00\x00\x00\x00\x01\x2c\x8a\x61\x3c\xe3";
+        assert_eq!(encode_header(FormatLevel::V1, Position(300)), &stored[..]);
+        assert_eq!(decode_header(stored), Ok(Position(300)));
+    }
+}

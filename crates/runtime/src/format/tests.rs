@@ -1,0 +1,109 @@
+//! Holds every stored type to the layout that is checked in.
+//!
+//! The layout is found by reflection, so a variant that no fixture happens to use is held to it too.
+
+use std::fmt::Write;
+
+use serde_reflection::{ContainerFormat, Format, Named, Tracer, TracerConfig, VariantFormat};
+
+use super::{Convert, v1};
+use crate::record::Record;
+
+/// Its samples have values that would show a change in how numbers or bytes are encoded.
+fn tracer() -> Tracer {
+    let config = TracerConfig::default()
+        .default_bool_value(true)
+        .default_u8_value(0x81)
+        .default_u16_value(0x82)
+        .default_u32_value(0x83)
+        .default_u64_value(0x84)
+        .default_i32_value(-2)
+        .default_i64_value(-3)
+        .default_string_value("s".into())
+        .default_byte_buf_value(b"b".into())
+        .default_borrowed_bytes_value(b"b");
+    Tracer::new(config)
+}
+
+/// A line for each type, and then the bytes of a sample of each variant of each enum.
+fn describe_v1() -> String {
+    let (mut tracer, mut samples) = (tracer(), String::new());
+    macro_rules! trace {
+        ($($type:ident)*) => {$(
+            for sample in tracer.trace_simple_type::<v1::$type>().unwrap().1 {
+                let bytes = postcard::to_stdvec(&sample).unwrap();
+                let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+                writeln!(samples, "{} {hex}", stringify!($type)).unwrap();
+            }
+        )*};
+    }
+    trace! {
+        Checkpoint Summary Spec
+        Answer Channel Chunking Content Ending Error Event Exchange Failure Framing Future Input
+        IpAddress JournalMode Object Opening Output Place Pollable Record Resource Retry Scheme
+        Serial Socket Stage TcpStage Value
+    }
+    let types = tracer.registry().expect("every enum is in the list above");
+    let types = types.iter().map(|(name, layout)| format!("{name} {}\n", container(layout)));
+    format!("{}\n{samples}", String::from_iter(types))
+}
+
+fn container(layout: &ContainerFormat) -> String {
+    let variant = |Named { name, value }: &Named<VariantFormat>| match value {
+        VariantFormat::Unit => name.clone(),
+        VariantFormat::NewType(inner) => format!("{name}({})", name_of(inner)),
+        VariantFormat::Struct(named) => format!("{name} {}", fields(named)),
+        other => format!("{name} {other:?}"),
+    };
+    match layout {
+        ContainerFormat::Struct(named) => fields(named),
+        ContainerFormat::Enum(all) => format!("= {}", join(all.values().map(variant), " | ")),
+        other => format!("{other:?}"),
+    }
+}
+
+fn fields(named: &[Named<Format>]) -> String {
+    let field = |Named { name, value }: &Named<Format>| format!("{name}: {}", name_of(value));
+    format!("{{ {} }}", join(named.iter().map(field), ", "))
+}
+
+fn name_of(format: &Format) -> String {
+    match format {
+        Format::TypeName(name) => name.clone(),
+        Format::Option(inner) => format!("{}?", name_of(inner)),
+        Format::Seq(item) => format!("[{}]", name_of(item)),
+        Format::Map { key, value } => format!("[{} => {}]", name_of(key), name_of(value)),
+        Format::Tuple(items) => format!("({})", join(items.iter().map(name_of), ", ")),
+        Format::TupleArray { content, size } => format!("[{}; {size}]", name_of(content)),
+        primitive => format!("{primitive:?}").to_lowercase(),
+    }
+}
+
+fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {
+    Vec::from_iter(parts).join(separator)
+}
+
+#[test]
+fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-1/layout.txt");
+    let actual = describe_v1();
+    if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
+        std::fs::write(path, &actual).unwrap();
+    }
+    let expected = std::fs::read_to_string(path).unwrap();
+    let difference = expected.lines().zip(actual.lines()).find(|(before, now)| before != now);
+    assert!(
+        actual == expected,
+        "a stored type has changed; see \"Stored and wire formats\" in CONTRIBUTING.md: {difference:#?}"
+    );
+}
+
+/// Their conversion is written by hand, so it could turn one kind into another.
+#[test]
+fn every_kind_of_record_is_stored_as_it_was_loaded() {
+    for stored in tracer().trace_simple_type::<v1::Record>().unwrap().1 {
+        let bytes = postcard::to_stdvec(&stored).unwrap();
+        let again: v1::Record = Record::load(stored).unwrap().store();
+        assert_eq!(postcard::to_stdvec(&again).unwrap(), bytes);
+    }
+}

@@ -1,0 +1,53 @@
+//! A component in the middle of one answer, with another awaited, a user, a file and a timer.
+
+use std::time::Duration;
+
+use driftwood_protocol::StreamId;
+use driftwood_protocol::stream::Ending;
+use driftwood_runtime::{Files, Step};
+
+use super::Fixture;
+use crate::rig::{ANCHOR, Rig, Sky, egress, spec};
+
+const HEAD: &str = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+
+pub fn fixture() -> Fixture {
+    Fixture::open("component", include_str!("../../guests/stored-component.wat"), &Files::default())
+}
+
+fn answer(rig: &mut Rig, effect: u64, text: &str) -> Step {
+    let sender = &mut rig.peer(egress(ANCHOR, effect)).sender;
+    sender.write(text.as_bytes());
+    if text.ends_with("0\r\n\r\n") {
+        sender.end(Ending::Clean);
+    }
+    rig.settle()
+}
+
+/// What the stored program did before it was stored.
+pub fn play(fixture: &Fixture) -> (Rig, StreamId) {
+    let mut rig = Rig::new(&fixture.code, spec(), Sky::still());
+    let user = rig.connect_user();
+    rig.settle();
+    assert!(rig.checkpoint());
+    answer(&mut rig, 1, &format!("{HEAD}d\r\none"));
+    assert!(rig.checkpoint());
+    answer(&mut rig, 1, " two");
+    (rig, user)
+}
+
+#[test]
+fn a_component_stored_at_level_1_goes_on() {
+    let fixture = fixture();
+    let (mut rig, user) = play(&fixture);
+    fixture.resume(fixture.history(&rig), &mut rig);
+
+    answer(&mut rig, 1, " three\r\n0\r\n\r\n");
+    let step = answer(&mut rig, 2, &format!("{HEAD}5\r\n four\r\n0\r\n\r\n"));
+    assert!(matches!(step, Step::Blocked { until: Some(_) }));
+    assert_eq!(rig.peer(user).read(), "one two three four");
+
+    rig.sky.pass(Duration::from_secs(61));
+    assert_eq!(rig.settle(), Step::Exited(0));
+    assert_eq!(rig.peer(user).read(), ", and a note");
+}
