@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
-use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, channel, lobby};
-use driftwood_protocol::link::{KEEPALIVE, ToAnchor, VERSION};
+use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, lobby};
+use driftwood_protocol::FormatRange;
+use driftwood_protocol::link::{KEEPALIVE, ToAnchor};
 use driftwood_tls::Role;
 use tokio::time::sleep;
 
@@ -39,12 +40,11 @@ pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
 
 async fn greet(hub: Arc<Hub>, link: LinkId, socket: Socket) {
     let roles = socket.roles;
-    let (mut inbound, outbound) = channel(socket, Encoding::Compact);
-    let Ok(ToAnchor::Hello { version, executor, anchor }) = inbound.recv().await else { return };
+    let greeted = handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await;
+    let Ok((mut inbound, outbound)) = greeted else { return };
+    let Ok(ToAnchor::Hello { executor, anchor }) = inbound.recv().await else { return };
     if !roles.contains(Role::Executor) {
         tracing::warn!("refusing a caller that acts as executor: its certificate is for {roles}");
-    } else if version != VERSION {
-        tracing::warn!(%executor, "refusing link version {version}: this anchor speaks {VERSION}");
     } else if anchor == hub.boot && hub.switchboard().open_link(link, executor) {
         let carrier = hub.clone();
         hub.scheduler.spawn(async move {

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Uplink, UplinkEvent, with_tls};
-use driftwood_protocol::Boot;
 use driftwood_protocol::control::{
-    AnchorOrder, AnchorReport, AnchorSettings, HEARTBEAT, Hello, Role,
+    AnchorOrder, AnchorReport, AnchorSettings, HEARTBEAT, Hello, LIST_ITEMS_MAX, Role,
 };
+use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
 use driftwood_tls::Acceptor;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -72,6 +72,8 @@ pub enum Error {
     Thread(#[source] io::Error),
     #[error("the controller declared this anchor dead, so its connections were reset; restart it")]
     Evicted,
+    #[error("this anchor cannot join the cluster")]
+    Refused(#[source] UnsupportedFormat),
 }
 
 /// A listening anchor. Dropping it, or the future that serves it, is a crash: all peers are reset.
@@ -154,7 +156,8 @@ impl Anchor {
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let role = Role::Anchor { link_address: self.link_address.clone(), url: self.url.clone() };
-        let hello = Hello { name, rack, boot: self.hub.boot, role };
+        let hello =
+            Hello { name, rack, boot: self.hub.boot, role, formats: FormatRange::SUPPORTED };
         let uplink =
             Uplink { network: self.cluster.clone(), controllers, hello, heartbeat: HEARTBEAT };
         let hub = self.hub.clone();
@@ -200,6 +203,7 @@ impl Anchor {
                         ended.into_iter().for_each(|ended| self.hub.switchboard().retire(ended));
                     }
                     UplinkEvent::Message(AnchorOrder::Evicted) => return Err(Error::Evicted),
+                    UplinkEvent::Refused(mismatch) => return Err(Error::Refused(mismatch)),
                 },
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     self.drain_deadline = None;
@@ -239,8 +243,8 @@ impl Anchor {
         let switchboard = self.hub.switchboard();
         let tenants = switchboard.tenants().filter(|(_, is_awaited)| doubtful(*is_awaited));
         let programs: Vec<_> = tenants.map(|(program, _)| program).collect();
-        if !programs.is_empty() {
-            report(AnchorReport::Inquire(programs));
+        for programs in programs.chunks(LIST_ITEMS_MAX) {
+            report(AnchorReport::Inquire(programs.to_vec()));
         }
     }
 

@@ -9,38 +9,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_metadata::{Error, Metadata, Op, Version};
-use driftwood_protocol::Term;
+use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
+use driftwood_protocol::{FormatLevel, Term};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::records::{DIRECTORIES, LEASE_KEY, Write, encode};
+use crate::Unreadable;
+use crate::records::{DIRECTORIES, Key, LEASE_KEY, Lease, Write, encode, split_level};
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-const LIST_TIMEOUT: Duration = Duration::from_secs(60);
+const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const RENEW_WHILE_LOADING: Duration = Duration::from_millis(250);
 const READS_AT_ONCE: usize = 64;
-
-/// How to reach a controller.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contact {
-    pub name: String,
-    pub control_address: String,
-    pub api_url: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lease {
-    pub term: Term,
-    pub holder: Contact,
-    /// Random, so that no two claims are alike even if their makers are.
-    pub nonce: u64,
-    /// Counts the holder's commits.
-    pub serial: u64,
-}
 
 /// Why this leader may write no more.
 #[derive(Debug, thiserror::Error)]
@@ -56,28 +38,38 @@ pub enum Deposed {
 pub struct Archive {
     metadata: Arc<dyn Metadata>,
     lease: Lease,
+    /// The cluster's, as the lease holds it.
+    format: FormatLevel,
     versions: BTreeMap<String, Version>,
 }
 
 impl Archive {
-    pub fn new(metadata: Arc<dyn Metadata>, lease: Lease, version: Version) -> Self {
-        Self { metadata, lease, versions: [(LEASE_KEY.to_owned(), version)].into() }
+    pub fn new(
+        metadata: Arc<dyn Metadata>,
+        lease: Lease,
+        format: FormatLevel,
+        version: Version,
+    ) -> Self {
+        Self { metadata, lease, format, versions: [(LEASE_KEY.to_owned(), version)].into() }
     }
 
     pub fn term(&self) -> Term {
         self.lease.term
     }
 
+    pub fn format(&self) -> FormatLevel {
+        self.format
+    }
+
     /// Reads every record, and confirms that nobody else has written meanwhile.
     pub async fn load(&mut self) -> Result<BTreeMap<String, Bytes>, Deposed> {
         let metadata = &self.metadata.clone();
-        let lists =
-            DIRECTORIES.map(|directory| insist(LIST_TIMEOUT, move || metadata.list(directory)));
+        let lists = DIRECTORIES.map(|directory| list(&**metadata, directory));
         let mut lists = std::pin::pin!(join_all(lists));
         let lists = loop {
             // A large fleet takes a while, which followers must not mistake for a pause.
             let lists = timeout(RENEW_WHILE_LOADING, &mut lists).await;
-            self.commit(Vec::new()).await?;
+            self.commit(self.format, Vec::new()).await?;
             if let Ok(lists) = lists {
                 break lists;
             }
@@ -90,11 +82,15 @@ impl Archive {
         Ok(values)
     }
 
-    /// Applies `writes`, waiting out any outage.
-    pub async fn commit(&mut self, mut writes: Vec<Write>) -> Result<(), Deposed> {
+    /// Applies `writes`, waiting out any outage. `format` becomes the cluster's level with them.
+    pub async fn commit(
+        &mut self,
+        format: FormatLevel,
+        mut writes: Vec<Write>,
+    ) -> Result<(), Deposed> {
         let lease = Lease { serial: self.lease.serial + 1, ..self.lease.clone() };
         writes.retain(|write| write.value.is_some() || self.versions.contains_key(&write.path));
-        writes.push(Write { path: LEASE_KEY.to_owned(), value: Some(encode(&lease)) });
+        writes.push(Write { path: LEASE_KEY.to_owned(), value: Some(encode(format, &lease)) });
         let ops: Vec<_> = writes.iter().map(|write| self.op(write)).collect();
 
         let versions = loop {
@@ -105,7 +101,7 @@ impl Archive {
             // Even a conflict may be with our own earlier attempt.
             let found = insist(CALL_TIMEOUT, || self.metadata.get(LEASE_KEY)).await;
             let found = found.ok_or(Deposed::Replaced)?;
-            if found.value == encode(&lease) {
+            if found.value == encode(format, &lease) {
                 let mut versions = self.read_versions(&writes[..writes.len() - 1]).await;
                 versions.push(found.version);
                 break versions;
@@ -123,7 +119,7 @@ impl Archive {
                 None => self.versions.remove(&path),
             };
         }
-        self.lease = lease;
+        (self.lease, self.format) = (lease, format);
         Ok(())
     }
 
@@ -142,6 +138,32 @@ impl Archive {
         };
         let reads: Vec<_> = writes.iter().map(read).collect();
         stream::iter(reads).buffered(READS_AT_ONCE).collect().await
+    }
+}
+
+/// The format level of the cluster whose metadata this is, unless there is none yet. It only reads,
+/// and waits out any outage.
+pub async fn cluster_format(metadata: &dyn Metadata) -> Result<Option<FormatLevel>, Unreadable> {
+    // The settings are rewritten by every raise, and stand in for a lease that somebody has deleted.
+    for path in [LEASE_KEY.to_owned(), Key::Settings.path()] {
+        if let Some(found) = insist(CALL_TIMEOUT, || metadata.get(&path)).await {
+            let level = split_level(&found.value).map(|(level, _)| Some(level));
+            return level.map_err(|problem| Unreadable { path, problem });
+        }
+    }
+    Ok(None)
+}
+
+/// Any fixed limit would be too short for some number of programs, and no controller could lead then.
+async fn list(metadata: &dyn Metadata, directory: &str) -> Vec<(String, Versioned)> {
+    let mut limit = FIRST_LIST_TIMEOUT;
+    loop {
+        match timeout(limit, metadata.list(directory)).await {
+            Ok(Ok(listing)) => return listing,
+            Ok(Err(error)) => tracing::debug!(%error, "waiting for the metadata store"),
+            Err(_) => limit = limit.saturating_mul(2),
+        }
+        sleep(RETRY_AFTER).await;
     }
 }
 

@@ -9,15 +9,15 @@ use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Listener, Network};
+use driftwood_protocol::FormatRange;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::archive::Contact;
 use crate::cluster::{Cluster, Leader};
 use crate::election::Candidate;
-use crate::records::Records;
+use crate::records::{Contact, Records};
 use crate::reign::{Clock, Reign};
 use crate::{Handle, Leadership, Policy, Unreadable, Vault};
 
@@ -105,6 +105,8 @@ impl Controller {
             let leader = Leader {
                 name: self.config.name.clone(),
                 term: archive.term(),
+                format: archive.format(),
+                formats: FormatRange::SUPPORTED,
                 policy: self.config.policy,
                 vault: self.config.vault.clone(),
                 rng: StdRng::from_rng(&mut self.config.rng),

@@ -1,23 +1,23 @@
 //! Waits for the lease to fall vacant, and claims it.
 //!
-//! The claim is a compare-and-swap, so when it is made matters for speed only.
+//! The claim is a compare-and-swap, so when it is made matters for speed only. A controller that cannot
+//! read the lease gives up without having written anything.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
-use driftwood_net::{Encoding, Network, channel};
-use driftwood_protocol::Term;
-use driftwood_protocol::control::{Down, Up};
+use driftwood_net::{Encoding, Network, handshake};
+use driftwood_protocol::control::{Down, Greeting, Up};
+use driftwood_protocol::{FormatLevel, FormatRange, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::archive::{Archive, CALL_TIMEOUT, Contact, Lease, within};
-use crate::records::{LEASE_KEY, encode};
-use crate::reign::Greeting;
+use crate::archive::{Archive, CALL_TIMEOUT, cluster_format, within};
+use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
 use crate::{Leadership, Unreadable};
 
 const POLL_EVERY: Duration = Duration::from_millis(250);
@@ -72,9 +72,14 @@ impl Candidate {
             }
             match read {
                 Ok(found) => {
-                    let found = found.as_ref().map(decode).transpose()?;
+                    let (found, format) = match &found {
+                        Some(found) => decode(found).map(|(lease, at)| (Some(lease), Some(at)))?,
+                        None => (None, cluster_format(&*self.metadata).await?),
+                    };
+                    let format = format.unwrap_or(FormatLevel::NEWEST);
                     if found.as_ref().is_none_or(|found| self.is_vacant(found, &mut vigil))
-                        && let Some(archive) = self.claim(found.as_ref(), rng.random()).await
+                        && let Some(archive) =
+                            self.claim(found.as_ref(), format, rng.random()).await
                     {
                         let predecessor = found.map(|(lease, _)| lease.holder);
                         return Ok((
@@ -120,11 +125,16 @@ impl Candidate {
         }
     }
 
-    async fn claim(&mut self, old: Option<&(Lease, Version)>, nonce: u64) -> Option<Archive> {
+    async fn claim(
+        &mut self,
+        old: Option<&(Lease, Version)>,
+        format: FormatLevel,
+        nonce: u64,
+    ) -> Option<Archive> {
         let term = old.map_or(Term(0), |(lease, _)| lease.term).next();
         let lease = Lease { term, holder: self.contact.clone(), nonce, serial: 0 };
         let expect = old.map(|&(_, version)| version).into();
-        let put = Op::Put { key: LEASE_KEY.to_owned(), value: encode(&lease), expect };
+        let put = Op::Put { key: LEASE_KEY.to_owned(), value: encode(format, &lease), expect };
         let outcome = within(CALL_TIMEOUT, self.metadata.commit(vec![put])).await;
         self.may_reclaim = match outcome {
             Ok(_) => false,
@@ -132,14 +142,14 @@ impl Candidate {
             Err(_) => self.may_reclaim,
         };
         let version = *outcome.ok()?.first()?;
-        Some(Archive::new(self.metadata.clone(), lease, version))
+        Some(Archive::new(self.metadata.clone(), lease, format, version))
     }
 }
 
-fn decode(found: &Versioned) -> Result<(Lease, Version), Unreadable> {
-    let lease = serde_json::from_slice(&found.value)
-        .map_err(|error| Unreadable { path: LEASE_KEY.to_owned(), problem: error.to_string() })?;
-    Ok((lease, found.version))
+fn decode(found: &Versioned) -> Result<((Lease, Version), FormatLevel), Unreadable> {
+    let unreadable = |problem| Unreadable { path: LEASE_KEY.to_owned(), problem };
+    let (format, _) = split_level(&found.value).map_err(unreadable)?;
+    Ok(((records::decode(&found.value).map_err(unreadable)?, found.version), format))
 }
 
 /// Returns once a leader that we have heard turns us away. One that was never heard may just be
@@ -163,15 +173,20 @@ enum Visit {
 
 /// Answers the leader's heartbeats for as long as they come.
 async fn attend(network: &dyn Network, address: &str, name: &str) -> Visit {
-    let (mut inbound, mut outbound) = match timeout(LEADER_TIMEOUT, network.connect(address)).await
-    {
-        Ok(Ok(socket)) => channel(socket, Encoding::Json),
+    let socket = match timeout(LEADER_TIMEOUT, network.connect(address)).await {
+        Ok(Ok(socket)) => socket,
         Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
             return Visit::TurnedAway;
         }
         _ => return Visit::Unanswered,
     };
-    outbound.push(&Greeting::Follower { follower: name.to_owned() });
+    let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED);
+    let (mut inbound, mut outbound) = match timeout(LEADER_TIMEOUT, greeted).await {
+        Ok(Ok(channel)) => channel,
+        Ok(Err(_)) => return Visit::TurnedAway,
+        Err(_) => return Visit::Unanswered,
+    };
+    outbound.push(&Greeting::Follower(name.to_owned(), FormatRange::SUPPORTED));
     let mut has_heard = false;
     loop {
         let beat = async {

@@ -23,6 +23,7 @@ mod reign;
 mod vault;
 pub mod view;
 
+pub use archive::cluster_format;
 pub use cluster::{Answer, Command, Policy};
 pub use controller::{Config, Controller, Stores};
 pub use handle::{Handle, Leadership};

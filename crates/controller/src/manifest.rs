@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use driftwood_protocol::{EgressRule, JournalMode, Target};
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, de};
 
 use crate::view::{Refusal, RefusalKind};
 
@@ -15,7 +15,7 @@ const MEMORY_BYTES_DEFAULT: u64 = 1 << 30;
 const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=4 << 30;
 
 /// An app's description.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
     /// The app's name.
@@ -148,12 +148,20 @@ fn memory<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::FormatLevel;
     use proptest::prelude::*;
 
     use super::*;
+    use crate::records::{App, AppRecord, decode, encode};
 
     fn parse(rest: &str) -> Result<Manifest, Refusal> {
         format!("name = 'chat'\nmodule = 'chat.wasm'\n{rest}").parse()
+    }
+
+    fn stored(manifest: &Manifest) -> Result<Manifest, String> {
+        let app = App { manifest: manifest.clone(), module: Default::default() };
+        let value = encode(FormatLevel::NEWEST, &AppRecord::from(app));
+        decode::<AppRecord>(&value).map(|record| App::from(record).manifest)
     }
 
     #[test]
@@ -164,8 +172,7 @@ mod tests {
         )
         .unwrap();
         assert_eq!(manifest.memory_bytes, 256 << 20);
-        let stored = serde_json::to_string(&manifest).unwrap();
-        assert_eq!(serde_json::from_str::<Manifest>(&stored).unwrap(), manifest);
+        assert_eq!(stored(&manifest), Ok(manifest));
     }
 
     #[test]
@@ -197,8 +204,7 @@ mod tests {
             let rule = format!("[[egress]]\nto = '{to}'\nheaders = {{ A = '{header}' }}");
             for rest in [format!("memory = '{memory}'"), rule] {
                 if let Ok(manifest) = parse(&rest) {
-                    let stored = serde_json::to_string(&manifest).unwrap();
-                    prop_assert_eq!(serde_json::from_str::<Manifest>(&stored).ok(), Some(manifest));
+                    prop_assert_eq!(stored(&manifest), Ok(manifest));
                 }
             }
         }

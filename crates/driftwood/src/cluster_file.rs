@@ -6,12 +6,15 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
+use driftwood_protocol::FormatLevel;
 pub use driftwood_tls::Role;
 use serde::{Deserialize, Serialize};
 
 /// The contents of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterFile {
+    /// The format level at which the cluster was made. Driftwood 0.2 and earlier recorded none.
+    pub made_at_format: Option<FormatLevel>,
     /// The API, on a port that answers while any controller does.
     pub api: String,
     /// Each controller's own API.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use driftwood_journal::LogWriter;
 use driftwood_net::{Uplink, UplinkEvent};
-use driftwood_protocol::Boot;
 use driftwood_protocol::control::{Hello, Order, QUICK_HEARTBEAT, Report, Role, Vitals, millis};
+use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval};
@@ -42,6 +42,8 @@ pub enum Farewell {
     Evicted,
     /// It asked to leave, and nothing runs here any more.
     Dismissed,
+    /// The cluster is at a level that this build cannot read.
+    Refused(UnsupportedFormat),
 }
 
 /// What outlives boots.
@@ -65,6 +67,7 @@ pub async fn run(
     let clock = Arc::new(Clock::new(executor.machine.clone()));
     let services = Arc::new(Services {
         machine: executor.machine.clone(),
+        journal: executor.journal.clone(),
         log: Arc::new(Log::new(clock.clone())),
         clock,
         tails: Tails::new(executor.journal.clone(), executor.machine.clone()),
@@ -118,7 +121,7 @@ fn connect(
     let uplink = Uplink {
         network: executor.network.clone(),
         controllers: executor.controllers.clone(),
-        hello: Hello { name, rack, boot, role: Role::Executor },
+        hello: Hello { name, rack, boot, role: Role::Executor, formats: FormatRange::SUPPORTED },
         heartbeat: QUICK_HEARTBEAT,
     };
     let (log, meters, vitals) = (services.log.clone(), services.meters.clone(), vitals.clone());
@@ -184,6 +187,7 @@ async fn supervise(
             }
             event = orders.recv() => match event {
                 Some(UplinkEvent::Connected) => has_said_leaving = false,
+                Some(UplinkEvent::Refused(mismatch)) => return Farewell::Refused(mismatch),
                 Some(UplinkEvent::Message(Order::Evicted)) | None => return Farewell::Evicted,
                 Some(UplinkEvent::Message(Order::Dismissed)) => return Farewell::Dismissed,
                 Some(UplinkEvent::Message(order)) => supervisor.handle_order(order),

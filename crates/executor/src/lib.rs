@@ -37,7 +37,7 @@ use std::time::Duration;
 use driftwood_checkpoint::Cache;
 use driftwood_journal::{Journal, LogWriter};
 use driftwood_net::{Listener, Network};
-use driftwood_protocol::Boot;
+use driftwood_protocol::{Boot, UnsupportedFormat};
 use driftwood_runtime::Engine;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -89,11 +89,16 @@ pub struct Door {
 }
 
 impl Executor {
-    /// Runs until `leave` is cancelled and its programs have moved away.
+    /// Runs until `leave` is cancelled and its programs have moved away, or until it finds the
+    /// cluster at a format level that it cannot read.
     ///
     /// An executor that was taken for dead drops all that it has and joins again as a new boot.
     /// Without a `door` it neither takes drafts nor sends any, and failovers replay more.
-    pub async fn run(self, door: Option<Door>, leave: CancellationToken) {
+    pub async fn run(
+        self,
+        door: Option<Door>,
+        leave: CancellationToken,
+    ) -> Result<(), UnsupportedFormat> {
         let tray = Arc::<Tray>::default();
         let tray_address = door.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
         let receive = door.map(|door| drafts::receive(door.listener, tray.clone()));
@@ -115,9 +120,11 @@ impl Executor {
             let span = tracing::info_span!("boot", %boot);
             match boot::run(&self, &fixtures, boot, writer).instrument(span).await {
                 Farewell::Evicted => tracing::warn!(%boot, "evicted; dropping every program"),
-                Farewell::Dismissed => return,
+                Farewell::Dismissed => break,
+                Farewell::Refused(mismatch) => return Err(mismatch),
             }
         }
+        Ok(())
     }
 
     async fn create_log(&self) -> (Boot, LogWriter) {

@@ -5,9 +5,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_net::{Encoding, Inbound, Network, Outbound, channel};
-use driftwood_protocol::link::{FromAnchor, KEEPALIVE, ToAnchor, VERSION};
-use driftwood_protocol::{Boot, ProgramId, StreamId};
+use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
+use driftwood_protocol::link::{FromAnchor, KEEPALIVE, ToAnchor};
+use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -80,9 +80,10 @@ impl Dialler {
     /// A paused anchor still accepts connections, so a link counts only once it has answered.
     async fn dial(&self) -> io::Result<(Inbound, Outbound)> {
         let socket = self.network.connect(&self.address).await?;
-        let (mut inbound, mut outbound) = channel(socket, Encoding::Compact);
+        let (mut inbound, mut outbound) =
+            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
         let Self { executor, anchor, .. } = *self;
-        outbound.push(&ToAnchor::Hello { version: VERSION, executor, anchor });
+        outbound.push(&ToAnchor::Hello { executor, anchor });
         outbound.send(&ToAnchor::Ping).await?;
         inbound.recv::<FromAnchor>().await?;
         Ok((inbound, outbound))

@@ -3,8 +3,10 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, SystemTime};
 
+use driftwood_protocol::FormatLevel;
 use driftwood_runtime::World;
 use futures::future::BoxFuture;
 use rand::RngCore;
@@ -103,11 +105,17 @@ impl dyn Machine {
 pub(crate) struct Clock {
     booted: Instant,
     machine: Arc<dyn Machine>,
+    format_level: AtomicU8,
 }
 
 impl Clock {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { booted: Instant::now(), machine }
+        Self { booted: Instant::now(), machine, format_level: FormatLevel::OLDEST.0.into() }
+    }
+
+    /// From now on, programs and the log write at the cluster's `level`.
+    pub fn set_format_level(&self, level: FormatLevel) {
+        self.format_level.store(level.0, Ordering::Relaxed);
     }
 
     pub fn uptime(&self) -> Duration {
@@ -131,6 +139,10 @@ impl World for Clock {
 
     fn entropy(&self, out: &mut [u8]) {
         self.machine.entropy(out);
+    }
+
+    fn format_level(&self) -> FormatLevel {
+        FormatLevel(self.format_level.load(Ordering::Relaxed))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use driftwood_checkpoint::Cache;
+use driftwood_journal::Journal;
 use driftwood_protocol::control::{Incarnation, Report, Status};
 use driftwood_protocol::{Boot, Checkpoint, Position};
 use tokio::sync::{Semaphore, mpsc};
@@ -21,6 +22,7 @@ use crate::slicer::Slicer;
 pub struct Services {
     pub machine: Arc<dyn Machine>,
     pub clock: Arc<Clock>,
+    pub journal: Journal,
     pub log: Arc<Log>,
     pub tails: Tails,
     pub cache: Cache,

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use driftwood_net::Network;
 use driftwood_protocol::control::{
-    AnchorContact, Assignment, Incarnation, Order, Report, Vitals, millis,
+    AnchorContact, Assignment, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals, millis,
 };
 use driftwood_protocol::link::{Retirement, ToAnchor};
-use driftwood_protocol::{Boot, ModuleHash, Offset, ProgramId};
+use driftwood_protocol::{Boot, ModuleHash, Offset, Page, Pages, ProgramId};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio_util::task::AbortOnDropHandle;
@@ -56,6 +56,8 @@ pub struct Supervisor {
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
     connections: BTreeMap<Boot, Connection>,
     anchors: Anchors,
+    assignment_pages: Pages<Assignment>,
+    module_pages: Pages<ModuleHash>,
 }
 
 impl Supervisor {
@@ -71,18 +73,22 @@ impl Supervisor {
             preloads: BTreeMap::new(),
             connections: BTreeMap::new(),
             anchors: Anchors::default(),
+            assignment_pages: Pages::default(),
+            module_pages: Pages::default(),
         }
     }
 
     pub fn handle_order(&mut self, order: Order) {
         match order {
-            Order::Sync(assignments) => self.sync(assignments),
+            Order::Sync(page) => self.sync(page),
             Order::Surroundings(surroundings) => {
+                self.services.clock.set_format_level(surroundings.format);
+                self.services.journal.set_format_level(surroundings.format);
                 self.connect(surroundings.anchors);
                 self.services.modules.trust(surroundings.code_key);
-                self.preload(surroundings.modules);
-                self.relay(surroundings.retirements);
             }
+            Order::Modules(page) => self.preload(page),
+            Order::Relay(anchor, ended) => self.relay(anchor, ended),
             Order::Assign(assignment) => self.assign(assignment),
             Order::Saved(id, history) => self.roster.handle_saved(self.now(), id, history),
             Order::Release(id) => self.halt(id, Halt::Release),
@@ -165,7 +171,8 @@ impl Supervisor {
         self.announce_anchors();
     }
 
-    fn sync(&mut self, assignments: Vec<Assignment>) {
+    fn sync(&mut self, page: Page<Assignment>) {
+        let Some(assignments) = self.assignment_pages.add(page) else { return };
         let owned: BTreeSet<_> = assignments.iter().map(Assignment::incarnation).collect();
         let ids = self.slots.values().map(|slot| slot.id);
         for id in ids.filter(|id| !owned.contains(id)).collect::<Vec<_>>() {
@@ -272,11 +279,9 @@ impl Supervisor {
     }
 
     /// These need not wait at the gate, as the metadata store holds them.
-    fn relay(&self, retirements: BTreeMap<Boot, Vec<Retirement>>) {
-        for (anchor, ended) in retirements {
-            if let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link.as_ref()) {
-                ended.into_iter().for_each(|ended| link.send(ToAnchor::Retire(ended)));
-            }
+    fn relay(&self, anchor: Boot, ended: Vec<Retirement>) {
+        if let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link.as_ref()) {
+            ended.into_iter().for_each(|ended| link.send(ToAnchor::Retire(ended)));
         }
     }
 
@@ -292,7 +297,8 @@ impl Supervisor {
         }
     }
 
-    fn preload(&mut self, modules: Vec<ModuleHash>) {
+    fn preload(&mut self, page: Page<ModuleHash>) {
+        let Some(modules) = self.module_pages.add(page) else { return };
         self.services.modules.retain(&modules);
         self.preloads.retain(|hash, _| modules.contains(hash));
         for hash in modules {
@@ -310,7 +316,8 @@ impl Supervisor {
     }
 
     fn report_modules(&self) {
-        self.report([Report::Modules(self.services.modules.loaded())]);
+        let loaded = self.services.modules.loaded();
+        self.report(Page::split(&loaded, LIST_ITEMS_MAX).map(Report::Modules));
     }
 
     fn report(&self, reports: impl IntoIterator<Item = Report>) {

@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::{Buf, BytesMut};
+use driftwood_protocol::FormatLevel;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -10,20 +11,26 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::Socket;
 
 const LENGTH_BYTES: usize = 4;
-const MESSAGE_BYTES_MAX: usize = 64 << 20;
+/// Both ends hold to this. The protocols keep their messages far below it.
+const MESSAGE_BYTES_MAX: usize = 16 << 20;
+/// See [`Outbound::is_full`].
+const BACKLOG_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 32 << 10;
 const IDLE_BUFFER_BYTES_MAX: usize = 256 << 10;
+/// Begins each message at the level that tests invent, so that no other build can read it.
+#[cfg(feature = "next-format")]
+const NEXT_FORMAT: &[u8] = &[0xff; 16];
 
 /// How messages become bytes.
 #[derive(Clone, Copy, Debug)]
 pub enum Encoding {
     /// Small and fast, for links, where every event passes.
     Compact,
-    /// Tolerant of new fields, for control connections.
+    /// Readable by people, for control connections.
     Json,
 }
 
-/// Frames a socket.
+/// Frames a socket. Connections between nodes begin with a [`handshake`](crate::handshake) instead.
 pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
     let inbound = Inbound { reader: socket.reader, encoding, buffer: BytesMut::new() };
     let outbound = Outbound {
@@ -32,6 +39,8 @@ pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
         buffer: Vec::new(),
         written: 0,
         is_flushed: true,
+        level: FormatLevel::OLDEST,
+        refused_bytes: None,
     };
     (inbound, outbound)
 }
@@ -70,6 +79,8 @@ impl Inbound {
             return Err(invalid(format!("a message of {length} bytes is too long")));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
+        #[cfg(feature = "next-format")]
+        let body = body.strip_prefix(NEXT_FORMAT).unwrap_or(body);
         let message = match self.encoding {
             Encoding::Compact => postcard::from_bytes(body).map_err(invalid)?,
             Encoding::Json => serde_json::from_slice(body).map_err(invalid)?,
@@ -87,19 +98,43 @@ pub struct Outbound {
     written: usize,
     /// TLS takes bytes that the socket has no room for, and sends them only when flushed.
     is_flushed: bool,
+    level: FormatLevel,
+    /// The size of a message that was too long to send.
+    refused_bytes: Option<usize>,
 }
 
 impl Outbound {
-    /// Queues a message.
+    pub(crate) fn at_level(self, level: FormatLevel) -> Self {
+        Self { level, ..self }
+    }
+
+    /// The newest level that the other end is known to read.
+    pub fn level(&self) -> FormatLevel {
+        self.level
+    }
+
+    /// Queues a message. One that the other end would refuse as too long is not sent, and breaks the
+    /// connection at the next flush, so that the mistake is reported where it was made.
     pub fn push(&mut self, message: &impl Serialize) {
         let start = self.buffer.len();
         self.buffer.extend([0; LENGTH_BYTES]);
+        #[cfg(feature = "next-format")]
+        if self.level == FormatLevel::NEWEST {
+            self.buffer.extend(NEXT_FORMAT);
+        }
         let encoded = match self.encoding {
             Encoding::Compact => postcard::to_io(message, &mut self.buffer).is_ok(),
             Encoding::Json => serde_json::to_writer(&mut self.buffer, message).is_ok(),
         };
         assert!(encoded, "messages are plain data");
-        let length = u32::try_from(self.buffer.len() - start - LENGTH_BYTES).unwrap_or(u32::MAX);
+        let bytes = self.buffer.len() - start - LENGTH_BYTES;
+        let Some(length) = u32::try_from(bytes).ok().filter(|_| bytes <= MESSAGE_BYTES_MAX) else {
+            let kind = std::any::type_name_of_val(message);
+            tracing::error!(kind, bytes, "a message is too long to send; this is a bug");
+            self.buffer.truncate(start);
+            (self.refused_bytes, self.is_flushed) = (Some(bytes), false);
+            return;
+        };
         self.buffer[start..start + LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
     }
 
@@ -108,8 +143,16 @@ impl Outbound {
         (self.buffer.len() - self.written).max(usize::from(!self.is_flushed))
     }
 
+    /// Whether further messages should wait where they are, so that a heartbeat is never behind much.
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes() >= BACKLOG_BYTES
+    }
+
     /// Writes everything that is queued. Cancel safe.
     pub async fn flush(&mut self) -> io::Result<()> {
+        if let Some(bytes) = self.refused_bytes {
+            return Err(invalid(format!("a message of {bytes} bytes is too long to send")));
+        }
         self.is_flushed = false;
         while self.written < self.buffer.len() {
             match self.writer.write(&self.buffer[self.written..]).await? {
@@ -170,6 +213,21 @@ mod tests {
             channel(Socket::new(tokio::io::BufWriter::new(near)), Encoding::Json);
         assert!(futures::FutureExt::now_or_never(outbound.send(&"held back")).is_none());
         assert_ne!(outbound.queued_bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn the_longest_message_that_can_be_sent_is_the_longest_that_can_be_received() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (_, mut outbound) = channel(Socket::new(near), Encoding::Json);
+        let (mut inbound, _) = channel(Socket::new(far), Encoding::Json);
+        let longest = "x".repeat(MESSAGE_BYTES_MAX - "\"\"".len());
+        let (sent, received) = tokio::join!(outbound.send(&longest), inbound.recv::<String>());
+        assert!(sent.is_ok() && received.unwrap() == longest);
+
+        let refused = futures::FutureExt::now_or_never(outbound.send(&(longest + "x")));
+        assert!(refused.unwrap().unwrap_err().to_string().contains("too long to send"));
+        drop(outbound);
+        assert_eq!(inbound.recv::<()>().await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     }
 
     fn holding(body: &[u8], encoding: Encoding) -> Inbound {

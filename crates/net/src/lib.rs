@@ -1,10 +1,11 @@
 //! Typed connections between Driftwood's nodes.
 //!
 //! Nodes reach each other only through a [`Network`], so that a simulation can stand in for TCP.
-//! This crate frames messages and finds the leading controller. It must not know what any message
-//! means.
+//! This crate agrees on a format level, frames messages and finds the leading controller. It must
+//! not know what any message means.
 
 mod channel;
+mod handshake;
 pub mod lobby;
 mod network;
 #[cfg(feature = "pipes")]
@@ -13,6 +14,7 @@ mod tls;
 mod uplink;
 
 pub use channel::{Encoding, Inbound, Outbound, channel};
+pub use handshake::{format_mismatch, handshake};
 pub use network::{Listener, Network, Socket, Tcp};
 #[cfg(feature = "pipes")]
 pub use pipes::Pipes;

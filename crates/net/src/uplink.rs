@@ -4,20 +4,22 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::Term;
-use driftwood_protocol::control::{Down, HEARTBEAT, Hello, Up};
+use driftwood_protocol::control::{Down, Greeting, HEARTBEAT, Hello, Up};
+use driftwood_protocol::{Term, UnsupportedFormat};
+use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use crate::{Encoding, Inbound, Network, Outbound, channel};
+use crate::{Encoding, Inbound, Network, Outbound, format_mismatch, handshake};
 
 /// How long the leader may be silent before we look for another. Counting it in our own heartbeats,
 /// rather than reading the clock, keeps a node that was itself paused from hanging up.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(50);
+/// Reports wait their turn, so only heartbeats that the leader does not read can add up to this.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 
 /// What an [`Uplink`] tells its node.
@@ -27,6 +29,8 @@ pub enum UplinkEvent<M> {
     Connected,
     /// The leader said this.
     Message(M),
+    /// The cluster is at a level that this build cannot read. Nothing follows.
+    Refused(UnsupportedFormat),
 }
 
 /// Keeps a node connected to the leading controller, and its heart beating.
@@ -54,10 +58,17 @@ impl Uplink {
         let mut highest = Term::default();
         loop {
             let discard = async { while reports.recv().await.is_some() {} };
-            let (term, mut inbound, mut outbound) = tokio::select! {
+            let leader = tokio::select! {
                 biased;
                 () = discard => return,
                 leader = self.find_leader::<M>(highest) => leader,
+            };
+            let (term, mut inbound, mut outbound) = match leader {
+                Ok(leader) => leader,
+                Err(mismatch) => {
+                    _ = events.send(UplinkEvent::Refused(mismatch)).await;
+                    return;
+                }
             };
             highest = term;
             tracing::info!(%term, "connected to the leading controller");
@@ -78,12 +89,16 @@ impl Uplink {
     }
 
     /// Calls every controller at once, so that one that is paused hides no other.
-    async fn find_leader<M: DeserializeOwned>(&self, at_least: Term) -> (Term, Inbound, Outbound) {
+    async fn find_leader<M: DeserializeOwned>(
+        &self,
+        at_least: Term,
+    ) -> Result<(Term, Inbound, Outbound), UnsupportedFormat> {
         let calls = self.controllers.iter().map(|address| {
             Box::pin(async move {
                 loop {
                     match timeout(GREETING_TIMEOUT, self.greet::<M>(address)).await {
-                        Ok(Ok(leader)) if leader.0 >= at_least => return leader,
+                        Ok(Ok(leader)) if leader.0 >= at_least => return Ok(leader),
+                        Ok(Err(error)) if let Some(it) = format_mismatch(&error) => return Err(it),
                         _ => sleep(REDIAL).await,
                     }
                 }
@@ -96,9 +111,10 @@ impl Uplink {
         &self,
         address: &str,
     ) -> io::Result<(Term, Inbound, Outbound)> {
+        let socket = self.network.connect(address).await?;
         let (mut inbound, mut outbound) =
-            channel(self.network.connect(address).await?, Encoding::Json);
-        outbound.send(&self.hello).await?;
+            handshake(socket, Encoding::Json, self.hello.formats).await?;
+        outbound.send(&Greeting::Node(self.hello.clone())).await?;
         match inbound.recv::<Down<M>>().await? {
             Down::Leading(term) => Ok((term, inbound, outbound)),
             Down::Message(_) => Err(io::Error::other("the controller did not state its term")),
@@ -128,6 +144,8 @@ async fn converse<R: Serialize, M: DeserializeOwned>(
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 outbound.push(&Up::Message(vitals()));
+                // A long run of orders would otherwise keep the flush below from its turn.
+                outbound.flush().now_or_never().transpose()?;
             }
             room = events.reserve(), if undelivered.is_some() => {
                 let (Ok(room), Some(message)) = (room, undelivered.take()) else { return Ok(()) };
@@ -139,7 +157,7 @@ async fn converse<R: Serialize, M: DeserializeOwned>(
                     undelivered = Some(message);
                 }
             }
-            report = reports.recv() => match report {
+            report = reports.recv(), if !outbound.is_full() => match report {
                 Some(report) => outbound.push(&Up::Message(report)),
                 None => return Ok(()),
             },

@@ -4,7 +4,9 @@
 //! should be doing and the node states all that it is doing, so a lost message costs only time.
 //! An order that changes ownership is sent only once the metadata store holds it.
 //!
-//! Messages travel as JSON.
+//! Messages travel as JSON, and these types are their format: `tests/fixtures` has a sample of each.
+//! No message grows with the number of programs or modules. Such lists come in [`Page`]s, or as
+//! several messages of at most [`LIST_ITEMS_MAX`] items.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,8 +19,8 @@ use crate::link::Retirement;
 pub use crate::secret::{CodeKey, Secret, UrlKey};
 use crate::stream::Summary;
 use crate::{
-    Boot, Checkpoint, Epoch, Floors, History, Layer, ModuleHash, Offset, Position, ProgramId, Spec,
-    Term,
+    Boot, Checkpoint, Epoch, Floors, FormatLevel, FormatRange, History, Layer, ModuleHash, Offset,
+    Page, Position, ProgramId, Spec, Term,
 };
 
 /// How often each end of a control connection shows that it is alive.
@@ -26,12 +28,31 @@ pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// An executor shows it more often, since its silence is most of its users' stall.
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(25);
 
+/// The most ids, hashes or retirements in one message.
+pub const LIST_ITEMS_MAX: usize = 4_096;
+/// The most assignments in one message. The API bounds the size of a spec.
+pub const ASSIGNMENTS_MAX: usize = 8;
+
 /// A duration as messages and records carry it.
 pub fn millis(duration: Duration) -> u64 {
     u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
 }
 
-/// The first message on a control connection. A controller that does not lead just hangs up.
+/// The first message on a control connection, after a handshake in which the leader names only the
+/// cluster's format level. A controller that does not lead just hangs up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Greeting {
+    /// From an executor or an anchor.
+    Node(Hello),
+    /// From a controller that waits for its turn, with its name. It answers every heartbeat.
+    Follower(String, FormatRange),
+    /// From the controller that has taken over.
+    Successor(Term),
+    /// From any node: some of the cluster's own ports. It hangs up once it has heard who leads.
+    Ports(Vec<String>),
+}
+
+/// Who an executor or an anchor is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The node's name, which outlives its boots.
@@ -42,6 +63,8 @@ pub struct Hello {
     pub boot: Boot,
     /// What it does.
     pub role: Role,
+    /// The format levels that it reads and writes.
+    pub formats: FormatRange,
 }
 
 /// What a node does.
@@ -82,9 +105,14 @@ pub enum Down<M> {
 pub enum Order {
     /// Once per connection, after the first `Surroundings`: every program that it owns. It forgets
     /// all others, every replica and every `Warm`, and reports on these afresh.
-    Sync(Vec<Assignment>),
+    Sync(Page<Assignment>),
     /// Sent whenever they change.
     Surroundings(Surroundings),
+    /// Every module of an app or a program, to be loaded before a failover needs it. Sent whenever
+    /// they change.
+    Modules(Page<ModuleHash>),
+    /// Pass these on to an anchor that the controller cannot tell.
+    Relay(Boot, Vec<Retirement>),
     /// Run this.
     Assign(Assignment),
     /// The metadata store now holds this history, after `Checkpointed`, `Settle` or `Absorbed`.
@@ -172,12 +200,10 @@ pub struct Surroundings {
     /// Every anchor that the metadata store holds as alive. A boot is added before any executor
     /// hears of it and never comes back, so one that is missing here is dead.
     pub anchors: BTreeMap<Boot, AnchorContact>,
-    /// Every module of an app or a program, to be loaded before a failover needs it.
-    pub modules: Vec<ModuleHash>,
-    /// Signs their machine code, which comes from disks and a store that others may write to.
+    /// Signs modules' machine code, which comes from disks and a store that others may write to.
     pub code_key: CodeKey,
-    /// Programs that have ended lately, to be passed on to anchors that the controller cannot tell.
-    pub retirements: BTreeMap<Boot, Vec<Retirement>>,
+    /// The level at which to write whatever another node may read, as the metadata store holds it.
+    pub format: FormatLevel,
 }
 
 /// How to use an anchor.
@@ -216,7 +242,7 @@ pub enum Report {
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
     Diverged(Incarnation, String),
     /// Every module that is loaded. Sent when that changes.
-    Modules(Vec<ModuleHash>),
+    Modules(Page<ModuleHash>),
     /// A copy of this module's machine code was not loaded, for this reason. The executor goes on
     /// to the next copy, or compiles the module again.
     RefusedCode(ModuleHash, String),

@@ -8,6 +8,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+#[cfg(all(feature = "next-format", not(debug_assertions)))]
+compile_error!("the `next-format` feature invents a level for tests, and must never be released");
+
 /// A generation of everything that nodes store or send to each other.
 ///
 /// Reading never depends on the cluster's level: stored bytes say which level wrote them, and a
@@ -22,7 +25,7 @@ impl FormatLevel {
     /// The oldest that this build reads and writes. It is safe to write at any time.
     pub const OLDEST: Self = Self::V1;
     /// The newest that this build reads and writes, and the level of a cluster that it creates.
-    pub const NEWEST: Self = Self::V1;
+    pub const NEWEST: Self = Self(Self::V1.0 + cfg!(feature = "next-format") as u8);
 
     /// Fails unless this build can read what was written at this level.
     pub fn check(self) -> Result<Self, UnsupportedFormat> {
@@ -54,6 +57,11 @@ pub struct FormatRange {
 impl FormatRange {
     /// This build's.
     pub const SUPPORTED: Self = Self { oldest: FormatLevel::OLDEST, newest: FormatLevel::NEWEST };
+
+    /// Just one level.
+    pub fn only(level: FormatLevel) -> Self {
+        Self { oldest: level, newest: level }
+    }
 
     /// Fails unless `level` is among them.
     pub fn check(self, level: FormatLevel) -> Result<FormatLevel, UnsupportedFormat> {

@@ -5,11 +5,13 @@
 
 mod binding;
 pub mod control;
+pub mod drafts;
 pub mod envelope;
 mod format_level;
 mod id;
 mod lineage;
 pub mod link;
+mod page;
 pub mod sabotage;
 mod secret;
 mod spec;
@@ -18,5 +20,6 @@ pub mod stream;
 pub use format_level::*;
 pub use id::*;
 pub use lineage::*;
+pub use page::*;
 pub use spec::*;
 pub use stream::{Frame, Serial, StreamId};

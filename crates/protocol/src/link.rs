@@ -18,16 +18,11 @@ use serde::{Deserialize, Serialize};
 use crate::stream::Progress;
 use crate::{Boot, Epoch, Frame, ProgramId, Serial};
 
-/// The version of these messages, whose encoding does not describe itself.
-pub const VERSION: u32 = 1;
-
 /// From an executor to an anchor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToAnchor {
-    /// The first message on a link.
+    /// The first message on a link, after the handshake.
     Hello {
-        /// The executor's [`VERSION`].
-        version: u32,
         /// Who is calling.
         executor: Boot,
         /// Whom it means to call.

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use driftwood_net::{Encoding, Network, Outbound, Tcp, channel};
-use driftwood_protocol::link::{FromAnchor, Holdings, KEEPALIVE, ToAnchor, VERSION};
+use driftwood_net::{Encoding, Network, Outbound, Tcp, handshake};
+use driftwood_protocol::link::{FromAnchor, Holdings, KEEPALIVE, ToAnchor};
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
-use driftwood_protocol::{Boot, EgressRule, Epoch, Frame, ProgramId, Retry, Serial};
+use driftwood_protocol::{Boot, EgressRule, Epoch, FormatRange, Frame, ProgramId, Retry, Serial};
 use tokio::time::interval;
 
 use crate::peers::{
@@ -31,8 +31,9 @@ struct Executor {
 }
 
 pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Result<()> {
-    let (mut inbound, mut link) = channel(Tcp.connect(&anchor).await?, Encoding::Compact);
-    link.push(&ToAnchor::Hello { version: VERSION, executor: Boot(boot), anchor: ANCHOR });
+    let (mut inbound, mut link) =
+        handshake(Tcp.connect(&anchor).await?, Encoding::Compact, FormatRange::SUPPORTED).await?;
+    link.push(&ToAnchor::Hello { executor: Boot(boot), anchor: ANCHOR });
     let prompter = ProgramId(args.streams + boot);
     let programs = (0..args.streams).filter(|program| program % args.executors == boot);
     for program in programs.map(ProgramId).chain([prompter]) {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_net::{Encoding, Socket, channel};
+use driftwood_net::{Encoding, Socket, handshake};
 use driftwood_protocol::link::{FromAnchor, Holdings, KEEPALIVE, Retirement, Seen, ToAnchor};
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
-use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
+use driftwood_protocol::{Epoch, FormatRange, Frame, ProgramId, Serial};
 use tokio::sync::mpsc;
 
 pub const APP: &str = "app";
@@ -17,8 +17,9 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn over(socket: Socket, hello: ToAnchor) -> Self {
-        let (mut inbound, mut outbound) = channel(socket, Encoding::Compact);
+    pub async fn over(socket: Socket, hello: ToAnchor) -> Self {
+        let (mut inbound, mut outbound) =
+            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.unwrap();
         let (to_anchor, mut unsent) = mpsc::unbounded_channel();
         let (received, from_anchor) = mpsc::unbounded_channel();
         let speak = async move {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use driftwood_anchor::{Anchor, Config, Error, OutsideTcp, Trust};
 use driftwood_net::{Network, Tcp};
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings};
-use driftwood_protocol::link::{Retirement, ToAnchor, VERSION};
+use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{Boot, Epoch};
 
@@ -98,8 +98,8 @@ async fn an_embedded_anchor_needs_no_controller() {
     let anchor = Anchor::bind(config("127.0.0.1:0")).await.unwrap();
     let socket = Tcp.connect(anchor.link_address()).await.unwrap();
     tokio::spawn(anchor.serve_alone(settings(), std::future::pending()));
-    let hello = ToAnchor::Hello { version: VERSION, executor: EXECUTOR, anchor: ANCHOR };
-    assert!(Link::over(socket, hello).is_welcome().await);
+    let hello = ToAnchor::Hello { executor: EXECUTOR, anchor: ANCHOR };
+    assert!(Link::over(socket, hello).await.is_welcome().await);
 }
 
 #[tokio::test]

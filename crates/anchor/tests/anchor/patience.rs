@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_anchor::{Anchor, Config, Trust};
-use driftwood_net::{Encoding, Network, Pipes, channel};
-use driftwood_protocol::link::{FromAnchor, ToAnchor, VERSION};
+use driftwood_net::{Encoding, Network, Pipes, handshake};
+use driftwood_protocol::FormatRange;
+use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
@@ -77,8 +78,11 @@ async fn strangers_who_dawdle_are_dropped_and_cannot_lock_the_door() {
 async fn a_link_that_falls_silent_is_closed() {
     let rig = Rig::on_pipes().await;
     rig.link().await;
-    let (mut inbound, mut outbound) = channel(rig.link_socket().await, Encoding::Compact);
-    outbound.push(&ToAnchor::Hello { version: VERSION, executor: EXECUTOR, anchor: ANCHOR });
+    let (mut inbound, mut outbound) =
+        handshake(rig.link_socket().await, Encoding::Compact, FormatRange::SUPPORTED)
+            .await
+            .unwrap();
+    outbound.push(&ToAnchor::Hello { executor: EXECUTOR, anchor: ANCHOR });
     outbound.send(&ToAnchor::Ping).await.unwrap();
     assert_eq!(inbound.recv::<FromAnchor>().await.unwrap(), FromAnchor::Pong);
     let closed = tokio::time::timeout(HOUR, inbound.recv::<FromAnchor>()).await;

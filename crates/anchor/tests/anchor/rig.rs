@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_anchor::{Anchor, Config, Error, Membership, OutsideTcp, Trust};
-use driftwood_net::{Encoding, Inbound, Listener, Network, Pipes, Socket, Tcp, channel};
+use driftwood_net::{Encoding, Inbound, Listener, Network, Pipes, Socket, Tcp, handshake};
 use driftwood_protocol::control::{
-    AnchorOrder, AnchorReport, AnchorSettings, Binding, BoundSecret, Down, HEARTBEAT, Hello,
+    AnchorOrder, AnchorReport, AnchorSettings, Binding, BoundSecret, Down, Greeting, HEARTBEAT,
     Secret, Up, UrlKey,
 };
-use driftwood_protocol::link::{ToAnchor, VERSION};
-use driftwood_protocol::{Boot, EgressRule, Retry, Serial, Term};
+use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::{Boot, EgressRule, FormatRange, Retry, Serial, Term};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -83,8 +83,11 @@ impl Rig {
         let (terminate, terminated) = oneshot::channel();
         let anchor = tokio::spawn(anchor.serve(membership, async { _ = terminated.await }));
 
-        let (mut reports, mut outbound) = channel(control.accept().await.unwrap(), Encoding::Json);
-        reports.recv::<Hello>().await.unwrap();
+        let (mut reports, mut outbound) =
+            handshake(control.accept().await.unwrap(), Encoding::Json, FormatRange::SUPPORTED)
+                .await
+                .unwrap();
+        reports.recv::<Greeting>().await.unwrap();
         let (orders, mut unsent) = mpsc::unbounded_channel();
         orders.send(AnchorOrder::Settings(settings())).unwrap();
         let controller = tokio::spawn(async move {
@@ -115,7 +118,7 @@ impl Rig {
     }
 
     pub async fn call(&self, executor: Boot, anchor: Boot) -> Link {
-        Link::over(self.link_socket().await, ToAnchor::Hello { version: VERSION, executor, anchor })
+        Link::over(self.link_socket().await, ToAnchor::Hello { executor, anchor }).await
     }
 
     /// Dials until the anchor has heard of the executor.

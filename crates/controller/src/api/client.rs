@@ -18,7 +18,7 @@ use super::evidence::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
 use super::{ENDED_HEADER, OFFSET_HEADER, Upload};
 use crate::check_name;
-use crate::records::encode;
+use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
 use crate::view::{AppView, Drain, Event, Inspection, Migrate, NodeView, ProgramView, SecretView};
 use crate::view::{Refusal, Retry, Start, StatusView, StreamView};
@@ -130,13 +130,13 @@ impl Client {
     /// Returns once the program is live, or has ended.
     pub async fn start(&self, mut start: Start) -> Result<ProgramView, Refusal> {
         start.request.get_or_insert_with(|| format!("{:032x}", rand::random::<u128>()));
-        parse(&self.call(Method::POST, "/v1/programs", encode(&start)).await?)
+        parse(&self.call(Method::POST, "/v1/programs", to_json(&start)).await?)
     }
 
     /// Returns once the program is live on `to`, or on any other executor.
     pub async fn migrate(&self, name: &str, to: Option<String>) -> Result<ProgramView, Refusal> {
         let from_epoch = Some(self.inspect(name).await?.program.epoch);
-        let body = encode(&Migrate { to, from_epoch });
+        let body = to_json(&Migrate { to, from_epoch });
         parse(&self.call(Method::POST, &program_path(name, "/migrate")?, body).await?)
     }
 
@@ -147,7 +147,7 @@ impl Client {
 
     /// Returns once a failed or diverged program is live, or has ended again.
     pub async fn retry(&self, name: &str) -> Result<ProgramView, Refusal> {
-        let body = encode(&Retry { from_epoch: Some(self.inspect(name).await?.program.epoch) });
+        let body = to_json(&Retry { from_epoch: Some(self.inspect(name).await?.program.epoch) });
         parse(&self.call(Method::POST, &program_path(name, "/retry")?, body).await?)
     }
 
@@ -169,13 +169,24 @@ impl Client {
     /// Returns once the node is safe to kill.
     pub async fn drain(&self, node: &str, drain: &Drain) -> Result<(), Refusal> {
         check_name("a node", node)?;
-        self.call(Method::POST, &format!("/v1/nodes/{node}/drain"), encode(drain)).await.map(drop)
+        self.call(Method::POST, &format!("/v1/nodes/{node}/drain"), to_json(drain)).await.map(drop)
     }
 
     /// Lets a drained node take work again.
     pub async fn undrain(&self, node: &str) -> Result<(), Refusal> {
         check_name("a node", node)?;
         self.call(Method::POST, &format!("/v1/nodes/{node}/undrain"), Bytes::new()).await.map(drop)
+    }
+
+    /// Stops counting a node that is gone for good as part of the cluster.
+    pub async fn forget(&self, node: &str) -> Result<(), Refusal> {
+        check_name("a node", node)?;
+        self.call(Method::DELETE, &format!("/v1/nodes/{node}"), Bytes::new()).await.map(drop)
+    }
+
+    /// Raises the cluster's format level to the newest that its nodes read.
+    pub async fn raise_format(&self) -> Result<(), Refusal> {
+        self.call(Method::POST, "/v1/format/raise", Bytes::new()).await.map(drop)
     }
 
     /// Sets a secret. An empty half of `binding` stays as it was, or is left to the first deploy.

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post, put};
+use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, middleware};
 use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
@@ -95,8 +95,10 @@ pub fn router(
         .route("/v1/objects/{*key}", get(evidence::object))
         .route("/v1/journal/{log}", get(evidence::entries))
         .route("/v1/nodes", get(routes::nodes))
+        .route("/v1/nodes/{name}", delete(routes::forget))
         .route("/v1/nodes/{name}/drain", post(routes::drain))
         .route("/v1/nodes/{name}/undrain", post(routes::undrain))
+        .route("/v1/format/raise", post(routes::raise_format))
         .route("/v1/secrets", get(routes::secrets))
         .route("/v1/secrets/{name}", put(routes::set_secret).delete(routes::remove_secret))
         .route_layer(middleware::from_fn_with_state(api.clone(), forward::to_leader))

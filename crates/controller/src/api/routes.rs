@@ -154,6 +154,14 @@ pub async fn undrain(State(api): State<Api>, Path(name): Path<String>) -> Done {
     api.carry_out(Command::Undrain(name)).await
 }
 
+pub async fn forget(State(api): State<Api>, Path(name): Path<String>) -> Done {
+    api.carry_out(Command::Forget(name)).await
+}
+
+pub async fn raise_format(State(api): State<Api>) -> Done {
+    api.carry_out(Command::RaiseFormat).await
+}
+
 pub async fn secrets(State(api): State<Api>) -> Reply<Vec<SecretView>> {
     api.handle.secrets().await.map(Json)
 }

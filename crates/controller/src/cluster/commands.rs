@@ -14,9 +14,9 @@ use super::goals::Goal;
 use super::program::Program;
 use super::{Cluster, Output, RequestId, millis};
 use crate::manifest::{check_env, check_name};
-use crate::records::{App, Key, ProgramRecord, encode};
+use crate::records::{App, Key, ProgramRecord, to_json};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending, Unavailable};
-use crate::view::{Drain, Migrate, NodeRole, Refusal, Retry, Start, StreamView};
+use crate::view::{Drain, Migrate, NodeRole, NodeState, Refusal, Retry, Start, StreamView};
 
 const SPEC_BYTES_MAX: usize = 128 << 10;
 const REQUEST_BYTES_MAX: usize = 100;
@@ -43,6 +43,10 @@ pub enum Command {
     Drain(String, Drain),
     /// Let a drained node take work again.
     Undrain(String),
+    /// Stop counting a node that is down as part of the cluster. It may join again.
+    Forget(String),
+    /// Raise the cluster's format level to the newest that any node reads, if all do.
+    RaiseFormat,
     /// Set a secret. An empty half of the binding stays as it was, or is left to the first deploy.
     SetSecret(String, Secret, Binding),
     /// Delete a secret, and its binding.
@@ -107,6 +111,8 @@ impl Cluster {
                 }
                 self.role_of(&name).map(|_| Goal::Undrained(name))
             }
+            Command::Forget(name) => self.forget(&name).map(|()| Goal::Saved(Key::Settings)),
+            Command::RaiseFormat => self.raise_format().map(|()| Goal::Saved(Key::Settings)),
             Command::SetSecret(name, value, binding) => self.set_secret(name, value, binding),
             Command::RemoveSecret(name) => self.remove_secret(&name),
             Command::ReadConsole(name, from) => {
@@ -186,9 +192,10 @@ impl Cluster {
             journal: manifest.journal,
             egress: manifest.egress,
         };
-        if encode(&spec).len() > SPEC_BYTES_MAX {
+        if to_json(&spec).len() > SPEC_BYTES_MAX {
             let error = format!("the environment and arguments are over {SPEC_BYTES_MAX} bytes");
-            return Err(Invalid.because(error));
+            let help = "put bulky data in the manifest's `files`, or send it to the program's URL";
+            return Err(Invalid.because(error).help(help));
         }
         Ok(spec)
     }
@@ -269,6 +276,27 @@ impl Cluster {
         node.map(|node| node.role).ok_or_else(|| {
             NotFound.because(format!("there is no node `{name}`")).help("see `driftwood nodes`")
         })
+    }
+
+    /// Its boots' records stay, without their names, so that a zombie is still turned away.
+    fn forget(&mut self, name: &str) -> Result<(), Refusal> {
+        self.role_of(name)?;
+        let is_down = self.nodes().iter().all(|it| it.name != name || it.state == NodeState::Down);
+        if !is_down || self.executors.values().any(|executor| executor.name == name) {
+            return Err(Conflict
+                .because(format!("`{name}` has not left the cluster"))
+                .help("stop it, and wait until `driftwood nodes` shows it as down"));
+        }
+        for (&boot, record) in &mut self.boots {
+            if record.hello.take_if(|hello| hello.name == name).is_some() {
+                self.unsaved.urgently(Key::Boot(boot));
+            }
+        }
+        self.settings.controllers.remove(name);
+        self.settings.drained.remove(name);
+        self.unsaved.urgently(Key::Settings);
+        self.note(name.to_owned(), "was forgotten");
+        Ok(())
     }
 
     fn drain(&mut self, name: &str, within_ms: u64) -> Result<(), Refusal> {

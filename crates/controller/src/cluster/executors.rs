@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::{
-    Hello, Incarnation, Order, QUICK_HEARTBEAT, Report, Surroundings, Vitals,
+    ASSIGNMENTS_MAX, Hello, Incarnation, LIST_ITEMS_MAX, Order, QUICK_HEARTBEAT, Report,
+    Surroundings, Vitals,
 };
-use driftwood_protocol::{Boot, ModuleHash, ProgramId};
+use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
 use super::presence::Presence;
 use super::program::PutOff;
@@ -22,6 +23,7 @@ pub struct Executor {
     pub presence: Presence,
     pub vitals: Vitals,
     pub modules: BTreeSet<ModuleHash>,
+    module_pages: Pages<ModuleHash>,
     /// Whether the metadata store knows this boot. No span may name it before.
     pub is_saved: bool,
     pub is_suspect: bool,
@@ -68,6 +70,7 @@ impl Executor {
             presence: Presence::awaited(QUICK_HEARTBEAT, now),
             vitals: Vitals::default(),
             modules: BTreeSet::new(),
+            module_pages: Pages::default(),
             is_saved: false,
             is_suspect: false,
             is_drained: false,
@@ -178,9 +181,11 @@ impl Cluster {
                 let text = format!("refused machine code for module {:.12}: {why}", module.0);
                 self.note(self.executors[&boot].name.clone(), text);
             }
-            Report::Modules(modules) => {
-                self.executor(boot).modules = modules.into_iter().collect();
-                self.progressed = true;
+            Report::Modules(page) => {
+                if let Some(modules) = self.executor(boot).module_pages.add(page) {
+                    self.executor(boot).modules = modules.into_iter().collect();
+                    self.progressed = true;
+                }
             }
             Report::Console { request, from, bytes } => {
                 self.handle_reading(RequestId(request), Answer::Console(from, bytes));
@@ -214,7 +219,10 @@ impl Cluster {
             }
         }
         self.order(boot, Order::Surroundings(self.surroundings()));
-        self.order(boot, Order::Sync(assignments));
+        self.module_list().into_iter().for_each(|order| self.order(boot, order));
+        for page in Page::split(&assignments, ASSIGNMENTS_MAX) {
+            self.order(boot, Order::Sync(page));
+        }
         orders.into_iter().for_each(|order| self.order(boot, order));
         for id in self.executors[&boot].standing_by.clone() {
             self.warm(id);
@@ -227,21 +235,33 @@ impl Cluster {
         }
     }
 
-    pub(super) fn surroundings(&self) -> Surroundings {
-        let modules = self.module_users.keys().cloned().collect();
+    fn surroundings(&self) -> Surroundings {
         Surroundings {
             anchors: self.anchor_contacts(),
-            modules,
             code_key: self.leader.vault.code_key().clone(),
-            retirements: BTreeMap::new(),
+            format: self.saved_format,
         }
     }
 
+    fn module_list(&self) -> Vec<Order> {
+        let modules: Vec<_> = self.module_users.keys().cloned().collect();
+        Page::split(&modules, LIST_ITEMS_MAX).map(Order::Modules).collect()
+    }
+
     pub(super) fn tell_surroundings(&mut self) {
-        let surroundings = self.surroundings();
+        self.order_all(&[Order::Surroundings(self.surroundings())]);
+    }
+
+    pub(super) fn tell_modules(&mut self) {
+        // A new leader comes here once for each module, before any node has connected.
+        if !self.sessions.is_empty() {
+            self.order_all(&self.module_list());
+        }
+    }
+
+    fn order_all(&mut self, orders: &[Order]) {
         for session in self.executors.values().filter_map(|it| it.presence.session) {
-            let order = Order::Surroundings(surroundings.clone());
-            self.outputs.push_back(Output::Order(session, order));
+            self.outputs.extend(orders.iter().map(|order| Output::Order(session, order.clone())));
         }
     }
 }

@@ -18,6 +18,7 @@ mod evacuation;
 mod events;
 mod executors;
 mod failover;
+mod format_level;
 mod goals;
 mod housekeeping;
 mod moves;
@@ -41,7 +42,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report, Role};
 use driftwood_protocol::control::{Secret, UrlKey, millis};
-use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Term};
+use driftwood_protocol::{Boot, FormatLevel, FormatRange, ModuleHash, Position, ProgramId, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
 use serde::Serialize;
@@ -97,7 +98,7 @@ pub enum Input {
     AnchorReport(SessionId, AnchorReport),
     Disconnected(SessionId, Parting),
     /// The controller of this name is ready to take over.
-    Follower(String),
+    Follower(String, FormatRange),
     /// These are some of the cluster's own ports.
     Ports(Vec<String>),
     Command(RequestId, Command),
@@ -123,8 +124,8 @@ pub enum Output {
     AnchorOrder(SessionId, AnchorOrder),
     HangUp(SessionId),
     Reply(RequestId, Result<Answer, Refusal>),
-    /// Apply these and renew the lease, at once. No other follows before `Committed`.
-    Commit(Vec<Write>),
+    /// Apply these and renew the lease at this level, at once. No other follows before `Committed`.
+    Commit(FormatLevel, Vec<Write>),
     /// Seal this log, however long it takes.
     Seal(Boot),
     /// Dial this anchor's link address.
@@ -138,6 +139,10 @@ pub enum Output {
 pub struct Leader {
     pub name: String,
     pub term: Term,
+    /// The level at which it writes records. It is the cluster's, or about to be.
+    pub format: FormatLevel,
+    /// The levels that its build reads.
+    pub formats: FormatRange,
     pub policy: Policy,
     pub vault: Vault,
     pub rng: StdRng,
@@ -145,7 +150,7 @@ pub struct Leader {
 
 impl Leader {
     fn seal(&mut self, record: &impl Serialize) -> Bytes {
-        seal(record, &self.vault, self.rng.random())
+        seal(self.format, record, &self.vault, self.rng.random())
     }
 }
 
@@ -157,6 +162,7 @@ pub struct Cluster {
     elected_at: Duration,
     outputs: VecDeque<Output>,
 
+    saved_format: FormatLevel,
     secrets: Secrets,
     next_id: ProgramId,
     settings: Settings,
@@ -207,6 +213,7 @@ impl Cluster {
             ..Secrets::default()
         });
         let mut cluster = Self {
+            saved_format: leader.format,
             leader,
             now,
             elected_at: now,
@@ -248,7 +255,7 @@ impl Cluster {
         self.note(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
         self.unsaved.urgently(Key::Secrets);
         self.unsaved.urgently(Key::Settings);
-        self.know_controller(self.leader.name.clone());
+        self.know_controller(self.leader.name.clone(), self.leader.formats);
 
         let live = self.saved_boots.values().filter(|record| record.ended_at_ms.is_none());
         for hello in live.filter_map(|record| record.hello.clone()).collect::<Vec<_>>() {
@@ -265,7 +272,8 @@ impl Cluster {
                 let record = self.boots.entry(owner).or_default();
                 let (name, rack) = (record.hello.clone())
                     .map_or((owner.to_string(), String::new()), |hello| (hello.name, hello.rack));
-                self.add_node(&Hello { name, rack, boot: owner, role: Role::Executor });
+                let formats = FormatRange::only(self.leader.format);
+                self.add_node(&Hello { name, rack, boot: owner, role: Role::Executor, formats });
                 half_evicted.insert(owner);
             }
             self.add_program(program);
@@ -285,10 +293,7 @@ impl Cluster {
             Input::Report(session, report) => self.handle_report(session, report),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, parting) => self.handle_disconnected(session, parting),
-            Input::Follower(name) => {
-                self.followers.insert(name.clone(), now);
-                self.know_controller(name);
-            }
+            Input::Follower(name, formats) => self.handle_follower(name, formats),
             Input::Ports(ports) => self.handle_ports(ports),
             Input::Command(request, command) => self.handle_command(request, command),
             Input::Committed => self.handle_committed(),
@@ -322,8 +327,16 @@ impl Cluster {
         self.progressed = true;
     }
 
-    fn know_controller(&mut self, name: String) {
-        if self.settings.controllers.insert(name) {
+    /// One that cannot read the cluster's level exits when it next looks at the lease.
+    fn handle_follower(&mut self, name: String, formats: FormatRange) {
+        if self.is_compatible(formats) {
+            self.followers.insert(name.clone(), self.now);
+            self.know_controller(name, formats);
+        }
+    }
+
+    fn know_controller(&mut self, name: String, formats: FormatRange) {
+        if self.settings.controllers.insert(name, formats) != Some(formats) {
             self.unsaved.urgently(Key::Settings);
         }
     }

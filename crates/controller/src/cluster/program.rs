@@ -288,14 +288,14 @@ impl Cluster {
         let users = self.module_users.entry(module.clone()).or_default();
         *users += 1;
         if *users == 1 {
-            self.tell_surroundings();
+            self.tell_modules();
         }
     }
 
     pub(super) fn release_module(&mut self, module: &ModuleHash) {
         if count_down(&mut self.module_users, module) {
             self.housekeeping.touch_module(module, self.now);
-            self.tell_surroundings();
+            self.tell_modules();
         }
     }
 }

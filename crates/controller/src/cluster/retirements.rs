@@ -3,12 +3,12 @@
 //! A program's executor says so itself, but it may be dead or cut off. So does the leader, and where
 //! it is cut off too, it has an executor that still reaches the anchor pass the word on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use driftwood_protocol::control::{AnchorOrder, Order, Surroundings};
+use driftwood_protocol::control::{AnchorOrder, LIST_ITEMS_MAX, Order};
 use driftwood_protocol::link::Retirement;
-use driftwood_protocol::{Boot, Epoch, ProgramId};
+use driftwood_protocol::{Epoch, ProgramId};
 
 use super::{Cluster, Output, SessionId};
 
@@ -29,7 +29,7 @@ impl Cluster {
     pub(super) fn retire(&mut self, retirements: &[Retirement]) {
         let sessions = self.anchors.values().filter_map(|anchor| anchor.presence.session);
         for session in sessions.collect::<Vec<_>>() {
-            self.tell_retirements(session, retirements.to_vec());
+            self.tell_retirements(session, retirements);
         }
         let recent = &mut self.retirements.recent;
         recent.extend(retirements.iter().map(|&retirement| (self.now, retirement)));
@@ -43,8 +43,8 @@ impl Cluster {
     }
 
     pub(super) fn handle_inquiry(&mut self, session: SessionId, programs: &[ProgramId]) {
-        let ended = programs.iter().filter_map(|&id| self.retirement(id)).collect();
-        self.tell_retirements(session, ended);
+        let ended: Vec<_> = programs.iter().filter_map(|&id| self.retirement(id)).collect();
+        self.tell_retirements(session, &ended);
     }
 
     pub(super) fn relay_retirements(&mut self) {
@@ -55,24 +55,21 @@ impl Cluster {
         }
         *relay_at = self.now + RELAY_EVERY;
 
-        let mut errands = BTreeMap::<Boot, BTreeMap<_, _>>::new();
-        for (&anchor, _) in self.anchors.iter().filter(|(_, it)| !it.presence.is_speaking()) {
+        let ended: Vec<_> = recent.iter().map(|&(_, retirement)| retirement).collect();
+        let silent = self.anchors.iter().filter(|(_, it)| !it.presence.is_speaking());
+        for anchor in silent.map(|(&boot, _)| boot).collect::<Vec<_>>() {
             if let Some((&messenger, _)) = self.executors.iter().find(|(_, it)| it.reaches(anchor))
             {
-                let ended = recent.iter().map(|&(_, retirement)| retirement).collect();
-                errands.entry(messenger).or_default().insert(anchor, ended);
+                for ended in ended.chunks(LIST_ITEMS_MAX) {
+                    self.order(messenger, Order::Relay(anchor, ended.to_vec()));
+                }
             }
-        }
-        for (messenger, retirements) in errands {
-            let surroundings = Surroundings { retirements, ..self.surroundings() };
-            self.order(messenger, Order::Surroundings(surroundings));
         }
     }
 
-    fn tell_retirements(&mut self, session: SessionId, ended: Vec<Retirement>) {
-        if !ended.is_empty() {
-            self.outputs.push_back(Output::AnchorOrder(session, AnchorOrder::Retire(ended)));
-        }
+    fn tell_retirements(&mut self, session: SessionId, ended: &[Retirement]) {
+        let orders = ended.chunks(LIST_ITEMS_MAX).map(|ended| AnchorOrder::Retire(ended.to_vec()));
+        self.outputs.extend(orders.map(|order| Output::AnchorOrder(session, order)));
     }
 
     fn retirement(&self, program: ProgramId) -> Option<Retirement> {

@@ -9,10 +9,10 @@ use std::time::Duration;
 use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::link::Retirement;
-use driftwood_protocol::{Boot, Epoch, ProgramId};
+use driftwood_protocol::{Boot, Epoch, FormatLevel, ProgramId};
 
 use super::{Cluster, Output};
-use crate::records::{BootRecord, Key, ProgramRecord, Write, encode, spec_path};
+use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, spec_path};
 
 /// Leaves room for the record that crosses the line, and for the lease.
 const URGENT_BYTES: usize = MAX_COMMIT_BYTES / 2;
@@ -34,6 +34,7 @@ pub struct Unsaved {
 
 /// What was written, for the records whose saved form matters.
 enum Copy {
+    Format(FormatLevel),
     Boot(Boot, Option<BootRecord>),
     Program(ProgramId, Option<ProgramRecord>),
     Unneeded,
@@ -111,18 +112,22 @@ impl Cluster {
         }
         self.unsaved.in_flight = Some(copies);
         self.unsaved.last_begun_at = self.now;
-        self.outputs.push_back(Output::Commit(writes));
+        self.outputs.push_back(Output::Commit(self.leader.format, writes));
     }
 
     fn write(&mut self, key: &Key, writes: &mut Vec<Write>) -> Copy {
+        let format = self.leader.format;
         let (value, copy) = match key {
             Key::Secrets => (Some(self.leader.seal(&self.secrets)), Copy::Unneeded),
-            Key::NextId => (Some(encode(&self.next_id)), Copy::Unneeded),
-            Key::Settings => (Some(encode(&self.settings)), Copy::Unneeded),
-            Key::App(name) => (self.apps.get(name).map(encode), Copy::Unneeded),
+            Key::NextId => (Some(encode(format, &self.next_id)), Copy::Unneeded),
+            Key::Settings => (Some(encode(format, &self.settings)), Copy::Format(format)),
+            Key::App(name) => {
+                let record = self.apps.get(name).cloned().map(AppRecord::from);
+                (record.map(|it| encode(format, &it)), Copy::Unneeded)
+            }
             &Key::Boot(boot) => {
                 let record = self.boots.get(&boot);
-                (record.map(encode), Copy::Boot(boot, record.cloned()))
+                (record.map(|it| encode(format, it)), Copy::Boot(boot, record.cloned()))
             }
             &Key::Program(id) => {
                 let Some(program) = self.programs.get_mut(&id) else { return Copy::Unneeded };
@@ -131,7 +136,7 @@ impl Cluster {
                     let value = record.map(|_| self.leader.seal(&program.spec));
                     writes.push(Write { path: spec_path(id), value });
                 }
-                (record.map(encode), Copy::Program(id, record.cloned()))
+                (record.map(|it| encode(format, it)), Copy::Program(id, record.cloned()))
             }
         };
         writes.push(Write { path: key.path(), value });
@@ -150,6 +155,7 @@ impl Cluster {
                     retirements.extend(self.program_saved(id, record))
                 }
                 Copy::Program(id, None) => retirements.push(self.program_deleted(id)),
+                Copy::Format(level) => self.format_saved(level),
                 Copy::Unneeded => {}
             }
         }

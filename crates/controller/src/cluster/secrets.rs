@@ -12,7 +12,7 @@ use super::Cluster;
 use super::goals::Goal;
 use crate::Manifest;
 use crate::manifest::check_name;
-use crate::records::{Key, Secrets, encode};
+use crate::records::{Key, Secrets, to_json};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
 
@@ -78,7 +78,7 @@ impl Cluster {
     }
 
     fn replace_secrets(&mut self, secrets: Secrets) -> Result<(), Refusal> {
-        if encode(&secrets).len() > SECRETS_BYTES_MAX {
+        if to_json(&secrets).len() > SECRETS_BYTES_MAX {
             return Err(Invalid.because(format!(
                 "secrets and the names of their apps may take {SECRETS_BYTES_MAX} bytes in all"
             )));

@@ -44,6 +44,12 @@ impl Cluster {
     pub(super) fn admit(&mut self, session: SessionId, fit: bool) -> Option<Boot> {
         let waiting = self.sessions.get(&session).filter(|s| s.standing == Standing::Waiting)?;
         let hello = waiting.hello.clone();
+        if !self.is_compatible(hello.formats) {
+            // Its next handshake tells it why.
+            self.set_standing(session, Standing::Over);
+            self.outputs.push_back(Output::HangUp(session));
+            return None;
+        }
         match self.boots.get(&hello.boot).cloned() {
             Some(known) if known.ended_at_ms.is_some() || known.hello.as_ref() != Some(&hello) => {
                 self.turn_away(session);

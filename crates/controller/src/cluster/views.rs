@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use driftwood_protocol::Boot;
 use driftwood_protocol::control::BoundSecret;
 use driftwood_protocol::control::{Assignment, Hello, Outcome, Role, UrlKey};
 use driftwood_protocol::stream::Summary;
+use driftwood_protocol::{Boot, FormatRange};
 
 use super::Cluster;
 use super::executors::Executor;
@@ -165,10 +165,10 @@ impl Cluster {
         let hellos = records.into_iter().filter_map(|record| record.hello.as_ref());
         let latest: BTreeMap<_, _> = hellos.map(|hello| (&hello.name, hello)).collect();
 
-        let controllers = self.settings.controllers.iter().map(|name| {
+        let controllers = self.settings.controllers.iter().map(|(name, &formats)| {
             let is_up = *name == self.leader.name || self.hears_follower(name);
             let state = if is_up { NodeState::Up } else { NodeState::Down };
-            NodeView { state, ..absent(name, NodeRole::Controller) }
+            NodeView { state, ..absent(name, NodeRole::Controller, formats) }
         });
         let mut nodes: Vec<_> =
             controllers.chain(latest.values().map(|it| self.node(it))).collect();
@@ -178,10 +178,13 @@ impl Cluster {
     }
 
     fn node(&self, hello: &Hello) -> NodeView {
-        let Hello { name, rack, boot, role } = hello;
+        let Hello { name, rack, boot, role, formats } = hello;
         let role = if *role == Role::Executor { NodeRole::Executor } else { NodeRole::Anchor };
-        let mut node =
-            NodeView { rack: Some(rack.clone()), boot: Some(*boot), ..absent(name, role) };
+        let mut node = NodeView {
+            rack: Some(rack.clone()),
+            boot: Some(*boot),
+            ..absent(name, role, *formats)
+        };
         let (presence, is_retiring, is_empty) = if let Some(it) = self.executors.get(boot) {
             (node.programs, node.standby_for) = (it.owned.len(), it.standing_by.len());
             node.vitals = Some(it.vitals.clone());
@@ -218,6 +221,7 @@ impl Cluster {
         StatusView {
             leader: self.leader.name.clone(),
             term: self.leader.term,
+            format: self.format_view(),
             executors_up: up(NodeRole::Executor),
             anchors_up: up(NodeRole::Anchor),
             programs,
@@ -280,11 +284,12 @@ fn programs_wait(count: usize) -> String {
     if count == 1 { "1 program waits".into() } else { format!("{count} programs wait") }
 }
 
-fn absent(name: &str, role: NodeRole) -> NodeView {
+fn absent(name: &str, role: NodeRole, formats: FormatRange) -> NodeView {
     NodeView {
         name: name.to_owned(),
         role,
         state: NodeState::Down,
+        formats,
         rack: None,
         boot: None,
         programs: 0,

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
-use driftwood_net::{Encoding, Network, channel};
-use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Term};
+use driftwood_net::{Encoding, Network, handshake};
+use driftwood_protocol::control::Greeting;
+use driftwood_protocol::{Boot, FormatRange, ModuleHash, Position, ProgramId, Term};
 use tokio::time::{sleep, timeout};
 
-use super::Greeting;
 use crate::Stores;
 use crate::cluster::{Chore, Finding, Layers};
 
@@ -47,8 +47,11 @@ pub async fn is_refused(network: Arc<dyn Network>, address: String) -> bool {
 pub async fn depose(network: Arc<dyn Network>, address: String, term: Term) {
     loop {
         let tell = async {
-            let (_, mut outbound) = channel(network.connect(&address).await?, Encoding::Json);
-            outbound.send(&Greeting::Successor { successor: term }).await
+            let socket = network.connect(&address).await?;
+            // One that hangs up does not lead any more.
+            let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await;
+            let Ok((_, mut outbound)) = greeted else { return Ok(()) };
+            outbound.send(&Greeting::Successor(term)).await
         };
         match timeout(DIAL_TIMEOUT, tell).await {
             Ok(Ok(())) => return,

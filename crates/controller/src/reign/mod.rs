@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-pub use self::session::{Greeting, announce};
+pub use self::session::announce;
 use self::session::{Heard, Outgoing};
 use crate::archive::{Archive, Deposed};
 use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};
@@ -160,6 +160,7 @@ impl Reign {
             Done::Deposed(deposed) => return Err(deposed),
             Done::Input(input) => input,
             Done::Committed(archive) => {
+                self.stores.journal.set_format_level(archive.format());
                 self.archive = Some(archive);
                 Input::Committed
             }
@@ -178,10 +179,11 @@ impl Reign {
             return;
         }
         let (id, term) = (SessionId(self.next_id()), self.term);
+        let format = self.cluster.format_level();
         let (sender, outgoing) = mpsc::unbounded_channel();
         self.sessions.insert(id, sender);
         self.background.spawn(async move {
-            let parting = session::run(id, term, socket, outgoing, &inbox).await;
+            let parting = session::run(id, term, format, socket, outgoing, &inbox).await;
             _ = inbox.send(Heard::End(id, parting)).await;
             Done::Nothing
         });
@@ -209,11 +211,11 @@ impl Reign {
             Output::Reply(request, reply) => {
                 _ = self.replies.remove(&request).map(|to| to.send(reply))
             }
-            Output::Commit(writes) => {
+            Output::Commit(format, writes) => {
                 let mut archive = self.archive.take().expect("one commit at a time");
                 self.urgent.spawn(async move {
                     archive
-                        .commit(writes)
+                        .commit(format, writes)
                         .await
                         .map_or_else(Done::Deposed, |()| Done::Committed(archive))
                 });

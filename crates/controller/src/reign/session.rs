@@ -4,59 +4,40 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use driftwood_net::{Encoding, Inbound, Network, Outbound, Socket, channel};
-use driftwood_protocol::Term;
-use driftwood_protocol::control::{AnchorOrder, Down, HEARTBEAT, Hello, Order, Role, Up};
+use driftwood_net::{Encoding, Inbound, Network, Outbound, Socket, handshake};
+use driftwood_protocol::control::{AnchorOrder, Down, Greeting, HEARTBEAT, Hello, Order, Role, Up};
+use driftwood_protocol::{FormatLevel, FormatRange, Term};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::cluster::{Input, Parting, SessionId};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
-/// Only frees the socket. The verdict on a silent node has long been given.
+/// Only frees the socket. The verdict on a silent node has long been given. A node that reads
+/// nothing for as long is hung up on too, which is what bounds its queue of orders.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
-const QUEUED_BYTES_MAX: usize = 64 << 20;
 
-/// The first message on a control connection.
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Greeting {
-    Node(Hello),
-    /// From a controller that waits for its turn. It answers every heartbeat.
-    Follower {
-        follower: String,
-    },
-    /// From the controller that has taken over.
-    Successor {
-        successor: Term,
-    },
-    /// From any node. It hangs up once it has heard that we lead.
-    Ports {
-        ports: Vec<String>,
-    },
-}
-
-impl Greeting {
-    /// The role that a caller must hold to say this, if not just any.
-    fn role(&self) -> Option<driftwood_tls::Role> {
-        match self {
-            Self::Node(Hello { role: Role::Executor, .. }) => Some(driftwood_tls::Role::Executor),
-            Self::Node(Hello { role: Role::Anchor { .. }, .. }) => {
-                Some(driftwood_tls::Role::Anchor)
-            }
-            Self::Follower { .. } | Self::Successor { .. } => Some(driftwood_tls::Role::Controller),
-            Self::Ports { .. } => None,
+/// The role that a caller must hold to greet like this, if not just any.
+fn role(greeting: &Greeting) -> Option<driftwood_tls::Role> {
+    match greeting {
+        Greeting::Node(Hello { role: Role::Executor, .. }) => Some(driftwood_tls::Role::Executor),
+        Greeting::Node(Hello { role: Role::Anchor { .. }, .. }) => {
+            Some(driftwood_tls::Role::Anchor)
         }
+        Greeting::Follower(..) | Greeting::Successor(_) => Some(driftwood_tls::Role::Controller),
+        Greeting::Ports(_) => None,
     }
 }
 
 /// Tells the controller at `address` of some of the cluster's own ports. Fails unless it leads.
 pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) -> io::Result<()> {
     let exchange = async {
-        let (mut inbound, mut outbound) = channel(network.connect(address).await?, Encoding::Json);
-        outbound.send(&Greeting::Ports { ports: ports.to_vec() }).await?;
+        let socket = network.connect(address).await?;
+        let (mut inbound, mut outbound) =
+            handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await?;
+        outbound.send(&Greeting::Ports(ports.to_vec())).await?;
         inbound.recv::<Down<()>>().await.map(drop)
     };
     timeout(GREETING_TIMEOUT, exchange).await?
@@ -79,16 +60,21 @@ pub enum Outgoing {
 pub async fn run(
     id: SessionId,
     term: Term,
+    format: FormatLevel,
     socket: Socket,
     outgoing: mpsc::UnboundedReceiver<Outgoing>,
     inbox: &mpsc::Sender<Heard>,
 ) -> Parting {
     let roles = socket.roles;
-    let (mut inbound, outbound) = channel(socket, Encoding::Json);
-    let Ok(Ok(greeting)) = timeout(GREETING_TIMEOUT, inbound.recv::<Greeting>()).await else {
+    let greeted = async {
+        let (mut inbound, outbound) =
+            handshake(socket, Encoding::Json, FormatRange::only(format)).await?;
+        io::Result::Ok((inbound.recv::<Greeting>().await?, inbound, outbound))
+    };
+    let Ok(Ok((greeting, mut inbound, outbound))) = timeout(GREETING_TIMEOUT, greeted).await else {
         return Parting::Deliberate;
     };
-    if let Some(role) = greeting.role().filter(|role| !roles.contains(*role)) {
+    if let Some(role) = role(&greeting).filter(|role| !roles.contains(*role)) {
         tracing::warn!("refusing a caller that acts as {role}: its certificate is for {roles}");
         return Parting::Deliberate;
     }
@@ -103,14 +89,14 @@ pub async fn run(
                     listen(inbound, inbox, |report| Input::AnchorReport(id, report)).await
                 }
             }
-            Greeting::Follower { follower } => {
-                listen(inbound, inbox, |()| Input::Follower(follower.clone())).await
+            Greeting::Follower(name, formats) => {
+                listen(inbound, inbox, |()| Input::Follower(name.clone(), formats)).await
             }
-            Greeting::Successor { successor } => {
+            Greeting::Successor(successor) => {
                 _ = inbox.send(Heard::Successor(successor)).await;
                 Parting::Deliberate
             }
-            Greeting::Ports { ports } => {
+            Greeting::Ports(ports) => {
                 _ = inbox.send(Heard::Input(Input::Ports(ports))).await;
                 _ = timeout(GREETING_TIMEOUT, inbound.recv::<()>()).await;
                 Parting::Deliberate
@@ -150,18 +136,27 @@ async fn speak(
     let mut beats = interval(HEARTBEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     outbound.push(&Down::<Outgoing>::Leading(term));
-    while outbound.queued_bytes() <= QUEUED_BYTES_MAX {
+    let mut last_read_at = Instant::now();
+    while last_read_at.elapsed() < SILENCE_MAX {
         tokio::select! {
             biased;
             _ = beats.tick() => outbound.push(&Down::<Outgoing>::Leading(term)),
-            message = outgoing.recv() => match message {
+            message = outgoing.recv(), if !outbound.is_full() => match message {
                 Some(message) => outbound.push(&Down::Message(message)),
                 None => return,
             },
             flushed = outbound.flush(), if outbound.queued_bytes() > 0 => {
-                if flushed.is_err() {
+                if let Err(error) = flushed {
+                    if error.kind() == io::ErrorKind::InvalidData {
+                        return;
+                    }
                     // The reader has the last word: a goodbye may be waiting in the socket.
                     match std::future::pending::<Infallible>().await {}
+                }
+                last_read_at = Instant::now();
+                // However many orders wait, the node's heartbeats are read between two writes.
+                if !outgoing.is_empty() {
+                    tokio::task::yield_now().await;
                 }
             }
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use driftwood_protocol::control::Binding;
-use driftwood_protocol::{ModuleHash, Term};
+use driftwood_protocol::{FormatLevel, ModuleHash, Term};
 use serde::{Deserialize, Serialize};
 
 pub use self::events::{Event, Failover, Recovered};
@@ -41,6 +41,8 @@ pub struct StatusView {
     pub leader: String,
     /// Its reign.
     pub term: Term,
+    /// The format level, and whether it can be raised.
+    pub format: FormatView,
     /// How many executors serve.
     pub executors_up: usize,
     /// How many anchors serve.
@@ -49,6 +51,17 @@ pub struct StatusView {
     pub programs: BTreeMap<ProgramState, usize>,
     /// All that is wrong, in sentences.
     pub problems: Vec<String>,
+}
+
+/// Where the cluster stands in an upgrade.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormatView {
+    /// The level at which it writes.
+    pub level: FormatLevel,
+    /// The highest that any of its nodes reads.
+    pub newest: FormatLevel,
+    /// The nodes that cannot read that one, up or down.
+    pub held_back_by: Vec<String>,
 }
 
 /// A deployed app.

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use driftwood_protocol::Boot;
 use driftwood_protocol::control::Vitals;
+use driftwood_protocol::{Boot, FormatRange};
 use serde::{Deserialize, Serialize};
 
 /// Why a node's boot was ended.
@@ -43,6 +43,8 @@ pub struct NodeView {
     pub role: NodeRole,
     /// How it is.
     pub state: NodeState,
+    /// The format levels that it reads, or did when it was last seen.
+    pub formats: FormatRange,
     /// Its rack. Controllers have none.
     pub rack: Option<String>,
     /// Its latest life. Controllers have none.

@@ -101,7 +101,7 @@ pub enum StreamKind {
     Raw,
 }
 
-/// An incarnation that is over.
+/// An incarnation that is over. The metadata store holds these too, so changing one changes a format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PastIncarnation {
     /// Which it was.

@@ -114,3 +114,22 @@ async fn commits_of_unknown_fate_are_applied_once_and_cost_no_election() {
         assert_eq!(rig.metadata.list("specs").await.unwrap().len(), 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_executor_with_over_64_mib_of_specs_obeys_the_next_leader() {
+    let rig = Rig::new();
+    let (first, second) = (rig.controller("c0", "").await, rig.controller("c1", "").await);
+    let _executor = rig.executor(1);
+    prepare(&first.handle, 1).await;
+    for index in 0..600 {
+        let env = [("PROMPT".to_owned(), "x".repeat(120_000))].into();
+        let start = Start { app: "chat".into(), name: format!("p{index}"), env, request: None };
+        first.handle.command(Command::Start(start)).await.unwrap();
+    }
+
+    first.task.abort();
+    until("the follower leads", async || second.leads()).await;
+    second.handle.command(Command::Stop("p0".into())).await.unwrap();
+    second.handle.command(start("new")).await.unwrap();
+    assert_eq!(second.handle.inspect("p599").await.unwrap().program.epoch, Epoch(1));
+}

@@ -2,5 +2,6 @@
 
 mod api;
 mod fakes;
+mod formats;
 mod leadership;
 mod rig;

@@ -11,11 +11,11 @@ use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     HEARTBEAT, Hello, Order, Recovery, Report, Role, Status, Vitals,
 };
-use driftwood_protocol::{Boot, Position};
+use driftwood_protocol::{Boot, FormatRange, Position};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::fakes::{Moody, Wires};
@@ -56,8 +56,8 @@ impl Rig {
         Self { wires: Arc::default(), metadata, journal, store: Store::memory() }
     }
 
-    /// Starts `c0` or `c1`, and waits until it has found its place.
-    pub async fn controller(&self, name: &str, api_url: &str) -> Running {
+    /// Makes `c0` or `c1`, and its view of the metadata store.
+    pub async fn bind(&self, name: &str, api_url: &str) -> (Controller, Arc<Moody>) {
         let config = Config {
             name: name.into(),
             control_listen: format!("{name}:1"),
@@ -71,7 +71,12 @@ impl Rig {
         };
         let metadata = Moody::new(self.metadata.clone());
         let stores = Stores { metadata: metadata.clone(), ..self.stores() };
-        let controller = Controller::bind(config, stores).await.unwrap();
+        (Controller::bind(config, stores).await.unwrap(), metadata)
+    }
+
+    /// Starts `c0` or `c1`, and waits until it has found its place.
+    pub async fn controller(&self, name: &str, api_url: &str) -> Running {
+        let (controller, metadata) = self.bind(name, api_url).await;
         let handle = controller.handle();
         let task = tokio::spawn(async move { panic!("{}", controller.run().await.unwrap_err()) });
         let running = Running { handle, metadata, task };
@@ -79,34 +84,51 @@ impl Rig {
         running
     }
 
-    /// Starts the executor `e{boot}`.
-    pub fn executor(&self, boot: u64) -> JoinHandle<()> {
+    /// Connects the executor `e{boot}`, for as long as the set of tasks is kept.
+    pub fn uplink(
+        &self,
+        boot: u64,
+        formats: FormatRange,
+    ) -> (mpsc::UnboundedSender<Report>, mpsc::Receiver<UplinkEvent<Order>>, JoinSet<()>) {
         let name = format!("e{boot}");
         let uplink = Uplink {
             network: self.wires.clone(),
             controllers: vec!["c0:1".into(), "c1:1".into()],
-            hello: Hello { rack: name.clone(), name, boot: Boot(boot), role: Role::Executor },
+            hello: Hello {
+                rack: name.clone(),
+                name,
+                boot: Boot(boot),
+                role: Role::Executor,
+                formats,
+            },
             heartbeat: HEARTBEAT,
         };
         let (reports, outgoing) = mpsc::unbounded_channel();
-        let (events, mut orders) = mpsc::channel(16);
-        let obey = async move {
+        let (events, orders) = mpsc::channel(16);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(uplink.run(|| Report::Vitals(Vitals::default()), outgoing, events));
+        (reports, orders, tasks)
+    }
+
+    /// Starts the executor `e{boot}`.
+    pub fn executor(&self, boot: u64) -> JoinHandle<()> {
+        let (reports, mut orders, uplink) = self.uplink(boot, FormatRange::SUPPORTED);
+        tokio::spawn(async move {
+            let _uplink = uplink;
             while let Some(event) = orders.recv().await {
                 let UplinkEvent::Message(order) = event else { continue };
                 answer(order).into_iter().for_each(|report| _ = reports.send(report));
             }
-        };
-        let vitals = || Report::Vitals(Vitals::default());
-        tokio::spawn(async move { _ = tokio::join!(uplink.run(vitals, outgoing, events), obey) })
+        })
     }
 }
 
 fn answer(order: Order) -> Vec<Report> {
     let running = |id| Report::Status(id, Status::Running(Recovery::default()));
     match order {
-        Order::Sync(all) => all.iter().map(|it| running(it.incarnation())).collect(),
+        Order::Sync(page) => page.items.iter().map(|it| running(it.incarnation())).collect(),
         Order::Assign(it) => vec![running(it.incarnation())],
-        Order::Surroundings(it) => vec![Report::Modules(it.modules)],
+        Order::Modules(page) => vec![Report::Modules(page)],
         Order::Stop(id) => {
             let stopped = driftwood_protocol::control::Outcome::Stopped;
             vec![Report::Status(id, Status::Ended(Position(0), stopped))]

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
+use driftwood_protocol::FormatLevel;
 
 use super::ports::Ports;
 use crate::cluster_file::{ClusterFile, Node, Role};
@@ -97,7 +98,7 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
         [only] => only.clone(),
         _ => format!("{scheme}://127.0.0.1:{}", ports.take(1)?[0]),
     };
-    Ok(ClusterFile { api, apis, token, nodes })
+    Ok(ClusterFile { made_at_format: Some(FormatLevel::NEWEST), api, apis, token, nodes })
 }
 
 fn scheme(has_tls: bool) -> &'static str {

@@ -23,6 +23,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsE
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use driftwood_protocol::FormatLevel;
 use driftwood_tls::{Authority, Roles};
 use rustix::process::{Signal, geteuid};
 
@@ -110,6 +111,7 @@ impl Locked {
         chosen: impl Fn(&Node) -> bool,
         lifetime: Lifetime,
     ) -> anyhow::Result<Vec<Started>> {
+        self.check_format(cluster)?;
         let due = |node: &Node| chosen(node) && process::settled_state(node) == State::Gone;
         let due: Vec<usize> =
             (0..cluster.nodes.len()).filter(|i| due(&cluster.nodes[*i])).collect();
@@ -125,6 +127,22 @@ impl Locked {
         }
         cluster.write(&self.dir)?;
         Ok(started)
+    }
+
+    /// Nodes refuse metadata that they cannot read, but by then the stores have been started on it.
+    /// A raise is not recorded here, so that is still left to them.
+    fn check_format(&self, cluster: &ClusterFile) -> anyhow::Result<()> {
+        let cannot = format!("cannot start the cluster in {}", self.dir.display());
+        match cluster.made_at_format {
+            None => Err(failure(
+                format!(
+                    "{cannot}: Driftwood 0.2 or earlier made it, and this version cannot continue it"
+                ),
+                "go on with the version that made it, or choose another --dir",
+            )),
+            Some(level) if level > FormatLevel::NEWEST => level.check().map(drop).context(cannot),
+            Some(_) => Ok(()),
+        }
     }
 
     /// Kills every node, paused or not, and returns how many there were. Data stays.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::Cache;
+use driftwood_controller::cluster_format;
 use driftwood_executor::{Computer, Door, Executor, Monitor, Pace};
 use driftwood_protocol::control::millis;
 use driftwood_runtime::Engine;
@@ -59,6 +60,7 @@ impl Args {
         let machine = Arc::new(Computer::new().context("cannot start the executor's threads")?);
         let dir = self.identity.create_dir()?;
         let door = self.open_door(security).await?;
+        let metadata = self.stores.open_metadata(security)?;
         let executor = Executor {
             name: self.identity.name,
             rack: self.identity.rack,
@@ -69,7 +71,7 @@ impl Args {
                 ..Pace::default().within(Duration::from_millis(self.checkpoint_after_ms))
             },
             engine: Engine::new(),
-            journal: self.stores.open_journal(self.stores.open_metadata(security)?, security)?,
+            journal: self.stores.open_journal(metadata.clone(), security)?,
             cache: Cache::open(
                 dir.join("cache"),
                 self.stores.open_store(security)?,
@@ -92,8 +94,13 @@ impl Args {
             leave.cancel();
             tokio::time::sleep(Duration::from_secs(self.leave_within_s.into())).await;
         };
+        let run = async {
+            // An executor creates its log in the metadata store before any controller could refuse it.
+            leave.run_until_cancelled(cluster_format(&*metadata)).await.transpose()?;
+            anyhow::Ok(executor.run(door, leave.clone()).await?)
+        };
         tokio::select! {
-            () = executor.run(door, leave.clone()) => Ok(()),
+            ran = run => ran.context("this executor cannot join the cluster"),
             () = deadline => anyhow::bail!("programs could not be moved away in time; they will fail over"),
         }
     }

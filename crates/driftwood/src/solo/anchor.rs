@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use driftwood_anchor::{Anchor, Config, OutsideTcp, Trust};
-use driftwood_net::{Encoding, Inbound, Network, Outbound, Tcp, channel};
+use driftwood_net::{Encoding, Inbound, Network, Outbound, Tcp, handshake};
 use driftwood_protocol::control::{AnchorSettings, Binding, BoundSecret, Secret, UrlKey};
-use driftwood_protocol::link::{FromAnchor, KEEPALIVE, Retirement, ToAnchor, VERSION};
-use driftwood_protocol::{Boot, Epoch, ProgramId, Spec, StreamId};
+use driftwood_protocol::link::{FromAnchor, KEEPALIVE, Retirement, ToAnchor};
+use driftwood_protocol::{Boot, Epoch, FormatRange, ProgramId, Spec, StreamId};
 use driftwood_runtime::{Input, Program};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -71,8 +71,9 @@ impl OwnAnchor {
         // It refuses every link until it has adopted its settings.
         tokio::task::yield_now().await;
 
-        let (inbound, mut outbound) = channel(socket, Encoding::Compact);
-        outbound.push(&ToAnchor::Hello { version: VERSION, executor, anchor: boot });
+        let (inbound, mut outbound) =
+            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
+        outbound.push(&ToAnchor::Hello { executor, anchor: boot });
         let mut keepalive = interval(KEEPALIVE);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {

@@ -4,9 +4,10 @@ use anyhow::{Context, Result};
 use driftwood::cluster_file::{ClusterFile, Role};
 use driftwood::commands::block_on;
 use driftwood_lab::{Load, Workload};
-use driftwood_net::{Encoding, MutualTls, Network, channel};
-use driftwood_protocol::Boot;
-use driftwood_protocol::link::{ToAnchor, VERSION};
+use driftwood_net::{Encoding, MutualTls, Network, handshake};
+use driftwood_protocol::control::{self, Greeting, Hello};
+use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::{Boot, FormatRange};
 use driftwood_tls::Credentials;
 use serde_json::Value;
 
@@ -19,16 +20,21 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     let file = file_of(&cluster)?;
     let key_of = |node: &str| Credentials::load(&cluster.dir().join("certs").join(node));
     let (anchor, executor) = (key_of("anchor-0")?, key_of("executor-0")?);
-    let hello = |role: &str| format!(r#"{{"name":"spy","rack":"r","boot":1,"role":{role}}}"#);
-    let as_executor = hello(r#""Executor""#);
-    let as_anchor = hello(r#"{"Anchor":{"link_address":"h:1","url":"ws://h:2"}}"#);
-    let as_controller = r#"{"follower":"spy"}"#;
-    let is_heard = async |key: &Credentials, greeting: &str| {
+    let formats = FormatRange::SUPPORTED;
+    let hello = |role| {
+        Greeting::Node(Hello { name: "spy".into(), rack: "r".into(), boot: Boot(1), role, formats })
+    };
+    let as_executor = hello(control::Role::Executor);
+    let as_anchor =
+        hello(control::Role::Anchor { link_address: "h:1".into(), url: "ws://h:2".into() });
+    let as_controller = &Greeting::Follower("spy".into(), formats);
+    let is_heard = async |key: &Credentials, greeting: &Greeting| {
         let mut is_heard = false;
         for controller in file.with_role(Role::Controller) {
             let socket = MutualTls(key.clone()).connect(&controller.address(1)).await?;
-            let (mut inbound, mut outbound) = channel(socket, Encoding::Json);
-            _ = outbound.send(&serde_json::from_str::<Value>(greeting)?).await;
+            let greeted = handshake(socket, Encoding::Json, formats).await;
+            let Ok((mut inbound, mut outbound)) = greeted else { continue };
+            _ = outbound.send(greeting).await;
             is_heard |= inbound.recv::<Value>().await.is_ok();
         }
         anyhow::Ok(is_heard)
@@ -37,8 +43,8 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     let may_send_drafts = async |key: &Credentials| {
         let standby = file.with_role(Role::Executor).next().context("no executor")?.address(0);
         let socket = MutualTls(key.clone()).connect(&standby).await?;
-        let (mut inbound, mut outbound) = channel(socket, Encoding::Compact);
-        _ = outbound.send(&1_u32).await;
+        let greeted = handshake(socket, Encoding::Compact, formats).await;
+        let Ok((mut inbound, _outbound)) = greeted else { return Ok(false) };
         anyhow::Ok(inbound.recv::<()>().await.is_ok())
     };
 
@@ -51,11 +57,13 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
         assert_stores_refuse(&file, &anchor).await?;
 
         let link = file.with_role(Role::Anchor).next().context("no anchor")?.address(1);
-        let (mut inbound, mut outbound) =
-            channel(MutualTls(anchor.clone()).connect(&link).await?, Encoding::Compact);
-        outbound
-            .send(&ToAnchor::Hello { version: VERSION, executor: Boot(1), anchor: Boot(2) })
-            .await?;
+        let (mut inbound, mut outbound) = handshake(
+            MutualTls(anchor.clone()).connect(&link).await?,
+            Encoding::Compact,
+            FormatRange::SUPPORTED,
+        )
+        .await?;
+        outbound.send(&ToAnchor::Hello { executor: Boot(1), anchor: Boot(2) }).await?;
         assert!(inbound.recv::<()>().await.is_err());
         Ok(())
     })?;

@@ -6,15 +6,15 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use driftwood_net::{Encoding, Inbound, Network, Outbound, channel};
-use driftwood_protocol::Layer;
+use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
 use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::{FormatRange, Layer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{DRAFT_BYTES_MAX, Draft, VERSION};
+use super::{DRAFT_BYTES_MAX, Draft};
 
 /// For dialling, and for sending one draft.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -143,8 +143,9 @@ impl Parcels {
 
 /// A paused executor still accepts connections, so one counts only once it has been answered.
 async fn dial(network: &dyn Network, address: &str) -> io::Result<(Inbound, Outbound)> {
-    let (mut inbound, mut outbound) = channel(network.connect(address).await?, Encoding::Compact);
-    outbound.send(&VERSION).await?;
+    let (mut inbound, outbound) =
+        handshake(network.connect(address).await?, Encoding::Compact, FormatRange::SUPPORTED)
+            .await?;
     inbound.recv::<()>().await?;
     Ok((inbound, outbound))
 }

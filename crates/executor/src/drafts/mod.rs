@@ -17,15 +17,14 @@ use std::io;
 
 use bytes::{Bytes, BytesMut};
 use driftwood_net::{Inbound, Outbound};
+use driftwood_protocol::Layer;
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::{Layer, Position};
-use serde::{Deserialize, Serialize};
+use driftwood_protocol::drafts::Envelope;
+pub use driftwood_protocol::drafts::Label;
 
 pub use self::courier::{Couriers, Route};
 pub use self::tray::{Tray, receive};
 
-/// The first message on a connection. A standby hangs up on any other.
-const VERSION: u32 = 1;
 /// A larger draft is not sent. It brings on a checkpoint, which the standby gets from the store.
 const DRAFT_BYTES_MAX: u64 = 16 << 20;
 /// The connection's task shares a thread with those that carry events, so it works in small turns.
@@ -38,17 +37,6 @@ pub struct Draft {
     pub object: Bytes,
 }
 
-/// Which moment a draft holds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Label {
-    /// A stored layer is named after the last draft that went into it.
-    pub layer: Layer,
-    /// How many chunks the program had journaled.
-    pub chunks: u64,
-    /// No later record lies before this, in the log of the incarnation that captured it.
-    pub from: Position,
-}
-
 impl Draft {
     /// Whether it was captured after the last draft in `layer`.
     fn is_after(&self, layer: &Layer) -> bool {
@@ -56,9 +44,8 @@ impl Draft {
         (epoch, serial) > (layer.epoch, layer.serial)
     }
 
-    /// `sender` may have inherited it from an earlier incarnation.
     async fn send(&self, sender: Incarnation, outbound: &mut Outbound) -> io::Result<()> {
-        outbound.push(&(sender, self.label));
+        outbound.push(&Envelope { sender, label: self.label });
         for piece in self.object.chunks(PIECE_BYTES) {
             outbound.send(&self.object.slice_ref(piece)).await?;
             tokio::task::yield_now().await;
@@ -67,7 +54,7 @@ impl Draft {
     }
 
     async fn recv(inbound: &mut Inbound) -> io::Result<(Incarnation, Self)> {
-        let (sender, label): (Incarnation, Label) = inbound.recv().await?;
+        let Envelope { sender, label } = inbound.recv().await?;
         let bytes = Some(label.layer.bytes).filter(|bytes| *bytes <= DRAFT_BYTES_MAX);
         let bytes = bytes.and_then(|bytes| usize::try_from(bytes).ok());
         let bytes = bytes.ok_or_else(|| io::Error::other("a draft is too large"))?;
@@ -90,7 +77,7 @@ impl Draft {
 mod tests {
     use driftwood_image::{Mode, Tracker};
     use driftwood_net::{Encoding, Socket, channel};
-    use driftwood_protocol::{Epoch, ProgramId};
+    use driftwood_protocol::{Epoch, Position, ProgramId};
 
     use super::*;
 

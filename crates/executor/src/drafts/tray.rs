@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::lobby::Lobby;
-use driftwood_net::{Encoding, Inbound, Listener, Socket, channel};
+use driftwood_net::{Encoding, Inbound, Listener, Socket, handshake};
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::{Epoch, Layer, Lineage, ProgramId};
+use driftwood_protocol::{Epoch, FormatRange, Layer, Lineage, ProgramId};
 use driftwood_tls::Role;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::{Draft, VERSION};
+use super::Draft;
 
 const BYTES_MAX: u64 = 4 << 30;
 const PILE_BYTES_MAX: u64 = 128 << 20;
@@ -89,8 +89,8 @@ impl Tray {
 pub async fn receive(listener: Box<dyn Listener>, tray: Arc<Tray>) -> Infallible {
     let greet = |socket: Socket| async {
         socket.roles.contains(Role::Executor).then_some(())?;
-        let (mut inbound, mut outbound) = channel(socket, Encoding::Compact);
-        inbound.recv::<u32>().await.ok().filter(|version| *version == VERSION)?;
+        let (inbound, mut outbound) =
+            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.ok()?;
         outbound.send(&()).await.ok()?;
         Some((inbound, outbound))
     };

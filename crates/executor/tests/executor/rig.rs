@@ -9,9 +9,11 @@ use driftwood_bookkeeper::simulated::Simulated;
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_executor::{Executor, Pace};
 use driftwood_journal::{BookKeeper, Journal, Rolling};
-use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, channel};
+use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, handshake};
 use driftwood_protocol::control::*;
-use driftwood_protocol::{Boot, EgressRule, History, Position, ProgramId, Retry, Spec, Term};
+use driftwood_protocol::{
+    Boot, EgressRule, FormatRange, History, Page, Position, ProgramId, Retry, Spec, Term,
+};
 use driftwood_runtime::{Engine, Files, module_hash, prepare};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -55,9 +57,16 @@ impl Rig {
         let spec = Arc::new(deploy(cache.store()).await);
         tokio::spawn(executor(&cables, &journal, &cache).run(None, Default::default()));
 
-        let (mut reports, mut outbound) = channel(control.accept().await.unwrap(), Encoding::Json);
-        let Hello { boot, .. } = reports.recv().await.unwrap();
+        let (mut reports, mut outbound) =
+            handshake(control.accept().await.unwrap(), Encoding::Json, FormatRange::SUPPORTED)
+                .await
+                .unwrap();
+        let Greeting::Node(Hello { boot, .. }) = reports.recv().await.unwrap() else {
+            panic!("it is not a node")
+        };
         let (orders, mut unsent) = mpsc::unbounded_channel();
+        let modules = Page { items: vec![spec.module.clone()], is_first: true, is_last: true };
+        orders.send(Order::Modules(modules)).unwrap();
         tokio::spawn(async move {
             let mut next = None;
             while outbound.send(&next.map_or(Down::Leading(Term(1)), Down::Message)).await.is_ok() {
@@ -75,7 +84,7 @@ impl Rig {
             server,
             boot,
             vitals: Vitals::default(),
-            surroundings: Surroundings { modules: vec![spec.module.clone()], ..Default::default() },
+            surroundings: Surroundings::default(),
             program: Assignment { spec, epoch: Default::default(), history: History::default() },
             anchors: Vec::new(),
             orders,

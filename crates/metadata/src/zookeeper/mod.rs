@@ -19,8 +19,9 @@ use crate::{Error, Expect, Metadata, Op, Version, Versioned};
 
 /// How long a call waits for a quorum: long enough to sit out an election.
 const PATIENCE: Duration = Duration::from_secs(5);
-const KEYS_PER_READ: usize = 256;
-const READS_IN_FLIGHT: usize = 8;
+/// A server builds each answer whole in its heap, and a value may be most of a mebibyte.
+const KEYS_PER_READ: usize = 16;
+const READS_IN_FLIGHT: usize = 16;
 
 /// A store on a ZooKeeper ensemble. It connects when first used, and again whenever it must.
 #[derive(Debug)]
@@ -79,7 +80,13 @@ impl Metadata for ZooKeeper {
 
     async fn list(&self, dir: &str) -> Result<Vec<(String, Versioned)>, Error> {
         validate_key(dir)?;
-        self.read(|client| list(client, dir)).await
+        let (client, keys) = self.read(|client| list_keys(client, dir)).await?;
+        // Each request has a time limit of its own, since a listing may be of any size. They all go
+        // to the server that has passed the barrier.
+        let read = |keys| self.session.supervise(&client, get_many(&client, keys));
+        let reads: Vec<_> = keys.chunks(KEYS_PER_READ).map(read).collect();
+        let found = stream::iter(reads).buffered(READS_IN_FLIGHT).try_concat().await;
+        found.map_err(|error| unavailable(&error))
     }
 
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
@@ -113,15 +120,13 @@ async fn get(client: Client, key: &str) -> Result<Option<Versioned>, ZkError> {
     }
 }
 
-async fn list(client: Client, dir: &str) -> Result<Vec<(String, Versioned)>, ZkError> {
+async fn list_keys(client: Client, dir: &str) -> Result<(Client, Vec<String>), ZkError> {
     let mut names = match client.list_children(&layout::dir_path(dir)).await {
         Err(ZkError::NoNode) => Vec::new(),
         names => names?,
     };
     names.sort_unstable();
-    let keys: Vec<String> = names.iter().map(|name| format!("{dir}/{name}")).collect();
-    let reads: Vec<_> = keys.chunks(KEYS_PER_READ).map(|keys| get_many(&client, keys)).collect();
-    stream::iter(reads).buffered(READS_IN_FLIGHT).try_concat().await
+    Ok((client, names.iter().map(|name| format!("{dir}/{name}")).collect()))
 }
 
 async fn get_many(client: &Client, keys: &[String]) -> Result<Vec<(String, Versioned)>, ZkError> {

@@ -24,7 +24,10 @@ impl Cluster {
     /// Is the node that belongs on `host`, until that ends by itself.
     pub(super) async fn run_node(self: &Arc<Self>, host: Host, terminate: CancellationToken) {
         match host {
-            Host::Executor(_) => self.executor(host).run(door(host).await, terminate).await,
+            Host::Executor(_) => {
+                let ran = self.executor(host).run(door(host).await, terminate).await;
+                ran.expect("all nodes are of one build");
+            }
             Host::Anchor(_) => self.run_anchor(host, terminate).await,
             Host::Controller(_) => self.run_controller(host).await,
             _ => {

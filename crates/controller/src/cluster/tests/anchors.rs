@@ -1,3 +1,4 @@
+use driftwood_protocol::control::Order;
 use driftwood_protocol::control::{AnchorReport, Outcome};
 use driftwood_protocol::link::Retirement;
 use driftwood_protocol::{Epoch, ProgramId};
@@ -180,8 +181,8 @@ fn an_anchor_that_the_leader_cannot_reach_hears_of_an_ending_through_an_executor
         }
         world.pass(secs(2));
         let ended = vec![Retirement { program: ProgramId(1), epoch: Epoch(1) }];
-        let errand = [(world.node("a0").hello.boot, ended)].into();
-        assert_eq!(world.node("e1").surroundings.retirements, errand);
+        let relay = Order::Relay(world.node("a0").hello.boot, ended);
+        assert!(world.node("e1").heard.contains(&relay));
     }
 }
 

@@ -84,9 +84,9 @@ fn a_deployment_waits_for_live_executors_and_leaves_programs_their_module() {
     world.nudge("e1");
     assert!(world.replies[&request].is_ok());
 
-    assert_eq!(world.node("e0").surroundings.modules.len(), 2);
+    assert_eq!(world.node("e0").modules.len(), 2);
     world.command(Command::Stop("p0".into())).unwrap();
-    assert_eq!(world.node("e0").surroundings.modules, [ModuleHash("two".into())]);
+    assert_eq!(world.node("e0").modules, [ModuleHash("two".into())]);
 }
 
 #[test]

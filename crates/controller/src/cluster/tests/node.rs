@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::control::*;
-use driftwood_protocol::{Boot, Layer, Position, ProgramId};
+use driftwood_protocol::{Boot, FormatRange, Layer, ModuleHash, Pages, Position, ProgramId};
 
 use crate::cluster::{SessionId, TICK};
 
@@ -26,19 +26,22 @@ pub struct Node {
     pub replicas: BTreeSet<ProgramId>,
     pub warm: BTreeMap<ProgramId, Vec<Layer>>,
     pub surroundings: Surroundings,
+    pub modules: Vec<ModuleHash>,
+    module_pages: Pages<ModuleHash>,
+    assignment_pages: Pages<Assignment>,
     pub settings: AnchorSettings,
     pub retired: Vec<driftwood_protocol::link::Retirement>,
 }
 
 impl Node {
-    pub fn new(name: &str, rack: &str, boot: Boot) -> Self {
+    pub fn new(name: &str, rack: &str, boot: Boot, formats: FormatRange) -> Self {
         let role = if name.starts_with('a') {
             Role::Anchor { link_address: format!("{name}:1"), url: format!("ws://{name}") }
         } else {
             Role::Executor
         };
         Self {
-            hello: Hello { name: name.into(), rack: rack.into(), boot, role },
+            hello: Hello { name: name.into(), rack: rack.into(), boot, role, formats },
             session: None,
             is_paused: false,
             is_hesitant: false,
@@ -53,6 +56,9 @@ impl Node {
             replicas: BTreeSet::new(),
             warm: BTreeMap::new(),
             surroundings: Surroundings::default(),
+            modules: Vec::new(),
+            module_pages: Pages::default(),
+            assignment_pages: Pages::default(),
             settings: AnchorSettings::default(),
             retired: Vec::new(),
         }
@@ -70,16 +76,20 @@ impl Node {
         self.heard.push(order.clone());
         let at = self.vitals.durable;
         match order {
-            Order::Sync(assignments) => {
+            Order::Sync(page) => {
+                let Some(assignments) = self.assignment_pages.add(page) else { return Vec::new() };
                 let kept: BTreeSet<_> = assignments.iter().map(Assignment::incarnation).collect();
                 self.programs.retain(|id, _| kept.contains(id));
                 self.replicas.clear();
                 self.warm.clear();
                 return kept.into_iter().map(|id| self.adopt(id)).collect();
             }
-            Order::Surroundings(surroundings) => {
-                self.surroundings = surroundings;
-                return vec![Report::Modules(self.surroundings.modules.clone())];
+            Order::Surroundings(surroundings) => self.surroundings = surroundings,
+            Order::Modules(page) => {
+                if let Some(modules) = self.module_pages.add(page.clone()) {
+                    self.modules = modules;
+                }
+                return vec![Report::Modules(page)];
             }
             Order::Assign(assignment) => return vec![self.adopt(assignment.incarnation())],
             Order::Release(id) => return self.conclude(id, Status::Released(at)),
@@ -102,7 +112,7 @@ impl Node {
             Order::Warm(id, layers) => _ = self.warm.insert(id, layers),
             Order::Abandon(id) => _ = self.replicas.remove(&id),
             Order::Evicted => self.is_evicted = true,
-            Order::Saved(..) | Order::Standby(..) | Order::Dismissed => {}
+            Order::Saved(..) | Order::Relay(..) | Order::Standby(..) | Order::Dismissed => {}
         }
         Vec::new()
     }

@@ -1,5 +1,5 @@
-use driftwood_protocol::Epoch;
 use driftwood_protocol::control::{Order, Secret};
+use driftwood_protocol::{Epoch, FormatRange};
 
 use super::world::*;
 use crate::cluster::{Command, Input};
@@ -106,7 +106,7 @@ fn a_leader_without_metadata_keeps_its_nodes_while_it_hears_a_follower() {
     let mut world = World::with_programs(2, 2, 2);
     world.is_metadata_down = true;
     for _ in 0..100 {
-        world.input(Input::Follower("c0".into()));
+        world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
         world.pass(ms(200));
     }
     assert!(!world.has_resigned && world.has_problem("metadata store has not answered"));
@@ -131,7 +131,7 @@ fn a_leader_that_is_cut_off_before_it_has_met_its_rival_resigns_all_the_same() {
 #[test]
 fn a_leader_that_cannot_seal_resigns_and_its_successor_does_not() {
     let mut world = World::with_programs(2, 2, 2);
-    world.input(Input::Follower("c0".into()));
+    world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
     world.is_journal_down = true;
     world.kill(&["e0"]);
     world.pass(secs(6));
@@ -146,7 +146,7 @@ fn a_leader_that_cannot_seal_resigns_and_its_successor_does_not() {
 #[test]
 fn a_leader_that_hears_anchors_but_no_executor_resigns() {
     let mut world = World::with_programs(2, 2, 2);
-    world.input(Input::Follower("c0".into()));
+    world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
     world.node("e0").is_paused = true;
     world.node("e1").is_paused = true;
     world.pass(secs(6));

@@ -7,13 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::control::*;
-use driftwood_protocol::{Boot, Checkpoint, Layer, ModuleHash, Position, ProgramId, Term};
+use driftwood_protocol::{
+    Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Term,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::node::Node;
 use crate::cluster::*;
-use crate::records::ProgramRecord;
+use crate::records::{ProgramRecord, decode};
 use crate::view::{Inspection, Migrate, NodeState, ProgramState, Start};
 
 pub fn ms(count: u64) -> Duration {
@@ -30,6 +32,8 @@ pub struct World {
     /// Those whose names begin with `a` are anchors.
     pub nodes: BTreeMap<String, Node>,
     pub metadata: BTreeMap<String, Bytes>,
+    /// What the nodes and leaders that start from now on can read.
+    pub formats: FormatRange,
     pub is_metadata_down: bool,
     pub is_journal_down: bool,
     pub is_store_down: bool,
@@ -57,9 +61,17 @@ fn vault() -> Vault {
     Vault::new(b"key")
 }
 
-fn leader(term: Term) -> Leader {
+fn leader(term: Term, formats: FormatRange) -> Leader {
     let (name, rng) = (format!("c{}", term.0 % 2), StdRng::seed_from_u64(term.0));
-    Leader { name, term, policy: Policy::default(), vault: vault(), rng }
+    Leader {
+        name,
+        term,
+        format: FormatLevel::NEWEST,
+        formats,
+        policy: Policy::default(),
+        vault: vault(),
+        rng,
+    }
 }
 
 impl World {
@@ -67,10 +79,11 @@ impl World {
     pub fn new(executors: usize, racks: usize) -> Self {
         let now = secs(1_000_000);
         let mut world = Self {
-            cluster: Cluster::new(leader(Term(1)), Records::default(), now),
+            cluster: Cluster::new(leader(Term(1), FormatRange::SUPPORTED), Records::default(), now),
             now,
             nodes: BTreeMap::new(),
             metadata: BTreeMap::new(),
+            formats: FormatRange::SUPPORTED,
             is_metadata_down: false,
             is_journal_down: false,
             is_store_down: false,
@@ -125,7 +138,7 @@ impl World {
         if let Some(session) = self.nodes.get(name).and_then(|old| old.session) {
             self.speakers.remove(&session);
         }
-        self.nodes.insert(name.into(), Node::new(name, rack, boot));
+        self.nodes.insert(name.into(), Node::new(name, rack, boot, self.formats));
         self.connect(name);
     }
 
@@ -160,7 +173,8 @@ impl World {
     /// Replaces the leader. Its commit in flight is lost. Nodes that are awake find the new one.
     pub fn elect(&mut self) {
         let records = Records::decode(&self.metadata, &vault()).unwrap();
-        self.cluster = Cluster::new(leader(self.cluster.leader.term.next()), records, self.now);
+        self.cluster =
+            Cluster::new(leader(self.cluster.leader.term.next(), self.formats), records, self.now);
         self.held_commit = None;
         self.held_seals.clear();
         self.inputs.clear();
@@ -278,7 +292,7 @@ impl World {
                 let Some(name) = self.speakers.get(&session).cloned() else { return };
                 match &order {
                     Order::Assign(assignment) => self.check(&name, assignment),
-                    Order::Sync(all) => all.iter().for_each(|it| self.check(&name, it)),
+                    Order::Sync(page) => page.items.iter().for_each(|it| self.check(&name, it)),
                     _ => {}
                 }
                 self.node(&name).unread.push(order);
@@ -288,13 +302,16 @@ impl World {
                 let Some(name) = self.speakers.get(&session).cloned() else { return };
                 match order {
                     AnchorOrder::Settings(settings) => self.node(&name).settings = settings,
-                    AnchorOrder::Retire(all) => self.node(&name).retired.extend(all),
+                    AnchorOrder::Retire(all) => {
+                        assert!(all.len() <= LIST_ITEMS_MAX);
+                        self.node(&name).retired.extend(all);
+                    }
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }
             Output::HangUp(session) => _ = self.speakers.remove(&session),
             Output::Reply(request, reply) => _ = self.replies.insert(request, reply),
-            Output::Commit(writes) => assert!(self.held_commit.replace(writes).is_none()),
+            Output::Commit(_, writes) => assert!(self.held_commit.replace(writes).is_none()),
             Output::Seal(log) => self.held_seals.push(log),
             Output::Probe(boot, _) => {
                 if self.nodes.values().all(|node| node.hello.boot != boot) {
@@ -323,8 +340,7 @@ impl World {
 
     fn check(&mut self, name: &str, assignment: &Assignment) {
         let (id, boot) = (assignment.spec.id, self.nodes[name].hello.boot);
-        let saved: ProgramRecord =
-            serde_json::from_slice(&self.metadata[&format!("programs/{id}")]).unwrap();
+        let saved: ProgramRecord = decode(&self.metadata[&format!("programs/{id}")]).unwrap();
         assert_eq!((saved.epoch, saved.owner()), (assignment.epoch, Some(boot)));
         assert!(self.metadata.contains_key(&format!("boots/{boot}")));
 

@@ -47,6 +47,13 @@ pub enum Command {
         /// The executor or anchor
         node: String,
     },
+    /// Stop counting a node that is gone for good as part of the cluster
+    Forget {
+        /// The controller, anchor or executor, which must be down
+        node: String,
+    },
+    /// Finish an upgrade: start writing the new version's formats. There is no rolling back after this
+    RaiseFormat,
     /// Show the cluster in brief, and all that is wrong with it
     Status(Format),
     /// Show what has happened lately, with a timeline of each failover
@@ -72,6 +79,8 @@ impl Command {
             Self::Nodes(format) => format.print(&client.nodes().await?, |it| nodes::table(it)),
             Self::Drain(args) => args.run(client).await,
             Self::Undrain { node } => Ok(client.undrain(&node).await?),
+            Self::Forget { node } => Ok(client.forget(&node).await?),
+            Self::RaiseFormat => nodes::raise_format(client).await,
             Self::Status(format) => format.print(&client.status().await?, nodes::status),
             Self::Events(format) => format.print(&client.events().await?, |it| events::text(it)),
             Self::Secret(command) => command.run(client).await,

@@ -1,10 +1,10 @@
-//! `driftwood nodes`, `status` and `drain`.
+//! `driftwood nodes`, `status`, `drain` and `raise-format`.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, NodeRole, NodeView, StatusView};
+use driftwood_controller::view::{self, FormatView, NodeRole, NodeView, StatusView};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::commands::print::{self, emit, or_dash};
@@ -54,6 +54,20 @@ impl Drain {
     }
 }
 
+pub async fn raise_format(client: &Client) -> anyhow::Result<()> {
+    client.raise_format().await?;
+    let level = client.status().await?.format.level;
+    emit(format!("the cluster is at format level {level}\n").as_bytes()).map(drop)
+}
+
+fn format_level(FormatView { level, newest, held_back_by }: &FormatView) -> String {
+    match &held_back_by[..] {
+        _ if newest <= level => format!("level {level}"),
+        [] => format!("level {level}; `driftwood raise-format` would raise it to {newest}"),
+        names => format!("level {level}; held back from {newest} by {}", names.join(", ")),
+    }
+}
+
 pub fn table(nodes: &[NodeView]) -> String {
     let row = |node: &NodeView| {
         let vitals = node.vitals.as_ref();
@@ -78,6 +92,7 @@ pub fn status(status: &StatusView) -> String {
         status.programs.iter().map(|(state, n)| format!("{n} {state}")).collect();
     let mut facts = vec![
         ("leader", format!("{}, in term {}", status.leader, status.term)),
+        ("format", format_level(&status.format)),
         ("executors", format!("{} up", status.executors_up)),
         ("anchors", format!("{} up", status.anchors_up)),
         ("programs", if programs.is_empty() { "none".to_owned() } else { programs.join(", ") }),

@@ -1,34 +1,38 @@
-//! What the controller keeps in the metadata store. Values are JSON.
+//! What the controller keeps in the metadata store.
 //!
 //! ```text
-//!   cluster/leader      the lease, rewritten by every commit
+//!   cluster/leader      Lease, rewritten by every commit. Its format level is the cluster's.
 //!   cluster/secrets     Secrets, sealed
 //!   cluster/next-id     the first ProgramId that was never used
 //!   cluster/settings    Settings
 //!   boots/BOOT          BootRecord
-//!   apps/NAME           App
+//!   apps/NAME           AppRecord
 //!   specs/ID            Spec, sealed; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //! ```
 //!
-//! A sealed value is a zero byte, and then the JSON encrypted. Specs are sealed because the store's own
-//! logs keep them after they are deleted.
+//! Specs are sealed because the store's own logs keep them after they are deleted.
+//!
+//! These types and all that they contain are a stored format: `tests/fixtures` has a sample of each.
+
+mod app;
+mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
-use driftwood_protocol::{Boot, Epoch, Floors, History, ModuleHash, ProgramId, Spec};
-use serde::de::DeserializeOwned;
+use driftwood_protocol::{Boot, Epoch, Floors, FormatRange, History, ProgramId, Spec, Term};
 use serde::{Deserialize, Serialize};
 
+pub use self::app::{App, AppRecord};
+pub use self::value::{decode, encode, seal, split_level, to_json, unseal};
+use crate::Vault;
 use crate::view::PastIncarnation;
-use crate::{Manifest, Vault};
 
 /// Every directory that holds records.
 pub const DIRECTORIES: [&str; 5] = ["cluster", "boots", "apps", "specs", "programs"];
 pub const LEASE_KEY: &str = "cluster/leader";
-const SEALED: u8 = 0;
 
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,22 +69,22 @@ pub struct Write {
     pub value: Option<Bytes>,
 }
 
-pub fn encode(record: &impl Serialize) -> Bytes {
-    serde_json::to_vec(record).expect("records are plain data").into()
+/// How to reach a controller.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub name: String,
+    pub control_address: String,
+    pub api_url: String,
 }
 
-pub fn seal(record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {
-    [&[SEALED][..], &vault.seal(nonce, encode(record).into())].concat().into()
-}
-
-fn unseal<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String> {
-    let Some(sealed) = value.strip_prefix(&[SEALED]) else {
-        return Err("it is not encrypted".into());
-    };
-    decode(&vault.open(sealed).ok_or(
-        "it is encrypted with a key that this controller lacks\n\
-         help: give every controller the same --secrets-key-file",
-    )?)
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub term: Term,
+    pub holder: Contact,
+    /// Random, so that no two claims are alike even if their makers are.
+    pub nonce: u64,
+    /// Counts the holder's commits.
+    pub serial: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +99,8 @@ pub struct Secrets {
 pub struct Settings {
     /// Nodes that must stay empty, by name, and when an anchor among them closes what is left.
     pub drained: BTreeMap<String, u64>,
-    /// Every controller that has been seen.
-    pub controllers: BTreeSet<String>,
+    /// Every controller that has been seen, and the format levels that it last said it reads.
+    pub controllers: BTreeMap<String, FormatRange>,
     /// The cluster's own ports, as `host:port` or `*:port`.
     pub ports: BTreeSet<String>,
 }
@@ -104,20 +108,11 @@ pub struct Settings {
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BootRecord {
-    /// Missing for a log whose executor never joined.
+    /// Missing for a log whose executor never joined, or a node that an operator has had forgotten.
     pub hello: Option<Hello>,
     /// The most that any leader may have trimmed by.
     pub floors: Floors,
     pub ended_at_ms: Option<u64>,
-}
-
-/// What new programs are started from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct App {
-    /// As deployed.
-    pub manifest: Manifest,
-    /// Its code, which is in the checkpoint store.
-    pub module: ModuleHash,
 }
 
 /// The part of a program that changes.
@@ -196,7 +191,9 @@ impl Records {
                 let boot = u64::from_str_radix(boot, 16).map_err(|error| error.to_string())?;
                 self.boots.insert(Boot(boot), decode(value)?);
             }
-            ("apps", name) => _ = self.apps.insert(name.to_owned(), decode(value)?),
+            ("apps", name) => {
+                _ = self.apps.insert(name.to_owned(), decode::<AppRecord>(value)?.into())
+            }
             ("programs", id) => {
                 let spec = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
                 self.programs.push((unseal(spec, vault)?, decode(value)?));
@@ -207,12 +204,9 @@ impl Records {
     }
 }
 
-fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, String> {
-    serde_json::from_slice(value).map_err(|error| error.to_string())
-}
-
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::FormatLevel;
     use driftwood_protocol::control::{Binding, Secret};
     use proptest::prelude::*;
 
@@ -227,7 +221,7 @@ mod tests {
         .into();
         let secrets = Secrets { values, ..Secrets::default() };
         let vault = Vault::new(b"one");
-        let stored = seal(&secrets, &vault, [7; 12]);
+        let stored = seal(FormatLevel::V1, &secrets, &vault, [7; 12]);
 
         assert!(!stored.windows(7).any(|window| window == b"hunter2"));
         assert_eq!(unseal::<Secrets>(&stored, &vault).as_ref(), Ok(&secrets));
@@ -238,7 +232,7 @@ mod tests {
         #[test]
         fn changed_or_shortened_secrets_are_refused(at in 0..60usize, flip in 1..=u8::MAX) {
             let vault = Vault::new(b"one");
-            let mut stored = seal(&Secrets::default(), &vault, [7; 12]).to_vec();
+            let mut stored = seal(FormatLevel::V1, &Secrets::default(), &vault, [7; 12]).to_vec();
             let at = at % stored.len();
             prop_assert!(unseal::<Secrets>(&stored[..at], &vault).is_err());
             stored[at] ^= flip;
@@ -247,7 +241,7 @@ mod tests {
 
         #[test]
         fn a_damaged_record_is_read_or_named(at: prop::sample::Index, byte: u8) {
-            let mut value = encode(&BootRecord::default()).to_vec();
+            let mut value = encode(FormatLevel::V1, &BootRecord::default()).to_vec();
             let at = at.index(value.len());
             value[at] = byte;
             let paths = ["boots/1", "boots/x", "apps/a", "programs/1"];

@@ -1,0 +1,77 @@
+//! An app as it is stored.
+//!
+//! A [`Manifest`] is read with the defaults, spellings and checks of `driftwood.toml`. Those may
+//! change in any release, and must not change what a stored app means or whether it can be read.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use driftwood_protocol::{EgressRule, JournalMode, ModuleHash};
+use serde::{Deserialize, Serialize};
+
+use crate::Manifest;
+
+/// What new programs are started from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct App {
+    /// As deployed.
+    pub manifest: Manifest,
+    /// Its code, which is in the checkpoint store.
+    pub module: ModuleHash,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AppRecord {
+    name: String,
+    module: ModuleHash,
+    module_path: PathBuf,
+    files_path: Option<PathBuf>,
+    args: Vec<String>,
+    memory_bytes: u64,
+    journal: JournalMode,
+    env: BTreeMap<String, String>,
+    egress: Vec<EgressRule>,
+}
+
+impl From<App> for AppRecord {
+    fn from(App { manifest, module }: App) -> Self {
+        let Manifest {
+            name,
+            module: module_path,
+            files: files_path,
+            args,
+            memory_bytes,
+            journal,
+            env,
+            egress,
+        } = manifest;
+        Self { name, module, module_path, files_path, args, memory_bytes, journal, env, egress }
+    }
+}
+
+impl From<AppRecord> for App {
+    fn from(record: AppRecord) -> Self {
+        let AppRecord {
+            name,
+            module,
+            module_path,
+            files_path,
+            args,
+            memory_bytes,
+            journal,
+            env,
+            egress,
+        } = record;
+        let manifest = Manifest {
+            name,
+            module: module_path,
+            files: files_path,
+            args,
+            memory_bytes,
+            journal,
+            env,
+            egress,
+        };
+        Self { manifest, module }
+    }
+}

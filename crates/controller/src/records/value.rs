@@ -1,0 +1,63 @@
+//! How a record becomes a value in the metadata store.
+//!
+//! ```text
+//!   v1 {"epoch":3,…}                   the format level that wrote it, a space, and JSON
+//!   v1 nonce │ ciphertext │ tag        the same JSON, sealed
+//! ```
+//!
+//! The part up to the space is the same at every level, so any version can tell a value that is too
+//! new for it from one that is damaged.
+
+use bytes::Bytes;
+use driftwood_protocol::FormatLevel;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Vault;
+
+pub fn encode(level: FormatLevel, record: &impl Serialize) -> Bytes {
+    with_level(level, &to_json(record))
+}
+
+pub fn seal(level: FormatLevel, record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {
+    with_level(level, &vault.seal(nonce, to_json(record).into()))
+}
+
+pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, String> {
+    from_json(split_level(value)?.1)
+}
+
+pub fn unseal<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String> {
+    from_json(&vault.open(split_level(value)?.1).ok_or(
+        "it is encrypted with a key that this controller lacks\n\
+         help: give every controller the same --secrets-key-file",
+    )?)
+}
+
+/// The level that wrote `value`, if this build reads it, and the rest of the value.
+pub fn split_level(value: &[u8]) -> Result<(FormatLevel, &[u8]), String> {
+    let parse = || {
+        let value = value.strip_prefix(b"v")?;
+        let space = value.iter().position(|&byte| byte == b' ')?;
+        let level = str::from_utf8(&value[..space]).ok()?.parse().ok()?;
+        Some((FormatLevel(level), &value[space + 1..]))
+    };
+    let (level, rest) = parse().ok_or(
+        "it names no format level, as if Driftwood 0.2 or earlier had written it, and this version \
+         cannot continue their clusters\n\
+         help: go on with the version that wrote it, or start a new cluster on empty stores",
+    )?;
+    Ok((level.check().map_err(|mismatch| mismatch.to_string())?, rest))
+}
+
+pub fn to_json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("it is plain data").into()
+}
+
+fn with_level(level: FormatLevel, body: &[u8]) -> Bytes {
+    [format!("v{level} ").as_bytes(), body].concat().into()
+}
+
+fn from_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, String> {
+    serde_json::from_slice(json).map_err(|error| error.to_string())
+}
