@@ -133,6 +133,19 @@ Found by an independent review.
 | A Go panic deleted the conversation, and closed its users' connections cleanly. | [Every exit counted as a good end](failing-and-retrying.md). | The tests made Go trap, with a wild pointer, and required `exit 3` to be `exited`. | `a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop` |
 | Raising `memory`, as the error advised, did not help a `retry`. | A program kept its first limit for life. | The advice was matched as text, and never followed. | `more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts` |
 
+## Effects and upstream connections
+
+Found by an independent review.
+
+| Symptom | Cause | Why the checks missed it | Test |
+|---|---|---|---|
+| An effect that had arrived was reported as "not sent". | [The next anchor knew nothing of earlier attempts](effects.md#what-the-guest-is-told-revisited). | They read a 502's status and not its words, and servers were never down. | `an_effect_that_arrived_through_a_dead_anchor_is_never_reported_as_not_sent` |
+| A resend's 503 invited the SDK to repeat the effect under a new key. | The same. | Their guests never retry. | `a_servers_error_invites_no_retry_if_an_earlier_attempt_may_have_been_carried_out`, `an_anchor_with_no_room_invites_a_retry_only_of_a_first_attempt` |
+| A tool that took 15 minutes was called again. | A timeout counted as a lost connection. | No fake server was that slow. | `a_tool_is_waited_for_as_long_as_the_guest_waits` |
+| So was one that answered with 130 headers. | So did an answer that could not be parsed. | Bad answers were fed to the parser alone. | `an_answer_counts_however_many_headers_it_has_and_even_if_it_cannot_be_read` |
+| One program read another's API key and prompt, and one got another's answer. | [Idle connections were shared](sharing-upstream-connections.md), and TLS sessions too. | Every fake server read each body to its end. | `a_connection_serves_its_own_program_again_and_never_another`, `no_tls_session_is_resumed_for_another_program` |
+| A body could be a second request, with any `Host`. | We checked only that it was framed in one way. | The same. | `no_request_follows_a_body_that_the_server_may_take_for_its_start`, `a_request_is_isolated_if_its_unread_body_could_pass_for_another_and_a_prompt_is_not` |
+
 ## Still open
 
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.

@@ -18,7 +18,7 @@ These were compared by reasoning; only the last was built.
 | **The host parses, and each request is a stream** | sent again through another anchor, unseen | a parser in the deterministic host; requests are in checkpoints until answered |
 
 Only the program outlives an anchor, so only the program can hold what is needed to send a request again. That
-settles it. The parser (`host/net/request.rs`) only finds where requests end, and refuses framing that two
+settles it. The host (`host/net/request.rs`) only finds where requests end, and refuses framing that two
 parsers could read differently.
 
 ## What follows
@@ -68,3 +68,42 @@ Go needed care too. If `poll_oneoff` reports an error on a descriptor, Go's poll
 that is the error which the program would get. So a broken socket is reported as merely ready, and the read
 returns `ECONNRESET`. A test checks this with an answer that has no length, where an end of stream would have
 passed for a whole answer.
+
+## What the guest is told, revisited
+
+2027-01-01
+
+An independent review found four faults. Three had one cause: **the anchor spoke of the whole effect, but knew only of its own
+stream.** It remembered recent failures for a minute, in a table of its own. After another anchor's death that was empty, so with
+the server down it said "was not sent" of a payment that had arrived. Its own 503, or the server's, invited the SDK to pay again.
+
+| Option | Why not |
+|---|---|
+| The runtime rewrites what anchors say | It would parse every answer in the deterministic host, where a change of wording breaks replay. |
+| Retry a resend's 409, 429 or 503 under the same key | It hides the server's answer, and our six seconds of back-off do not outlast a slow tool. |
+| **Each stream says which attempt it is** | |
+
+From the second on, nothing is "not sent", and any status of 400 or more gets `x-should-retry: false` and
+`Driftwood-Outcome: unknown`, and loses `Retry-After`. The table is gone. This errs on the safe side: an attempt that a dying
+anchor never made counts too.
+
+We had only read that SDKs obey. These are the requests that a stub server got for one call, with default settings, each
+status tried with `Retry-After: 1` and then as we mark it:
+
+| Client | 408, 409, 500, 502 | 429, 503 | Any of them, marked | 200, cut in its body |
+|---|---|---|---|---|
+| OpenAI: Python 3.77, JavaScript 6.49, Go 3.111 | 3 | 3 | 1 | 1 |
+| Anthropic: Python 2.25, JavaScript 1.25, Go 1.84 | 3 | 3 | 1 | 1 |
+| urllib3 2.8 with `Retry(2)`, a `PUT` | 1 | 3 | 1 | 1 |
+| Go's `net/http`, a `POST` | 1 | 1 | 1 | 1 |
+
+urllib3 is why `Retry-After` goes. Sockets and `wasi:http` read the same bytes, so both get this. A library that retries by
+status alone cannot be stopped, short of lying about the status.
+
+The fourth fault was **treating our own limits as a lost connection.** After 15 minutes without an answer, or at its 129th header,
+the anchor hung up and the effect was sent again. Now it waits as long as the guest does, and TCP keepalive finds a dead peer in
+90 s. That timeout had also been all that ended an upload which the server never read and the guest had abandoned, so this has a
+bound of its own. A head is limited only by its 64 KiB, and one that cannot be read is a final 502.
+
+Framing had been written three times, with different limits on headers, different codings and opposite advice on a 503. It is now
+the `http` crate. hyper was no option: its parser's state is private, and ours is saved in checkpoints.

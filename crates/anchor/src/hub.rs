@@ -12,7 +12,7 @@ use driftwood_protocol::control::AnchorSettings;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
-use crate::egress::{Setbacks, Upstreams};
+use crate::egress::Upstreams;
 use crate::scheduler::Scheduler;
 use crate::switchboard::{Slot, Stream, Switchboard};
 
@@ -20,7 +20,6 @@ pub struct Hub {
     pub boot: Boot,
     pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
-    pub setbacks: Setbacks,
     /// The controller's last word, which holds while it is down.
     settings: Mutex<Arc<AnchorSettings>>,
     /// Not a `watch`, which wakes its waiters in a random order that no simulation could repeat.
@@ -34,7 +33,6 @@ impl Hub {
             boot,
             scheduler,
             upstreams,
-            setbacks: Setbacks::default(),
             settings: Mutex::default(),
             has_settings: SetOnce::new(),
             switchboard: Mutex::default(),

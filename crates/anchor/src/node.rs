@@ -212,7 +212,6 @@ impl Anchor {
                 _ = chores.tick() => {
                     self.inquire(|is_awaited| is_awaited, &report);
                     self.hub.upstreams.close_idle();
-                    self.hub.setbacks.expire();
                 }
             }
         }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use driftwood_net::Socket;
+use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
@@ -47,11 +48,14 @@ impl Trust {
     fn of(roots: RootCertStore) -> Self {
         #[allow(deprecated, reason = "ring is the one provider that this workspace builds")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = ClientConfig::builder_with_provider(provider)
+        let mut config = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")
             .with_root_certificates(roots)
             .with_no_client_auth();
+        // A resumed session can inherit what a server knew of the last one, which may have been
+        // another program's. Under TLS 1.3 it would not save a round trip either.
+        config.resumption = Resumption::disabled();
         Self(Arc::new(config).into())
     }
 

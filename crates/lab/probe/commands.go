@@ -20,6 +20,8 @@ var (
 	hoard [][]byte
 	raw   net.Conn
 	lines *bufio.Reader
+	// The result of the first post, for a user whose connection broke while it waited.
+	posted = make(chan string, 1)
 )
 
 // obey carries out "VERB [ARGUMENT [REST]]", and returns what came of it.
@@ -60,7 +62,13 @@ func carryOut(verb, argument string) (answer string, err error) {
 		trap()
 	case "post":
 		url, key, _ := strings.Cut(argument, " ")
-		return post(url, key)
+		answer, err = post(url, key)
+		select {
+		case posted <- fmt.Sprint(answer, err):
+		default:
+		}
+	case "posted":
+		answer = <-posted
 	case "dial":
 		raw, err = driftwood.Dial("tcp", argument)
 		lines = bufio.NewReader(raw)

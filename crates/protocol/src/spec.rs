@@ -105,6 +105,16 @@ pub enum Retry {
     Never,
 }
 
+impl Retry {
+    /// How often an effect may reach its server, over all anchors and incarnations.
+    pub fn attempts_max(self) -> u8 {
+        match self {
+            Self::Idempotent => 8,
+            Self::Never => 1,
+        }
+    }
+}
+
 /// An address such as `https://api.example.com:443`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -109,7 +109,7 @@ impl Executor {
     }
 
     fn ask(&mut self, key: Key, request: &[u8]) {
-        let opening = Opening::Effect { rule: self.rule.clone(), key: "key".into() };
+        let opening = Opening::Effect { rule: self.rule.clone(), key: "key".into(), attempt: 1 };
         self.link.push(&ToAnchor::Frame(key.0, key.1, Frame::Open(Box::new(opening))));
         let (sender, _) = self.streams.entry(key).or_default();
         sender.write(request);

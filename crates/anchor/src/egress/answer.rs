@@ -2,7 +2,17 @@
 //!
 //! The guest's connection is local and kept alive, so a close can mean nothing there.
 
-use driftwood_http::{Body, Malformed, Response};
+use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response};
+
+/// What must be known of a request to read its answer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Asked {
+    /// The method is `HEAD`, so the answer has no body, whatever its headers say.
+    pub for_head: bool,
+    pub with_body: bool,
+    /// It must be the only request on its connection.
+    pub in_isolation: bool,
+}
 
 #[derive(Debug)]
 pub struct Answer {
@@ -14,7 +24,8 @@ impl Answer {
     /// Takes the final head off `received` once it is there, and returns it as the guest sees it.
     pub fn begin(
         received: &mut Vec<u8>,
-        answers_head: bool,
+        asked: Asked,
+        earlier_attempts: Outcome,
     ) -> Result<Option<(Self, Vec<u8>)>, Malformed> {
         while let Some((mut head, length)) = Response::parse(received)? {
             received.drain(..length);
@@ -24,8 +35,13 @@ impl Answer {
             if head.is_interim() {
                 continue;
             }
-            let body = head.body(answers_head)?;
-            let reusable = head.minor_version > 0 && !head.headers.lists("connection", "close");
+            let body = head.body(asked.for_head)?;
+            let reusable = may_reuse(&head, asked);
+            // The error is this attempt's alone. "Busy, try again" may even mean that an earlier
+            // one is still being carried out.
+            if head.status >= 400 && earlier_attempts == Outcome::Unknown {
+                earlier_attempts.mark(&mut head);
+            }
             head.minor_version = 1;
             head.headers.remove_hop_by_hop();
             if body == Body::UntilClose {
@@ -34,7 +50,9 @@ impl Answer {
             if !matches!(body, Body::Sized(_)) {
                 head.headers.remove("content-length");
             }
-            return Ok(Some((Self { body, reusable }, head.encode())));
+            // It may have grown, and the runtime reads it with the same limit.
+            let head = Some(head.encode()).filter(|head| head.len() <= HEAD_BYTES_MAX);
+            return Ok(Some((Self { body, reusable }, head.ok_or(Malformed::LONG_HEAD)?)));
         }
         Ok(None)
     }
@@ -70,4 +88,14 @@ impl Answer {
     pub fn leaves_connection_reusable(&self) -> bool {
         self.reusable && self.is_complete()
     }
+}
+
+/// Whether the server will take the next bytes for a new request, and answer that next.
+fn may_reuse(head: &Response, asked: Asked) -> bool {
+    let stays_open = head.minor_version > 0 && !head.headers.lists("connection", "close");
+    let has_two_lengths =
+        head.headers.contains("transfer-encoding") && head.headers.contains("content-length");
+    // Servers often turn a request down before they have read its body.
+    let may_have_left_body = asked.with_body && head.status >= 300;
+    stays_open && !has_two_lengths && !may_have_left_body && !asked.in_isolation
 }

@@ -4,8 +4,10 @@
 //! it, never: the guest would read the start of one answer and the end of another.
 //!
 //! A stream reaches the server at most once. If that fails, the stream is ended as in doubt, and the
-//! program opens another. So attempts are counted in its journal, where no anchor's death loses them.
+//! program opens another. So attempts are counted in its journal, where no anchor's death loses them,
+//! and each stream says which attempt it is.
 
+use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::task::{Context, Poll, ready};
@@ -15,11 +17,11 @@ use bytes::{Buf, Bytes};
 use driftwood_http::{Malformed, Notice, Outcome, StatusCode};
 use driftwood_net::Socket;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{EgressRule, Retry};
+use driftwood_protocol::{EgressRule, ProgramId, Retry};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use super::answer::Answer;
+use super::answer::{Answer, Asked};
 use super::request::Outgoing;
 use super::secrets::Secrets;
 use super::upstreams;
@@ -28,12 +30,12 @@ use crate::outside;
 use crate::scheduler::give_way;
 use crate::switchboard::{Demand, Output, Stream};
 
-/// The program gives up after as many, but could not say what went wrong.
-const ATTEMPTS_MAX: u32 = 8;
-/// Doubles each time, so that all the attempts together outlast a server's restart.
+/// A dial that fails reaches no server, so the anchor repeats it without telling the program.
+const DIALS_MAX: u8 = 8;
+/// Doubles each time, so that all the dials, or all the attempts, outlast a server's restart.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-/// A model may think for minutes before it says anything.
-const HEAD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// How long a server has to read a request whose answer nobody waits for any more.
+const DESERTED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
 const DESERTED_GRACE: Duration = Duration::from_secs(1);
 /// How much of a prompt is copied or written before other tasks get a turn.
@@ -41,8 +43,9 @@ const SLICE_BYTES: usize = 64 << 10;
 const READS_PER_TURN: usize = 4;
 
 type Reader = dyn AsyncRead + Send + Unpin;
+type Writer = dyn AsyncWrite + Send + Unpin;
 
-pub async fn perform(port: Port, rule: EgressRule, key: String) {
+pub async fn perform(port: Port, rule: EgressRule, key: String, attempt: u8) {
     let settings = port.hub.settings().await;
     let secrets = Secrets { all: &settings.secrets, app: port.app() };
     let mut outgoing = Outgoing::new(&rule, &key, secrets);
@@ -54,25 +57,31 @@ pub async fn perform(port: Port, rule: EgressRule, key: String) {
 
     let effect = Effect {
         port: &port,
+        program: port.with(|stream| stream.program()),
         rule: &rule,
-        key: &key,
-        asks_for_head,
+        attempt,
         read_ahead_bytes: port.read_ahead_bytes(),
+    };
+    let start = async {
+        let (request, asked) = request.map_err(Unanswered::Unsent)?;
+        effect.start(request, asked).await
     };
     let started = tokio::select! {
         biased;
         () = port.until(|stream| stream.is_cut().then_some(())) => return,
-        started = async { effect.start(request.map_err(|notice| Unanswered::Finally(notice, Outcome::NotSent))?).await } => started,
+        started = start => started,
     };
     port.charge(0);
-    match started {
-        Ok(exchange) => effect.finish(exchange).await,
-        Err(Unanswered::SoFar) => port.with(|stream| stream.cut(Failure::Unknown)),
-        Err(Unanswered::Finally(notice, outcome)) => port.with(|stream| {
-            stream.write(&notice.to_guest(outcome, !asks_for_head));
-            stream.end(Ending::Clean);
-        }),
-    }
+    let (notice, outcome) = match started {
+        Ok(exchange) => return effect.finish(exchange).await,
+        Err(Unanswered::SoFar) => return port.with(|stream| stream.cut(Failure::Unknown)),
+        Err(Unanswered::Unsent(notice)) => (notice, effect.earlier_attempts()),
+        Err(Unanswered::Finally(notice)) => (notice, Outcome::Unknown),
+    };
+    port.with(|stream| {
+        stream.write(&notice.to_guest(outcome, !asks_for_head));
+        stream.end(Ending::Clean);
+    });
 }
 
 /// Nothing is sent before the request is whole: a server must not act on half of one.
@@ -102,9 +111,9 @@ async fn receive(port: &Port, outgoing: &mut Outgoing<'_>) -> Ending {
 
 struct Effect<'a> {
     port: &'a Port,
+    program: ProgramId,
     rule: &'a EgressRule,
-    key: &'a str,
-    asks_for_head: bool,
+    attempt: u8,
     read_ahead_bytes: usize,
 }
 
@@ -120,70 +129,106 @@ struct Exchange {
 enum Unanswered {
     /// The program should send the effect again.
     SoFar,
-    /// The guest is told this instead.
-    Finally(Notice, Outcome),
+    /// This stream reached no server, which says nothing of those before it.
+    Unsent(Notice),
+    /// It may have reached the server, and is not to be sent again.
+    Finally(Notice),
+}
+
+/// Why an attempt that had a connection gave the guest no answer.
+enum Mishap {
+    Lost(io::Error),
+    /// The server did answer, so asking again would only repeat the effect.
+    Unreadable(Malformed),
 }
 
 impl Effect<'_> {
-    async fn start(&self, request: Bytes) -> Result<Exchange, Unanswered> {
-        let (upstreams, to) = (&self.port.hub.upstreams, &self.rule.to);
-        let repeatable = self.rule.retry == Retry::Idempotent;
-        let (mut attempts, mut sent) = (self.port.hub.setbacks.take(self.key), false);
-        let was_sent_before = attempts > 0;
-        loop {
-            attempts += 1;
-            // A server may close an idle connection just as we write. Only a request that can be
-            // repeated takes that risk, and only once.
-            let idle = (repeatable && attempts == 1).then(|| upstreams.reuse(to)).flatten();
-            let attempt = async {
-                let socket = match idle {
-                    Some(socket) => socket,
-                    None => upstreams.dial(to).await?,
-                };
-                sent = true;
-                timeout(HEAD_TIMEOUT, self.attempt(socket, request.clone())).await?
-            };
-            let error = match attempt.await {
-                Ok(exchange) => return Ok(exchange),
-                Err(error) => error,
-            };
-            tracing::debug!(%to, attempts, %error, "an attempt failed");
+    /// All that is known here of the streams before this one, which other anchors may have had.
+    fn earlier_attempts(&self) -> Outcome {
+        if self.attempt > 1 { Outcome::Unknown } else { Outcome::NotSent }
+    }
 
-            let wanted = || !self.port.with(|stream| stream.is_deserted());
-            if attempts == ATTEMPTS_MAX || sent && !(repeatable && wanted()) {
-                let outcome =
-                    if sent || was_sent_before { Outcome::Unknown } else { Outcome::NotSent };
-                let message = format!("attempt {attempts} to reach {to} failed: {error}");
-                return Err(Unanswered::Finally(
-                    Notice::new(StatusCode::BAD_GATEWAY, message),
-                    outcome,
-                ));
+    /// A server may close an idle connection just as we write. Only a request that can be repeated
+    /// takes that risk, and only once.
+    fn idle_connection(&self, asked: Asked) -> Option<Socket> {
+        let may_risk = self.rule.retry == Retry::Idempotent && self.attempt == 1;
+        let reuse = || self.port.hub.upstreams.reuse(self.program, &self.rule.to);
+        (may_risk && !asked.in_isolation).then(reuse).flatten()
+    }
+
+    async fn start(&self, request: Bytes, asked: Asked) -> Result<Exchange, Unanswered> {
+        let (to, attempt) = (&self.rule.to, self.attempt);
+        let notice = |message| Notice::new(StatusCode::BAD_GATEWAY, message);
+        let socket = match self.idle_connection(asked) {
+            Some(socket) => socket,
+            None => self.dial().await.map_err(|error| {
+                Unanswered::Unsent(notice(format!("cannot connect to {to}: {error}")))
+            })?,
+        };
+        let error = match self.send(socket, request, asked).await {
+            Ok(exchange) => return Ok(exchange),
+            Err(Mishap::Lost(error)) => error,
+            Err(Mishap::Unreadable(problem)) => {
+                let message = format!("{to} gave an answer that cannot be passed on: {problem}");
+                return Err(Unanswered::Finally(notice(message)));
             }
-            sleep(FIRST_BACKOFF * (1 << (attempts - 1))).await;
-            if sent {
-                self.port.hub.setbacks.remember(self.key, attempts);
-                return Err(Unanswered::SoFar);
+        };
+        tracing::debug!(%to, attempt, %error, "an attempt failed");
+        // The program would give up by itself, but could not say what went wrong.
+        let is_last = attempt >= self.rule.retry.attempts_max();
+        if is_last || self.port.with(|stream| stream.is_deserted()) {
+            let message = format!("{to} gave no answer to attempt {attempt}: {error}");
+            return Err(Unanswered::Finally(notice(message)));
+        }
+        back_off(attempt).await;
+        Err(Unanswered::SoFar)
+    }
+
+    async fn dial(&self) -> io::Result<Socket> {
+        let mut dials = 1;
+        loop {
+            match self.port.hub.upstreams.dial(&self.rule.to).await {
+                Err(error) if dials < DIALS_MAX => {
+                    tracing::debug!(to = %self.rule.to, dials, %error, "cannot connect");
+                }
+                dialled => return dialled,
             }
+            back_off(dials).await;
+            dials += 1;
         }
     }
 
     /// Reads while it writes, because a server may refuse a long request without reading it all.
-    async fn attempt(&self, mut socket: Socket, request: Bytes) -> io::Result<Exchange> {
+    ///
+    /// It waits for as long as the guest does: a tool may work for hours before it says anything, and
+    /// giving up would run it again. TCP keepalive ends the wait if the server's machine is gone.
+    async fn send(
+        &self,
+        mut socket: Socket,
+        request: Bytes,
+        asked: Asked,
+    ) -> Result<Exchange, Mishap> {
         let mut upload = Upload { unsent: request, done: false };
         let mut received = Vec::new();
         let deserted = async {
-            upload.run(&mut socket.writer).await;
-            self.port.until(|stream| stream.is_deserted().then_some(())).await;
+            tokio::select! {
+                biased;
+                never = upload.run_and_wait(&mut socket.writer) => match never {},
+                () = self.port.until(|stream| stream.is_deserted().then_some(())) => {}
+            }
+            _ = timeout(DESERTED_UPLOAD_TIMEOUT, upload.run(&mut socket.writer)).await;
             sleep(DESERTED_GRACE).await;
         };
         let begun = tokio::select! {
             biased;
             () = deserted => None,
-            begun = self.read_head(&mut socket.reader, &mut received) => Some(begun?),
+            begun = self.read_head(&mut socket.reader, &mut received, asked) => Some(begun?),
         };
         let Some((answer, head)) = begun else {
-            upstreams::close(socket);
-            return Err(io::Error::other("the program has closed the connection"));
+            if upload.done {
+                upstreams::close(socket);
+            }
+            return Err(Mishap::Lost(io::Error::other("the program has closed the connection")));
         };
         Ok(Exchange { socket, upload, answer, head, after_head: received })
     }
@@ -192,10 +237,12 @@ impl Effect<'_> {
         &self,
         reader: &mut Reader,
         received: &mut Vec<u8>,
-    ) -> io::Result<(Answer, Vec<u8>)> {
+        asked: Asked,
+    ) -> Result<(Answer, Vec<u8>), Mishap> {
         loop {
-            outside::read_more(reader, received).await?;
-            if let Some(begun) = Answer::begin(received, self.asks_for_head).map_err(invalid)? {
+            outside::read_more(reader, received).await.map_err(Mishap::Lost)?;
+            let begun = Answer::begin(received, asked, self.earlier_attempts());
+            if let Some(begun) = begun.map_err(Mishap::Unreadable)? {
                 return Ok(begun);
             }
             give_way().await;
@@ -210,20 +257,16 @@ impl Effect<'_> {
         });
         drop((head, after_head));
         if start.is_ok() {
-            let rest_of_upload = async {
-                upload.run(&mut socket.writer).await;
-                pending().await
-            };
             tokio::select! {
                 biased;
-                () = rest_of_upload => {}
+                never = upload.run_and_wait(&mut socket.writer) => match never {},
                 _ = poll_fn(|cx| self.poll_body(&mut answer, &mut socket.reader, cx)) => {}
             }
         }
         // An answer that has not ended by now is broken by the dropping of the port.
         let repeatable = self.rule.retry == Retry::Idempotent;
         if answer.leaves_connection_reusable() && upload.done && repeatable {
-            self.port.hub.upstreams.keep(&self.rule.to, socket);
+            self.port.hub.upstreams.keep(self.program, &self.rule.to, socket);
         } else if answer.is_complete() {
             upstreams::close(socket);
         }
@@ -280,7 +323,7 @@ struct Upload {
 
 impl Upload {
     /// Cancel safe. A failure is left for the reader to find, as an answer may come before it.
-    async fn run(&mut self, writer: &mut (dyn AsyncWrite + Send + Unpin)) {
+    async fn run(&mut self, writer: &mut Writer) {
         while !self.unsent.is_empty() {
             let slice = &self.unsent[..self.unsent.len().min(SLICE_BYTES)];
             let Ok(count @ 1..) = writer.write(slice).await else { return };
@@ -293,6 +336,16 @@ impl Upload {
         self.unsent = Bytes::new();
         self.done = writer.flush().await.is_ok();
     }
+
+    /// For running beside something else, whose end is the one that counts.
+    async fn run_and_wait(&mut self, writer: &mut Writer) -> Infallible {
+        self.run(writer).await;
+        pending().await
+    }
+}
+
+async fn back_off(failures: u8) {
+    sleep(FIRST_BACKOFF * (1 << failures.saturating_sub(1))).await;
 }
 
 fn invalid(problem: Malformed) -> io::Error {

@@ -2,14 +2,14 @@
 
 mod answer;
 mod effect;
+mod pool;
 mod request;
 mod secrets;
-mod setbacks;
+mod smuggling;
 mod upstreams;
 
 use driftwood_protocol::Target;
 use driftwood_protocol::stream::{Failure, Opening};
-pub use setbacks::Setbacks;
 pub use upstreams::Upstreams;
 
 use crate::hub::Port;
@@ -23,8 +23,8 @@ pub fn open(port: Port, opening: Opening) {
         Opening::Raw(rule) if !rule.to.scheme.carries_effects() => {
             hub.scheduler.spawn(raw(port, rule.to))
         }
-        Opening::Effect { rule, key } if rule.to.scheme.carries_effects() => {
-            hub.scheduler.spawn(effect::perform(port, rule, key));
+        Opening::Effect { rule, key, attempt } if rule.to.scheme.carries_effects() => {
+            hub.scheduler.spawn(effect::perform(port, rule, key, attempt));
         }
         _ => port.with(|stream| stream.cut(Failure::Unreachable)),
     }

@@ -5,7 +5,9 @@ use driftwood_http::{Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Reques
 use driftwood_protocol::EgressRule;
 use http::{HeaderName, HeaderValue};
 
+use super::answer::Asked;
 use super::secrets::Secrets;
+use super::smuggling::{self, BodyScan};
 
 /// A rule's headers cannot change where a request goes or where it ends.
 const RESERVED: [&str; 3] = ["host", "content-length", "transfer-encoding"];
@@ -13,7 +15,7 @@ const RESERVED: [&str; 3] = ["host", "content-length", "transfer-encoding"];
 #[derive(Debug)]
 enum Stage {
     Head,
-    Body(Body),
+    Body(Request, Body),
     /// The rest is dropped as it arrives, because a guest reads only once it has written.
     Refused(Notice),
 }
@@ -24,17 +26,22 @@ pub struct Outgoing<'a> {
     rule: &'a EgressRule,
     key: &'a str,
     secrets: Secrets<'a>,
+    /// The head until it is whole, and then the body without its chunk framing.
     bytes: Vec<u8>,
+    received_bytes: usize,
+    scan: BodyScan,
     stage: Stage,
     asks_for_head: bool,
 }
 
 impl<'a> Outgoing<'a> {
     pub fn new(rule: &'a EgressRule, key: &'a str, secrets: Secrets<'a>) -> Self {
-        Self { rule, key, secrets, bytes: Vec::new(), stage: Stage::Head, asks_for_head: false }
+        let (bytes, received_bytes, scan, asks_for_head) = Default::default();
+        Self { rule, key, secrets, bytes, received_bytes, scan, stage: Stage::Head, asks_for_head }
     }
 
     pub fn push(&mut self, bytes: &[u8]) {
+        self.received_bytes += bytes.len();
         if let Err(notice) = self.try_push(bytes) {
             self.refuse(notice);
         }
@@ -53,12 +60,26 @@ impl<'a> Outgoing<'a> {
         self.asks_for_head
     }
 
-    pub fn finish(self) -> Result<Bytes, Notice> {
-        match self.stage {
-            Stage::Body(body) if body.is_complete() => Ok(self.bytes.into()),
-            Stage::Refused(notice) => Err(notice),
-            _ => Err(Malformed("the request is incomplete").into()),
+    pub fn finish(self) -> Result<(Bytes, Asked), Notice> {
+        let (mut head, mut bytes) = match self.stage {
+            Stage::Body(head, body) if body.is_complete() => (head, self.bytes),
+            Stage::Refused(notice) => return Err(notice),
+            _ => return Err(Malformed("the request is incomplete").into()),
+        };
+        let in_isolation = self.scan.needs_isolation(&head.method, &bytes);
+        let asked =
+            Asked { for_head: self.asks_for_head, with_body: !bytes.is_empty(), in_isolation };
+        // One plain length is the only framing that all servers read alike. Trailers are dropped.
+        let headers = &mut head.headers;
+        if headers.contains("content-length") || headers.contains("transfer-encoding") {
+            headers.remove("transfer-encoding");
+            headers.set("Content-Length", bytes.len().to_string());
         }
+        if in_isolation {
+            headers.set("Connection", "close");
+        }
+        bytes.splice(..0, head.encode());
+        Ok((bytes.into(), asked))
     }
 
     fn try_push(&mut self, bytes: &[u8]) -> Result<(), Notice> {
@@ -67,31 +88,31 @@ impl<'a> Outgoing<'a> {
             Stage::Head => {
                 self.bytes.extend_from_slice(bytes);
                 if let Some((request, length)) = Request::parse(&self.bytes)? {
-                    let rest = self.bytes.split_off(length);
+                    let rest = std::mem::take(&mut self.bytes).split_off(length);
                     self.asks_for_head = request.method == "HEAD";
-                    self.stage = Stage::Body(request.body()?);
-                    self.bytes = self.rewrite(request)?.encode();
+                    let body = request.body()?;
+                    self.stage = Stage::Body(self.rewrite(request)?, body);
                     self.try_push(&rest)?;
                 }
             }
-            Stage::Body(body) => {
+            Stage::Body(..) if self.received_bytes > REQUEST_BYTES_MAX => {
+                return Err(Notice::too_large());
+            }
+            Stage::Body(_, body) => {
+                let keep = |content: &[u8]| self.bytes.extend_from_slice(content);
                 // A second request would reach the server with a Host of the guest's choosing.
-                if body.advance(bytes)? < bytes.len() {
+                if body.decode(bytes, usize::MAX, keep)? < bytes.len() {
                     return Err(Malformed("bytes follow the request").into());
                 }
-                if self.bytes.len() + bytes.len() > REQUEST_BYTES_MAX {
-                    return Err(Notice::too_large());
-                }
-                self.bytes.extend_from_slice(bytes);
+                self.scan.advance(&self.bytes);
             }
         }
         Ok(())
     }
 
     fn rewrite(&self, mut request: Request) -> Result<Request, Notice> {
-        // One would tunnel past the rule, and the other would echo the secrets into the heap.
-        if ["CONNECT", "TRACE"].iter().any(|method| request.method.eq_ignore_ascii_case(method)) {
-            let message = format!("{} cannot be an effect", request.method);
+        if let Some(method) = smuggling::forbidden_method(&request) {
+            let message = format!("{method} cannot be an effect");
             return Err(Notice::new(StatusCode::METHOD_NOT_ALLOWED, message));
         }
         request.target = request.path_and_query()?;
@@ -100,6 +121,8 @@ impl<'a> Outgoing<'a> {
         let (headers, to) = (&mut request.headers, &self.rule.to);
         headers.remove_hop_by_hop();
         headers.remove("expect");
+        let ours = self.rule.headers.keys().map(String::as_str).chain(RESERVED);
+        smuggling::remove_overrides(headers, ours);
         let authority = to.authority();
         let default_port = to.scheme.default_port().map(|port| format!(":{port}"));
         let host = default_port.and_then(|port| authority.strip_suffix(&port));

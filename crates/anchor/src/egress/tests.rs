@@ -1,11 +1,13 @@
 use std::collections::BTreeMap;
 
-use driftwood_http::{Notice, REQUEST_BYTES_MAX, Request, Response};
+use driftwood_http::{
+    HEAD_BYTES_MAX, Malformed, Notice, Outcome, REQUEST_BYTES_MAX, Request, Response,
+};
 use driftwood_protocol::control::{Binding, BoundSecret, Secret};
 use driftwood_protocol::{EgressRule, Retry};
 use proptest::prelude::*;
 
-use super::answer::Answer;
+use super::answer::{Answer, Asked};
 use super::request::Outgoing;
 use super::secrets::Secrets;
 
@@ -21,7 +23,7 @@ fn prepare<'a>(
     let all = &secrets.map(|(name, value)| (name.into(), bind(value))).into();
     let mut outgoing = Outgoing::new(&rule, "key-1", Secrets { all, app: "app".into() });
     pieces.into_iter().for_each(|piece| outgoing.push(piece));
-    Ok(String::from_utf8_lossy(&outgoing.finish()?).into())
+    Ok(String::from_utf8_lossy(&outgoing.finish()?.0).into())
 }
 
 const BEARER: (&str, &str) = ("Authorization", "Bearer ${secret.KEY}");
@@ -30,8 +32,8 @@ const BEARER: (&str, &str) = ("Authorization", "Bearer ${secret.KEY}");
 fn the_rule_decides_the_host_and_the_credentials_whatever_the_guest_wrote() {
     let written = "POST http://evil.test/v1?a HTTP/1.1\r\nhost: evil.test\r\nauthorization: x\r\n\
         Connection: close\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n{}";
-    let sent = "POST /v1?a HTTP/1.1\r\nContent-Length: 2\r\nHost: api.test\r\n\
-        Idempotency-Key: key-1\r\nAuthorization: Bearer k-${secret.KEY}\r\n\r\n{}";
+    let sent = "POST /v1?a HTTP/1.1\r\nHost: api.test\r\n\
+        Idempotency-Key: key-1\r\nAuthorization: Bearer k-${secret.KEY}\r\nContent-Length: 2\r\n\r\n{}";
     assert_eq!(prepare(BEARER, written.as_bytes().chunks(1)).unwrap(), sent);
 }
 
@@ -61,6 +63,9 @@ fn anything_but_one_whole_harmless_request_is_refused() {
         ("GET / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\nHost: evil.test\r\n\r\n", 400),
         ("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{", 400),
         ("TRACE / HTTP/1.1\r\n\r\n", 405),
+        ("track / HTTP/1.1\r\n\r\n", 405),
+        ("POST / HTTP/1.1\r\nX-HTTP-Method-Override: GET, trace\r\n\r\n", 405),
+        ("POST / HTTP/1.1\r\nx_method_override: TRACK\r\n\r\n", 405),
         ("CONNECT evil.test:22 HTTP/1.1\r\n\r\n", 405),
         (&(huge + &"x".repeat(REQUEST_BYTES_MAX)), 413),
     ] {
@@ -69,10 +74,60 @@ fn anything_but_one_whole_harmless_request_is_refused() {
     }
 }
 
+#[test]
+fn no_header_of_the_guests_can_pass_for_the_host_the_framing_or_a_credential() {
+    let written = "GET / HTTP/1.1\r\nX-Forwarded-Host: evil\r\nforwarded: host=evil\r\nX_Host: evil\r\n\
+        Content_Length: 9\r\nTransfer_Encoding: chunked\r\nx_api_key: mine\r\nmy_own: kept\r\n\r\n";
+    let sent = "GET / HTTP/1.1\r\nmy_own: kept\r\nHost: api.test\r\nIdempotency-Key: key-1\r\n\
+        X-Api-Key: k\r\n\r\n";
+    assert_eq!(prepare(("X-Api-Key", "k"), [written.as_bytes()]).unwrap(), sent);
+}
+
+#[test]
+fn a_body_is_sent_with_one_plain_length_however_it_was_framed() {
+    for rest in [
+        "Transfer-Encoding: chunked\r\n\r\n1;a\r\n{\r\n1\r\n}\r\n0\r\nHost: evil\r\n\r\n",
+        "Content-Length: 02, 02\r\n\r\n{}",
+    ] {
+        let sent = prepare(("A", "b"), [b"POST / HTTP/1.1\r\n", rest.as_bytes()]).unwrap();
+        let head = "POST / HTTP/1.1\r\nHost: api.test\r\nIdempotency-Key: key-1\r\nA: b\r\n";
+        assert_eq!(sent, format!("{head}Content-Length: 2\r\n\r\n{{}}"));
+    }
+}
+
+#[test]
+fn a_request_is_isolated_if_its_unread_body_could_pass_for_another_and_a_prompt_is_not() {
+    for (method, body, isolated) in [
+        ("GET", &b""[..], false),
+        ("POST", b"{\"prompt\":\"GET / HTTP/1.1\\r\\nHost: a\\r\\n\\r\\n fails\"}\n", false),
+        ("POST", b"{\n  \"prompt\": \"we get it over HTTP\"\n}", false),
+        ("GET", b"x", true),
+        ("E", b"", true),
+        ("POST", b"{}POST /notes HTTP/1.1\r\nContent-Length: 190\r\n\r\n", true),
+        ("PUT", b"a\nTRACE / http/01.1 \t\xa0\nX: ", true),
+        ("POST", b"{}GET\x85/old\r\nHost: evil\r\n\r\n", true),
+        ("POST", b"DELETE / HTTP/1.1", true),
+    ] {
+        let head = format!("{method} / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
+        for cut in [1, 7, 1000] {
+            let sent = prepare(BEARER, [head.as_bytes(), body].concat().chunks(cut)).unwrap();
+            assert_eq!(sent.contains("\r\nConnection: close\r\n"), isolated, "{sent}");
+        }
+    }
+}
+
+#[test]
+fn a_head_that_outgrows_the_limit_on_its_way_is_not_passed_on() {
+    let mut said = format!("HTTP/1.1 204 OK\n{}\n", "a:\n".repeat(HEAD_BYTES_MAX / 4)).into_bytes();
+    let begun = Answer::begin(&mut said, Asked::default(), Outcome::NotSent);
+    assert_eq!(begun.err(), Some(Malformed::LONG_HEAD));
+}
+
 /// What the guest reads if the server says this and closes, and whether the connection was reusable.
 fn relay(response: &str, answers_head: bool, cut: usize) -> Option<(String, bool)> {
     let mut received = response.as_bytes().to_vec();
-    let (mut answer, mut read) = Answer::begin(&mut received, answers_head).ok()??;
+    let asked = Asked { for_head: answers_head, ..Asked::default() };
+    let (mut answer, mut read) = Answer::begin(&mut received, asked, Outcome::NotSent).ok()??;
     for piece in received.chunks(cut) {
         answer.push(piece, |bytes| read.extend(bytes)).ok()?;
     }
@@ -93,6 +148,7 @@ fn an_answer_reaches_the_guest_final_self_delimited_and_kept_alive() {
         (&format!("HTTP/1.1 103 Early Hints\r\n\r\n{sized}"), sized, true),
         (&format!("{sized}!"), sized, false),
         (&sized.replace("OK", "OK\r\nConnection: close"), sized, false),
+        (&chunked.replace("OK", "OK\r\nContent-Length: 2"), chunked, false),
         ("HTTP/1.0 200 OK\r\n\r\nhi", chunked, false),
     ] {
         assert_eq!(relay(said, false, 100), Some((read.into(), reusable)), "{said}");

@@ -1,32 +1,29 @@
-//! New connections to upstream servers, and a pool of idle ones.
+//! New connections to upstream servers, and idle ones that are used again.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
 use driftwood_net::{Network, Socket};
-use driftwood_protocol::Target;
+use driftwood_protocol::{ProgramId, Target};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::pool::Pool;
 use crate::{Trust, outside};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-const IDLE_PER_TARGET_MAX: usize = 512;
 
 pub struct Upstreams {
     network: Arc<dyn Network>,
     trust: Trust,
-    /// Oldest first.
-    idle: Mutex<BTreeMap<Target, Vec<(Instant, Socket)>>>,
+    idle: Mutex<Pool<Socket>>,
 }
 
 impl Upstreams {
     pub fn new(network: Arc<dyn Network>, trust: Trust) -> Self {
-        Self { network, trust, idle: Mutex::default() }
+        Self { network, trust, idle: Mutex::new(Pool::new()) }
     }
 
     pub async fn dial(&self, to: &Target) -> io::Result<Socket> {
@@ -41,10 +38,10 @@ impl Upstreams {
         timeout(CONNECT_TIMEOUT, dial).await?
     }
 
-    /// An idle connection that the server is not known to have closed.
-    pub fn reuse(&self, to: &Target) -> Option<Socket> {
+    /// An idle connection of this program's, on which the server has neither spoken nor closed.
+    pub fn reuse(&self, program: ProgramId, to: &Target) -> Option<Socket> {
         loop {
-            let (_, mut socket) = self.idle.lock().get_mut(to)?.pop()?;
+            let mut socket = self.idle.lock().take(program, to)?;
             if is_quiet(&mut socket) {
                 return Some(socket);
             }
@@ -52,20 +49,14 @@ impl Upstreams {
     }
 
     /// Takes back a connection on which both request and answer are complete.
-    pub fn keep(&self, to: &Target, socket: Socket) {
-        let mut idle = self.idle.lock();
-        let sockets = idle.entry(to.clone()).or_default();
-        if sockets.len() < IDLE_PER_TARGET_MAX {
-            sockets.push((Instant::now(), socket));
-        }
+    pub fn keep(&self, program: ProgramId, to: &Target, socket: Socket) {
+        let displaced = self.idle.lock().keep(program, to.clone(), socket, Instant::now());
+        displaced.into_iter().for_each(close);
     }
 
     pub fn close_idle(&self) {
-        self.idle.lock().retain(|_, sockets| {
-            let expired = sockets.partition_point(|(since, _)| since.elapsed() >= IDLE_TIMEOUT);
-            sockets.drain(..expired).for_each(|(_, socket)| close(socket));
-            !sockets.is_empty()
-        });
+        let now = Instant::now();
+        std::iter::from_fn(|| self.idle.lock().poll_expired(now)).for_each(close);
     }
 }
 

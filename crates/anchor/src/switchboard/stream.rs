@@ -53,6 +53,10 @@ pub struct Stream {
 
 /// The socket's side.
 impl Stream {
+    pub fn program(&self) -> ProgramId {
+        self.program
+    }
+
     /// Wakes `waker` at the next word from the program.
     pub fn watch(&mut self, waker: &Waker) {
         if !self.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {

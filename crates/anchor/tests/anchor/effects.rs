@@ -4,22 +4,27 @@ use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, Retry, Serial};
+use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use crate::executor::Executor;
-use crate::rig::{Peer, Rig};
+use crate::rig::{Peer, Rig, SWITCHING};
 
-const HTTP: &str = "http://127.0.0.1";
+pub const HTTP: &str = "http://127.0.0.1";
 pub const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 const STREAMING: &str = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
 const IN_DOUBT: (String, Ending) = (String::new(), Ending::Broken(Failure::Unknown));
 
-fn open(executor: &mut Executor, rule: &EgressRule) -> Serial {
-    executor.open(Opening::Effect { rule: rule.clone(), key: "key-1".into() })
+pub fn open(executor: &mut Executor, rule: &EgressRule, attempt: u8) -> Serial {
+    executor.open(Opening::Effect { rule: rule.clone(), key: "key-1".into(), attempt })
 }
 
 pub fn post(executor: &mut Executor, rule: &EgressRule) -> Serial {
-    let serial = open(executor, rule);
+    post_attempt(executor, rule, 1)
+}
+
+fn post_attempt(executor: &mut Executor, rule: &EgressRule, attempt: u8) -> Serial {
+    let serial = open(executor, rule, attempt);
     executor.write(serial, "POST /pay HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}");
     executor.end(serial);
     serial
@@ -66,8 +71,8 @@ async fn a_server_that_drops_a_large_request_gets_the_very_same_bytes_again() {
     let request = format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
 
     let mut heads = Vec::new();
-    for said in ["", "HTTP/1.1 200 half a he", OK] {
-        let serial = open(&mut executor, &rule);
+    for (attempt, said) in (1..).zip(["", "HTTP/1.1 200 half a he", OK]) {
+        let serial = open(&mut executor, &rule, attempt);
         executor.write(serial, &request);
         executor.end(serial);
         executor.finish(serial).await;
@@ -86,7 +91,7 @@ async fn a_server_that_drops_a_large_request_gets_the_very_same_bytes_again() {
 async fn a_refusal_arrives_even_if_the_server_never_reads_the_body() {
     let rig = Rig::on_sockets().await;
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
-    let (serial, body) = (open(&mut executor, &rule), "x".repeat(32 << 20));
+    let (serial, body) = (open(&mut executor, &rule, 1), "x".repeat(32 << 20));
     executor
         .write(serial, format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len()));
     executor.end(serial);
@@ -104,9 +109,9 @@ async fn an_unanswered_effect_is_sent_eight_times_or_once_and_is_then_in_doubt()
         let rule = EgressRule { retry, ..rule };
         let mut serial = post(&mut executor, &rule);
         read_request(&mut server.accept().await).await;
-        for _ in 1..sends {
+        for attempt in 2..=sends {
             assert_eq!(executor.read_to_end(serial).await, IN_DOUBT);
-            serial = post(&mut executor, &rule);
+            serial = post_attempt(&mut executor, &rule, attempt);
             read_request(&mut server.accept().await).await;
         }
         assert!(server.is_left_alone().await);
@@ -160,6 +165,111 @@ async fn once_an_answer_has_begun_the_effect_is_never_sent_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_first_attempt_is_ever_reported_as_not_sent() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (_, down)) = (rig.executor().await, rig.server(HTTP).await);
+    let headers = [("Authorization".into(), "${secret.ABSENT}".into())].into();
+    for rule in [down.clone(), EgressRule { headers, ..down }] {
+        for (attempt, fate) in [(1, "was not sent"), (2, "may or may not"), (8, "may or may not")] {
+            let serial = post_attempt(&mut executor, &rule, attempt);
+            expect_failure(&mut executor, serial, fate).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_with_no_room_invites_a_retry_only_of_a_first_attempt() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    let body = vec![b'x'; 52 << 20];
+    let (mut unread, mut answers) = (Vec::new(), Vec::new());
+    for attempt in [1, 1, 1, 1, 1, 2] {
+        let serial = open(&mut executor, &rule, attempt);
+        executor.write(serial, format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len()));
+        executor.write(serial, &body);
+        executor.end(serial);
+        match unread.len() {
+            ..4 => unread.push(executor.during(server.accept()).await),
+            _ => answers.push(executor.read_to_end(serial).await.0),
+        }
+    }
+    assert!(answers[0].starts_with("HTTP/1.1 503 Service Unavailable\r\nx-should-retry: true"));
+    assert!(answers[1].starts_with("HTTP/1.1 502 Bad Gateway\r\nx-should-retry: false"));
+    assert!(answers.iter().all(|answer| answer.contains("too many large requests")), "{answers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_servers_error_invites_no_retry_if_an_earlier_attempt_may_have_been_carried_out() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    for status in [200, 400, 408, 409, 429, 500, 503, 529] {
+        let start = format!("HTTP/1.1 {status} X\r\nContent-Length: 2");
+        let said = format!("{start}\r\nX-Should-Retry: true\r\nRetry-After: 1\r\n\r\nno");
+        let marked =
+            format!("{start}\r\nx-should-retry: false\r\nDriftwood-Outcome: unknown\r\n\r\nno");
+        for (attempt, read) in [(1, &said), (2, if status == 200 { &said } else { &marked })] {
+            let serial = post_attempt(&mut executor, &rule, attempt);
+            let mut upstream = server.accept().await;
+            read_request(&mut upstream).await;
+            upstream.write(&said).await;
+            drop(upstream);
+            assert_eq!(executor.read_to_end(serial).await, (read.clone(), Ending::Clean));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tool_is_waited_for_as_long_as_the_guest_waits() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    let serial = post(&mut executor, &rule);
+    let mut upstream = server.accept().await;
+    read_request(&mut upstream).await;
+    assert!(server.is_left_alone().await && server.is_left_alone().await);
+    upstream.write(OK).await;
+    assert_eq!(executor.read_to_end(serial).await, (OK.into(), Ending::Clean));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_never_reads_is_left_once_the_guest_has_gone() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    let (serial, body) = (open(&mut executor, &rule, 1), "x".repeat(8 << 20));
+    executor
+        .write(serial, format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len()));
+    executor.end(serial);
+    let mut upstream = executor.during(server.accept()).await;
+    executor.close(serial);
+    assert!(server.is_left_alone().await);
+    assert!(upstream.read_to_end().await.unwrap_or_default().len() < body.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_counts_however_many_headers_it_has_and_even_if_it_cannot_be_read() {
+    let with = |headers: String| OK.replace("OK\r\n", &format!("OK\r\n{headers}"));
+    for (said, is_readable) in [
+        (with("Set-Cookie: a=b\r\n".repeat(3000)), true),
+        (with(format!("Long: {}\r\n", "a".repeat(64 << 10))), false),
+        (with("Content-Length: 3\r\n".into()), false),
+        (with("no colon\r\n".into()), false),
+        (SWITCHING.into(), false),
+        ("paid\n".into(), false),
+    ] {
+        let rig = Rig::on_pipes().await;
+        let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+        let serial = post(&mut executor, &rule);
+        let mut upstream = server.accept().await;
+        read_request(&mut upstream).await;
+        _ = upstream.0.writer.write_all(said.as_bytes()).await;
+        match is_readable {
+            true => assert!(executor.read_to_end(serial).await == (said, Ending::Clean)),
+            false => expect_failure(&mut executor, serial, "may or may not").await,
+        }
+        assert!(server.is_left_alone().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_model_is_read_while_the_program_is_away() {
     let rig = Rig::on_pipes().await;
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
@@ -206,7 +316,7 @@ async fn a_guest_that_closes_cancels_the_answer() {
 async fn nothing_is_sent_of_half_a_request_or_of_one_whose_secret_is_missing() {
     let rig = Rig::on_pipes().await;
     let (mut executor, (mut server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
-    let half = open(&mut executor, &rule);
+    let half = open(&mut executor, &rule, 1);
     executor.write(half, "POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{");
     rule.headers.insert("Authorization".into(), "${secret.ABSENT}".into());
     let serial = post(&mut executor, &rule);

@@ -55,6 +55,7 @@ struct Stream {
 }
 
 pub struct Executor {
+    program: ProgramId,
     link: Option<Link>,
     epoch: Epoch,
     streams: BTreeMap<Serial, Stream>,
@@ -65,8 +66,18 @@ pub struct Executor {
 
 impl Executor {
     pub async fn start(link: Link) -> Self {
+        Self::running(PROGRAM, link).await
+    }
+
+    /// Goes on with another program, on the same link.
+    pub async fn switch_to(self, program: ProgramId) -> Self {
+        Self::running(program, self.link.unwrap()).await
+    }
+
+    async fn running(program: ProgramId, link: Link) -> Self {
         let (epoch, streams, announced, accepted, dialled) = Default::default();
-        let mut executor = Self { link: None, epoch, streams, announced, accepted, dialled };
+        let mut executor =
+            Self { program, link: None, epoch, streams, announced, accepted, dialled };
         executor.resume(link).await;
         executor
     }
@@ -82,7 +93,7 @@ impl Executor {
         let streams = self.streams.iter().map(seen).collect();
         let holdings = Holdings { accepted: self.announced, streams };
         self.send(ToAnchor::Attach {
-            program: PROGRAM,
+            program: self.program,
             epoch: self.epoch,
             app: APP.into(),
             holdings,
@@ -97,7 +108,7 @@ impl Executor {
     }
 
     pub fn retire(&mut self) {
-        self.send(ToAnchor::Retire(Retirement { program: PROGRAM, epoch: self.epoch }));
+        self.send(ToAnchor::Retire(Retirement { program: self.program, epoch: self.epoch }));
     }
 
     pub async fn accept(&mut self) -> Serial {
@@ -111,7 +122,7 @@ impl Executor {
     pub fn open(&mut self, opening: Opening) -> Serial {
         self.dialled += 1;
         let serial = Serial::Egress(self.dialled);
-        self.send(ToAnchor::Frame(PROGRAM, serial, Frame::Open(Box::new(opening))));
+        self.send(ToAnchor::Frame(self.program, serial, Frame::Open(Box::new(opening))));
         serial
     }
 
@@ -189,6 +200,7 @@ impl Executor {
         loop {
             match self.link.as_mut().unwrap().from_anchor.recv().await.expect("the link closed") {
                 FromAnchor::Pong => {}
+                FromAnchor::Frame(program, ..) if program != self.program => {}
                 message => return message,
             }
         }
@@ -199,7 +211,7 @@ impl Executor {
         change(&mut stream);
         while let Some(frame) = stream.sender.poll_frame().or_else(|| stream.receiver.poll_frame())
         {
-            self.send(ToAnchor::Frame(PROGRAM, serial, frame));
+            self.send(ToAnchor::Frame(self.program, serial, frame));
         }
         self.streams.insert(serial, stream);
     }

@@ -5,5 +5,6 @@ mod executor;
 mod lifecycle;
 mod patience;
 mod raw;
+mod reuse;
 mod rig;
 mod users;

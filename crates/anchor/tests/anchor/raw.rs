@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use driftwood_anchor::Trust;
 use driftwood_net::Socket;
+use driftwood_protocol::ProgramId;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use rustls::ServerConfig;
 use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::{HandshakeKind, ServerConfig};
 use tokio::io::AsyncWriteExt;
 use tokio_rustls::TlsAcceptor;
 
@@ -78,6 +79,24 @@ async fn an_effect_travels_over_tls() {
     read_request(&mut upstream).await;
     upstream.write(OK).await;
     assert_eq!(executor.read_to_end(serial).await, (OK.into(), Ending::Clean));
+}
+
+#[tokio::test]
+async fn no_tls_session_is_resumed_for_another_program() {
+    let (rig, tls) = with_certificate().await;
+    let (mut executor, (mut server, rule)) =
+        (rig.executor().await, rig.server("https://localhost").await);
+    for program in [1, 2].map(ProgramId) {
+        executor = executor.switch_to(program).await;
+        let serial = post(&mut executor, &rule);
+        let Socket { reader, writer, .. } = server.accept().await.0;
+        let secured = tls.accept(tokio::io::join(reader, writer)).await.unwrap();
+        assert_eq!(secured.get_ref().1.handshake_kind(), Some(HandshakeKind::Full));
+        let mut upstream = Peer(Socket::new(secured));
+        read_request(&mut upstream).await;
+        upstream.write(OK.replace("OK", "OK\r\nConnection: close")).await;
+        assert_eq!(executor.read_to_end(serial).await.0, OK);
+    }
 }
 
 #[tokio::test]

@@ -94,6 +94,21 @@ fn a_key_is_the_programs_own_or_else_unique_even_if_its_name_is_used_again() -> 
 }
 
 #[test]
+fn an_effect_that_arrived_through_a_dead_anchor_is_never_reported_as_not_sent() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    user.tell(&format!("post http://{address}/"))?;
+    let _unanswered = request(&listener)?;
+    drop(listener);
+    cluster.kill("anchor-0")?;
+    let told = User::connect(&program, "anchor-1")?.ask("posted")?;
+    assert!(told.starts_with("502") && told.contains("may or may not have been"), "{told}");
+    Ok(())
+}
+
+#[test]
 fn an_effect_outlives_its_executor_and_its_anchor_and_only_its_credentials_change() -> Result<()> {
     let (listener, address) = server()?;
     let headers = "headers = { Authorization = 'Bearer ${secret.KEY}' }";

@@ -97,6 +97,8 @@ pub enum Opening {
         rule: EgressRule,
         /// Its `Idempotency-Key`, unless the request carries its own.
         key: String,
+        /// Which of the effect's streams this is, from 1. Any earlier one may have reached the server.
+        attempt: u8,
     },
 }
 

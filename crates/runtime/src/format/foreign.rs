@@ -43,7 +43,7 @@ convert!(enum Retry as stored::Retry { Idempotent, Never });
 
 convert!(struct StreamId as stored::StreamId { anchor, serial });
 convert!(enum Serial as stored::Serial { Ingress(number), Egress(number) });
-convert!(enum Opening as stored::Opening { Ingress, Raw(rule), Effect { rule, key } });
+convert!(enum Opening as stored::Opening { Ingress, Raw(rule), Effect { rule, key, attempt } });
 convert!(enum Ending as stored::Ending { Clean, Broken(failure) });
 convert!(enum Failure as stored::Failure { Unreachable, PeerLost, Aborted, AnchorLost, Unknown });
 convert!(struct Progress as stored::Progress { offset, digest });

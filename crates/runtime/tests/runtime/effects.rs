@@ -131,6 +131,31 @@ fn an_effect_in_doubt_ends_in_an_answer_that_forbids_retrying() {
 }
 
 #[test]
+fn attempts_are_numbered_and_run_out_however_many_anchors_die() {
+    for (address, attempts_max) in [("bank:443", 1), ("model:80", 8)] {
+        under_every_upset(|guest| {
+            let fd = guest.connect(address).unwrap();
+            guest.write(fd, REQUEST).unwrap();
+            let mut anchor = ANCHOR;
+            for expected in 1..=attempts_max {
+                guest.settle();
+                let opening = guest.peer(egress(anchor, 1)).opening.clone();
+                assert!(
+                    matches!(opening, Some(Opening::Effect { attempt, .. }) if attempt == expected)
+                );
+                guest.lose_anchor(anchor);
+                anchor.0 += 1;
+                guest.program.deliver(Input::Route(Some(anchor)));
+            }
+            let answer = guest.read(fd);
+            assert!(answer.as_ref().unwrap().contains("may or may not"));
+            assert_error(answer, "502");
+            assert!(guest.peers.is_empty());
+        });
+    }
+}
+
+#[test]
 fn an_answer_that_has_begun_is_never_spliced_with_another() {
     under_every_upset(|guest| {
         let fd = guest.connect("model:80").unwrap();

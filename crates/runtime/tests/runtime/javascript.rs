@@ -37,7 +37,7 @@ fn a_fetch_is_one_effect_and_its_answer_streams_however_it_is_cut() {
         rig.upset = upset;
         let (key, request) = effect(&mut rig, bank);
         let rule = spec().egress[1].clone();
-        assert_eq!(rig.peer(bank).opening, Some(Opening::Effect { rule, key }));
+        assert_eq!(rig.peer(bank).opening, Some(Opening::Effect { rule, key, attempt: 1 }));
         let (head, body) = request.split_once("\r\n\r\n").unwrap();
         let head = head.to_lowercase();
         assert!(head.starts_with("post /pay?now http/1.1\r\nhost: bank\r\n"), "{head}");
@@ -70,6 +70,24 @@ fn an_unanswered_fetch_is_sent_again_but_half_an_answer_is_an_error() {
     assert_eq!(answer(&mut rig, half), "200 null\nhalf\n");
     rig.lose_anchor(OTHER_ANCHOR);
     assert_eq!(printed(&mut rig), "failed\n");
+}
+
+#[test]
+fn a_fetch_gets_an_answer_with_hundreds_of_headers() {
+    let mut rig = start(&["ask", "http://model"]);
+    effect(&mut rig, egress(ANCHOR, 1));
+    let cookies = "Set-Cookie: a=b\r\n".repeat(500);
+    let head = format!("HTTP/1.1 200 OK\r\n{cookies}X-Tag: 8\r\nContent-Length: 1\r\n\r\n");
+    assert_eq!(answer(&mut rig, &head), "200 8\n");
+}
+
+#[test]
+fn a_fetch_in_doubt_gets_an_answer_and_not_an_error_that_an_sdk_would_retry() {
+    let mut rig = start(&["ask", "https://bank"]);
+    effect(&mut rig, egress(ANCHOR, 1));
+    rig.lose_anchor(ANCHOR);
+    let told = printed(&mut rig);
+    assert!(told.starts_with("502") && told.contains("may or may not"), "{told}");
 }
 
 #[test]

@@ -69,7 +69,7 @@ pub(crate) enum Serial {
 pub(crate) enum Opening {
     Ingress,
     Raw(EgressRule),
-    Effect { rule: EgressRule, key: String },
+    Effect { rule: EgressRule, key: String, attempt: u8 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,16 +9,13 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 use driftwood_http::{Notice, Outcome, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
+use driftwood_protocol::{Boot, EgressRule, Frame};
 
 use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
 use crate::format::{Malformed, convert, stored};
 use crate::host::Error;
-
-/// How many streams one effect may be sent on. An anchor lets each reach the server at most once.
-const MAX_SENDS: u8 = 8;
 
 /// What a waiting request costs beyond its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
@@ -58,6 +55,7 @@ struct Effect {
     request: Request,
     key: String,
     stream: Key,
+    /// How many streams it has been sent on. An anchor lets each reach the server at most once.
     sends: u8,
 }
 
@@ -216,7 +214,7 @@ impl Connection {
         }
         keys.issued += 1;
         let key = format!("{}-{}", keys.uid, keys.issued);
-        let stream = self.send(&request, &key, None, streams);
+        let stream = self.send(&request, &key, 1, None, streams);
         Some(Answer::Awaited(Effect { request, key, stream, sends: 1 }))
     }
 
@@ -224,11 +222,12 @@ impl Connection {
         &self,
         request: &Request,
         key: &str,
+        attempt: u8,
         avoid: Option<Boot>,
         streams: &mut Streams,
     ) -> Key {
-        let stream =
-            streams.open(Opening::Effect { rule: self.rule.clone(), key: key.to_owned() }, avoid);
+        let opening = Opening::Effect { rule: self.rule.clone(), key: key.to_owned(), attempt };
+        let stream = streams.open(opening, avoid);
         let sender = &mut streams.touch(stream).sender;
         sender.write(&request.bytes);
         sender.end(Ending::Clean);
@@ -250,9 +249,10 @@ impl Connection {
             _ => (false, None),
         };
         streams.forget(effect.stream, Frame::Release);
-        if in_doubt && self.rule.retry == Retry::Idempotent && effect.sends < MAX_SENDS {
-            let stream = self.send(&effect.request, &effect.key, avoid, streams);
-            return Answer::Awaited(Effect { stream, sends: effect.sends + 1, ..effect });
+        if in_doubt && effect.sends < self.rule.retry.attempts_max() {
+            let sends = effect.sends + 1;
+            let stream = self.send(&effect.request, &effect.key, sends, avoid, streams);
+            return Answer::Awaited(Effect { stream, sends, ..effect });
         }
         let reason = format!("effect {} got no answer", effect.key);
         Answer::local(

@@ -91,7 +91,7 @@ impl Stream {
 
     pub fn summary(&self) -> Summary {
         let (rule, key) = match self.opening.as_deref() {
-            Some(Opening::Effect { rule, key }) => (Some(rule), Some(key.clone())),
+            Some(Opening::Effect { rule, key, .. }) => (Some(rule), Some(key.clone())),
             Some(Opening::Raw(rule)) => (Some(rule), None),
             Some(Opening::Ingress) | None => (None, None),
         };
