@@ -24,7 +24,7 @@ test: lint deps componentizers browser
 # Rewrites the stored programs and layouts that tests hold this build to. Read "Stored and wire
 # formats" in CONTRIBUTING.md first.
 fixtures:
-	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test image --test runtime level_1
+	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test image --test run --test runtime level_1
 
 # The servers that `driftwood up --replicated` starts.
 deps: jars .deps/driftwood-s3

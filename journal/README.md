@@ -30,7 +30,7 @@ is written when its decision is made, so its figures are of that day. Current on
 
 **Checkpoints**
 - [Finding the pages that changed](dirty-tracking.md)
-- [The format of an image](image-format.md)
+- [The format of an image](image-format.md), and [a schema for all that is stored of a program](stored-formats.md)
 - [When to checkpoint](checkpoint-cadence.md)
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
 - [Sleep](sleep.md)

@@ -145,6 +145,16 @@ Found by an independent review.
 | So was one that answered with 130 headers. | So did an answer that could not be parsed. | Bad answers were fed to the parser alone. | `an_answer_counts_however_many_headers_it_has_and_even_if_it_cannot_be_read` |
 | One program read another's API key and prompt, and one got another's answer. | [Idle connections were shared](sharing-upstream-connections.md), and TLS sessions too. | Every fake server read each body to its end. | `a_connection_serves_its_own_program_again_and_never_another`, `no_tls_session_is_resumed_for_another_program` |
 | A body could be a second request, with any `Host`. | We checked only that it was framed in one way. | The same. | `no_request_follows_a_body_that_the_server_may_take_for_its_start`, `a_request_is_isolated_if_its_unread_body_could_pass_for_another_and_a_prompt_is_not` |
+## Stored formats
+
+The first two were found by an independent review, and the others by [looking for their like](stored-formats.md).
+
+| Symptom | Cause | Why the checks missed it | Test |
+|---|---|---|---|
+| Reordering a field would have stranded every sleeping program. | Checkpoints were the runtime's working types. | Every test read what the same build had written. | `every_type_of_level_1_has_the_layout_that_is_checked_in`, `a_core_module_stored_at_level_1_goes_on` |
+| An executor that met a newer chunk, entry or layer marked the program `diverged`. One that met a newer checkpoint or module gave it up, until it was `failed`. | The version was read before the checksum, or was outside it, so newer could not be told from damaged. | No test had a second version. | `an_entry_or_a_chunk_of_another_level_is_refused_and_not_called_a_divergence`, `a_program_that_no_executor_can_read_waits_with_its_state_until_one_is_upgraded` |
+| An executor would have run a module that was too new for it, from another node's compiled code. | The module's version was checked only when compiling. | Likewise. | `compiled_code_of_a_module_of_another_level_is_not_loaded` |
+| A checkpoint with a sound checksum and a wrong number made the host panic later. | Nothing checked that its parts agreed. | Damage tests stopped at the checksum. | `no_state_of_a_core_module_makes_the_host_panic` |
 
 ## Still open
 

@@ -82,6 +82,25 @@ fn replay_reports_a_changed_program_and_a_changed_recording() {
 }
 
 #[test]
+fn a_recording_made_at_level_1_still_replays_and_an_older_one_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let [current, older] = ["level-1", "driftwood-0.2"]
+        .map(|name| format!("{}/tests/fixtures/{name}.recording", env!("CARGO_MANIFEST_DIR")));
+    if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
+        write_wasm(&dir, "cat.wasm", CAT);
+        fs::write(dir.path().join("input"), "hello").unwrap();
+        let mut run = driftwood(&dir, &["run", "cat.wasm", "--record", &current, "--", "a", "b"]);
+        run.stdin(fs::File::open(dir.path().join("input")).unwrap()).output().unwrap();
+    }
+    let output = driftwood(&dir, &["replay", &current]).output().unwrap();
+    assert!(output.status.success() && output.stdout == b"hello", "{}", stderr(&output));
+    assert!(stderr(&output).contains("replay matches") && stderr(&output).contains("code 3"));
+
+    let output = driftwood(&dir, &["replay", &older]).output().unwrap();
+    assert!(!output.status.success() && stderr(&output).contains("Driftwood 0.2 or earlier"));
+}
+
+#[test]
 fn a_trap_or_a_bad_module_is_a_failure_with_its_reason() {
     let dir = tempfile::tempdir().unwrap();
     write_wasm(

@@ -9,14 +9,33 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
-use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::{CodeKey, Report};
+use driftwood_protocol::{ModuleHash, UnsupportedFormat};
 use driftwood_runtime::{Code, Engine, LoadError, module_hash};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::machine::Urgency;
 use crate::services::{News, Services};
+
+/// Why a module, or a copy of its machine code, gave no code.
+#[derive(Debug, thiserror::Error)]
+pub enum CodeError {
+    /// Nothing is wrong with it, but it was prepared for another build.
+    #[error("its module cannot be run here: {0}")]
+    Unsupported(UnsupportedFormat),
+    #[error("{0}")]
+    Unusable(String),
+}
+
+impl From<LoadError> for CodeError {
+    fn from(error: LoadError) -> Self {
+        match error {
+            LoadError::Format(format) => Self::Unsupported(format),
+            _ => Self::Unusable(error.to_string()),
+        }
+    }
+}
 
 /// The modules that this process has loaded or is loading. They outlive its boots.
 pub struct Modules {
@@ -62,13 +81,13 @@ impl Modules {
     }
 
     /// Nothing if there is no copy on disk.
-    fn load_from_disk(&self, hash: &ModuleHash) -> Option<Result<Code, String>> {
+    fn load_from_disk(&self, hash: &ModuleHash) -> Option<Result<Code, CodeError>> {
         let path = self.path(hash).filter(|path| path.exists())?;
         Some(expect_module(hash, self.engine().load_file(&path)))
     }
 
     /// A disk that is full or broken costs only memory.
-    fn load(&self, hash: &ModuleHash, artifact: &[u8]) -> Result<Code, String> {
+    fn load(&self, hash: &ModuleHash, artifact: &[u8]) -> Result<Code, CodeError> {
         let saved = self.path(hash).is_some_and(|path| replace(&path, artifact).is_ok());
         match saved.then(|| self.load_from_disk(hash)).flatten() {
             Some(Ok(code)) => Ok(code),
@@ -78,10 +97,13 @@ impl Modules {
 }
 
 /// One module's genuine machine code could have been copied over another's.
-fn expect_module(hash: &ModuleHash, loaded: Result<Code, LoadError>) -> Result<Code, String> {
-    match loaded.map_err(|error| error.to_string())? {
+fn expect_module(hash: &ModuleHash, loaded: Result<Code, LoadError>) -> Result<Code, CodeError> {
+    match loaded? {
         code if code.module() == hash => Ok(code),
-        code => Err(format!("it was compiled from another module, {:.12}", code.module().0)),
+        code => Err(CodeError::Unusable(format!(
+            "it was compiled from another module, {:.12}",
+            code.module().0
+        ))),
     }
 }
 
@@ -95,22 +117,28 @@ fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
 
 impl Services {
     /// The module's code, from memory, this disk or the store, or else compiled here.
-    pub async fn code(&self, hash: &ModuleHash) -> Result<Code, String> {
+    pub async fn code(&self, hash: &ModuleHash) -> Result<Code, CodeError> {
         let cell = self.modules.cells.lock().entry(hash.clone()).or_default().clone();
         let was_loaded = cell.initialized();
         let code = cell.get_or_try_init(|| self.find_code(hash)).await;
-        let code = code.map_err(|why| format!("module {hash} cannot be loaded: {why}"))?;
+        let code = code.map_err(|error| match error {
+            CodeError::Unusable(why) => {
+                CodeError::Unusable(format!("module {hash} cannot be loaded: {why}"))
+            }
+            CodeError::Unsupported(_) => error,
+        })?;
         if !was_loaded {
             self.tell(News::ModuleLoaded);
         }
         Ok(code.clone())
     }
 
-    async fn find_code(&self, hash: &ModuleHash) -> Result<Code, String> {
+    async fn find_code(&self, hash: &ModuleHash) -> Result<Code, CodeError> {
         match self.with_modules(hash, Modules::load_from_disk).await {
             Some(Ok(code)) => return Ok(code),
-            Some(Err(why)) => self.refuse_code(hash, "on its disk", &why),
-            None => {}
+            Some(Err(CodeError::Unusable(why))) => self.refuse_code(hash, "on its disk", &why),
+            // Whether it is this module that is unsupported is for the module itself to say.
+            Some(Err(CodeError::Unsupported(_))) | None => {}
         }
         let store = self.cache.store();
         let key = hash.artifact_key(&self.modules.engine().fingerprint());
@@ -118,18 +146,20 @@ impl Services {
             match self.with_modules(hash, move |modules, hash| modules.load(hash, &artifact)).await
             {
                 Ok(code) => return Ok(code),
-                Err(why) => self.refuse_code(hash, "in the store", &why),
+                Err(CodeError::Unusable(why)) => self.refuse_code(hash, "in the store", &why),
+                Err(CodeError::Unsupported(_)) => {}
             }
         }
 
         let module_key = hash.key();
-        let module =
-            self.insist(|| store.get(&module_key)).await.map_err(|error| error.to_string())?;
+        let module = self.insist(|| store.get(&module_key)).await;
+        let module = module.map_err(|error| CodeError::Unusable(error.to_string()))?;
         let compile = move |modules: &Modules, hash: &ModuleHash| {
             if module_hash(&module) != *hash {
-                return Err("its copy in the store is corrupt; deploy it again".to_owned());
+                let why = "its copy in the store is corrupt; deploy it again";
+                return Err(CodeError::Unusable(why.into()));
             }
-            let artifact = modules.engine().compile(&module).map_err(|error| error.to_string())?;
+            let artifact = modules.engine().compile(&module)?;
             Ok((modules.load(hash, &artifact)?, Bytes::from(artifact)))
         };
         let (code, artifact) = self.with_modules(hash, compile).await?;

@@ -306,7 +306,7 @@ impl Supervisor {
             self.preloads.entry(hash.clone()).or_insert_with(|| {
                 spawn(async move {
                     while let Err(error) = services.code(&hash).await {
-                        tracing::error!(error, "a module is not ready for failovers");
+                        tracing::error!(%error, "a module is not ready for failovers");
                         tokio::time::sleep(PRELOAD_RETRY).await;
                     }
                 })

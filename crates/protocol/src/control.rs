@@ -311,6 +311,9 @@ pub enum Status {
     /// It will never run here again, and all its records lie before this durable position.
     /// Without an order to release it, this machine could not run it.
     Released(Position),
+    /// The same, because part of the program is at a format level that this executor does not read.
+    /// The text says which part. Nothing of it has been changed.
+    Unreadable(Position, String),
     /// The program is over, and all its records lie before this durable position.
     Ended(Position, Outcome),
 }

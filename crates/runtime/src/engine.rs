@@ -179,3 +179,21 @@ impl Code {
         self.tracking
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::{FormatLevel, envelope};
+
+    use super::*;
+
+    /// A newer build with the same Wasmtime shares its artifacts with this one.
+    #[test]
+    fn compiled_code_of_a_module_of_another_level_is_not_loaded() {
+        let (engine, newer) = (Engine::new(), FormatLevel(FormatLevel::NEWEST.0 + 1));
+        let elf = engine.linker.engine().precompile_module(&wat::parse_str("(module)").unwrap());
+        let section = Some(envelope::wrap(newer, b"?").into());
+        let baggage = Baggage { module: String::new(), section };
+        let loaded = engine.load(&artifact::pack(elf.unwrap(), &baggage, &engine.key));
+        assert!(matches!(loaded, Err(LoadError::Format(format)) if format.level == newer));
+    }
+}

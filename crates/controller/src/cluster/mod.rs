@@ -13,6 +13,7 @@
 mod anchors;
 mod chores;
 mod commands;
+mod compatibility;
 mod detection;
 mod evacuation;
 mod events;

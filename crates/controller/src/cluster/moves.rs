@@ -188,10 +188,17 @@ impl Cluster {
         let program = &self.programs[&id];
         let avoid = program.setback.as_ref().map(|setback| setback.executor);
         let owner = program.record.owner();
-        let is_warm = |boot: &Boot| Some(*boot) != avoid && self.executors[boot].is_welcoming();
+        let is_warm = |boot: &Boot| {
+            Some(*boot) != avoid
+                && !program.is_refused_by(*boot)
+                && self.executors[boot].is_welcoming()
+        };
         program.record.standby.filter(is_warm).or_else(|| {
             self.best_executor(&program.spec.module, avoid, |boot, it| {
-                Some(boot) != owner && it.is_refuge() && !it.is_cut_off
+                Some(boot) != owner
+                    && it.is_refuge()
+                    && !it.is_cut_off
+                    && !program.is_refused_by(boot)
             })
         })
     }

@@ -34,15 +34,19 @@ impl Cluster {
     pub(super) fn heir(&self, id: ProgramId, avoid: Option<Boot>) -> Option<Boot> {
         let program = &self.programs[&id];
         let module = &program.spec.module;
+        let may_take = |boot, it: &Executor| it.is_refuge() && !program.is_refused_by(boot);
         let is_ready = |boot: &Boot| {
             let it = &self.executors[boot];
-            Some(*boot) != avoid && it.is_refuge() && !it.is_cut_off && it.modules.contains(module)
+            Some(*boot) != avoid
+                && may_take(*boot, it)
+                && !it.is_cut_off
+                && it.modules.contains(module)
         };
         let replica = program.replica.as_ref().map(|replica| replica.host);
-        let replica = replica.filter(|host| self.executors[host].is_refuge());
+        let replica = replica.filter(|host| may_take(*host, &self.executors[host]));
         replica
             .or(program.record.standby.filter(is_ready))
-            .or_else(|| self.best_executor(module, avoid, |_, it| it.is_refuge()))
+            .or_else(|| self.best_executor(module, avoid, may_take))
     }
 
     /// Finds an owner for a program that has none, now or as soon as there is one.
@@ -50,7 +54,7 @@ impl Cluster {
         if self.programs[&id].record.stopping {
             return self.end_program(id, Outcome::Stopped);
         }
-        let heir = self.heir(id, avoid).or_else(|| self.last_resort());
+        let heir = self.heir(id, avoid).or_else(|| self.last_resort(id));
         match heir.filter(|_| !self.is_gathering()) {
             Some(heir) => self.begin_incarnation(id, heir),
             None => self.rehouse_after(id, Duration::ZERO),
@@ -59,11 +63,13 @@ impl Cluster {
 
     /// An executor that is retiring, but that nobody has been told is safe to kill. It cannot go
     /// before there is a refuge, so until then it may as well run one more program.
-    fn last_resort(&self) -> Option<Boot> {
+    fn last_resort(&self, id: ProgramId) -> Option<Boot> {
         let is_detained =
             |boot, it: &Executor| it.departure != Departure::Dismissed && !self.is_empty(boot);
         let mut healthy = self.executors.iter().filter(|(_, it)| it.is_healthy());
-        healthy.find(|(boot, it)| is_detained(**boot, it)).map(|(&boot, _)| boot)
+        healthy
+            .find(|(boot, it)| is_detained(**boot, it) && !self.programs[&id].is_refused_by(**boot))
+            .map(|(&boot, _)| boot)
     }
 
     /// Whether executors are still arriving, so that the first would get more than its share.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use driftwood_protocol::control::{Assignment, Incarnation, Order, Outcome, Recovery, Status};
 use driftwood_protocol::{Boot, Checkpoint, History, ModuleHash, Position, ProgramId, Spec};
 
+use super::compatibility::Refusals;
 use super::moves::{Replica, Setback};
 use super::{Cluster, count_down};
 use crate::records::{Key, ProgramRecord};
@@ -31,6 +32,7 @@ pub struct Program {
     /// Put off while there is a replica, which a new checkpoint would make useless.
     pub put_off: PutOff,
     pub setback: Option<Setback>,
+    pub refusals: Option<Box<Refusals>>,
     /// The event of the failover that it is recovering in.
     pub failover: Option<u64>,
 }
@@ -66,6 +68,7 @@ impl Program {
             releasing: None,
             put_off: PutOff::default(),
             setback: None,
+            refusals: None,
             failover: None,
         }
     }
@@ -233,6 +236,7 @@ impl Cluster {
             }
             Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),
+            Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
             Status::Ended(at, outcome) => {
                 let ending = match outcome {
                     Outcome::Exited(_) | Outcome::Stopped => Ending::Exited,

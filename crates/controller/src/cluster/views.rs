@@ -273,6 +273,7 @@ impl Cluster {
         if !self.homeless.is_empty() {
             problems.push(format!("{} for an executor", programs_wait(self.homeless.len())));
         }
+        problems.extend(self.compatibility_problem());
         problems.extend(self.unreadable.iter().map(|record| {
             format!("the record {record} is unreadable: nothing is cleaned up until it is mended")
         }));
@@ -280,7 +281,7 @@ impl Cluster {
     }
 }
 
-fn programs_wait(count: usize) -> String {
+pub(super) fn programs_wait(count: usize) -> String {
     if count == 1 { "1 program waits".into() } else { format!("{count} programs wait") }
 }
 

@@ -72,6 +72,8 @@ pub enum Halt {
 enum End {
     /// The program goes on elsewhere.
     Released,
+    /// The same, but only with a build that can read it.
+    Unreadable(String),
     Ended(Outcome),
 }
 
@@ -90,6 +92,7 @@ impl From<Setback> for End {
         match setback {
             Setback::Unfaithful(why) | Setback::Corrupt(why) => Self::Ended(Outcome::Diverged(why)),
             Setback::Trap(why) => Self::Ended(Outcome::Failed(why)),
+            Setback::Unsupported(why) => Self::Unreadable(why),
             Setback::Host(_) => Self::Released,
         }
     }
@@ -151,6 +154,7 @@ impl Life {
         self.services.cache.distrust(&self.id.program.prefix());
         let status = match end {
             End::Released => Status::Released(self.services.log.sync().await),
+            End::Unreadable(why) => Status::Unreadable(self.services.log.sync().await, why),
             End::Ended(outcome) => {
                 let Incarnation { program, epoch } = self.id;
                 let retire = ToAnchor::Retire(Retirement { program, epoch });

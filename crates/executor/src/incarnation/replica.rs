@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_image::Image;
+use driftwood_image::{Corrupt, Image};
 use driftwood_protocol::control::{Incarnation, Recovery};
 use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
 use driftwood_runtime::{Fault, Program};
@@ -19,8 +19,9 @@ use super::guest::Guest;
 use super::pace::Cost;
 use crate::drafts::Draft;
 use crate::layers::Rot;
-use crate::log::tail::{Lost, Stretch};
+use crate::log::tail::{ReadError, Stretch};
 use crate::machine::Urgency;
+use crate::modules::CodeError;
 use crate::services::Services;
 
 /// What each span of a lineage is reckoned to cost, so that many quick moves bring on a checkpoint.
@@ -35,6 +36,9 @@ pub enum Setback {
     /// It, or this machine's copy of it, turned out to be damaged once it was in use.
     #[error("{0}")]
     Corrupt(String),
+    /// It is sound, but this build cannot read it. Its other lineage leads through the same records.
+    #[error("{0}")]
+    Unsupported(String),
     /// Another machine may do better.
     #[error("{0}")]
     Host(String),
@@ -47,9 +51,37 @@ impl Setback {
     pub fn new(fault: &Fault, place: impl std::fmt::Display) -> Self {
         match fault {
             Fault::Trap { .. } => Self::Trap(fault.to_string()),
-            Fault::Host(_) | Fault::Unsupported(..) => Self::Host(fault.to_string()),
+            Fault::Host(_) => Self::Host(fault.to_string()),
+            Fault::Unsupported(..) => Self::Unsupported(fault.to_string()),
             Fault::Diverged { .. } => Self::Unfaithful(format!("{place}: {fault}")),
             Fault::Corrupt(_) => Self::Corrupt(format!("{place}: {fault}")),
+        }
+    }
+}
+
+impl From<ReadError> for Setback {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Lost(why) => Self::Unfaithful(why),
+            ReadError::Unsupported(why) => Self::Unsupported(why),
+        }
+    }
+}
+
+impl From<Rot> for Setback {
+    fn from(rot: Rot) -> Self {
+        match rot {
+            Rot::Corrupt(why @ Corrupt::Unsupported(_)) => Self::Unsupported(why.to_string()),
+            _ => Self::Unfaithful(rot.to_string()),
+        }
+    }
+}
+
+impl From<CodeError> for Setback {
+    fn from(error: CodeError) -> Self {
+        match error {
+            CodeError::Unsupported(_) => Self::Unsupported(error.to_string()),
+            CodeError::Unusable(_) => Self::Host(error.to_string()),
         }
     }
 }
@@ -105,7 +137,7 @@ impl Replica {
         let mut tail = pin!(read(services, spec, lineage, replica.cursor));
         let mut lap = Lap::start();
         while let Some((span, stretch)) = tail.next().await {
-            let stretch = stretch.map_err(|lost| Setback::Unfaithful(lost.to_string()))?;
+            let stretch = stretch?;
             replica.recovery.read_us += lap.take_us();
             replica.replay(services, span, stretch).await?;
             replica.recovery.replay_us += lap.take_us();
@@ -136,8 +168,8 @@ impl Replica {
 
         let layers = services.fetch_layers(spec.id, &base.layers);
         let (code, layers) = tokio::join!(services.code(&spec.module), layers);
-        let code = code.map_err(Setback::Host)?;
-        let mut layers = layers.map_err(|rot| Setback::Unfaithful(rot.to_string()))?;
+        let code = code?;
+        let mut layers = layers?;
         drafts.retain(|draft| {
             let layer = driftwood_image::Layer::reopen(draft.object.clone()).ok();
             let next = layer.filter(|layer| layer.follows(layers.last()));
@@ -231,7 +263,7 @@ fn read(
     spec: &Spec,
     lineage: &Lineage,
     cursor: (Epoch, Position),
-) -> impl Stream<Item = (Span, Result<Stretch, Lost>)> {
+) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
     let program = spec.id;
     stream::iter(lineage.spans.clone()).flat_map(move |span| {
         let to = span.to.filter(|_| span.epoch >= cursor.0).unwrap_or_default();

@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_journal::Journal;
 use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::envelope::Unreadable;
 use driftwood_protocol::{Boot, Position};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, Stream, StreamExt, stream};
@@ -29,10 +30,16 @@ const SEGMENTS_KEPT_MAX: usize = 256;
 const KEPT_FOR: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(100);
 
-/// Part of a log that should be there is gone or damaged.
+/// Why part of a log cannot be had.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Lost(String);
+pub enum ReadError {
+    /// It should be there, but is gone or damaged.
+    #[error("{0}")]
+    Lost(String),
+    /// It is at a format level that this build does not read.
+    #[error("{0}")]
+    Unsupported(String),
+}
 
 /// One incarnation's share of some consecutive entries.
 pub struct Stretch {
@@ -51,7 +58,7 @@ struct Segment {
     chunks: BTreeMap<Incarnation, Vec<(Position, Chunk)>>,
 }
 
-type Task<T> = Shared<BoxFuture<'static, Result<Arc<T>, Lost>>>;
+type Task<T> = Shared<BoxFuture<'static, Result<Arc<T>, ReadError>>>;
 
 /// Whom a segment is split for. Others may join until the split begins.
 struct Readers {
@@ -86,7 +93,7 @@ impl Tails {
         incarnation: Incarnation,
         log: Boot,
         range: Range<Position>,
-    ) -> impl Stream<Item = Result<Stretch, Lost>> {
+    ) -> impl Stream<Item = Result<Stretch, ReadError>> {
         let mut rest = range;
         let segments = std::iter::from_fn(move || {
             let next = || self.segment_at(incarnation, log, &rest);
@@ -178,14 +185,18 @@ impl Readers {
 
 /// Work that goes on for as long as anybody may want its result.
 fn spawn<T: Send + Sync + 'static>(
-    work: impl Future<Output = Result<T, Lost>> + Send + 'static,
+    work: impl Future<Output = Result<T, ReadError>> + Send + 'static,
 ) -> Task<T> {
     let task = AbortOnDropHandle::new(tokio::spawn(work));
     task.map(|joined| joined.expect("reading does not panic").map(Arc::new)).boxed().shared()
 }
 
 /// Waits out any outage of the journal.
-async fn fetch(journal: Journal, log: Boot, range: Range<Position>) -> Result<Vec<Bytes>, Lost> {
+async fn fetch(
+    journal: Journal,
+    log: Boot,
+    range: Range<Position>,
+) -> Result<Vec<Bytes>, ReadError> {
     loop {
         match journal.read(log, range.clone()).await {
             Ok(entries) => return Ok(entries),
@@ -193,7 +204,12 @@ async fn fetch(journal: Journal, log: Boot, range: Range<Position>) -> Result<Ve
                 tracing::warn!(%log, %error, "waiting for the journal");
                 sleep(RETRY).await;
             }
-            Err(error) => return Err(Lost(format!("log {log} cannot be read: {error}"))),
+            Err(error @ driftwood_journal::Error::Unsupported(..)) => {
+                return Err(ReadError::Unsupported(error.to_string()));
+            }
+            Err(error) => {
+                return Err(ReadError::Lost(format!("log {log} cannot be read: {error}")));
+            }
         }
     }
 }
@@ -204,11 +220,15 @@ impl Segment {
         start: Position,
         entries: &[Bytes],
         readers: &BTreeSet<Incarnation>,
-    ) -> Result<Self, Lost> {
+    ) -> Result<Self, ReadError> {
         let mut segment = Self { start, ..Self::default() };
         for (position, entry) in (start.0..).map(Position).zip(entries) {
             let (written_at, chunks) = batch::decode(entry).map_err(|why| {
-                Lost(format!("entry {position} of log {log} is unreadable: {why}"))
+                let text = format!("entry {position} of log {log} cannot be read: {why}");
+                match why {
+                    Unreadable::Damaged => ReadError::Lost(text),
+                    Unreadable::Unsupported(_) => ReadError::Unsupported(text),
+                }
             })?;
             segment.written_at.push(written_at);
             for mut chunk in chunks.into_iter().filter(|it| readers.contains(&it.incarnation)) {

@@ -185,7 +185,9 @@ impl Rig {
             }
             Report::Settle(_) => history.fallback = None,
             Report::Absorbed(_, at) => history.split(*at, floors),
-            Report::Status(_, Status::Released(at)) => history.close(Position(0)..*at, floors),
+            Report::Status(_, Status::Released(at) | Status::Unreadable(at, _)) => {
+                history.close(Position(0)..*at, floors)
+            }
             _ => {}
         }
         if *history != before {

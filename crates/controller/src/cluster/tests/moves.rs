@@ -125,6 +125,37 @@ fn a_program_that_every_executor_gives_up_fails() {
 }
 
 #[test]
+fn a_program_that_is_newer_than_most_executors_finds_the_one_that_can_read_it() {
+    let mut world = World::with_programs(9, 3, 1);
+    let owner = world.owner("p0");
+    let reader = if owner == "e8" { "e7" } else { "e8" };
+    world.nodes.iter_mut().for_each(|(name, node)| node.is_too_old = name != reader);
+    world.kill(&[&owner]);
+    world.pass(secs(5));
+    assert_eq!((world.state("p0"), world.owner("p0")), (ProgramState::Running, reader.into()));
+}
+
+#[test]
+fn a_program_that_no_executor_can_read_waits_with_its_state_until_one_is_upgraded() {
+    let mut world = World::with_programs(3, 3, 1);
+    let layers = world.checkpoint("p0", &[1]);
+    world.nodes.values_mut().for_each(|node| node.is_too_old = true);
+    world.kill(&[&world.owner("p0")]);
+    world.pass(secs(120));
+    assert_eq!(
+        (world.state("p0"), world.incarnation("p0").epoch),
+        (ProgramState::Recovering, Epoch(3))
+    );
+    assert!(world.has_problem("`p0` was refused because it is newer"));
+
+    world.boot("e9", "r0");
+    world.pass(secs(5));
+    assert_eq!((world.state("p0"), world.owner("p0")), (ProgramState::Running, "e9".into()));
+    assert_eq!(world.inspect("p0").history.latest.checkpoint.layers, layers);
+    assert!(!world.has_problem("refused"));
+}
+
+#[test]
 fn a_drained_executor_holds_nothing_until_it_is_undrained_even_if_it_restarts() {
     let mut world = World::with_programs(3, 3, 90);
     (0..90).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[1]));

@@ -17,6 +17,7 @@ pub struct Node {
     pub is_evicted: bool,
     pub fails_replicas: bool,
     pub gives_programs_up: bool,
+    pub is_too_old: bool,
     pub vitals: Vitals,
     pub connections: u64,
 
@@ -48,6 +49,7 @@ impl Node {
             is_evicted: false,
             fails_replicas: false,
             gives_programs_up: false,
+            is_too_old: false,
             vitals: Vitals::default(),
             connections: 0,
             unread: Vec::new(),
@@ -122,6 +124,9 @@ impl Node {
         self.warm.remove(&id.program);
         let fresh = match self.gives_programs_up {
             true => Status::Released(self.vitals.durable),
+            false if self.is_too_old => {
+                Status::Unreadable(self.vitals.durable, "it is newer".into())
+            }
             false => Status::Running(Recovery::default()),
         };
         Report::Status(id, self.programs.entry(id).or_insert(fresh).clone())

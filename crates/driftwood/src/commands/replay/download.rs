@@ -50,7 +50,7 @@ pub async fn past(cluster: &Discovery, name: &str, from_fallback: bool) -> anyho
     let program = match layers.help(OVERTAKEN)? {
         layers if layers.is_empty() => Program::new(&code, &spec)?,
         layers => {
-            let image = Image::open(layers).context("its checkpoint is corrupt")?;
+            let image = Image::open(layers).context("its checkpoint cannot be used")?;
             Program::restore(&code, &spec, image)?
         }
     };

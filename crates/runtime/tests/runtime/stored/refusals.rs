@@ -45,7 +45,7 @@ fn a_checkpoint_or_chunk_of_another_level_is_neither_corrupt_nor_diverged() {
 }
 
 #[test]
-fn a_module_of_another_level_is_refused_as_such() {
+fn a_module_of_another_level_is_not_compiled() {
     let wasm = wat::parse_str(puppet::source(r#"(export "_start" (func $obey))"#)).unwrap();
     // Driftwood 0.2 wrote its version and the number of files, with no checksum.
     for (level, data) in [(OLDER, b"\x01\x00".into()), (NEWER, envelope::wrap(NEWER, b"?"))] {
