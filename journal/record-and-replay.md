@@ -40,9 +40,8 @@ seeded with the previous chunk's, so one that is damaged, missing, repeated or a
 *before* the guest runs on it. A replay that blocks, exits or traps short of the chunk's last call has diverged.
 
 One that spins is harder, because an honest guest may compute for minutes. Fuel would be exact, but an earlier
-prototype measured it at 1.11 to 1.50 times the run time. So a chunk says how many time slices the guest used
-between two calls at most, and replay allows 16 times that and 2,000 more. Slices, unlike seconds, do not pass
-while a process is stopped.
+prototype measured it at 1.11 to 1.50 times the run time. So at first a chunk said how many time slices the guest had used,
+and replay allowed 16 times that and 2,000 more. That revoked faithful replays, and [is gone](no-verdict-by-the-clock.md).
 
 ## What differs between machines
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Report, Status};
-use driftwood_protocol::{Checkpoint, Floors, History, Lineage, Position};
+use driftwood_protocol::{Checkpoint, Epoch, Floors, History, Lineage, Position, ProgramId};
 
 /// How long an unanswered report waits before it is repeated. The usual reason is a controller
 /// that is behind, which repeats do not help.
@@ -97,6 +97,18 @@ impl Roster {
         Some(Report::Status(id, status))
     }
 
+    pub fn handle_slow_replay(&mut self, program: ProgramId, place: String) -> Option<Report> {
+        let ids = Incarnation { program, epoch: Epoch(0) }..=Incarnation {
+            program,
+            epoch: Epoch(u64::MAX),
+        };
+        let (&id, entry) = self.entries.range(ids).next_back()?;
+        let is_restoring = matches!(entry.status, Status::Restoring | Status::SlowReplay(_));
+        let status =
+            Some(Status::SlowReplay(place)).filter(|it| is_restoring && *it != entry.status)?;
+        self.handle_status(id, status)
+    }
+
     pub fn handle_checkpoint(
         &mut self,
         now: Duration,
@@ -160,7 +172,7 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::{Boot, Epoch, Layer, ProgramId};
+    use driftwood_protocol::{Boot, Layer};
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use driftwood_checkpoint::Cache;
 use driftwood_journal::Journal;
 use driftwood_protocol::control::{Incarnation, Report, Status};
-use driftwood_protocol::{Boot, Checkpoint, Position};
+use driftwood_protocol::{Boot, Checkpoint, Position, ProgramId};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::drafts::{Couriers, Tray};
@@ -55,6 +55,9 @@ pub enum News {
     /// It is deep in a computation, with this many chunks, all before this durable position.
     Absorbed(Incarnation, Position, u64),
     Diverged(Incarnation, String),
+    /// Its replay has long been computing at this place. It is repeated while that lasts, because
+    /// the replay may have begun as a replica, before the program was assigned here.
+    SlowReplay(ProgramId, String),
     Link(Boot, Option<Link>),
     ModuleLoaded,
 }

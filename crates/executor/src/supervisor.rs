@@ -123,6 +123,7 @@ impl Supervisor {
                 return self.roster.handle_absorbed(now, id, at, chunks);
             }
             News::Diverged(id, why) => Some(Report::Diverged(id, why)),
+            News::SlowReplay(program, place) => self.roster.handle_slow_replay(program, place),
             News::ModuleLoaded => return self.report_modules(),
             News::Link(anchor, link) => {
                 if let Some(connection) = self.connections.get_mut(&anchor) {

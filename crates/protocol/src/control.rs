@@ -304,6 +304,8 @@ pub struct Vitals {
 pub enum Status {
     /// Being rebuilt from its history, or waiting for what that needs.
     Restoring,
+    /// Still being rebuilt, and its replay has long made no host call. The text says where.
+    SlowReplay(String),
     /// Live.
     Running(Recovery),
     /// Live, with its memory on disk.

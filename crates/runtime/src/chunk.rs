@@ -1,10 +1,10 @@
 //! The journal's unit: the records of one slice, and where they must lead.
 //!
 //! ```text
-//! ┌─────────┬────────┬────────┬────────┬──────────────────────┬──────────┐
-//! │ version │ calls  │ ticks  │ digest │ (calls, record) ...  │ checksum │
-//! │ u8      │ varint │ varint │ u32    │  varint, postcard    │ u32      │
-//! └─────────┴────────┴────────┴────────┴──────────────────────┴──────────┘
+//! ┌─────────┬────────┬────────┬──────────────────────┬──────────┐
+//! │ version │ calls  │ digest │ (calls, record) ...  │ checksum │
+//! │ u8      │ varint │ u32    │  varint, postcard    │ u32      │
+//! └─────────┴────────┴────────┴──────────────────────┴──────────┘
 //! ```
 //!
 //! Counts of calls are relative to the end of the previous chunk. The checksum is seeded with the
@@ -30,13 +30,11 @@ pub(crate) struct Seam {
 pub(crate) struct Summary {
     /// How many calls the guest had finished.
     pub calls: u64,
-    /// The most time slices that it used up between two of this chunk's calls.
-    pub ticks: u64,
     pub digest: u32,
 }
 
 convert!(struct Seam as stored::Seam { calls, checksum });
-convert!(struct Summary as stored::Summary { calls, ticks, digest });
+convert!(struct Summary as stored::Summary { calls, digest });
 
 impl Seam {
     /// Where the first chunk of the program with this unique id begins.

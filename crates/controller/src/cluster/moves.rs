@@ -23,9 +23,8 @@ const QUICK_ROUND: Duration = Duration::from_millis(40);
 const ROUNDS_MIN: u32 = 2;
 const ROUNDS_MAX: u32 = 6;
 const ROUND_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often executors may give a program up, in close succession, before it has failed.
+/// How often executors may give a program up, with no new checkpoint in between, before it has failed.
 const GIVEN_UP_MAX: u32 = 5;
-const SETBACK_MEMORY: Duration = Duration::from_secs(60);
 const BACK_OFF: Duration = Duration::from_secs(1);
 
 /// A copy of a running incarnation on another executor.
@@ -47,7 +46,7 @@ pub struct Setback {
     pub at: Duration,
     pub executor: Boot,
     pub text: String,
-    given_up: u32,
+    pub given_up: u32,
 }
 
 impl Setback {
@@ -126,8 +125,7 @@ impl Cluster {
 
         let now = self.now;
         let program = self.program(id);
-        let earlier = program.setback.take().filter(|last| now < last.at + SETBACK_MEMORY);
-        let given_up = earlier.map_or(0, |last| last.given_up) + 1;
+        let given_up = program.setback.take().map_or(0, |last| last.given_up) + 1;
         program.setback = Some(Setback { at: now, executor: owner, text: text.clone(), given_up });
         let name = program.spec.name.clone();
         self.note(name, text.clone());

@@ -26,6 +26,8 @@ pub struct Program {
     pub removed: bool,
     pub activity: Activity,
     pub recovery: Option<Recovery>,
+    /// Where its replay has long been computing, as its owner last said.
+    pub slow_replay: Option<String>,
     pub replica: Option<Replica>,
     /// Why `Release` was sent. It cannot be taken back.
     pub releasing: Option<Ending>,
@@ -64,6 +66,7 @@ impl Program {
             removed: false,
             activity: Activity::Dormant,
             recovery: None,
+            slow_replay: None,
             replica: None,
             releasing: None,
             put_off: PutOff::default(),
@@ -172,7 +175,7 @@ impl Cluster {
 
         let program = self.program(id);
         program.activity = Activity::Dormant;
-        (program.recovery, program.releasing) = (None, None);
+        (program.recovery, program.slow_replay, program.releasing) = (None, None, None);
         program.put_off = PutOff::default();
         let ProgramRecord { epoch, history, past, .. } = &mut program.record;
         history.close(kept, floors);
@@ -228,8 +231,13 @@ impl Cluster {
 
     pub(super) fn handle_status(&mut self, owner: Boot, id: ProgramId, status: Status) {
         self.progressed = true;
+        self.program(id).slow_replay = None;
         match status {
             Status::Restoring => self.program(id).activity = Activity::Dormant,
+            Status::SlowReplay(place) => {
+                let program = self.program(id);
+                (program.activity, program.slow_replay) = (Activity::Dormant, Some(place));
+            }
             Status::Running(recovery) => {
                 self.program(id).recovery = Some(recovery);
                 self.went_live(owner, id, Activity::Running);
@@ -270,6 +278,9 @@ impl Cluster {
             checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
         if settle {
             history.fallback = None;
+        }
+        if let Some(setback) = program.setback.as_mut().filter(|_| is_news) {
+            setback.given_up = 0;
         }
         self.save_history(id, owner);
         if is_news {

@@ -70,6 +70,7 @@ impl Cluster {
             started_at_ms: saved.started_at_ms,
             standby: program.record.standby.map(|boot| self.name_of(boot)),
             recovery: program.recovery,
+            slow_replay: program.slow_replay.clone(),
             past: saved.past.clone(),
             history: saved.history.clone(),
         })
@@ -274,6 +275,13 @@ impl Cluster {
             problems.push(format!("{} for an executor", programs_wait(self.homeless.len())));
         }
         problems.extend(self.compatibility_problem());
+        problems.extend(self.programs.values().filter_map(|program| {
+            let (name, place) = (&program.spec.name, program.slow_replay.as_ref()?);
+            Some(format!(
+                "the replay of {name} is still computing at {place}: it is slow, or has diverged \
+                 into an endless loop, which only `driftwood stop {name}` ends"
+            ))
+        }));
         problems.extend(self.unreadable.iter().map(|record| {
             format!("the record {record} is unreadable: nothing is cleaned up until it is mended")
         }));

@@ -66,6 +66,8 @@ pub struct Inspection {
     pub standby: Option<String>,
     /// What it took to bring the running incarnation to life.
     pub recovery: Option<Recovery>,
+    /// Where its replay has long been computing, if that is what it waits for.
+    pub slow_replay: Option<String>,
     /// Its last few incarnations, oldest first.
     pub past: Vec<PastIncarnation>,
     /// Its checkpoints, and the parts of the journal that follow them.

@@ -17,6 +17,7 @@ mod guest;
 mod keeper;
 mod live;
 mod pace;
+mod playback;
 mod preparation;
 mod replica;
 mod streak;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use driftwood_image::{Corrupt, Image};
 use driftwood_protocol::control::{Incarnation, Recovery};
-use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
+use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, ProgramId, Span, Spec};
 use driftwood_runtime::{Fault, Program};
 use futures::{Stream, StreamExt, stream};
 use tokio::time::Instant;
@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::guest::Guest;
 use super::pace::Cost;
+use super::playback;
 use crate::drafts::Draft;
 use crate::layers::Rot;
 use crate::log::tail::{ReadError, Stretch};
@@ -139,7 +140,7 @@ impl Replica {
         while let Some((span, stretch)) = tail.next().await {
             let stretch = stretch?;
             replica.recovery.read_us += lap.take_us();
-            replica.replay(services, span, stretch).await?;
+            replica.replay(services, spec.id, span, stretch).await?;
             replica.recovery.replay_us += lap.take_us();
         }
         let spans = u32::try_from(lineage.spans.len()).unwrap_or(u32::MAX);
@@ -213,19 +214,18 @@ impl Replica {
     async fn replay(
         &mut self,
         services: &Services,
+        program: ProgramId,
         span: Span,
         stretch: Stretch,
     ) -> Result<(), Setback> {
         let Stretch { mut chunks, end, written_at } = stretch;
         // A checkpoint can fall between two chunks of one entry.
         chunks.retain(|(_, chunk)| chunk.sequence >= self.restored_chunks);
-        let place =
-            move |position| format!("epoch {}, log {}, position {position}", span.epoch, span.log);
-
         for (position, chunk) in &chunks {
             if chunk.sequence != self.chunks {
                 let (due, found) = (self.chunks, chunk.sequence);
-                let gap = format!("{}: chunk {due} is due, but found {found}", place(*position));
+                let place = playback::place(span, *position);
+                let gap = format!("{place}: chunk {due} is due, but found {found}");
                 return Err(Setback::Unfaithful(gap));
             }
             self.chunks += 1;
@@ -233,15 +233,8 @@ impl Replica {
             self.last_live = span.epoch;
         }
         if !chunks.is_empty() {
-            let _turn = services.restores.acquire().await;
-            let (started, _slicing) = (Instant::now(), services.slicer.begin());
-            let replay = move |program: &mut Program| {
-                chunks.iter().try_for_each(|(position, chunk)| {
-                    let replayed = program.replay(&chunk.records);
-                    replayed.map_err(|fault| Setback::new(&fault, place(*position)))
-                })
-            };
-            self.guest.offload(Urgency::Stalling, replay).await?;
+            let started = Instant::now();
+            playback::replay(services, program, &mut self.guest, span, chunks).await?;
             self.tail.time += started.elapsed();
         }
 

@@ -1,11 +1,12 @@
 //! Stores that fail, and guests that cannot be saved.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::control::{Order, Report, Status};
-use driftwood_protocol::{Epoch, Layer, Position, Span};
+use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Status};
+use driftwood_protocol::{Epoch, History, Layer, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -81,6 +82,28 @@ async fn a_program_that_exits_from_a_long_computation_hears_that_its_output_has_
     rig.during(user.until_closed()).await;
     let ended = rig.until_status(|status| matches!(status, Status::Ended(..)));
     timeout(Duration::from_secs(10), ended).await.expect("it waits for what it has been sent");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_that_loops_for_ever_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'l').await;
+    rig.release().await;
+    Arc::make_mut(&mut rig.program.spec).args.push("diverge".into());
+    // As in a failover, the replay begins before the program is assigned.
+    rig.order(Order::Prepare(rig.program.clone()));
+    rig.during(sleep(Duration::from_secs(10))).await;
+    rig.assign();
+    rig.until_status(|it| matches!(it, Status::SlowReplay(at) if at.contains("epoch 1"))).await;
+
+    let spec = Spec { id: ProgramId(2), ..Spec::clone(&rig.program.spec) };
+    let mut history = History::default();
+    history.open(Epoch(1), rig.boot, rig.vitals.durable);
+    rig.order(Order::Assign(Assignment { spec: spec.into(), epoch: Epoch(1), history }));
+    rig.until_status(|status| matches!(status, Status::Running(_))).await;
+
+    rig.order(Order::Stop(rig.program.incarnation()));
+    rig.until_status(|status| matches!(status, Status::Ended(_, Outcome::Stopped))).await;
 }
 
 #[tokio::test(start_paused = true)]

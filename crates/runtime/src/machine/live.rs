@@ -137,7 +137,7 @@ impl Machine {
 
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         let Mode::Live(live) = &mut self.mode else { return None };
-        let State { host, calls, seam, most_ticks, .. } = &mut self.state;
+        let State { host, calls, seam, .. } = &mut self.state;
         let printed =
             std::mem::replace(&mut live.covered_console, host.console.end()) != host.console.end();
         let exited = std::mem::replace(&mut live.covered_calls, *calls) != *calls
@@ -145,10 +145,8 @@ impl Machine {
         // Output that is only being said again follows from earlier chunks.
         let spoke = host.net.streams.has_output() && *calls != seam.calls;
         (live.writer.len() > 0 || spoke || printed || exited).then(|| {
-            let summary =
-                Summary { calls: *calls, ticks: std::mem::take(most_ticks), digest: host.digest() };
             live.writer.follow(live.world.format_level());
-            live.writer.finish(seam, summary)
+            live.writer.finish(seam, Summary { calls: *calls, digest: host.digest() })
         })
     }
 

@@ -33,16 +33,13 @@ pub(crate) struct State {
     pub preview2: Option<Box<preview2::Resources>>,
     calls: u64,
     seam: Seam,
-    /// Slices used up since the last call, and the most of those since the last chunk.
-    ticks: u64,
-    most_ticks: u64,
 }
 
 impl State {
     pub fn new(spec: &Spec, bundle: Arc<Bundle>) -> Self {
         let (host, seam) = (Host::new(spec, bundle), Seam::first(&spec.uid));
         let (preview1, preview2) = Default::default();
-        Self { host, preview1, preview2, calls: 0, seam, ticks: 0, most_ticks: 0 }
+        Self { host, preview1, preview2, calls: 0, seam }
     }
 
     pub fn calls(&self) -> u64 {
@@ -171,14 +168,8 @@ impl Machine {
         state.host.note(import.id);
         state.host.finish_call();
         state.calls += 1;
-        state.most_ticks = state.most_ticks.max(std::mem::take(&mut state.ticks));
         self.apply_due();
         Attempt::Finished(result)
-    }
-
-    /// The guest used up a slice without reaching a host call.
-    pub fn count_tick(&mut self) {
-        self.state.ticks += 1;
     }
 
     /// Why a call may not be attempted yet.
@@ -213,7 +204,7 @@ fn nanos(duration: Duration) -> u64 {
 }
 
 convert!(struct State as stored::State {
-    host, preview1, preview2, calls, seam, ticks, most_ticks,
+    host, preview1, preview2, calls, seam,
 } then State::checked);
 
 impl State {

@@ -5,11 +5,6 @@ use driftwood_protocol::sabotage::Safeguard;
 use super::{Machine, Mode, Pause};
 use crate::Fault;
 
-/// Replay may compute between two calls for this many times as long as the recording did, plus
-/// [`SPIN_GRACE_TICKS`], before it is taken to be spinning.
-const SPIN_FACTOR: u64 = 16;
-const SPIN_GRACE_TICKS: u64 = 2000;
-
 impl Machine {
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Fault> {
         let Mode::Replay { reader, .. } = &mut self.mode else {
@@ -25,19 +20,15 @@ impl Machine {
         matches!(&self.mode, Mode::Replay { reader, misfit } if *misfit || self.state.calls >= reader.summary.calls)
     }
 
-    /// Fails if the guest, short of the chunk's end, shows no sign of getting there.
+    /// Fails if the guest, short of the chunk's end, can never get there.
+    ///
+    /// How long it has been computing is no evidence. A faithful replay can be any number of times
+    /// slower than its recording was, as when each page that it touches comes from a cold disk.
     pub fn check_progress(&self) -> Result<(), Fault> {
-        let Mode::Replay { reader, .. } = &self.mode else { return Ok(()) };
-        let allowance =
-            reader.summary.ticks.saturating_mul(SPIN_FACTOR).saturating_add(SPIN_GRACE_TICKS);
-        let (import, ticks) = (self.last_import, self.state.ticks);
         match self.state.host.exit_code() {
             Some(code) => Err(self.fell_short(&format!("exited with code {code}"))),
             None if self.pause == Some(Pause::Blocked) => {
-                Err(self.fell_short(&format!("blocked in `{import}`")))
-            }
-            None if ticks > allowance => {
-                Err(self.fell_short(&format!("spun for {ticks} slices after `{import}`")))
+                Err(self.fell_short(&format!("blocked in `{}`", self.last_import)))
             }
             None => Ok(()),
         }
@@ -51,7 +42,6 @@ impl Machine {
     /// Checks that the chunk led where it did the first time.
     pub fn finish_chunk(&mut self) -> Result<(), Fault> {
         self.state.host.net.streams.discard_output();
-        self.state.most_ticks = 0;
         let Mode::Replay { reader, misfit } = &self.mode else { return Ok(()) };
         let (expected, actual) = (reader.summary, self.state.host.digest());
         if *misfit || !reader.is_exhausted() || self.state.calls != expected.calls {

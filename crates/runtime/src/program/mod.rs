@@ -1,5 +1,6 @@
 //! One incarnation of a program, as a state machine that its embedder turns by hand.
 
+mod replaying;
 mod saving;
 
 use std::sync::Arc;
@@ -73,21 +74,6 @@ impl Program {
         program.guest = Some(Guest::restore(code, &program.machine, &saved, &image)?);
         program.saved = true;
         Ok(program)
-    }
-
-    /// Runs the guest through the next chunk, and checks that it does what it did the first time.
-    /// Its output stays in its streams until [`Self::resync`] finds out who lacks it.
-    ///
-    /// # Panics
-    ///
-    /// If the program is live.
-    pub fn replay(&mut self, chunk: &[u8]) -> Result<(), Fault> {
-        match &self.fault {
-            None | Some(Fault::Trap { .. }) => {
-                self.replay_chunk(chunk).map_err(|fault| self.fail(fault))
-            }
-            Some(fault) => Err(fault.clone()),
-        }
     }
 
     /// Ends replay, and makes a record.
@@ -258,28 +244,6 @@ impl Program {
         }
     }
 
-    fn replay_chunk(&mut self, chunk: &[u8]) -> Result<(), Fault> {
-        let mut machine = self.machine.lock();
-        machine.load_chunk(chunk)?;
-        machine.order = None;
-        while !machine.is_replayed() {
-            // A trap beyond the end of one chunk is a divergence only if another has more calls.
-            match &self.fault {
-                None => machine.check_progress()?,
-                Some(Fault::Trap { reason, .. }) => {
-                    return Err(machine.fell_short(&format!("trapped: {reason}")));
-                }
-                Some(fault) => return Err(fault.clone()),
-            }
-            drop(machine);
-            if let Err(fault @ (Fault::Host(_) | Fault::Corrupt(_))) = self.run_guest() {
-                return Err(fault);
-            }
-            machine = self.machine.lock();
-        }
-        machine.finish_chunk()
-    }
-
     /// Admits what has arrived. Returns how the slice ends if the guest is not to run.
     fn prepare_slice(&mut self) -> Option<Step> {
         let mut machine = self.machine.lock();
@@ -305,12 +269,7 @@ impl Program {
             self.guest.as_mut().ok_or_else(|| Fault::Host("it must be woken first".into()))?;
         self.saved = false;
         self.machine.lock().pause = None;
-        guest.run().map_err(|fault| self.fail(fault))?;
-        let mut machine = self.machine.lock();
-        if machine.pause.is_none() {
-            machine.count_tick();
-        }
-        Ok(())
+        guest.run().map_err(|fault| self.fail(fault))
     }
 
     fn fail(&mut self, fault: Fault) -> Fault {

@@ -1,8 +1,10 @@
 //! Replay refuses whatever is not what was recorded.
 
+use std::time::Duration;
+
 use driftwood_image::Image;
 use driftwood_protocol::Spec;
-use driftwood_runtime::{Code, Fault, Files, Program, Step, prepare};
+use driftwood_runtime::{Code, Engine, Fault, Files, Program, Step, prepare};
 
 use crate::guests::{self, ENGINE};
 use crate::rig::{Rig, Sky, spec};
@@ -27,7 +29,7 @@ fn record(code: &Code) -> Rig {
     let mut rig = Rig::new(code, spec(), Sky::still());
     while let Step::Blocked { .. } = rig.settle() {
         assert!(rig.checkpoint());
-        rig.sky.pass(std::time::Duration::from_secs(1));
+        rig.sky.pass(Duration::from_secs(1));
     }
     rig
 }
@@ -44,7 +46,6 @@ fn a_divergence_says_where_what_was_expected_and_what_happened() {
     for (byte, middle, what) in [
         ('b', "", "calls and output up to"),
         ('a', "(call $sleep)", "blocked in `poll_oneoff`"),
-        ('a', "(loop (br 0))", "spun for"),
         ('a', "unreachable", "trapped"),
         ('a', "return", "exited with code 0"),
     ] {
@@ -57,6 +58,23 @@ fn a_divergence_says_where_what_was_expected_and_what_happened() {
             "{actual}"
         );
     }
+}
+
+#[test]
+fn a_faithful_replay_succeeds_however_many_more_time_slices_it_takes_than_its_recording() {
+    let compute = "(loop
+        (i32.store (i32.const 32) (i32.add (i32.load (i32.const 32)) (i32.const 1)))
+        (br_if 0 (i32.lt_u (i32.load (i32.const 32)) (i32.const 1_000_000_000))))";
+    let (engine, wasm) = (Engine::new(), wat::parse_str(source('a', compute)).unwrap());
+    let artifact = engine.compile(&prepare(&wasm, &Files::default()).unwrap()).unwrap();
+    // Nothing ticks this engine yet, so the recording takes one slice.
+    let rig = record(&engine.load(&artifact).unwrap());
+    let replay = std::thread::spawn(move || rig.replay_on(&rig.code).map(|it| it.exit_code()));
+    while !replay.is_finished() {
+        engine.tick();
+        std::thread::sleep(Duration::from_micros(1));
+    }
+    assert_eq!(replay.join().unwrap(), Ok(Some(0)));
 }
 
 #[test]

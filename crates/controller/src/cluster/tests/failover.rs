@@ -356,3 +356,37 @@ fn an_overloaded_store_moves_nobody() {
     }
     assert_eq!(world.load("e2"), 2);
 }
+
+#[test]
+fn a_program_fails_after_five_executors_give_it_up_without_a_checkpoint_however_long_each_takes() {
+    let mut world = World::with_programs(3, 3, 0);
+    world.start("p").unwrap();
+    let give_up = |world: &mut World| {
+        let (incarnation, owner) = (world.incarnation("p"), world.owner("p"));
+        let status = Status::Released(world.node(&owner).vitals.durable);
+        for report in world.node(&owner).conclude(incarnation, status) {
+            world.report(&owner, report);
+        }
+        world.pass(secs(90));
+        world.state("p")
+    };
+    (0..4).for_each(|_| assert_eq!(give_up(&mut world), ProgramState::Running));
+    world.checkpoint("p", &[1]);
+    (0..4).for_each(|_| assert_eq!(give_up(&mut world), ProgramState::Running));
+    assert_eq!(give_up(&mut world), ProgramState::Failed);
+}
+
+#[test]
+fn a_slow_replay_is_a_problem_until_it_ends_and_is_never_given_up_on() {
+    let mut world = World::with_programs(2, 2, 0);
+    world.start("p").unwrap();
+    let (incarnation, owner) = (world.incarnation("p"), world.owner("p"));
+    world.report(&owner, Report::Status(incarnation, Status::SlowReplay("position 7".into())));
+    world.pass(secs(600));
+    assert!(world.has_problem("the replay of p is still computing at position 7"));
+    assert_eq!(world.inspect("p").slow_replay.as_deref(), Some("position 7"));
+    assert_eq!(world.incarnation("p"), incarnation);
+
+    world.report(&owner, Report::Status(incarnation, Status::Running(Default::default())));
+    assert!(!world.has_problem("replay"));
+}

@@ -73,8 +73,16 @@ fn streams_text(streams: Option<&[StreamView]>) -> String {
 }
 
 fn text(inspection: &Inspection) -> String {
-    let Inspection { program, module, started_at_ms, standby, recovery, past, history } =
-        inspection;
+    let Inspection {
+        program,
+        module,
+        started_at_ms,
+        standby,
+        recovery,
+        slow_replay,
+        past,
+        history,
+    } = inspection;
     let mut facts = vec![
         ("app", format!("{}, module {:.12}", program.app, module.0)),
         ("started", ago(*started_at_ms)),
@@ -83,6 +91,7 @@ fn text(inspection: &Inspection) -> String {
         ("fallback", or_dash(history.fallback.as_ref().map(lineage))),
         ("went live", or_dash(recovery.as_ref().map(events::recovery))),
     ];
+    facts.extend(slow_replay.iter().map(|place| ("replay", format!("still computing at {place}"))));
     facts.extend(program.urls.iter().map(|(anchor, url)| (anchor.as_str(), url.clone())));
     let facts = print::columns(facts.into_iter().map(|(name, value)| [name.to_owned(), value]));
 

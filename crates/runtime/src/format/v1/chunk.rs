@@ -7,7 +7,6 @@ use super::{Ending, Failure};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub calls: u64,
-    pub ticks: u64,
     #[serde(with = "postcard::fixint::le")]
     pub digest: u32,
 }

@@ -60,6 +60,4 @@ pub(crate) struct State {
     pub preview2: Option<Resources>,
     pub calls: u64,
     pub seam: Seam,
-    pub ticks: u64,
-    pub most_ticks: u64,
 }

@@ -1,0 +1,76 @@
+//! Replay of a chunk, one time slice after another.
+
+use std::task::Poll;
+
+use super::Program;
+use crate::Fault;
+
+impl Program {
+    /// Runs the guest through the next chunk, and checks that it does what it did the first time.
+    /// Its output stays in its streams until [`Self::resync`] finds out who lacks it.
+    ///
+    /// This does not return if the guest has diverged into an endless loop. An embedder that has
+    /// other work uses [`Self::begin_replay`] and [`Self::replay_slice`] instead.
+    ///
+    /// # Panics
+    ///
+    /// If the program is live.
+    pub fn replay(&mut self, chunk: &[u8]) -> Result<(), Fault> {
+        self.begin_replay(chunk)?;
+        while self.replay_slice()?.is_pending() {}
+        Ok(())
+    }
+
+    /// Verifies the next chunk, and makes it the one that [`Self::replay_slice`] works through.
+    ///
+    /// # Panics
+    ///
+    /// If the program is live.
+    pub fn begin_replay(&mut self, chunk: &[u8]) -> Result<(), Fault> {
+        self.unless_spoiled(|program| {
+            let mut machine = program.machine.lock();
+            machine.order = None;
+            machine.load_chunk(chunk)
+        })
+    }
+
+    /// Runs the guest for at most one time slice. Ready once the chunk is replayed and checked.
+    pub fn replay_slice(&mut self) -> Result<Poll<()>, Fault> {
+        self.unless_spoiled(|program| {
+            if !program.is_replayed()?
+                && let Err(fault @ (Fault::Host(_) | Fault::Corrupt(_))) = program.run_guest()
+            {
+                return Err(fault);
+            }
+            if program.is_replayed()? {
+                program.machine.lock().finish_chunk().map(Poll::Ready)
+            } else {
+                Ok(Poll::Pending)
+            }
+        })
+    }
+
+    /// Whether the guest is at the end of the chunk. Fails if it has stopped short of that.
+    fn is_replayed(&self) -> Result<bool, Fault> {
+        let machine = self.machine.lock();
+        match &self.fault {
+            _ if machine.is_replayed() => Ok(true),
+            Some(Fault::Trap { reason, .. }) => {
+                Err(machine.fell_short(&format!("trapped: {reason}")))
+            }
+            _ => machine.check_progress().map(|()| false),
+        }
+    }
+
+    /// Every fault ends replay for good, except a trap. The recorded guest may have trapped just
+    /// there, so that is a divergence only if the journal has more calls.
+    fn unless_spoiled<T>(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        match &self.fault {
+            None | Some(Fault::Trap { .. }) => step(self).map_err(|fault| self.fail(fault)),
+            Some(fault) => Err(fault.clone()),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+# No verdict by the clock
+
+2027-01-01
+
+## The problem
+
+A chunk said how many 2 ms time slices its guest had used between two host calls, and a replay that used 16 times as
+many, and 2,000 more, was revoked as an endless loop. We had argued that slices are not a clock, because they stand still
+while a process is stopped. They do pass while a guest waits for a page. An independent review put a standby's layers on
+a slow disk and had ten programs scan their heaps just before a failover. Faithful replays were declared diverged.
+
+No factor is safe: a recording reads memory at gigabytes a second, and a replay may wait for a disk on every 4 KiB.
+
+## Telling an endless loop from a slow replay
+
+| Option | Why not, or why |
+|---|---|
+| A larger factor, or CPU time instead of slices | Still a stopwatch. CPU time also differs with the processor, its caches and its neighbours. |
+| Journal a count of instructions or of loop iterations | Exact, but the recording must count too. Fuel [cost 1.11 to 1.50 times](record-and-replay.md), and our own counter [6 to 22%](interruption.md), on every event of every program. |
+| The processor's counters | Not exact, and many virtual machines have none, ours included. |
+| Notice that the guest's state repeats | Free until needed, and sound. But a guest's locals can be read only at a host call, and a loop that counts never repeats. |
+| **Never give up on a replay** | The endless loop needs an operator. |
+
+Only the last was built. A divergence needs a bug of ours or a faulty processor, and nearly all show at a host call, where
+they are still revoked. A slow disk is an ordinary day.
+
+What the limit also did was to free the thread, which a replay held until it ended. Now:
+
+- A replay runs in jobs of 20 slices, and can be dropped between any two. `stop` and an abandoned move end it.
+- After 25 jobs without a host call it gives up its turn among the restores, and moves to the low-priority threads.
+- From then on `status` lists it as a problem, and `inspect` shows its epoch, log, position and host call.
+
+Time still decides priority and what the operator is told. Neither can be wrong in a way that lasts.
+
+## The other clocks
+
+We read every use of a duration of minutes or more, and every path to `failed`, `diverged` and a deletion.
+
+| Clock | Finding |
+|---|---|
+| Five executors give a program up, each within 60 s of the last, and it is `failed` | A verdict: slower failures were retried for ever. The count now runs from the program's last checkpoint. |
+| A guest that computes for ten minutes is `failed` | [Gone already](long-computations.md). |
+| A silent node is evicted; a move's round takes over 60 s | They start a seal or drop a replica, which are safe at any time. |
+| A log that nobody claims for two minutes is deleted | Its boot is first saved as over, so it can never be given a program. |
+| Machine code unused for 15 minutes, and stale drafts, are deleted | Both can be made again. |
+| A dead boot's log is swept for a day | It only collects what a zombie left. After that an empty ledger could leak. |
+| A writer stops believing its bookies after six days | See below. |
