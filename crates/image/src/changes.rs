@@ -13,15 +13,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::PAGE_BYTES;
+use crate::hasher::{self, Hasher};
 use crate::snapshot::Copies;
 use crate::table::Table;
 use crate::userfault::Scanner;
 
 /// Stands for the hash of a page that has not been read.
-const UNKNOWN: u64 = 0;
+const UNKNOWN: u64 = !hasher::ZEROS;
 
 /// A pass over this few pages is so quick that the guest leaves few for the next.
 const FEW_PAGES: usize = 1024;
@@ -33,6 +33,7 @@ pub(crate) struct Changes {
     address: usize,
     /// Without one, every page is suspect every time.
     scanner: Option<Scanner>,
+    hasher: Hasher,
     /// The hash of each page when it was last read.
     hashes: Table<u64>,
     copies: Copies,
@@ -65,13 +66,13 @@ impl Precopy {
 
 impl Changes {
     /// Nothing, so far.
-    pub fn new(memory: &[u8], scanner: Option<Scanner>) -> Self {
+    pub fn new(memory: &[u8], scanner: Option<Scanner>, hasher: Hasher) -> Self {
         let hashes = Table(match scanner {
-            None => memory.chunks(PAGE_BYTES).map(xxh3_64).collect(),
+            None => memory.chunks(PAGE_BYTES).map(|page| hasher.hash(page)).collect(),
             Some(_) => vec![UNKNOWN; memory.len() / PAGE_BYTES],
         });
         let address = memory.as_ptr().expose_provenance();
-        Self { address, scanner, hashes, copies: Copies::default(), wants_all: false }
+        Self { address, scanner, hasher, hashes, copies: Copies::default(), wants_all: false }
     }
 
     /// Where the memory was at the last pass.
@@ -89,13 +90,14 @@ impl Changes {
         self.scanner.is_some() && !self.wants_all
     }
 
-    /// Makes the last pass, and starts afresh.
-    pub fn take(&mut self, memory: &[u8]) -> Copies {
+    /// Makes the last pass, and starts afresh. `state` only goes into the digest.
+    pub fn take(&mut self, memory: &[u8], state: &[u8]) -> Copies {
         assert_eq!(memory.as_ptr().addr(), self.address, "a tracked memory moved");
         for page in self.begin_pass(memory.len()).into_iter().flatten() {
             self.consider(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES]);
         }
         self.wants_all = false;
+        self.copies.note(state.len(), self.hasher.hash(state));
         std::mem::take(&mut self.copies)
     }
 
@@ -135,14 +137,14 @@ impl Changes {
     /// Returns how many suspects there are.
     fn make_room(&mut self, suspects: &[Range<usize>], memory_bytes: usize) -> usize {
         let known = self.hashes.len().max(memory_bytes / PAGE_BYTES);
-        self.hashes.resize(known, xxh3_64(&[0; PAGE_BYTES]));
+        self.hashes.resize(known, hasher::ZEROS);
         let pages = suspects.iter().map(Range::len).sum();
         self.copies.reserve(pages);
         pages
     }
 
     fn consider(&mut self, page: usize, contents: &[u8]) {
-        let hash = xxh3_64(contents);
+        let hash = self.hasher.hash(contents);
         if std::mem::replace(&mut self.hashes[page], hash) != hash || self.wants_all {
             self.copies.push(page, contents, hash);
         }

@@ -76,6 +76,6 @@ impl Image {
             // SAFETY: the caller's promise.
             unsafe { Detector::new(memory, reserved_bytes, mode) }
         };
-        Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id))
+        Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id, mode))
     }
 }

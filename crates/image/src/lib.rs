@@ -19,6 +19,7 @@ mod corrupt;
 mod eager;
 mod fault;
 mod filler;
+mod hasher;
 mod image;
 mod layer;
 mod merge;
@@ -54,5 +55,6 @@ pub enum Mode {
     Eager,
     /// No threads and no help from the kernel: changes are found by hashing every page. Layers
     /// then depend on nothing but the memory's contents, as a deterministic simulation needs.
+    /// The hash's key is public for that reason, so this is not for guests that might be hostile.
     Portable,
 }

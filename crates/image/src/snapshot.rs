@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_protocol::FormatLevel;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
+use sha2::{Digest, Sha256};
 
 use crate::PAGE_BYTES;
 use crate::buffer::Buffer;
@@ -20,7 +20,7 @@ pub(crate) struct Copies {
     pages: Vec<u32>,
     buffers: Vec<Buffer>,
     /// Of every page's number and hash so far.
-    digest: u128,
+    digest: Sha256,
 }
 
 impl Copies {
@@ -34,8 +34,12 @@ impl Copies {
     pub fn push(&mut self, page: usize, contents: &[u8], hash: u64) {
         self.pages.push(narrow(page));
         self.buffers.last_mut().expect("room was reserved").extend(contents);
-        let step = [self.digest, (page as u128) << 64 | u128::from(hash)].map(u128::to_le_bytes);
-        self.digest = xxh3_128(step.as_flattened());
+        self.note(page, hash);
+    }
+
+    /// Adds a page's number, or the state's length, to the digest with the hash of those bytes.
+    pub fn note(&mut self, number: usize, hash: u64) {
+        self.digest.update([number as u64, hash].map(u64::to_le_bytes).as_flattened());
     }
 
     fn newest(&self) -> BTreeMap<u32, &[u8]> {
@@ -62,14 +66,13 @@ impl Snapshot {
         copies: Copies,
     ) -> Self {
         assert!(state.len() <= MAX_STATE_BYTES, "a state of {} bytes is too large", state.len());
-        let mut digest = Xxh3Default::new();
-        digest.update(&parent.0.to_le_bytes());
-        digest.update(&memory_bytes.to_le_bytes());
-        digest.update(&xxh3_64(&state).to_le_bytes());
-        digest.update(&copies.digest.to_le_bytes());
+        let digest = (copies.digest.clone())
+            .chain_update(parent.0.to_le_bytes())
+            .chain_update(memory_bytes.to_le_bytes())
+            .finalize();
         let header = Header {
             level: FormatLevel::OLDEST,
-            id: Id(digest.digest128()),
+            id: Id(u128::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))),
             parent,
             baseline_bytes,
             memory_bytes,

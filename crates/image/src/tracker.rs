@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::changes::{Changes, Precopy, Shared};
+use crate::hasher::Hasher;
 use crate::layer::{Id, MAX_MEMORY_BYTES};
 use crate::pager::Paging;
 use crate::userfault::{Scanner, Watch};
@@ -67,7 +68,7 @@ impl Tracker {
     pub unsafe fn new(memory: &mut [u8], reserved_bytes: usize, mode: Mode) -> Self {
         // SAFETY: the caller's promise.
         let detector = unsafe { Detector::new(memory, reserved_bytes, mode) };
-        Self::resume(detector, memory, reserved_bytes, memory.len(), Id::BASELINE)
+        Self::resume(detector, memory, reserved_bytes, memory.len(), Id::BASELINE, mode)
     }
 
     /// Continues the chain that ends in `tip`, whose contents `memory` holds.
@@ -77,8 +78,10 @@ impl Tracker {
         reserved_bytes: usize,
         baseline_bytes: usize,
         tip: Id,
+        mode: Mode,
     ) -> Self {
-        let changes = Arc::new(Mutex::new(Some(Changes::new(memory, detector.scanner()))));
+        let changes = Changes::new(memory, detector.scanner(), Hasher::new(mode));
+        let changes = Arc::new(Mutex::new(Some(changes)));
         Self { detector, changes, reserved_bytes, baseline_bytes, tip }
     }
 
@@ -106,7 +109,7 @@ impl Tracker {
     pub fn capture(&mut self, memory: &[u8], state: Vec<u8>) -> Snapshot {
         assert!(memory.len() <= self.reserved_bytes.min(MAX_MEMORY_BYTES));
         assert!(memory.len().is_multiple_of(PAGE_BYTES));
-        let copies = self.changes().take(memory);
+        let copies = self.changes().take(memory, &state);
         let snapshot = Snapshot::new(self.tip, self.baseline_bytes, memory.len(), state, copies);
         self.tip = snapshot.id();
         snapshot

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 
 use driftwood_image::{Image, Mode, PAGE_BYTES, merge};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::memory::Memory;
 use crate::{MODES, module_data, stamp};
@@ -39,6 +40,70 @@ fn a_page_rewritten_with_the_same_bytes_is_not_captured_again() {
             stamp(&mut memory, 1);
             assert_eq!(memory.capture(&[]).changed_bytes(), expected_pages * PAGE_BYTES);
         }
+    }
+}
+
+/// Different pages with one XXH3 hash. In the first lane of two stripes, the low half cancels the
+/// hash's published secret, and then only the sum of the two high halves counts.
+fn colliding_pages() -> [Vec<u8>; 2] {
+    let pages = [0, 900].map(|shift: u64| {
+        let mut page = vec![b'x'; PAGE_BYTES];
+        page[..8].copy_from_slice(&((1000 + shift) << 32 | 0x396c_feb8).to_le_bytes());
+        page[64..72].copy_from_slice(&((1000 - shift) << 32 | 0x2c81_017c).to_le_bytes());
+        page
+    });
+    assert_eq!(xxh3_64(&pages[0]), xxh3_64(&pages[1]));
+    pages
+}
+
+#[test]
+fn bytes_chosen_to_collide_with_what_a_page_held_are_captured() {
+    for mode in MODES {
+        let data = module_data(1);
+        let mut memory = Memory::start(&data, mode);
+        let layers = colliding_pages().map(|page| {
+            memory[..PAGE_BYTES].copy_from_slice(&page);
+            memory.capture(&[]).encode()
+        });
+        let image = Image::open(layers.into()).unwrap();
+        assert!(*Memory::restore(&data, &image, mode).unwrap() == *memory, "{mode:?}");
+    }
+}
+
+#[test]
+fn a_layer_does_not_fit_on_a_base_whose_pages_or_state_were_chosen_to_collide() {
+    let chain = |page: &[u8], state: &[u8]| {
+        let mut memory = Memory::start(&module_data(1), Mode::Portable);
+        memory[..PAGE_BYTES].copy_from_slice(page);
+        [memory.capture(state).encode(), memory.capture(&[]).encode()]
+    };
+    let [one, other] = colliding_pages();
+    let [_, delta] = chain(&one, &one);
+    for (page, state, fits) in [(&one, &one, true), (&other, &one, false), (&one, &other, false)] {
+        let [base, _] = chain(page, state);
+        assert_eq!(Image::open(vec![base, delta.clone()]).is_ok(), fits);
+    }
+}
+
+/// A layer's id depends on its pages' hashes, and is the only sign of them outside the tracker.
+#[test]
+fn every_memory_has_a_key_of_its_own() {
+    for mode in [Mode::Fastest, Mode::Eager] {
+        let [one, other] = [(); 2].map(|()| {
+            let mut memory = Memory::start(&module_data(1), mode);
+            stamp(&mut memory, 0);
+            memory.capture(&[]).encode()
+        });
+        assert!(one != other, "{mode:?}");
+    }
+}
+
+#[test]
+fn a_page_that_is_zeroed_before_it_was_ever_hashed_is_captured() {
+    for mode in MODES {
+        let mut memory = Memory::start(&module_data(1), mode);
+        memory[..PAGE_BYTES].fill(0);
+        assert_eq!(memory.capture(&[]).changed_bytes(), PAGE_BYTES, "{mode:?}");
     }
 }
 
