@@ -11,7 +11,7 @@ use std::fmt;
 /// Every name that the transform adds starts with this, and no name of the guest's may.
 pub(crate) const PREFIX: &str = "driftwood:";
 
-/// The module that the two added imports come from.
+/// The module that the added imports come from.
 pub(crate) const IMPORTS: &str = "driftwood:continuation";
 
 /// `push(site, shape, function, width)`: saves the first `width` slots of each kind as a frame.
@@ -21,6 +21,12 @@ pub(crate) const PUSH: &str = "push";
 
 /// `pop(shape) -> function`: moves the outermost frame into the slots, and its site into the flag.
 pub(crate) const POP: &str = "pop";
+
+/// `overflow()`: ends the guest, whose frames have come to more than [`MAX_DEPTH`].
+pub(crate) const OVERFLOW: &str = "overflow";
+
+/// How many values a guest's frames may hold in all.
+pub(crate) const MAX_DEPTH: u32 = 4 << 20;
 
 /// The site in the innermost frame, which holds the arguments of the suspended import. It is also
 /// the flag's value while the guest runs. The sites of ordinary functions count from one.
@@ -61,7 +67,8 @@ pub(crate) enum Export {
     Resume(u32),
     /// The guest's start function, which instantiation no longer runs.
     Start,
-    /// A mutable global of the guest's, or the record that it has dropped a segment.
+    /// A mutable global of the guest's, the record that it has dropped a segment, or, last of
+    /// all, the depth of its stack.
     Global(u32),
     /// A table that the guest's code changes.
     Table(u32),

@@ -55,8 +55,8 @@ mod go;
 mod transform;
 
 pub use driver::{
-    Continuation, Frame, Stack, Value, add_to_linker, capture, memories, restore, resume,
-    start_function, unwind,
+    Continuation, Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, Value, add_to_linker, capture,
+    forget_frames, memories, restore, resume, start_function, unwind,
 };
 pub use error::TransformError;
 pub use features::configure;

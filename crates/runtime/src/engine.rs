@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use driftwood_continuation::NATIVE_STACK_BYTES;
 use driftwood_image::Mode;
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::{CodeKey, Secret};
@@ -21,8 +22,7 @@ use crate::{LoadError, module, preview1, preview2};
 /// The address space of each memory: all that a 32-bit guest could grow to, so it never moves.
 pub(crate) const RESERVED_BYTES: usize = 1 << 32;
 
-/// Only the pages that a guest has recursed into cost memory.
-const GUEST_STACK_BYTES: usize = 16 << 20;
+/// For host calls, above the guest's frames.
 const HOST_STACK_BYTES: usize = 1 << 20;
 
 /// Initial memory is shared between programs only if it is laid out as one image, which Wasmtime
@@ -63,8 +63,8 @@ impl Engine {
             .memory_reservation(RESERVED_BYTES as u64)
             .memory_may_move(false)
             .memory_guaranteed_dense_image_size(DENSE_IMAGE_BYTES)
-            .max_wasm_stack(GUEST_STACK_BYTES)
-            .async_stack_size(GUEST_STACK_BYTES + HOST_STACK_BYTES)
+            .max_wasm_stack(NATIVE_STACK_BYTES)
+            .async_stack_size(NATIVE_STACK_BYTES + HOST_STACK_BYTES)
             // Backtraces name functions without these, and the artifact is much smaller.
             .generate_address_map(false)
             .native_unwind_info(false);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use driftwood_component::Parcel;
-use driftwood_continuation::{self as continuation, Continuation, Stack};
+use driftwood_continuation::{self as continuation, Continuation, Stack, StackOverflow};
 use driftwood_image::{Image, Precopy, Snapshot, Tracker};
 use parking_lot::Mutex;
 use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrace};
@@ -259,7 +259,10 @@ impl Vm {
 
 /// Tells what the guest did to itself from what this machine did to it.
 fn fault_of(error: wasmtime::Error) -> Fault {
-    let reason = (error.downcast_ref().map(Trap::to_string))
+    // How soon the native stack runs out depends on this machine, and on when the guest was saved.
+    let trap = error.downcast_ref().filter(|trap| **trap != Trap::StackOverflow);
+    let reason = (trap.map(Trap::to_string))
+        .or_else(|| error.downcast_ref().map(StackOverflow::to_string))
         .or_else(|| error.downcast_ref().map(Exceeded::to_string))
         .or_else(|| error.downcast_ref().map(Misuse::to_string));
     let Some(reason) = reason else { return Fault::host(error) };

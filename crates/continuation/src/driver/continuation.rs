@@ -1,6 +1,6 @@
 //! Everything about an instance except its linear memory, as plain data.
 
-use wasmtime::{Global, Instance, Ref, Result, Store, Table, ensure, format_err};
+use wasmtime::{Global, Instance, Ref, Result, Store, Table, Val, ensure, format_err};
 
 use super::numbered;
 use super::stack::{Frame, Stack};
@@ -77,6 +77,12 @@ pub fn restore<T: AsMut<Stack>>(
         .collect::<Result<_>>()?;
     *store.data_mut().as_mut() = Stack::from_frames(frames)?;
     Ok(())
+}
+
+/// Lets an instance be entered again after a trap, which leaves its frames counted as in use.
+pub fn forget_frames<T>(store: &mut Store<T>, instance: Instance) -> Result<()> {
+    let depth = globals(store, instance).pop();
+    depth.ok_or_else(|| format_err!("the module was not transformed"))?.set(store, Val::I32(0))
 }
 
 fn restore_table<T>(

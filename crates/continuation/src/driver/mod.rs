@@ -6,8 +6,10 @@ mod value;
 
 use wasmtime::{AsContextMut, Extern, Func, Instance, Memory};
 
-pub use self::continuation::{Continuation, capture, restore};
-pub use self::stack::{Frame, Stack, add_to_linker, resume, unwind};
+pub use self::continuation::{Continuation, capture, forget_frames, restore};
+pub use self::stack::{
+    Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, add_to_linker, resume, unwind,
+};
 pub use self::value::Value;
 use crate::abi::Export;
 

@@ -2,9 +2,7 @@
 
 use std::collections::VecDeque;
 
-use wasmtime::{
-    Caller, Global, Instance, Linker, Result, Store, Trap, Val, bail, ensure, format_err,
-};
+use wasmtime::{Caller, Global, Instance, Linker, Result, Store, Val, bail, ensure, format_err};
 
 use super::numbered;
 use super::value::{kind_of, zero};
@@ -14,9 +12,18 @@ use crate::abi::{self, Export, Kind, PerKind};
 /// times the size of its original's, so a deep stack that fitted before might not fit as a whole.
 const FRAMES_AT_ONCE: usize = 128;
 
-/// The most host memory that a guest's frames may take. The native stack does not bound them: outer
-/// frames wait off it, and a frame can hold far more values than the compiler had to keep.
-const MAX_FRAMES_BYTES: usize = 64 << 20;
+/// Enough native stack that a guest meets [`StackOverflow`] first: 64 bytes for each value that its
+/// frames may hold, of which the widest takes 16. Only pages that it recurses into cost memory.
+///
+/// A compiler promises nothing about the size of its frames. So the engine's own
+/// [`Trap::StackOverflow`](wasmtime::Trap) stays possible, and says nothing about the guest.
+pub const NATIVE_STACK_BYTES: usize = 64 * abi::MAX_DEPTH as usize;
+
+/// The guest recursed too deeply. It does so at the same call on every machine, wherever and however
+/// often it was suspended.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("call stack exhausted: its frames would hold more than {} values", abi::MAX_DEPTH)]
+pub struct StackOverflow;
 
 /// The frames of a suspended guest. It belongs in the store's data, and holds no memory while the
 /// guest runs.
@@ -24,8 +31,6 @@ const MAX_FRAMES_BYTES: usize = 64 << 20;
 pub struct Stack {
     /// Innermost first.
     frames: Vec<Frame<Val>>,
-    /// The size of the frames pushed by this unwinding.
-    pushed_bytes: usize,
     /// Looked up afresh for each unwinding and rewinding, so they never outlive their store.
     slots: Option<Box<Slots>>,
 }
@@ -80,12 +85,6 @@ impl<V> Frame<V> {
     }
 }
 
-impl Frame<Val> {
-    fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(self.values.as_slice())
-    }
-}
-
 impl Slots {
     fn find(mut global: impl FnMut(&str) -> Option<Global>) -> Result<Box<Self>> {
         let flag = global(&Export::Flag.to_string())
@@ -105,6 +104,7 @@ impl Slots {
 pub fn add_to_linker<T: AsMut<Stack> + 'static>(linker: &mut Linker<T>) -> Result<()> {
     linker.func_wrap(abi::IMPORTS, abi::PUSH, push::<T>)?;
     linker.func_wrap(abi::IMPORTS, abi::POP, pop::<T>)?;
+    linker.func_wrap(abi::IMPORTS, abi::OVERFLOW, || Result::<()>::Err(StackOverflow.into()))?;
     Ok(())
 }
 
@@ -123,15 +123,14 @@ pub fn unwind<T: AsMut<Stack>>(caller: &mut Caller<'_, T>) -> Result<()> {
         slot.set(&mut *caller, zero(kind))?;
     }
     slots.flag.set(&mut *caller, Val::I32(1))?;
-    *caller.data_mut().as_mut() = Stack { slots: Some(slots), ..Stack::default() };
+    *caller.data_mut().as_mut() = Stack { frames: Vec::new(), slots: Some(slots) };
     Ok(())
 }
 
 /// Rebuilds the native stack, calls the suspended import again, and carries on until the entry
 /// function returns, traps or unwinds once more. Gives that function's results.
 ///
-/// Unwinding and rewinding run guest code, so an epoch can end during either. Frames too many or too
-/// wide for the host to hold are a [`Trap::StackOverflow`].
+/// Unwinding and rewinding run guest code, so an epoch can end during either.
 pub async fn resume<T: AsMut<Stack> + Send>(
     store: &mut Store<T>,
     instance: Instance,
@@ -146,7 +145,7 @@ pub async fn resume<T: AsMut<Stack> + Send>(
             return Ok(values);
         } else if stack.is_suspended() {
             stack.frames.extend(waiting);
-            return check_size(stack.frames.iter().map(Frame::bytes).sum()).map(|()| values);
+            return Ok(values);
         }
         waiting.push_front(Frame { shape, function: abi::FINISHED, site: abi::INNERMOST, values });
     }
@@ -160,7 +159,7 @@ async fn rewind<T: AsMut<Stack> + Send>(
     shape: u32,
 ) -> Result<Vec<Val>> {
     let slots = Some(Slots::find(|name| instance.get_global(&mut *store, name))?);
-    *store.data_mut().as_mut() = Stack { frames, slots, pushed_bytes: 0 };
+    *store.data_mut().as_mut() = Stack { frames, slots };
     let entry = (instance.get_func(&mut *store, &Export::Resume(shape).to_string()))
         .ok_or_else(|| format_err!("no function of this module has saved shape {shape}"))?;
     let mut results = vec![Val::I32(0); entry.ty(&*store).results().len()];
@@ -189,15 +188,9 @@ fn push<T: AsMut<Stack>>(
         slot.set(&mut caller, zero(kind))?;
     }
     let stack = caller.data_mut().as_mut();
-    let frame = Frame { shape, function, site, values };
-    stack.pushed_bytes += frame.bytes();
-    stack.frames.push(frame);
+    stack.frames.push(Frame { shape, function, site, values });
     stack.slots = Some(slots);
-    check_size(stack.pushed_bytes)
-}
-
-fn check_size(bytes: usize) -> Result<()> {
-    if bytes > MAX_FRAMES_BYTES { Err(Trap::StackOverflow.into()) } else { Ok(()) }
+    Ok(())
 }
 
 fn pop<T: AsMut<Stack>>(mut caller: Caller<'_, T>, shape: u32) -> Result<u32> {

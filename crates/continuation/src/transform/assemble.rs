@@ -108,15 +108,21 @@ impl Sections {
         }
         self.types.ty().function([ValType::I32; 4], []);
         self.types.ty().function([ValType::I32], [ValType::I32]);
-        self.imports.import(abi::IMPORTS, abi::PUSH, EntityType::Function(layout.push_type()));
-        self.imports.import(abi::IMPORTS, abi::POP, EntityType::Function(layout.pop_type()));
+        self.types.ty().function([], []);
+        for (name, ty) in [
+            (abi::PUSH, layout.push_type()),
+            (abi::POP, layout.pop_type()),
+            (abi::OVERFLOW, layout.overflow_type()),
+        ] {
+            self.imports.import(abi::IMPORTS, name, EntityType::Function(ty));
+        }
         for shape in layout.shapes() {
             self.export(Export::Resume(shape), ExportKind::Func, layout.dispatcher(shape));
         }
     }
 
     fn add_globals(&mut self, layout: &Layout) {
-        self.add_global(Kind::I32);
+        [layout.flag(), layout.depth()].iter().for_each(|_| self.add_global(Kind::I32));
         self.export(Export::Flag, ExportKind::Global, layout.flag());
         layout.dropped.iter().for_each(|_| self.add_global(Kind::I32));
         for kind in Kind::ALL {
@@ -159,7 +165,8 @@ impl Sections {
     }
 
     fn export_state(&mut self, layout: &Layout) {
-        let globals = mutable_globals(layout).chain(layout.dropped.values().copied());
+        let globals =
+            mutable_globals(layout).chain(layout.dropped.values().copied()).chain([layout.depth()]);
         for (n, global) in (0..).zip(globals) {
             self.export(Export::Global(n), ExportKind::Global, global);
         }

@@ -1,10 +1,10 @@
 //! Where everything lies in the transformed module. What is added comes last in each index space:
 //!
 //! ```text
-//! types       the guest's │ [] → results, for each shape │ push │ pop
-//! functions   the guest's imports │ push │ pop │ the guest's own │ their resume copies
+//! types       the guest's │ [] → results, for each shape │ push │ pop │ overflow
+//! functions   the guest's imports │ push │ pop │ overflow │ the guest's own │ their resume copies
 //!             │ a wrapper and its resume copy, for each suspending import │ a dispatcher, for each shape
-//! globals     the guest's │ the flag │ one for each segment that can be dropped │ slots, by kind
+//! globals     the guest's │ the flag │ the depth │ one for each segment that can be dropped │ slots, by kind
 //! tables      the guest's │ the catalogue, if needed
 //! ```
 
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use super::plan::Plan;
 use super::source::Source;
 use super::survey::{Segment, Survey};
-use super::{count, take};
+use super::{count, depth, take};
 use crate::abi::{FINISHED, Kind, PerKind};
 
 pub(super) struct Layout<'a> {
@@ -26,6 +26,8 @@ pub(super) struct Layout<'a> {
     /// The global that records each segment's dropping.
     pub dropped: BTreeMap<Segment, u32>,
     pub slots_used: PerKind<u32>,
+    /// By function, leaving out the imports.
+    charges: Vec<u32>,
     first_dispatcher: u32,
 }
 
@@ -37,7 +39,7 @@ pub(super) struct ResumeCopy {
     pub place: u32,
 }
 
-const ADDED_IMPORTS: u32 = 2;
+const ADDED_IMPORTS: u32 = 3;
 
 impl<'a> Layout<'a> {
     pub fn new(source: &'a Source<'a>, survey: &'a Survey, plans: &[Plan]) -> Self {
@@ -69,8 +71,9 @@ impl<'a> Layout<'a> {
             survey,
             wrappers,
             copies: copies.into_iter().collect(),
-            dropped: survey.dropped_segments.iter().copied().zip(flag + 1..).collect(),
+            dropped: survey.dropped_segments.iter().copied().zip(flag + 2..).collect(),
             slots_used,
+            charges: depth::charges(plans, slots_used),
             first_dispatcher: next_function,
         }
     }
@@ -92,12 +95,20 @@ impl<'a> Layout<'a> {
         self.push_type() + 1
     }
 
+    pub fn overflow_type(&self) -> u32 {
+        self.pop_type() + 1
+    }
+
     pub fn push(&self) -> u32 {
         count(self.source.imported_functions.len())
     }
 
     pub fn pop(&self) -> u32 {
         self.push() + 1
+    }
+
+    pub fn overflow(&self) -> u32 {
+        self.pop() + 1
     }
 
     pub fn first_defined(&self) -> u32 {
@@ -122,9 +133,19 @@ impl<'a> Layout<'a> {
         self.source.types.as_ref().global_count()
     }
 
+    /// The global that adds up the guest's frames.
+    pub fn depth(&self) -> u32 {
+        self.flag() + 1
+    }
+
+    /// What the guest's `function` adds to the depth while it runs, if it is counted.
+    pub fn charge(&self, function: u32) -> Option<u32> {
+        Some(self.charges[(function - self.push()) as usize]).filter(|&values| values > 0)
+    }
+
     pub fn slot(&self, kind: Kind, n: u32) -> u32 {
         let earlier: u32 = self.slots_used[..kind as usize].iter().sum();
-        self.flag() + 1 + count(self.dropped.len()) + earlier + n
+        self.depth() + 1 + count(self.dropped.len()) + earlier + n
     }
 }
 

@@ -77,7 +77,7 @@ impl Flow {
                     live.clear();
                     targets.iter().for_each(|&target| live.add(&self.at_label[target]));
                 }
-                Op::Leave | Op::TailCall(_) => live.clear(),
+                Op::Trap | Op::Return | Op::TailCall(_) => live.clear(),
                 Op::End(_) | Op::Call(_) | Op::RefFunc(_) | Op::InitFrom(_) | Op::Drop(_) => {}
             }
         }

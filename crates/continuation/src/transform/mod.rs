@@ -12,7 +12,7 @@
 //! survey   ‖ validate, and find the functions that can suspend
 //! planner  ‖ find each function's sites, what to save at each (liveness, exits), and which
 //!            loops to repeat (peeling)
-//! layout     number everything that is added
+//! layout     number everything that is added, and choose the functions that count their frames (depth)
 //! original ‖ the function with its flag tests
 //! resumed  ‖ its resume copy
 //! glue       the functions around imports, and those that choose a resume copy
@@ -22,6 +22,7 @@
 mod assemble;
 mod budget;
 mod code;
+mod depth;
 mod exits;
 mod glue;
 mod layout;
@@ -48,7 +49,8 @@ use crate::{TransformError, features};
 type Result<T> = std::result::Result<T, TransformError>;
 
 /// Makes `wasm` resumable inside every function import for which `suspends(module, name)` holds.
-/// Functions that cannot reach one are left as they are. Equal input gives equal output.
+/// It also limits recursion, with a [`StackOverflow`](crate::StackOverflow). Equal input gives equal
+/// output.
 ///
 /// The result keeps the original's imports and exports. It needs
 /// [`add_to_linker`](crate::add_to_linker), and its start function waits for

@@ -8,6 +8,7 @@ use super::rewriter::Rewriter;
 
 pub(super) fn write(layout: &Layout, plan: &Plan) -> Result<Body> {
     let mut out = Rewriter::new(layout, plan);
+    out.count_frame();
     plan.steps.iter().for_each(|step| out.plain(step));
     out.finish(layout.source.function_types[plan.function as usize], &[])
 }

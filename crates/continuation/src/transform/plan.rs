@@ -25,6 +25,10 @@ pub(super) struct Plan {
     /// The slot, among those of its kind, of each variable that any site saves.
     pub slots: BTreeMap<Variable, u32>,
     pub slots_used: PerKind<u32>,
+    /// Its parameters and locals, and its operands where they are most.
+    pub most_values: u32,
+    pub calls_indirectly: bool,
+    pub tail_calls_indirectly: bool,
 }
 
 /// The construct that is the function itself.
@@ -44,8 +48,9 @@ pub(super) enum Op {
     BrIf(usize),
     /// The default comes last.
     BrTable(Box<[usize]>),
-    /// Control does not go on to the next instruction, nor to any other in this function.
-    Leave,
+    Trap,
+    /// A return, or an indirect tail call.
+    Return,
     Read(u32),
     Write(u32),
     Site(usize),

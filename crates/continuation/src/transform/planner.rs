@@ -34,7 +34,7 @@ pub(super) fn plan(
     }
     planner.budget.settle(allowance)?;
     let mut plan = planner.plan;
-    plan.steps.retain(|step| !matches!(step.op, Op::Read(_) | Op::Write(_) | Op::Leave));
+    plan.steps.retain(|step| !matches!(step.op, Op::Read(_) | Op::Write(_) | Op::Trap));
     plan.steps.shrink_to_fit();
     Ok(plan)
 }
@@ -79,8 +79,18 @@ impl Planner<'_> {
                 self.plan.steps.push(Step { bytes: start..operators.original_position(), op });
             }
             self.validator.op(start, &operator)?;
+            self.measure(&operator);
         }
         Ok(())
+    }
+
+    /// Notes what [`depth`](super::depth) needs to know.
+    fn measure(&mut self, operator: &Operator) {
+        let values =
+            self.validator.len_locals().saturating_add(self.validator.operand_stack_height());
+        self.plan.most_values = self.plan.most_values.max(values);
+        self.plan.calls_indirectly |= matches!(operator, Operator::CallIndirect { .. });
+        self.plan.tail_calls_indirectly |= matches!(operator, Operator::ReturnCallIndirect { .. });
     }
 
     fn op(&mut self, operator: &Operator) -> Result<Option<Op>> {
@@ -106,9 +116,8 @@ impl Planner<'_> {
                     .map(|depth| Ok(self.target(depth?)))
                     .collect::<Result<_>>()?,
             ),
-            Operator::Return | Operator::Unreachable | Operator::ReturnCallIndirect { .. } => {
-                Op::Leave
-            }
+            Operator::Unreachable => Op::Trap,
+            Operator::Return | Operator::ReturnCallIndirect { .. } => Op::Return,
             Operator::LocalGet { local_index } => Op::Read(local_index),
             Operator::LocalSet { local_index } | Operator::LocalTee { local_index } => {
                 Op::Write(local_index)

@@ -5,7 +5,7 @@
 //!   block                         stands in for the function's own label
 //!     … call; i32.const site; global.get $flag; br_if $exit_i; drop …
 //!   end
-//!   return
+//!   (uncount the frame)  return
 //! end  (copy exit n's variables to their slots)  br $exit_next
 //! …
 //! end  (copy exit 0's variables to their slots)  call $push; return zeros
@@ -24,7 +24,7 @@ use super::plan::{Construct, Form, Op, Operands, Plan, Site, Step, Variable};
 use super::survey::Segment;
 use super::{Result, count, take};
 use crate::TransformError;
-use crate::abi::Kind;
+use crate::abi::{Kind, MAX_DEPTH};
 
 /// The limits that WebAssembly engines share.
 const MAX_BODY_BYTES: usize = 7_654_321;
@@ -50,7 +50,7 @@ impl<'a> Rewriter<'a> {
         let signature = layout.source.signature_of(plan.function);
         let declared: u32 = plan.locals.iter().map(|(count, _)| count).sum();
         let mut code = Code::default();
-        if plan.is_resumable() {
+        if plan.is_resumable() || layout.charge(plan.function).is_some() {
             for _ in &plan.exits {
                 code.emit().block(BlockType::Result(ValType::I32));
             }
@@ -67,6 +67,24 @@ impl<'a> Rewriter<'a> {
             next_local: count(signature.params.len()) + declared,
             parked: HashMap::new(),
         }
+    }
+
+    /// Adds this function's frame to the [depth](super::depth). A resume copy does not, because a
+    /// frame that is saved stays counted.
+    pub fn count_frame(&mut self) {
+        let Some(values) = self.layout.charge(self.plan.function) else { return };
+        let depth = self.layout.depth();
+        self.code.emit().global_get(depth);
+        self.code.constant(values).i32_add().global_set(depth).global_get(depth);
+        self.code.constant(MAX_DEPTH).i32_gt_u();
+        self.code.unlikely_if();
+        self.code.emit().call(self.layout.overflow()).unreachable().end();
+    }
+
+    fn uncount_frame(&mut self) {
+        let Some(values) = self.layout.charge(self.plan.function) else { return };
+        self.code.emit().global_get(self.layout.depth());
+        self.code.constant(values).i32_sub().global_set(self.layout.depth());
     }
 
     /// Copies the instructions before `step`.
@@ -105,6 +123,9 @@ impl<'a> Rewriter<'a> {
 
     /// Writes a step's own instruction, renumbered where it must be.
     pub fn instruction(&mut self, step: &Step) {
+        if let Op::Return | Op::TailCall(_) = step.op {
+            self.uncount_frame();
+        }
         let (layout, code) = (self.layout, &mut self.code);
         let unchanged = &layout.source.wasm[step.bytes.clone()];
         let depth = |&construct: &usize| self.labels - 1 - self.levels[construct];
@@ -228,8 +249,11 @@ impl<'a> Rewriter<'a> {
 
     /// `leading` are locals to declare ahead of the guest's.
     pub fn finish(mut self, ty: u32, leading: &[Kind]) -> Result<Body> {
+        self.uncount_frame();
         if self.plan.is_resumable() {
             self.write_exits();
+        } else if self.layout.charge(self.plan.function).is_some() {
+            self.code.emit().end();
         }
         let locals: Vec<_> = leading.iter().map(|&kind| (1, kind)).chain(self.locals).collect();
         let body = self.code.finish(ty, &locals);

@@ -76,7 +76,8 @@ impl Survey {
     }
 }
 
-fn reach(edges: &[Vec<usize>], mut frontier: Vec<usize>) -> Vec<bool> {
+/// Which nodes can be reached from `frontier`, itself included.
+pub(super) fn reach(edges: &[Vec<usize>], mut frontier: Vec<usize>) -> Vec<bool> {
     let mut reached = vec![false; edges.len()];
     while let Some(node) = frontier.pop() {
         if !std::mem::replace(&mut reached[node], true) {

@@ -104,7 +104,7 @@ fn an_endless_recursion_overflows_even_though_suspending_empties_the_native_stac
     let mut guest = guest(COUNTDOWN, |calls| calls % 10_000 == 0);
     let (endless, mut suspensions) = (guest.export("endless"), 0);
     let error = guest.finish(endless, &[], |_| suspensions += 1).unwrap_err();
-    assert_eq!(error.downcast_ref(), Some(&Trap::StackOverflow));
+    assert_eq!(error.downcast_ref(), Some(&continuation::StackOverflow));
     assert!(suspensions > 10, "the native stack overflowed first");
 }
 

@@ -14,6 +14,7 @@ mod limits;
 mod moves;
 mod puppet;
 mod python;
+mod recursion;
 mod replay;
 mod rig;
 mod sockets;
