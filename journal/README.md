@@ -7,6 +7,7 @@ is written when its decision is made, so its figures are of that day. Current on
 **One program**
 - [Prior art](prior-art.md)
 - [Saving a call stack](continuations.md)
+- [A stack that overflows at the same call everywhere](stack-depth.md)
 - [Interrupting a guest that spins](interruption.md)
 - [Where the boundary of record and replay lies](record-and-replay.md)
 - [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
@@ -32,6 +33,8 @@ is written when its decision is made, so its figures are of that day. Current on
 **Checkpoints**
 - [Finding the pages that changed](dirty-tracking.md)
 - [The format of an image](image-format.md), and [a schema for all that is stored of a program](stored-formats.md)
+- [Finding the pages that changed](dirty-tracking.md), and [a hash for them that users cannot defeat](hashing-pages.md)
+- [The format of an image](image-format.md)
 - [When to checkpoint](checkpoint-cadence.md)
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
 - [Sleep](sleep.md)

@@ -155,6 +155,16 @@ The first two were found by an independent review, and the others by [looking fo
 | An executor that met a newer chunk, entry or layer marked the program `diverged`. One that met a newer checkpoint or module gave it up, until it was `failed`. | The version was read before the checksum, or was outside it, so newer could not be told from damaged. | No test had a second version. | `an_entry_or_a_chunk_of_another_level_is_refused_and_not_called_a_divergence`, `a_program_that_no_executor_can_read_waits_with_its_state_until_one_is_upgraded` |
 | An executor would have run a module that was too new for it, from another node's compiled code. | The module's version was checked only when compiling. | Likewise. | `compiled_code_of_a_module_of_another_level_is_not_loaded` |
 | A checkpoint with a sound checksum and a wrong number made the host panic later. | Nothing checked that its parts agreed. | Damage tests stopped at the checksum. | `no_state_of_a_core_module_makes_the_host_panic` |
+## Verdicts that depended on something other than the program
+
+The first three were found by an independent review, and the last by looking for more like the first.
+
+| Symptom | Cause | Why the checks missed it | Test |
+|---|---|---|---|
+| Faithful replays were declared diverged when their pages came from a slow disk. | Replay had [a limit in time slices](no-verdict-by-the-clock.md), which pass while a guest waits for a page. | No test's replay was much slower than its recording, and in the simulation no time passes while a guest runs. | `a_faithful_replay_succeeds_however_many_more_time_slices_it_takes_than_its_recording` |
+| A user's bytes were acknowledged, and after a failover the page's old contents came back. | A page counted as changed only if its [unkeyed hash](hashing-pages.md) had. | Pages were filled with random or numbered bytes, never with chosen ones. | `bytes_chosen_to_collide_with_what_a_page_held_are_captured` |
+| A deep recursion worked, and overflowed when it was replayed. | [The native stack was the limit](stack-depth.md), and each capture emptied it. | Tests asked whether an endless recursion overflows, and not at which call. The fuzzer kept away from the limit on purpose. | `a_stack_overflows_at_the_same_call_however_often_it_is_saved_or_moved` |
+| A program that no executor could run was `failed` if they gave up quickly, and retried for ever if slowly. | Give-ups were forgotten after a minute. | The count had no test. | `a_program_fails_after_five_executors_give_it_up_without_a_checkpoint_however_long_each_takes` |
 
 ## Still open
 

@@ -75,9 +75,8 @@ larger than its original's: 4,096 bytes against 704 for QuickJS's interpreter (5
 recursion would have been killed by its first checkpoint.
 
 Since `7c5b6d5` only the innermost 128 frames go back on the stack, and the rest wait in the host until those
-return. The price is that a guest which is checkpointed often can recurse deeper than one that is not, so saved
-frames have a limit of their own, 64 MiB, which counts as a stack overflow. The depth of an overflow was never
-deterministic, and a guest cannot catch one.
+return. The price was that a guest which was checkpointed often could recurse deeper than one that was not. We thought
+that harmless, since a guest cannot catch an overflow. [It was not](stack-depth.md).
 
 ## What is refused
 

@@ -45,3 +45,20 @@ We read every use of a duration of minutes or more, and every path to `failed`, 
 | Machine code unused for 15 minutes, and stale drafts, are deleted | Both can be made again. |
 | A dead boot's log is swept for a day | It only collects what a zombie left. After that an empty ledger could leak. |
 | A writer stops believing its bookies after six days | See below. |
+
+## The one that remains
+
+A bookie drops a ledger's fence together with its data, and then remembers it for seven days. So a writer stops believing
+acknowledgements after six, by its own monotonic clock. That fails if a sealed executor's clock stands still for a week
+while its connections to two bookies stay open. We found no way around the bookie's timer that we would pay for:
+
+| Option | Why not |
+|---|---|
+| Keep a sealed log's last ledgers until its writer is known to be gone | For a lost machine that is never, and they hold data that `rm` promises to delete. |
+| With each entry, read the one before it, to see that the bookie still has the ledger | It doubles the requests to the bookies, which are the largest cost of a thin load. |
+| Once the data is collected, create the ledger again, empty and fenced | The gap between the two still rests on the seven days, and every failover leaves ledgers for good. |
+| Check the wall clock as well | Another clock. |
+
+So it stays, and the architecture names it. The journal is one fence of three. The controller adopts nothing from a boot
+that is over, and an anchor refuses it once it has heard from any controller since the seal. For a peer to see the zombie's
+output, an anchor must also have been out of touch for that week.

@@ -45,10 +45,8 @@ and replay allowed 16 times that and 2,000 more. That revoked faithful replays, 
 
 ## What differs between machines
 
-NaN bits and relaxed SIMD are pinned. Passing the memory limit or the native stack is a trap, and a refusal by
-the operating system is the machine's fault: the guest sees neither. One gap remains. Native frames differ a
-little in size between compilations and after a resume, so a guest within a few percent of its 16 MiB of stack
-could overflow in replay only. That is reported as a divergence.
+NaN bits and relaxed SIMD are pinned. Passing the memory limit is a trap, and a refusal by the operating system is the
+machine's fault: the guest sees neither. The native stack was a gap, until the module [counted its own frames](stack-depth.md).
 
 ## Evidence
 
