@@ -18,6 +18,8 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Holding output, not input](output-gate.md)
 - [The stream between a program and an anchor](stream-protocol.md)
 - [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
+- [Slow readers](slow-readers.md)
+- [Effects](effects.md)
 - [Mutual TLS](mutual-tls.md)
 
 **Keeping programs apart**

@@ -6,18 +6,22 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::AnchorSettings;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
+use crate::Options;
 use crate::egress::Upstreams;
 use crate::scheduler::Scheduler;
 use crate::switchboard::{Slot, Stream, Switchboard};
 
 pub struct Hub {
     pub boot: Boot,
+    /// See [`Options::linger`](crate::Options::linger).
+    pub linger: Duration,
     pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
     /// The controller's last word, which holds while it is down.
@@ -28,9 +32,15 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub fn new(boot: Boot, scheduler: Arc<Scheduler>, upstreams: Upstreams) -> Arc<Self> {
+    pub fn new(
+        boot: Boot,
+        scheduler: Arc<Scheduler>,
+        upstreams: Upstreams,
+        options: Options,
+    ) -> Arc<Self> {
         Arc::new(Self {
             boot,
+            linger: options.linger,
             scheduler,
             upstreams,
             settings: Mutex::default(),

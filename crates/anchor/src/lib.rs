@@ -17,6 +17,7 @@
 mod egress;
 mod hub;
 mod ingress;
+mod linger;
 mod link;
 mod monitor;
 mod node;
@@ -28,8 +29,9 @@ mod session;
 mod switchboard;
 mod trust;
 
+pub use linger::LINGER_DEFAULT;
 pub use monitor::{Monitor, Reading};
-pub use node::{Anchor, Config, Error, Membership};
+pub use node::{Anchor, Config, Error, Membership, Options};
 pub use outside::OutsideTcp;
 pub use reserved::{Avoiding, Reserved};
 pub use scheduler::paced_runtime;

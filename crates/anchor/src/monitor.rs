@@ -18,6 +18,8 @@ pub struct Reading {
     pub is_draining: bool,
     /// Users' connections, raw connections and effects.
     pub connections: usize,
+    /// Those of them whose peer may still be owed output.
+    pub undelivered: usize,
     /// Programs that have any here, while no executor speaks for them.
     pub awaited_programs: usize,
 }
@@ -30,6 +32,7 @@ impl Monitor {
             has_joined: self.0.has_settings(),
             is_draining: switchboard.phase() != Phase::Serving,
             connections: switchboard.connections(),
+            undelivered: switchboard.undelivered(),
             awaited_programs: switchboard.tenants().filter(|(_, is_awaited)| *is_awaited).count(),
         }
     }

@@ -21,7 +21,7 @@ use crate::egress::Upstreams;
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
 use crate::switchboard::Phase;
-use crate::{Avoiding, Monitor, Trust, ingress, link};
+use crate::{Avoiding, LINGER_DEFAULT, Monitor, Trust, ingress, link};
 
 /// How often to ask after programs that peers wait for.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(500);
@@ -45,6 +45,20 @@ pub struct Config {
     pub outside: Arc<dyn Network>,
     /// Verifies upstream servers.
     pub trust: Trust,
+}
+
+/// How an anchor treats users and servers, where the default will not do.
+pub struct Options {
+    /// With this, users must speak TLS, and URLs begin with `wss://`.
+    pub tls: Option<Acceptor>,
+    /// How long a peer may take no output at all, once its program has finished with it.
+    pub linger: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { tls: None, linger: LINGER_DEFAULT }
+    }
 }
 
 /// An anchor's place in a cluster.
@@ -90,14 +104,14 @@ pub struct Anchor {
 impl Anchor {
     /// Starts listening. Peers wait, and executors are refused, until it has settings.
     pub async fn bind(config: Config) -> Result<Self, Error> {
-        Self::bind_with(config, None).await
+        Self::bind_with(config, Options::default()).await
     }
 
-    /// Like [`bind`](Self::bind). With `tls`, users must speak it, and URLs begin with `wss://`.
-    pub async fn bind_with(config: Config, tls: Option<Acceptor>) -> Result<Self, Error> {
+    /// Like [`bind`](Self::bind), with options.
+    pub async fn bind_with(config: Config, mut options: Options) -> Result<Self, Error> {
         let advertise = config.advertise.as_deref();
         let (users, address) = listen(&*config.outside, &config.listen, advertise).await?;
-        let (users, url) = match tls {
+        let (users, url) = match options.tls.take() {
             Some(acceptor) => (with_tls(users, acceptor), format!("wss://{address}")),
             None => (users, format!("ws://{address}")),
         };
@@ -105,8 +119,12 @@ impl Anchor {
             listen(&*config.cluster, &config.link_listen, advertise).await?;
 
         let scheduler = Scheduler::new();
-        let hub =
-            Hub::new(config.boot, scheduler.clone(), Upstreams::new(config.outside, config.trust));
+        let hub = Hub::new(
+            config.boot,
+            scheduler.clone(),
+            Upstreams::new(config.outside, config.trust),
+            options,
+        );
         let mut tasks = JoinSet::new();
         tasks.spawn(scheduler.be_foreman());
         tasks.spawn(ingress::listen(hub.clone(), users));

@@ -3,12 +3,16 @@
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use driftwood_net::{Listener, Network, Socket};
+use driftwood_net::{Listener, Network, SendQueue, Socket};
+use driftwood_tls::Roles;
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -61,7 +65,8 @@ impl Listener for Door {
     }
 }
 
-struct Resetting(TcpStream);
+#[derive(Clone)]
+struct Resetting(Arc<Mutex<TcpStream>>);
 
 impl Resetting {
     fn socket(stream: TcpStream) -> io::Result<Socket> {
@@ -69,36 +74,53 @@ impl Resetting {
         options.set_linger(Some(Duration::ZERO))?;
         options.set_tcp_keepalive(&KEEPALIVE)?;
         stream.set_nodelay(true)?;
-        Ok(Socket::new(Self(stream)))
+        let shared = Self(Arc::new(Mutex::new(stream)));
+        Ok(Socket {
+            send_queue: Some(Arc::new(shared.clone())),
+            reader: Box::new(shared.clone()),
+            writer: Box::new(shared),
+            roles: Roles::ALL,
+        })
+    }
+}
+
+impl SendQueue for Resetting {
+    fn bytes(&self) -> usize {
+        let stream = self.0.lock();
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and this request (`SIOCOUTQ`) writes one `int`.
+        unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        // After a reset the kernel still counts what it has thrown away, but there is no peer.
+        usize::try_from(bytes).ok().filter(|_| stream.peer_addr().is_ok()).unwrap_or(0)
     }
 }
 
 impl AsyncRead for Resetting {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(cx, buffer)
+        Pin::new(&mut *self.0.lock()).poll_read(cx, buffer)
     }
 }
 
 impl AsyncWrite for Resetting {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(cx, bytes)
+        Pin::new(&mut *self.0.lock()).poll_write(cx, bytes)
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        SockRef::from(&self.0).set_linger(None)?;
-        Pin::new(&mut self.0).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        SockRef::from(&*self.0.lock()).set_linger(None)?;
+        Pin::new(&mut *self.0.lock()).poll_shutdown(cx)
     }
 }
 

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use driftwood_net::Socket;
 use driftwood_protocol::stream::{Ending, Failure};
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::hub::Port;
+use crate::linger::Linger;
 use crate::outside;
 use crate::session::{Farewell, Session};
 use crate::switchboard::Stream;
@@ -18,22 +19,38 @@ use crate::switchboard::Stream;
 /// How long a user waits for a program that has not attached. Once it has heard of the user, no
 /// stall is too long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a peer may go without reading, once its program has closed the connection.
-const LINGER: Duration = Duration::from_secs(60);
-/// How long a peer has to take in a farewell and close its side.
+/// How long a peer has to take in a farewell and close its side, if the stream was broken off.
 const PARTING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(port: Port, socket: Socket, session: Session) -> impl Future<Output = ()> {
     let mut relay =
-        Relay { port, socket, session, reading: true, writing: Writing::Open, timer: None };
+        Relay { port, socket, session, reading: true, writing: Writing::Open, timer: Timer::Off };
     poll_fn(move |cx| relay.poll(cx))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Writing {
     Open,
+    /// The kernel has all output, and the end of it.
     Closed,
+    /// The kernel has all output. The reset that is due would destroy what it has not sent yet.
+    ResetDue,
     Failed,
+}
+
+/// What limits the connection's life.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Limit {
+    None,
+    Arrival,
+    Parting,
+    Linger,
+}
+
+enum Timer {
+    Off,
+    Fixed(Limit, Pin<Box<Sleep>>),
+    Linger(Box<Linger>, Pin<Box<Sleep>>),
 }
 
 struct Relay {
@@ -42,15 +59,19 @@ struct Relay {
     session: Session,
     reading: bool,
     writing: Writing,
-    timer: Option<(Duration, Pin<Box<Sleep>>)>,
+    timer: Timer,
 }
 
 impl Relay {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        let (more_output, wants_input, patience) = self.port.with(|stream| {
+        let (more_output, wants_input, limit) = self.port.with(|stream| {
             stream.watch(cx.waker());
             let more_output = self.writing == Writing::Open && self.session.pull(stream);
-            (more_output, self.session.wants_input(stream), patience(stream, self.writing))
+            (
+                more_output,
+                self.session.wants_input(stream),
+                limit(stream, self.writing, self.reading),
+            )
         });
 
         let (mut again, had_output) = (false, !self.session.outbox().is_empty());
@@ -58,7 +79,9 @@ impl Relay {
             match (self.poll_write(cx), self.session.farewell()) {
                 (Poll::Pending, _) => {}
                 (Poll::Ready(Ok(())), None) => again = more_output || had_output && !wants_input,
-                (Poll::Ready(Ok(())), Some(Farewell::Reset)) => return Poll::Ready(()),
+                (Poll::Ready(Ok(())), Some(Farewell::Reset)) => {
+                    (self.writing, again) = (Writing::ResetDue, true);
+                }
                 (Poll::Ready(Ok(())), Some(Farewell::Close)) => {
                     (self.writing, again) = (Writing::Closed, true);
                 }
@@ -79,11 +102,18 @@ impl Relay {
                 Poll::Ready(Err(_)) => return Poll::Ready(()),
             }
         }
-        if !self.reading && self.writing != Writing::Open {
-            return Poll::Ready(());
+        // Before the queue is looked at, so that it cannot empty unnoticed after the last look.
+        let is_out_of_time = self.poll_timer(limit, cx).is_ready();
+        if self.writing != Writing::Open && queued_bytes(&self.socket) == 0 {
+            // Input that arrives at a closed socket is answered with a reset, and on some systems
+            // that destroys what the peer has received and not yet read. So the peer closes first.
+            if !self.reading || self.writing == Writing::ResetDue {
+                return Poll::Ready(());
+            }
+            self.port.with(Stream::handle_delivered);
         }
-        if self.poll_timer(patience, cx).is_ready() {
-            if patience != Some(ARRIVAL_TIMEOUT) {
+        if is_out_of_time {
+            if limit != Limit::Arrival {
                 return Poll::Ready(());
             }
             self.port.with(|stream| stream.cut(Failure::Unreachable));
@@ -104,7 +134,9 @@ impl Relay {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 count => self.session.handle_written(count),
             }
-            self.timer.take_if(|(patience, _)| *patience == LINGER);
+            if let Timer::Linger(linger, _) = &mut self.timer {
+                linger.handle_write(Instant::now());
+            }
         }
         match self.session.farewell() {
             Some(Farewell::Close) => writer.poll_shutdown(cx),
@@ -126,21 +158,45 @@ impl Relay {
         })
     }
 
-    /// Ready once `patience` has been the same for that long.
-    fn poll_timer(&mut self, patience: Option<Duration>, cx: &mut Context<'_>) -> Poll<()> {
-        self.timer.take_if(|(running, _)| Some(*running) != patience);
-        let Some(patience) = patience else { return Poll::Pending };
-        let (_, timer) = self.timer.get_or_insert_with(|| (patience, Box::pin(sleep(patience))));
-        timer.as_mut().poll(cx)
+    /// Ready once the time is up. It starts afresh whenever `limit` changes.
+    fn poll_timer(&mut self, limit: Limit, cx: &mut Context<'_>) -> Poll<()> {
+        loop {
+            self.timer = match (&mut self.timer, limit) {
+                (Timer::Off, Limit::None) => return Poll::Pending,
+                (Timer::Fixed(running, timer), _) if *running == limit => {
+                    return timer.as_mut().poll(cx);
+                }
+                (Timer::Linger(linger, timer), Limit::Linger) => {
+                    ready!(timer.as_mut().poll(cx));
+                    match linger.handle_queue(queued_bytes(&self.socket), Instant::now()) {
+                        Some(next) => timer.as_mut().reset(next),
+                        None => return Poll::Ready(()),
+                    }
+                    continue;
+                }
+                (_, Limit::None) => Timer::Off,
+                (_, Limit::Arrival) => Timer::Fixed(limit, Box::pin(sleep(ARRIVAL_TIMEOUT))),
+                (_, Limit::Parting) => Timer::Fixed(limit, Box::pin(sleep(PARTING_TIMEOUT))),
+                (_, Limit::Linger) => {
+                    let now = Instant::now();
+                    let linger = Linger::new(self.port.hub.linger, now);
+                    Timer::Linger(Box::new(linger), Box::pin(sleep_until(now)))
+                }
+            };
+        }
     }
 }
 
-/// How long the connection may stay as it is.
-fn patience(stream: &Stream, writing: Writing) -> Option<Duration> {
-    match (stream.is_deserted(), writing) {
-        _ if stream.is_cut() => Some(PARTING_TIMEOUT),
-        (true, Writing::Failed) => Some(PARTING_TIMEOUT),
-        (true, Writing::Open | Writing::Closed) => Some(LINGER),
-        (false, _) => (!stream.is_announced()).then_some(ARRIVAL_TIMEOUT),
+fn queued_bytes(socket: &Socket) -> usize {
+    socket.send_queue.as_ref().map_or(0, |queue| queue.bytes())
+}
+
+fn limit(stream: &Stream, writing: Writing, reading: bool) -> Limit {
+    match (writing, stream.is_deserted() || !reading && writing != Writing::Open) {
+        _ if stream.is_cut() => Limit::Parting,
+        (Writing::Failed, true) => Limit::Parting,
+        (Writing::ResetDue, _) | (_, true) => Limit::Linger,
+        _ if !stream.is_announced() => Limit::Arrival,
+        _ => Limit::None,
     }
 }

@@ -64,7 +64,7 @@ impl Trust {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         // Boxed, or every effect's task would carry the room for a handshake.
         let handshake = self.0.connect(name, tokio::io::join(socket.reader, socket.writer));
-        Ok(Socket::new(Box::pin(handshake).await?))
+        Ok(Socket { send_queue: socket.send_queue, ..Socket::new(Box::pin(handshake).await?) })
     }
 }
 

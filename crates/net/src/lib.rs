@@ -15,7 +15,7 @@ mod uplink;
 
 pub use channel::{Encoding, Inbound, Outbound, channel};
 pub use handshake::{format_mismatch, handshake};
-pub use network::{Listener, Network, Socket, Tcp};
+pub use network::{Listener, Network, SendQueue, Socket, Tcp};
 #[cfg(feature = "pipes")]
 pub use pipes::Pipes;
 pub use tls::{MutualTls, with_tls};

@@ -1,6 +1,7 @@
 //! The seam between nodes and the wire.
 
 use std::io;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use driftwood_tls::Roles;
@@ -31,7 +32,13 @@ pub trait Listener: Send + 'static {
     fn port(&self) -> u16;
 }
 
-/// A connection, which closes once both halves are dropped.
+/// What the kernel has accepted from a writer, and the peer has not yet acknowledged.
+pub trait SendQueue: Send + Sync {
+    /// Its size, which is zero once the connection is dead.
+    fn bytes(&self) -> usize;
+}
+
+/// A connection, which closes once all of its parts are dropped.
 pub struct Socket {
     /// What the peer says.
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
@@ -39,19 +46,31 @@ pub struct Socket {
     pub writer: Box<dyn AsyncWrite + Send + Unpin>,
     /// What the peer may act as. Only a listener under TLS narrows this down.
     pub roles: Roles,
+    /// Only on networks that can tell.
+    pub send_queue: Option<Arc<dyn SendQueue>>,
 }
 
 impl Socket {
     /// Splits any byte stream.
     pub fn new(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
         let (reader, writer) = tokio::io::split(stream);
-        Self { reader: Box::new(reader), writer: Box::new(writer), roles: Roles::ALL }
+        Self {
+            reader: Box::new(reader),
+            writer: Box::new(writer),
+            roles: Roles::ALL,
+            send_queue: None,
+        }
     }
 
     fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let (reader, writer) = stream.into_split();
-        Ok(Self { reader: Box::new(reader), writer: Box::new(writer), roles: Roles::ALL })
+        Ok(Self {
+            reader: Box::new(reader),
+            writer: Box::new(writer),
+            roles: Roles::ALL,
+            send_queue: None,
+        })
     }
 }
 

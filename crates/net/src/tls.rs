@@ -40,7 +40,7 @@ async fn shake_hands(acceptor: Acceptor, socket: Socket) -> Option<Socket> {
     // Not a warning, or strangers could fill the disk with them.
     let (stream, roles) =
         secured.inspect_err(|error| tracing::debug!(%error, "a handshake failed")).ok()?;
-    Some(Socket { roles, ..Socket::new(stream) })
+    Some(Socket { roles, send_queue: socket.send_queue, ..Socket::new(stream) })
 }
 
 fn buffered(socket: Socket) -> Socket {

@@ -133,6 +133,11 @@ impl Switchboard {
         if self.phase == Phase::Closed { self.sockets } else { self.streams.len() }
     }
 
+    /// How many peers may still be owed output.
+    pub fn undelivered(&self) -> usize {
+        self.streams.iter().filter(|(_, stream)| !stream.delivered && !stream.hung_up).count()
+    }
+
     /// The programs that are not known to have ended, and whether peers wait for each to attach.
     pub fn tenants(&self) -> impl Iterator<Item = (ProgramId, bool)> {
         let tenants = self.programs.iter().filter(|(_, program)| !program.retired);

@@ -48,6 +48,8 @@ pub struct Stream {
     cut: Option<Failure>,
     pub(super) orphaned: bool,
     pub(super) hung_up: bool,
+    /// Whether the peer has acknowledged all the output that there will ever be.
+    pub(super) delivered: bool,
     waker: Option<Waker>,
 }
 
@@ -113,6 +115,10 @@ impl Stream {
         self.refuse_output();
     }
 
+    pub fn handle_delivered(&mut self) {
+        self.delivered = true;
+    }
+
     pub fn is_cut(&self) -> bool {
         self.cut.is_some()
     }
@@ -147,6 +153,7 @@ impl Stream {
             cut: None,
             orphaned: false,
             hung_up: false,
+            delivered: false,
             waker: None,
         }
     }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use driftwood_anchor::{Anchor, Avoiding, Config, Membership, Reserved, Trust, paced_runtime};
+use driftwood_anchor::{
+    Anchor, Avoiding, Config, LINGER_DEFAULT, Membership, Options, Reserved, Trust, paced_runtime,
+};
 use driftwood_protocol::Boot;
 use driftwood_tls::Acceptor;
 use tokio::signal::unix::{SignalKind, signal};
@@ -47,6 +49,9 @@ pub struct Args {
     /// commas between
     #[arg(long, env = "DRIFTWOOD_RESERVED", value_name = "HOST:PORT", value_delimiter = ',')]
     reserved: Vec<Reserved>,
+    /// Drop a peer that takes no output for this long, once its program has closed the connection
+    #[arg(long, env = "DRIFTWOOD_LINGER_S", default_value_t = LINGER_DEFAULT.as_secs())]
+    linger_s: u64,
     /// The most cores to use. All but one rest until that one falls behind
     #[arg(long, env = "DRIFTWOOD_ANCHOR_THREADS", default_value = "8")]
     threads: NonZeroUsize,
@@ -91,7 +96,8 @@ impl Args {
             outside: outside.clone(),
             trust: Trust::system_and(&self.upstream_ca)?,
         };
-        let mut anchor = Anchor::bind_with(config, user_tls).await?;
+        let options = Options { tls: user_tls, linger: Duration::from_secs(self.linger_s) };
+        let mut anchor = Anchor::bind_with(config, options).await?;
         anchor.teach(outside);
         anchor.spread_over(self.threads.min(std::thread::available_parallelism()?))?;
         self.metrics.serve(security, anchor.monitor()).await?;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use driftwood_anchor::{Anchor, Config, OutsideTcp, Trust};
+use driftwood_anchor::{Anchor, Config, Monitor, OutsideTcp, Trust};
 use driftwood_net::{Encoding, Inbound, Network, Outbound, Tcp, handshake};
 use driftwood_protocol::control::{AnchorSettings, Binding, BoundSecret, Secret, UrlKey};
 use driftwood_protocol::link::{FromAnchor, KEEPALIVE, Retirement, ToAnchor};
@@ -12,9 +13,10 @@ use driftwood_protocol::{Boot, Epoch, FormatRange, ProgramId, Spec, StreamId};
 use driftwood_runtime::{Input, Program};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 
 const EPOCH: Epoch = Epoch(1);
+const DELIVERY_POLL: Duration = Duration::from_millis(10);
 const LINK_BROKE: &str = "lost the link to the program's anchor";
 
 /// Holds the sockets of one program.
@@ -27,6 +29,7 @@ pub struct OwnAnchor {
     inbound: Inbound,
     outbound: Outbound,
     keepalive: Interval,
+    monitor: Monitor,
     stop: oneshot::Sender<()>,
     served: JoinHandle<Result<(), driftwood_anchor::Error>>,
 }
@@ -66,6 +69,7 @@ impl OwnAnchor {
             executors: vec![executor],
             ..AnchorSettings::default()
         };
+        let monitor = anchor.monitor();
         let (stop, stopped) = oneshot::channel();
         let served = tokio::spawn(anchor.serve_alone(settings, async { _ = stopped.await }));
         // It refuses every link until it has adopted its settings.
@@ -84,6 +88,7 @@ impl OwnAnchor {
             inbound,
             outbound,
             keepalive,
+            monitor,
             stop,
             served,
         })
@@ -93,6 +98,10 @@ impl OwnAnchor {
     pub async fn stop(mut self) -> anyhow::Result<()> {
         let retirement = Retirement { program: self.program, epoch: EPOCH };
         self.outbound.send(&ToAnchor::Retire(retirement)).await.context(LINK_BROKE)?;
+        // The anchor gives up on peers that have stopped reading.
+        while self.monitor.read().undelivered > 0 {
+            sleep(DELIVERY_POLL).await;
+        }
         drop(self.stop);
         Ok(self.served.await??)
     }

@@ -19,7 +19,8 @@ pub use self::anchor::OwnAnchor;
 use self::recording::Recorder;
 
 const TICK: Duration = Duration::from_millis(5);
-/// How long a program that has exited waits for peers to take its last output.
+/// How long a program that has exited waits for its anchor to confirm its last output, which the
+/// anchor goes on delivering afterwards.
 const LINGER: Duration = Duration::from_secs(10);
 const STDIN_BYTES: usize = 64 << 10;
 

@@ -6,4 +6,5 @@ mod commands;
 mod egress;
 mod endings;
 mod outages;
+mod readers;
 mod rig;
