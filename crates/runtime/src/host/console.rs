@@ -57,11 +57,6 @@ impl Console {
         (self.ring_start.after(skip), self.ring[skip..].to_vec())
     }
 
-    /// How much has ever been written.
-    pub fn end(&self) -> Offset {
-        self.ring_start.after(self.ring.len())
-    }
-
     pub fn unread_stdin(&self) -> usize {
         self.stdin.len()
     }

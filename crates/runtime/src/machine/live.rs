@@ -42,8 +42,6 @@ impl Machine {
             fresh_at_ns: uptime_ns,
             fresh_for_call: None,
             unsynced: false,
-            covered_calls: self.state.calls,
-            covered_console: self.state.host.console.end(),
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.limit_memory(self.state.host.spec().memory_bytes);
@@ -135,16 +133,12 @@ impl Machine {
         }
     }
 
+    /// Even calls that observed and said nothing end in a chunk. Otherwise a checkpoint could be ahead
+    /// of the journal, and not fit the records of an incarnation that was restored without it.
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         let Mode::Live(live) = &mut self.mode else { return None };
         let State { host, calls, seam, .. } = &mut self.state;
-        let printed =
-            std::mem::replace(&mut live.covered_console, host.console.end()) != host.console.end();
-        let exited = std::mem::replace(&mut live.covered_calls, *calls) != *calls
-            && host.exit_code().is_some();
-        // Output that is only being said again follows from earlier chunks.
-        let spoke = host.net.streams.has_output() && *calls != seam.calls;
-        (live.writer.len() > 0 || spoke || printed || exited).then(|| {
+        (live.writer.len() > 0 || *calls != seam.calls).then(|| {
             live.writer.follow(live.world.format_level());
             live.writer.finish(seam, Summary { calls: *calls, digest: host.digest() })
         })
@@ -153,7 +147,7 @@ impl Machine {
     /// Whether all that has happened is in chunks that the embedder holds.
     pub fn is_covered(&self) -> bool {
         match &self.mode {
-            Mode::Live(live) => live.writer.len() == 0 && live.covered_calls == self.state.calls,
+            Mode::Live(live) => live.writer.len() == 0 && self.state.seam.calls == self.state.calls,
             Mode::Replay { .. } => true,
         }
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use driftwood_protocol::{JournalMode, Offset, Spec};
+use driftwood_protocol::{JournalMode, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chunk::{Reader, Seam, Writer};
@@ -114,9 +114,6 @@ struct Live {
     fresh_for_call: Option<u64>,
     /// In strict mode, whether the guest must not run before the journal has synced.
     unsynced: bool,
-    /// How far the guest had got when a chunk was last asked for.
-    covered_calls: u64,
-    covered_console: Offset,
 }
 
 impl Machine {

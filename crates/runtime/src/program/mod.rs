@@ -123,7 +123,7 @@ impl Program {
         })
     }
 
-    /// The records made since the last chunk; `None` if there are none and no output either.
+    /// The records made since the last chunk; `None` if there are none and no host calls either.
     ///
     /// Each chunk builds on the one before, so none may be left out of the journal.
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {

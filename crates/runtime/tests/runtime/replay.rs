@@ -60,6 +60,28 @@ fn a_divergence_says_where_what_was_expected_and_what_happened() {
     }
 }
 
+/// An incarnation may start from an older checkpoint than the newest, which must still fit its records.
+#[test]
+fn a_checkpoint_is_never_ahead_of_the_journal_even_by_calls_that_observe_nothing() {
+    let code = guests::wat(
+        r#"(module
+            (import "wasi_snapshot_preview1" "args_sizes_get" (func $args (param i32 i32) (result i32)))
+            (memory (export "memory") 1)
+            (func (export "_start") (loop (drop (call $args (i32.const 0) (i32.const 4))) (br 0))))"#,
+    );
+    let mut rig = Rig::new(&code, spec(), Sky::still());
+    assert_eq!(rig.step(), Ok(Step::Yielded));
+    let recorded_calls = rig.program.calls();
+    while rig.program.calls() == recorded_calls || !rig.checkpoint() {
+        assert_eq!(rig.step(), Ok(Step::Yielded));
+    }
+
+    let mut heir = rig.replay_on(&code).unwrap();
+    heir.go_live(Sky::still(), None);
+    let mut restored = Program::restore(&code, &rig.spec, rig.image()).unwrap();
+    assert_eq!(restored.replay(&heir.take_chunk().unwrap()), Ok(()));
+}
+
 #[test]
 fn a_faithful_replay_succeeds_however_many_more_time_slices_it_takes_than_its_recording() {
     let compute = "(loop
