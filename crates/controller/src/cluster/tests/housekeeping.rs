@@ -35,6 +35,18 @@ fn a_live_log_keeps_closed_spans_and_all_from_its_floor() {
 }
 
 #[test]
+fn a_live_log_keeps_what_only_a_fallback_needs() {
+    let mut world = World::with_programs(1, 1, 1);
+    let log = world.node("e0").hello.boot;
+    let fallback = world.node("e0").vitals.durable;
+    world.pass(secs(1));
+    let vitals = &mut world.node("e0").vitals;
+    vitals.floors = Floors { latest: vitals.durable, fallback };
+    world.pass(secs(11));
+    assert_eq!(last_trim(&world, log), [Position(fallback.0 - 1)..END]);
+}
+
+#[test]
 fn a_new_leader_closes_no_span_over_what_the_last_may_have_trimmed() {
     let mut world = World::with_programs(2, 2, 1);
     let log = world.node("e0").hello.boot;
