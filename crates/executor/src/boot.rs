@@ -78,6 +78,7 @@ pub async fn run(
         modules: fixtures.modules.clone(),
         slicer: fixtures.slicer.clone(),
         meters: Default::default(),
+        monitor: executor.monitor.clone(),
         pace: executor.pace,
         restores: Semaphore::new(executor.machine.cores()),
         fetches: Semaphore::new(FETCHES_MAX),

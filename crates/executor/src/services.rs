@@ -5,7 +5,7 @@ use std::sync::Arc;
 use driftwood_checkpoint::Cache;
 use driftwood_journal::Journal;
 use driftwood_protocol::control::{Incarnation, Report, Status};
-use driftwood_protocol::{Boot, Checkpoint, Position, ProgramId};
+use driftwood_protocol::{Boot, Checkpoint, Epoch, Position, ProgramId, Spec};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::drafts::{Couriers, Tray};
@@ -16,6 +16,7 @@ use crate::log::tail::Tails;
 use crate::machine::{Clock, Machine};
 use crate::meters::Meters;
 use crate::modules::Modules;
+use crate::monitor::Monitor;
 use crate::shelf::Shelf;
 use crate::slicer::Slicer;
 
@@ -32,6 +33,7 @@ pub struct Services {
     pub modules: Arc<Modules>,
     pub slicer: Arc<Slicer>,
     pub meters: Arc<Meters>,
+    pub monitor: Monitor,
     pub pace: Pace,
     /// Admits restores in turn, so that the first finish early rather than all of them late.
     pub restores: Semaphore,
@@ -54,7 +56,6 @@ pub enum News {
     Checkpointed(Incarnation, Checkpoint, Position),
     /// It is deep in a computation, with this many chunks, all before this durable position.
     Absorbed(Incarnation, Position, u64),
-    Diverged(Incarnation, String),
     /// Its replay has long been computing at this place. It is repeated while that lasts, because
     /// the replay may have begun as a replica, before the program was assigned here.
     SlowReplay(ProgramId, String),
@@ -65,5 +66,14 @@ pub enum News {
 impl Services {
     pub fn tell(&self, news: News) {
         _ = self.news.send(news);
+    }
+
+    /// Reports a replay that is thrown away because it diverged or met damaged state. Even if the
+    /// next try succeeds, a disk, a processor or this code is at fault, and somebody must hear of it.
+    pub fn report_revocation(&self, spec: &Spec, epoch: Epoch, why: &str) {
+        tracing::error!("{} had a replay revoked in epoch {epoch}: {why}", spec.name);
+        let incarnation = Incarnation { program: spec.id, epoch };
+        self.monitor.handle_revocation(incarnation, why);
+        _ = self.reports.send(Report::Diverged(incarnation, why.to_owned()));
     }
 }

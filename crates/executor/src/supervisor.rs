@@ -122,7 +122,6 @@ impl Supervisor {
             News::Absorbed(id, at, chunks) => {
                 return self.roster.handle_absorbed(now, id, at, chunks);
             }
-            News::Diverged(id, why) => Some(Report::Diverged(id, why)),
             News::SlowReplay(program, place) => self.roster.handle_slow_replay(program, place),
             News::ModuleLoaded => return self.report_modules(),
             News::Link(anchor, link) => {

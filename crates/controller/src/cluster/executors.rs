@@ -174,7 +174,8 @@ impl Cluster {
             }
             Report::Diverged(Incarnation { program, epoch }, text) => {
                 let name = self.programs.get(&program).map(|it| it.spec.name.clone());
-                let text = format!("had a replay revoked in epoch {epoch}: {text}");
+                let executor = &self.executors[&boot].name;
+                let text = format!("had a replay revoked in epoch {epoch} on {executor}: {text}");
                 self.note(name.unwrap_or_else(|| program.to_string()), text);
             }
             Report::RefusedCode(module, why) => {

@@ -91,7 +91,9 @@ impl From<Setback> for End {
     fn from(setback: Setback) -> Self {
         tracing::error!(%setback, "the incarnation cannot go on");
         match setback {
-            Setback::Unfaithful(why) | Setback::Corrupt(why) => Self::Ended(Outcome::Diverged(why)),
+            Setback::Unfaithful(why) | Setback::Missing(why) | Setback::Corrupt(why) => {
+                Self::Ended(Outcome::Diverged(why))
+            }
             Setback::Trap(why) => Self::Ended(Outcome::Failed(why)),
             Setback::Unsupported(why) => Self::Unreadable(why),
             Setback::Host(_) => Self::Released,
@@ -191,7 +193,7 @@ impl Life {
             };
             match attempt {
                 Err(End::Ended(Outcome::Diverged(why))) => {
-                    self.services.tell(News::Diverged(self.id, why.clone()));
+                    self.services.report_revocation(&assignment.spec, self.id.epoch, &why);
                     // Before its drafts, a lineage has a checkpoint of its own to try.
                     if self.services.tray.discard(program) {
                         lineages.push_front(lineage);
@@ -215,7 +217,12 @@ impl Life {
         let build = async {
             let (spec, earlier) = (&assignment.spec, Preparation::finish(preparation).await);
             let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.recovery.total_us());
-            let mut replica = Replica::build(&services, spec, lineage, earlier).await?;
+            let built = Replica::build(&services, spec, lineage, earlier).await;
+            if let Err(Setback::Missing(_)) = built {
+                // A zombie's lineage may have been deleted by right. It never gets past this.
+                services.log.sync().await;
+            }
+            let mut replica = built?;
             replica.recovery.ahead_us = ahead_us.min(replica.recovery.total_us());
             Ok::<_, Setback>(replica)
         };

@@ -6,7 +6,7 @@ use driftwood_protocol::control::{Assignment, Report};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::replica::Replica;
+use super::replica::{Replica, Setback};
 use crate::services::Services;
 
 /// One round of it.
@@ -28,6 +28,10 @@ impl Preparation {
             }
             let Assignment { spec, history, .. } = &assignment;
             let built = Replica::build(&services, spec, &history.latest, earlier).await;
+            // What is missing may have been deleted since the controller gave this replica up.
+            if let Err(Setback::Unfaithful(why) | Setback::Corrupt(why)) = &built {
+                services.report_revocation(spec, assignment.epoch, why);
+            }
             let outcome = built.as_ref().map(drop).map_err(ToString::to_string);
             _ = services.reports.send(Report::Prepared(assignment.incarnation(), outcome));
             built.ok()

@@ -34,6 +34,9 @@ pub enum Setback {
     /// It is damaged, or the program does not follow it. Another lineage may do better.
     #[error("{0}")]
     Unfaithful(String),
+    /// Something that the lineage names is gone, as it should be if the lineage is out of date.
+    #[error("{0}")]
+    Missing(String),
     /// It, or this machine's copy of it, turned out to be damaged once it was in use.
     #[error("{0}")]
     Corrupt(String),
@@ -63,7 +66,7 @@ impl Setback {
 impl From<ReadError> for Setback {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Lost(why) => Self::Unfaithful(why),
+            ReadError::Lost(why) => Self::Missing(why),
             ReadError::Unsupported(why) => Self::Unsupported(why),
         }
     }
@@ -73,7 +76,8 @@ impl From<Rot> for Setback {
     fn from(rot: Rot) -> Self {
         match rot {
             Rot::Corrupt(why @ Corrupt::Unsupported(_)) => Self::Unsupported(why.to_string()),
-            _ => Self::Unfaithful(rot.to_string()),
+            Rot::Corrupt(_) => Self::Unfaithful(rot.to_string()),
+            Rot::Missing(_) => Self::Missing(rot.to_string()),
         }
     }
 }
@@ -117,7 +121,9 @@ impl Replica {
     ) -> Result<Self, Setback> {
         match Self::try_build(services, spec, lineage, earlier).await {
             Err(Setback::Corrupt(why)) => {
-                tracing::warn!(why, "a local copy may have gone bad; verifying them afresh");
+                let epoch = lineage.spans.last().map(|span| span.epoch).unwrap_or_default();
+                services.report_revocation(spec, epoch, &why);
+                // A local copy may have gone bad, so all of them are verified afresh.
                 services.cache.distrust(&spec.id.prefix());
                 Self::try_build(services, spec, lineage, None).await
             }

@@ -182,6 +182,8 @@ async fn a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_store
     rig.assign();
     let is_over =
         |it: &Report| matches!(it, Report::Diverged(..) | Report::Status(_, Status::Running(_)));
+    // The replay on the bad copy is reported. A second report would mean a turn to the fallback.
+    assert!(matches!(rig.until(is_over).await, Report::Diverged(..)));
     assert!(matches!(rig.until(is_over).await, Report::Status(..)));
     assert_eq!(user.ask(b'r').await, b'f');
 }
