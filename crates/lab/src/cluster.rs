@@ -1,5 +1,6 @@
 //! A local cluster of real processes, and the harm that can be done to them.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 use std::ops::Deref;
@@ -7,12 +8,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::client::{Client, Settings};
 use crate::cpus::Cpus;
+use crate::revocations::{Damage, Revocation, Revocations};
 use crate::workload::Shape;
 use crate::{disk, guest, wait};
 
@@ -22,11 +25,17 @@ const LOG_LINES_SHOWN: usize = 40;
 ///
 /// Dropping it kills every node and prints the end of their logs, which the test harness shows
 /// only if the test failed. Set `DRIFTWOOD_LAB_KEEP` to keep the directory as well.
+///
+/// # Panics
+///
+/// When it is dropped, if a replay was revoked that no [damage](Self::expect_damage) explains. So
+/// every test fails on that, whatever it set out to check.
 pub struct Cluster {
     client: Client,
     dir: TempDir,
     replicated: bool,
     show_logs: bool,
+    revocations: Mutex<Revocations>,
 }
 
 /// An entry of `cluster.json`.
@@ -44,6 +53,8 @@ pub struct Node {
     pid_started: u64,
     /// Its disk.
     pub dir: PathBuf,
+    /// What all its processes have logged. It is not on that disk.
+    log: PathBuf,
 }
 
 /// What a node does.
@@ -123,7 +134,8 @@ impl ClusterBuilder {
         let mut dir = TempDir::with_prefix_in("cluster-", guest::scratch()?)?;
         dir.disable_cleanup(std::env::var_os("DRIFTWOOD_LAB_KEEP").is_some());
         let client = Client::local(binary, dir.path(), cpus, settings);
-        let cluster = Cluster { client, dir, replicated, show_logs: true };
+        let revocations = Mutex::default();
+        let cluster = Cluster { client, dir, replicated, show_logs: true, revocations };
         let up = format!("up --detach --executors {executors} --racks {racks} --anchors {anchors}");
         let flags = [replicated.then_some("--replicated"), tls.then_some("--tls")];
         let args: Vec<_> = up.split(' ').chain(flags.into_iter().flatten()).collect();
@@ -267,6 +279,33 @@ impl Cluster {
         copy_tree(snapshot.path(), &self.node(name)?.dir)
     }
 
+    /// Changes a few bytes of each file on a dead node's disk. Returns how many files.
+    pub fn corrupt(&self, name: &str) -> Result<usize> {
+        self.expect_damage(Damage::DiskOf(name.to_owned()));
+        disk::corrupt(&self.node(name)?.dir)
+    }
+
+    /// Accepts the replays that are revoked from now on because they meet this damage.
+    pub fn expect_damage(&self, damage: Damage) {
+        self.read_revocations().handle_damage(damage);
+    }
+
+    /// The revoked replays that nothing explains, each of which the caller must now report.
+    pub(crate) fn take_revocations(&self) -> BTreeSet<Revocation> {
+        self.read_revocations().take_unexplained()
+    }
+
+    fn read_revocations(&self) -> MutexGuard<'_, Revocations> {
+        let mut revocations = self.revocations.lock();
+        for node in self.nodes().unwrap_or_default() {
+            if matches!(node.role, Role::Executor | Role::Controller) {
+                // A node that never started has no log.
+                _ = revocations.read_log(&node.name, &node.log);
+            }
+        }
+        revocations
+    }
+
     /// Tears the cluster down without printing its logs.
     pub fn down(mut self) {
         self.show_logs = false;
@@ -300,7 +339,8 @@ impl Deref for Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if self.show_logs {
+        let revoked = self.take_revocations();
+        if self.show_logs || !revoked.is_empty() {
             self.print_logs();
         }
         // Not `driftwood down`: this has to work on paused nodes, and when that is what broke.
@@ -308,6 +348,9 @@ impl Drop for Cluster {
         nodes.iter().for_each(|node| _ = node.signal(Signal::KILL));
         while nodes.iter().any(Node::is_alive) {
             std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        if let Some(first) = revoked.first().filter(|_| !std::thread::panicking()) {
+            panic!("no fault explains why {first}");
         }
     }
 }

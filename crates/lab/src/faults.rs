@@ -10,7 +10,6 @@ use rand::seq::SliceRandom;
 
 use crate::client::{Client, Program};
 use crate::cluster::{Cluster, Role};
-use crate::disk;
 use crate::load::Load;
 use crate::record::Entry;
 use crate::report::FaultReport;
@@ -193,7 +192,7 @@ impl<'a> Saboteur<'a> {
             Action::Rewind => each(&|node| self.rewind(node)),
             Action::Corrupt => {
                 self.local()?.kill_all(targets)?;
-                each(&|node| disk::corrupt(&self.local()?.node(node)?.dir).map(drop))
+                each(&|node| self.local()?.corrupt(node).map(drop))
             }
             Action::Fill => each(&|node| self.local()?.fill_disk(node)),
             Action::Pause => each(&|node| self.local()?.pause(node)),

@@ -1,6 +1,6 @@
 //! What a run measured, as JSON and as text.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::check::{Counts, Violation};
 use crate::failovers::{Failover, Recovery};
+use crate::revocations::Revocation;
 use crate::workload::Action;
 
 /// The outcome of [`run`](crate::run).
@@ -21,6 +22,8 @@ pub struct Report {
     /// Whether every promise was kept and every fault could be played.
     pub passed: bool,
     pub(crate) violations: Vec<Finding>,
+    /// Those that no damage done by the run's faults explains. Any of them fails the run.
+    pub(crate) revoked_replays: BTreeSet<Revocation>,
     /// How much was checked.
     pub checked: Counts,
     #[serde(flatten)]
@@ -153,6 +156,9 @@ impl Display for Report {
         )?;
         for finding in &self.violations {
             writeln!(f, "{finding}")?;
+        }
+        for revocation in &self.revoked_replays {
+            writeln!(f, "no fault explains why {revocation}")?;
         }
         f.write_str(if self.passed { "PASSED: no promise broken" } else { "FAILED" })
     }

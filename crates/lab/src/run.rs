@@ -14,6 +14,7 @@ use crate::harnesses::STARTS_AT_ONCE;
 use crate::hostile::Hostiles;
 use crate::load::{Load, Options};
 use crate::report::{Cost, Report};
+use crate::revocations::{self, Revocation};
 use crate::usage::{Processes, Usage};
 use crate::wait;
 use crate::workload::Workload;
@@ -22,6 +23,8 @@ use crate::workload::Workload;
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 /// If no user ever pauses this long, nobody sleeps, and the cluster is spared the question.
 const SHORTEST_SLEEP: Duration = Duration::from_secs(5);
+/// A controller forgets its events when it is replaced, so a remote one is asked this often.
+const ASK_FOR_EVENTS_EVERY: Duration = Duration::from_secs(5);
 const LAB: &str = "lab";
 
 /// Where the harnesses run.
@@ -85,9 +88,11 @@ impl Run<'_> {
         let end = began + Duration::from_secs_f64(witness.workload.duration_s);
         eprintln!("all {} harnesses are ready; the clock is running", witness.subjects.len());
 
+        let mut revoked_replays = BTreeSet::new();
         let (roles, played) = std::thread::scope(|scope| {
             let faults = scope.spawn(|| self.play_faults(began));
             scope.spawn(|| self.watch_sleepers(end));
+            scope.spawn(|| revoked_replays = self.watch_remote_revocations(began_unix_s, end));
             (self.measure(end), faults.join().expect("a fault panicked"))
         });
         let ((mut roles, journal_after), played) = (roles?, played?);
@@ -97,7 +102,17 @@ impl Run<'_> {
 
         let lab = roles.remove(LAB).unwrap_or_default();
         let violations: Vec<_> = witness.findings().collect();
-        let passed = violations.is_empty() && !played.iter().any(|fault| fault.is_fatal);
+        revoked_replays.extend(match (self.cluster, self.client) {
+            (Some(cluster), _) => Vec::from_iter(cluster.take_revocations()),
+            (None, Some(client)) => {
+                let ask = || Ok(self.remembered_revocations(client, began_unix_s).ok());
+                wait::for_value("the controller's events", wait::PATIENCE, ask)?
+            }
+            (None, None) => Vec::new(),
+        });
+        let passed = violations.is_empty()
+            && revoked_replays.is_empty()
+            && !played.iter().any(|fault| fault.is_fatal);
         let faults: Vec<_> = played.into_iter().map(|fault| fault.report(self.load)).collect();
         let timing = witness.meter.lock().timing(Instant::now());
         Ok(Report {
@@ -107,6 +122,7 @@ impl Run<'_> {
             began_unix_s,
             passed,
             violations,
+            revoked_replays,
             checked: self.load.counts(),
             journal_bytes_per_event: journal_bytes
                 .map(|bytes| bytes as f64 / timing.events.max(1) as f64),
@@ -117,6 +133,23 @@ impl Run<'_> {
             roles,
             lab,
         })
+    }
+
+    /// A local cluster's are read from its logs instead, which lose none.
+    fn watch_remote_revocations(&self, began_unix_s: f64, end: Instant) -> BTreeSet<Revocation> {
+        let mut revoked = BTreeSet::new();
+        while let (Some(client), None) = (self.client, self.cluster)
+            && Instant::now() + ASK_FOR_EVENTS_EVERY < end
+            && wait::sleep_until(Instant::now() + ASK_FOR_EVENTS_EVERY).is_ok()
+        {
+            revoked.extend(self.remembered_revocations(client, began_unix_s).unwrap_or_default());
+        }
+        revoked
+    }
+
+    fn remembered_revocations(&self, client: &Client, since: f64) -> Result<Vec<Revocation>> {
+        let client = client.clone().with_limit(ASK_FOR_EVENTS_EVERY);
+        revocations::remembered(&client, &self.load.programs(), since)
     }
 
     fn failovers(&self, began_unix_s: f64) -> Vec<Failover> {

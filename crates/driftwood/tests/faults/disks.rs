@@ -1,7 +1,7 @@
 //! Disks that are full, and stored bytes that have changed.
 
 use anyhow::Result;
-use driftwood_lab::{Cluster, Load, Role, Workload, corrupt, wait};
+use driftwood_lab::{Cluster, Damage, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::History;
 
 use crate::{cluster, inspect, restless};
@@ -27,7 +27,7 @@ fn a_full_or_rotten_disk_on_any_one_node_loses_nothing() -> Result<()> {
     let rotten = ["journal-1", "executor-0", "executor-1"];
     cluster.kill_all(&rotten)?;
     for node in rotten {
-        assert!(corrupt(&cluster.node(node)?.dir)? > 0);
+        assert!(cluster.corrupt(node)? > 0);
     }
     rotten.iter().try_for_each(|node| cluster.restart_or_replace(node))?;
     load.wait_until_served()?;
@@ -36,6 +36,17 @@ fn a_full_or_rotten_disk_on_any_one_node_loses_nothing() -> Result<()> {
 
 #[test]
 fn a_program_whose_newest_layer_is_corrupt_goes_on_from_the_checkpoint_before() -> Result<()> {
+    fail_over_to_a_corrupt_layer(Damage::StateOf)
+}
+
+#[test]
+#[should_panic = "no fault explains why a replay of lab-0 was revoked"]
+fn the_lab_fails_on_a_revoked_replay_that_it_did_not_cause_though_the_next_try_succeeds() {
+    fail_over_to_a_corrupt_layer(|_| Damage::StateOf("another".into())).unwrap();
+}
+
+/// `admitted` is what the lab is told was done to the program of that name.
+fn fail_over_to_a_corrupt_layer(admitted: fn(String) -> Damage) -> Result<()> {
     let cluster = cluster().up()?;
     let load = Load::start(&cluster, restless())?;
     let program = load.program(0);
@@ -49,6 +60,7 @@ fn a_program_whose_newest_layer_is_corrupt_goes_on_from_the_checkpoint_before() 
 
     let layers = history(&cluster, &program)?.latest.checkpoint.layers;
     let key = layers.last().expect("there is a checkpoint").key(driftwood_protocol::ProgramId(1));
+    cluster.expect_damage(admitted(program));
     assert_eq!(corrupt(&cluster.dir().join("embedded/store").join(key))?, 1);
     for executor in &executors {
         cluster.wipe(executor)?;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use driftwood_lab::{Role, guest, wait};
+use driftwood_lab::{Damage, Role, guest, wait};
 
 use crate::rig::{User, await_state, cluster};
 
@@ -123,6 +123,7 @@ fn a_program_whose_journal_is_corrupt_never_runs_on_it_and_goes_on_once_that_is_
     let files = files_under(&cluster.dir().join("embedded/journal"));
     let intact = files.iter().filter_map(|file| Some((file, std::fs::read(file).ok()?)));
     let intact: Vec<_> = intact.collect();
+    cluster.expect_damage(Damage::StateOf("a".into()));
     damage_longest_record(&files)?;
     executors.iter().try_for_each(|executor| cluster.restart(executor))?;
     assert_eq!(user.close_code()?, 1011);
