@@ -23,6 +23,8 @@ pub enum Safeguard {
     DivergenceCheck,
     /// A bookie syncs an entry before it acknowledges it.
     Fsync,
+    /// An executor tells an anchor that a program has ended, if the leader cannot.
+    RetirementRelay,
 }
 
 #[cfg(feature = "sabotage")]

@@ -1,4 +1,4 @@
-//! Deals faults, and tells the history what each of them excuses.
+//! Deals faults, and tells the history what each of them does to which machine.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use driftwood_protocol::ProgramId;
 use crate::cluster::{Cluster, rack};
 use crate::faults::Fault::{self, *};
 use crate::faults::{ALL, SUDDEN};
+use crate::history::Impairment;
 use crate::world::moments::{self, Moment};
 use crate::world::{self, Host, chance, net, now, sleep, tally, timeout};
 
@@ -56,10 +57,9 @@ impl Nemesis {
     }
 
     /// One fault that the cluster must ride out, and that lasts longer than any stall may.
-    pub async fn siege(mut self, fault: Fault) {
-        sleep(chance::millis(0..4_000)).await;
+    pub async fn siege(mut self, fault: Fault, length: Duration) {
         let victim = self.victim();
-        self.strike(fault, victim, Duration::from_secs(40));
+        self.strike(fault, victim, length);
         sleep(self.healed_at - now()).await;
     }
 
@@ -80,23 +80,14 @@ impl Nemesis {
         let hosts = cluster.hosts.iter().copied();
         let others = hosts.clone().chain([Host::Metadata, Host::Store]).filter(|it| *it != host);
         match fault {
-            Kill => {
-                self.excuse(host, now(), Duration::ZERO);
-                cluster.kill(host, until);
-            }
-            PowerCut => self.cut_power(host, until),
+            Kill => cluster.kill(host, until),
+            PowerCut => cluster.cut_power(host, until),
             Pause => {
-                self.excuse(host, until, length);
+                self.note(host, Impairment::Paused, until);
                 cluster.process(host).inspect(|pid| world::pause(*pid, until, chance::one_in(3)));
             }
-            Terminate => {
-                cluster.history().ordeal(host).was_doomed |= matches!(host, Host::Anchor(_));
-                cluster.terminate(host);
-            }
-            Isolate => {
-                cluster.history().ordeal(host).isolated_until = self.healed_at;
-                others.for_each(|other| self.block(host, other, [true, true], length));
-            }
+            Terminate => cluster.terminate(host),
+            Isolate => others.for_each(|other| self.block(host, other, [true, true], length)),
             Partition => {
                 self.partition(host, others.filter(|_| chance::one_in(2)).collect(), length)
             }
@@ -106,18 +97,30 @@ impl Nemesis {
             Outrun => self.outrun(length.min(Duration::from_secs(2))),
             HoldUp => self.hold_up(length.min(Duration::from_millis(2_500))),
             Slow => self.slow_down(host, length),
-            ResetConnections => net::sever(host),
-            ClockJump => cluster.set_wall_clock(host),
-            RackLoss => {
-                hosts.filter(|it| rack(*it) == rack(host)).for_each(|it| self.cut_power(it, until))
+            ResetConnections => {
+                self.note(host, Impairment::Unreliable, now());
+                net::sever(host);
             }
-            Blackout => hosts.for_each(|it| self.cut_power(it, chance::within(now()..=until))),
+            ClockJump => cluster.set_wall_clock(host),
+            RackLoss => hosts
+                .filter(|it| rack(*it) == rack(host))
+                .for_each(|it| cluster.cut_power(it, until)),
+            Blackout => hosts.for_each(|it| cluster.cut_power(it, chance::within(now()..=until))),
             DiskLoss => self.lose_disk(until),
-            DiskFull => cluster.disk(self.any(Host::Bookie)).fill(until),
-            Outage => net::silence(chance::pick(&[Host::Metadata, Host::Store]), until),
+            DiskFull => {
+                let bookie = self.any(Host::Bookie);
+                self.note(bookie, Impairment::Unreliable, until);
+                cluster.disk(bookie).fill(until);
+            }
+            Outage => {
+                let store = chance::pick(&[Host::Metadata, Host::Store]);
+                self.note(store, Impairment::Paused, until);
+                net::silence(store, until);
+            }
             Flakiness => {
-                chance::pick(&[&cluster.metadata_service, &cluster.store_service])
-                    .make_flaky(until);
+                let service = chance::pick(&[&cluster.metadata_service, &cluster.store_service]);
+                self.note(service.host, Impairment::Unreliable, until);
+                service.make_flaky(until);
             }
             Rot => self.rot(),
         }
@@ -131,9 +134,6 @@ impl Nemesis {
         for &other in &others {
             let ways = chance::pick(&[[true, true], [true, false], [false, true]]);
             self.block(host, other, ways, length);
-        }
-        if self.cluster.all(Host::Executor).iter().all(|executor| others.contains(executor)) {
-            self.cluster.history().maroon(host, now()..now() + length);
         }
     }
 
@@ -161,18 +161,8 @@ impl Nemesis {
     }
 
     fn slow_down(&self, host: Host, length: Duration) {
-        self.burden(host, length);
-        if let Host::Executor(_) = host {
-            for anchor in self.cluster.all(Host::Anchor) {
-                self.cluster.history().ordeal(anchor).estrangement += length;
-            }
-        }
+        self.note(host, Impairment::Slow, now() + length);
         net::slow_down(host, chance::millis(10..chance::pick(&[100, 1_500])), now() + length);
-    }
-
-    fn cut_power(&self, host: Host, until: Duration) {
-        self.excuse(host, until, Duration::ZERO);
-        self.cluster.cut_power(host, until);
     }
 
     fn block(&self, host: Host, other: Host, [out, back]: [bool; 2], length: Duration) {
@@ -181,20 +171,13 @@ impl Nemesis {
         {
             net::block(from, to, now() + length);
         }
-        // An anchor that the controller hears is never taken for dead.
-        for (anchor, node) in [(host, other), (other, host)] {
-            match node {
-                Host::Controller(_) => self.burden(anchor, length),
-                Host::Executor(_) => self.cluster.history().ordeal(anchor).estrangement += length,
-                _ => {}
-            }
-        }
+        self.note(host, Impairment::CutOffFrom(other), now() + length);
     }
 
     fn lose_disk(&mut self, until: Duration) {
         if !std::mem::replace(&mut self.has_lost_disk, true) {
             let bookie = self.any(Host::Bookie);
-            self.cut_power(bookie, until);
+            self.cluster.cut_power(bookie, until);
             let disk = self.cluster.disk(bookie);
             match chance::within(0..3) {
                 0 => disk.revert_to(Duration::ZERO),
@@ -210,23 +193,13 @@ impl Nemesis {
         if !layers.is_empty() && chance::one_in(3) {
             let key = chance::pick(&layers);
             let program = key.split('/').nth(1).and_then(|id| id.parse().ok()).map(ProgramId);
-            self.cluster.history().subject(program.expect("a layer has a program")).may_diverge =
+            self.cluster.history().subject(program.expect("a layer has a program")).is_damaged =
                 true;
             self.cluster.objects.rot(&key);
         }
     }
 
-    /// Notes that, if it is an anchor, it serves nobody before `until`.
-    fn excuse(&self, host: Host, until: Duration, hardship: Duration) {
-        if let Host::Anchor(_) = host {
-            let mut history = self.cluster.history();
-            let ordeal = history.ordeal(host);
-            ordeal.absent_until = ordeal.absent_until.max(until);
-            ordeal.hardship += hardship;
-        }
-    }
-
-    fn burden(&self, host: Host, hardship: Duration) {
-        self.excuse(host, Duration::ZERO, hardship);
+    fn note(&self, host: Host, impairment: Impairment, until: Duration) {
+        self.cluster.history().impairments.add(host, impairment, until);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_controller::view::{Drain, Migrate, ProgramView, Refusal, RefusalKind, Retry, Start};
 use driftwood_controller::{App, Command, Handle};
 use driftwood_protocol::{Offset, ProgramId};
+use futures::future::join;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -19,8 +20,6 @@ use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
 /// Longer than a controller keeps a command waiting.
 const ANSWER_WITHIN: Duration = Duration::from_secs(21);
-/// So that a siege often begins while some connection is full, which must hold up no other.
-const FLOODS_UNTIL: Duration = Duration::from_secs(4);
 const APPS: [&str; 2] = ["pipelined", "strict"];
 
 #[derive(Clone)]
@@ -68,9 +67,8 @@ impl Operator {
             })
             .await;
         let credential = url.split('/').nth(3).expect("a URL has a credential").to_owned();
-        self.cluster.history().subject(program).may_diverge |= self.cluster.flawed.is_some();
-        let floods_until = if self.may_block { Duration::ZERO } else { FLOODS_UNTIL };
-        let user = User { cluster: self.cluster.clone(), program, credential, floods_until };
+        let user =
+            User { cluster: self.cluster.clone(), program, credential, may_block: self.may_block };
         for _ in 0..chance::pick(&[1, 1, 2, 3]) {
             self.tasks.spawn(user.clone().frequent(self.calm.clone()));
         }
@@ -116,18 +114,17 @@ impl Operator {
 
     /// Does one thing that an operator might.
     pub async fn meddle(self, may_drain: bool) {
-        let Some((name, _)) = self.any_program() else { return };
+        let Some((name, user)) = self.any_program() else { return };
         let executor = chance::pick(&self.cluster.all(Host::Executor));
         match chance::within(0..12) {
             0 => self.replace_one().await,
             1 => self.attempt(Command::ReadConsole(name, Offset(0))).await,
-            5 => self.attempt(Command::Retry(name, Retry::default())).await,
-            2 | 3 if may_drain => self.drain(executor).await,
-            4 if may_drain => {
-                let anchor = chance::pick(&self.cluster.all(Host::Anchor));
-                self.cluster.history().ordeal(anchor).was_doomed = true;
-                self.drain(anchor).await;
+            5 => {
+                self.cluster.history().subject(user.program).was_retried = true;
+                self.attempt(Command::Retry(name, Retry::default())).await;
             }
+            2 | 3 if may_drain => self.drain(executor).await,
+            4 if may_drain => self.drain(chance::pick(&self.cluster.all(Host::Anchor))).await,
             _ => {
                 let to = chance::one_in(2).then(|| executor.to_string());
                 self.attempt(Command::Migrate(name, Migrate { to, from_epoch: None })).await;
@@ -135,16 +132,27 @@ impl Operator {
         }
     }
 
+    /// Drains a node, and undrains it again, often before the drain is done.
     async fn drain(&self, host: Host) {
+        let leaders = self.cluster.leaders();
+        if leaders.is_empty() {
+            return;
+        }
         tally("drains");
+        let number = self.cluster.history().handle_drain(host);
         let drain = Drain { deadline_ms: Some(chance::within(0..2_000)) };
-        self.attempt(Command::Drain(host.to_string(), drain)).await;
-        sleep(chance::millis(0..1_000)).await;
-        self.undrain(host).await;
-    }
-
-    pub async fn undrain(&self, host: Host) {
-        self.order(Command::Undrain(host.to_string())).await;
+        let (command, leader) = (Command::Drain(host.to_string(), drain), chance::pick(&leaders).1);
+        tracing::info!("{command:?}");
+        let mut answer = Box::pin(leader.command(command));
+        let undrain = || self.order(Command::Undrain(host.to_string()));
+        if timeout(chance::millis(0..3_000), &mut answer).await.is_none() {
+            // Until it is answered, a leader that is paused may yet carry it out.
+            _ = join(answer, undrain()).await;
+        } else {
+            sleep(chance::millis(0..1_000)).await;
+        }
+        undrain().await;
+        self.cluster.history().handle_undrained(number);
     }
 
     async fn attempt(&self, command: Command) {
@@ -174,8 +182,10 @@ impl Operator {
                     refusal => last = refusal.and_then(Result::err),
                 }
             }
-            let since = began.max(self.cluster.history().stalls_count_from);
-            if now().saturating_sub(since) > 2 * STALL_MAX {
+            let is_overdue = |since| now() > since + 2 * STALL_MAX;
+            if is_overdue(began)
+                && is_overdue(self.cluster.history().impairments.stalls_count_from())
+            {
                 violate(format!("stall: the operator cannot {what}: {last:?}"));
             }
             sleep(chance::millis(50..150)).await;

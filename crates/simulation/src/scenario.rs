@@ -14,6 +14,9 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
+const SIEGE_LASTS: Duration = Duration::from_secs(40);
+/// Stalls count from the storm's last fault, so this one has to outlast that by as much.
+const STORMY_SIEGE_LASTS: Duration = Duration::from_secs(55);
 /// Two rounds of the controller's housekeeping.
 const REPAIRED_WITHIN: Duration = Duration::from_secs(11);
 /// Outlasts the controller's slowest round of housekeeping.
@@ -31,6 +34,9 @@ pub enum Plot {
     StormOf(Fault),
     /// One fault that lasts longer than any stall may.
     Siege(Fault),
+    /// A storm that blows over while such a fault lasts, so that the cluster must recover without
+    /// waiting for every machine to return.
+    StormInSiege(Fault),
 }
 
 impl Plot {
@@ -40,6 +46,7 @@ impl Plot {
             // Partitions have by far the most shapes.
             4..6 => Self::Siege(Fault::Partition),
             6..10 => Self::Siege(chance::pick(&faults::BEARABLE)),
+            10..13 => Self::StormInSiege(chance::pick(&faults::BEARABLE)),
             _ => Self::Storm,
         }
     }
@@ -49,11 +56,12 @@ pub async fn play(plot: Option<Plot>) {
     let plot = plot.unwrap_or_else(Plot::draw);
     let tempo_ms = match plot {
         Plot::StormOf(_) => 20,
-        Plot::Storm | Plot::Siege(_) => chance::pick(&[50, 100, 150, 150]),
+        _ => chance::pick(&[50, 100, 150, 150]),
     };
     // These can keep a living anchor out of reach for longer than a stall may last. A guest that
     // blocked on a user there would stall its others, as it would without us.
-    let may_block = !matches!(plot, Plot::Siege(Fault::Maroon | Fault::Partition));
+    let may_block =
+        !matches!(plot, Plot::Siege(Fault::Maroon | Fault::Partition) | Plot::StormInSiege(_));
     let operator = Operator::new(Cluster::start(tempo_ms, plot == Plot::Storm), may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
@@ -67,34 +75,46 @@ pub async fn play(plot: Option<Plot>) {
             siege(&operator, fault).await;
             false
         }
+        Plot::StormInSiege(fault) => {
+            let siege = async {
+                sleep(chance::millis(0..4_000)).await;
+                Nemesis::new(operator.cluster.clone()).siege(fault, STORMY_SIEGE_LASTS).await;
+            };
+            join(storm(&operator, None), siege).await.0
+        }
     };
     recover(&operator, has_lost_disk).await;
 }
 
 /// Returns whether a disk was lost.
 async fn storm(operator: &Operator, only: Option<Fault>) -> bool {
-    operator.cluster.history().stalls_count_from = Duration::MAX;
+    operator.cluster.history().is_stormy = true;
     let length = chance::millis(2_000..if only.is_some() { 6_000 } else { 12_000 });
     let storm = tokio::spawn(Nemesis::new(operator.cluster.clone()).storm(now() + length, only));
     let gap_ms = if only.is_some() { 200 } else { chance::pick(&[400, 2_000, 10_000]) };
     timeout(length, meddle(operator, gap_ms, only.is_none())).await;
     let has_lost_disk = storm.await.expect("it does not panic");
-    operator.cluster.history().stalls_count_from = now();
+    operator.cluster.history().is_stormy = false;
     has_lost_disk
 }
 
 async fn siege(operator: &Operator, fault: Fault) {
     tally("sieges");
-    // A user who waits from early on must be closed, though the program's executor is cut off.
+    let begins_in = chance::millis(0..4_000);
+    let siege = async {
+        sleep(begins_in).await;
+        Nemesis::new(operator.cluster.clone()).siege(fault, SIEGE_LASTS).await;
+    };
+    // A program that is stopped before its failover has no executor left to close its users.
     let replace_one = async {
-        sleep(chance::millis(0..8_000)).await;
+        sleep(begins_in + chance::millis(0..chance::pick(&[200, 4_000]))).await;
         if chance::one_in(2) {
             operator.tasks.spawn(operator.clone().replace_one());
         }
     };
     tokio::select! {
         biased;
-        () = Nemesis::new(operator.cluster.clone()).siege(fault) => {}
+        () = siege => {}
         _ = join(meddle(operator, 20_000, false), replace_one) => {}
     }
 }
@@ -104,10 +124,6 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
     operator.calm.cancel();
     operator.tasks.close();
     operator.tasks.wait().await;
-    // A drain that was given up on may have been carried out later.
-    for role in [Host::Anchor, Host::Executor] {
-        join_all(operator.cluster.all(role).into_iter().map(|host| operator.undrain(host))).await;
-    }
     visit_all(operator).await;
     await_health(operator).await;
     if chance::one_in(if has_lost_disk { 2 } else { 20 }) {

@@ -9,6 +9,8 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_simulation::{Fault, Plot, Report, simulate, simulate_plot};
 
 const THREADS: usize = 4;
+/// How it shows that something which peers have seen is missing from the journal.
+const LOST_PAST: &[&str] = &["fork", "revoked replay", "needless reset"];
 
 /// Plays `seeds` on several threads, until they run out or `is_enough` says so of a report.
 fn play(
@@ -64,7 +66,7 @@ fn assert_ridden_out(fault: Fault, seeds: Range<u64>) {
 }
 
 #[test]
-fn users_of_a_stopped_program_are_closed_though_no_controller_reaches_their_anchor() {
+fn programs_go_on_though_no_controller_reaches_their_executor_or_their_anchor() {
     assert_ridden_out(Fault::Strand, 0..60);
 }
 
@@ -110,7 +112,7 @@ fn without_the_output_gate_peers_see_what_is_then_lost() {
     assert_missed(
         Safeguard::OutputGate,
         |seed| simulate_plot(Plot::StormOf(Fault::PowerCut), seed),
-        &["fork", "Diverged", "needless reset"],
+        LOST_PAST,
     );
 }
 
@@ -119,7 +121,7 @@ fn without_waiting_for_the_journal_a_draft_leaves_a_hole_in_a_programs_past() {
     assert_missed(
         Safeguard::DraftGate,
         |seed| simulate_plot(Plot::StormOf(Fault::Outrun), seed),
-        &["fork", "Diverged", "needless reset"],
+        LOST_PAST,
     );
 }
 
@@ -128,7 +130,7 @@ fn without_log_fencing_a_zombie_says_what_its_heir_never_learns() {
     assert_missed(
         Safeguard::LogFencing,
         |seed| simulate_plot(Plot::StormOf(Fault::Strand), seed),
-        &["fork", "Diverged", "needless reset"],
+        LOST_PAST,
     );
 }
 
@@ -160,7 +162,16 @@ fn without_fsync_a_power_cut_loses_what_peers_have_seen() {
     assert_missed(
         Safeguard::Fsync,
         |seed| simulate_plot(Plot::StormOf(Fault::Blackout), seed),
-        &["fork", "Diverged", "needless reset"],
+        LOST_PAST,
+    );
+}
+
+#[test]
+fn without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_their_anchor() {
+    assert_missed(
+        Safeguard::RetirementRelay,
+        |seed| simulate_plot(Plot::Siege(Fault::Strand), seed),
+        &["stall"],
     );
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{AnchorOrder, LIST_ITEMS_MAX, Order};
 use driftwood_protocol::link::Retirement;
+use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Epoch, ProgramId};
 
 use super::{Cluster, Output, SessionId};
@@ -50,7 +51,7 @@ impl Cluster {
     pub(super) fn relay_retirements(&mut self) {
         let Retirements { recent, relay_at } = &mut self.retirements;
         recent.drain(..recent.partition_point(|(at, _)| *at + RECENT_FOR < self.now));
-        if recent.is_empty() || self.now < *relay_at {
+        if recent.is_empty() || self.now < *relay_at || Safeguard::RetirementRelay.is_disabled() {
             return;
         }
         *relay_at = self.now + RELAY_EVERY;

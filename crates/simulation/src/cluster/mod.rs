@@ -7,19 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_controller::{Handle, Leadership};
-use driftwood_executor::{Limit, Pace};
+use driftwood_executor::{Limit, Monitor, Pace};
 use driftwood_journal::Rolling;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
 use crate::guest::BUILD;
-use crate::history::History;
+use crate::history::{History, Impairment};
 use crate::stores::{Catalog, Disk, Metadata, Objects, Service};
-use crate::world::{self, Host, Pid, chance, now};
+use crate::world::{self, Host, Pid, chance, net, now};
 
 const RACKS: u8 = 3;
 /// Longer than a stall may be, so that the kill hides none.
 const TERMINATE_WITHIN: Duration = Duration::from_secs(50);
+const SURVEY_EVERY: Duration = Duration::from_millis(100);
 const FLAWED_ARTIFACT_KEY: &str = "flawed";
 
 pub struct Cluster {
@@ -33,7 +34,7 @@ pub struct Cluster {
     /// The scale of users' and servers' pauses.
     pub tempo_ms: u64,
     /// An executor that computes wrongly.
-    pub flawed: Option<Host>,
+    flawed: Option<Host>,
     rolling: Rolling,
     machines: Mutex<BTreeMap<Host, Computer>>,
     history: Mutex<History>,
@@ -47,6 +48,7 @@ struct Computer {
     wall_at_start: Duration,
     disk: Disk,
     controller: Option<Handle>,
+    executor: Option<Monitor>,
 }
 
 impl Cluster {
@@ -60,6 +62,7 @@ impl Cluster {
             hosts.chain((0..chance::pick(&[1, 2, 2, 2, 3])).map(Host::Anchor)).collect();
         let (metadata_service, store_service) =
             (Service::new(Host::Metadata), Service::new(Host::Store));
+        let flawed = (may_be_flawed && chance::one_in(12)).then_some(Host::Executor(0));
         let cluster = Arc::new(Self {
             metadata: Metadata::new(metadata_service.clone()),
             catalog: Catalog::new(metadata_service.clone()),
@@ -68,14 +71,14 @@ impl Cluster {
             store_service,
             pace: pace(),
             tempo_ms,
-            flawed: (may_be_flawed && chance::one_in(12)).then_some(Host::Executor(0)),
+            flawed,
             rolling: Rolling {
                 full_bytes: chance::pick(&[2 << 10, 16 << 10, 64 << 20]),
                 idle_age: chance::millis(1_000..8_000),
                 ..Rolling::default()
             },
             machines: Mutex::new(hosts.iter().map(|&host| (host, Computer::default())).collect()),
-            history: Mutex::default(),
+            history: Mutex::new(History::new(hosts.clone(), flawed.is_some())),
             hosts,
         });
         tracing::info!(hosts = ?cluster.hosts, pace = ?cluster.pace, flawed = ?cluster.flawed);
@@ -85,7 +88,21 @@ impl Cluster {
             cluster.set_wall_clock(host);
             cluster.boot(host);
         }
+        cluster.clone().survey();
         cluster
+    }
+
+    /// Keeps telling the history which dead anchors an executor may still open streams through:
+    /// those that it has a connection to, or is trying to reach.
+    fn survey(self: Arc<Self>) {
+        let is_known = |anchor, boot| {
+            let machines = self.machines.lock();
+            let mut vitals = machines.values().filter_map(|it| it.executor.as_ref()?.vitals());
+            net::callers(anchor).iter().any(|host| matches!(host, Host::Executor(_)))
+                || vitals.any(|it| it.unreachable.contains_key(&boot))
+        };
+        self.history().handle_survey(is_known, now() + 3 * SURVEY_EVERY);
+        world::at(now() + SURVEY_EVERY, move || self.survey());
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {
@@ -125,6 +142,7 @@ impl Cluster {
     pub fn terminate(self: &Arc<Self>, host: Host) {
         self.on(host, |computer| computer.terminate.cancel());
         let (cluster, asked) = (self.clone(), self.process(host));
+        asked.inspect(|process| self.history().handle_told_to_end(*process));
         world::at(now() + TERMINATE_WITHIN, move || {
             if matches!(host, Host::Executor(_)) && asked.is_some_and(Pid::is_alive) {
                 cluster.kill(host, now());
@@ -146,10 +164,12 @@ impl Cluster {
     fn shut_down(self: &Arc<Self>, host: Host, until: Duration) -> Option<Pid> {
         let cluster = self.clone();
         world::at(until, move || cluster.boot(host));
+        self.history().impairments.add(host, Impairment::Dead, until);
+        self.process(host).inspect(|process| self.history().handle_death(*process));
         self.catalog.mourn(bookie_address(host));
         self.on(host, |computer| {
             computer.down_until = computer.down_until.max(until);
-            computer.controller = None;
+            (computer.controller, computer.executor) = (None, None);
             computer.process.take()
         })
     }

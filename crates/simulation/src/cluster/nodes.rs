@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Membership, Trust};
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_controller::{Controller, Policy, Stores};
-use driftwood_executor::{Door, Executor, Machine, Urgency};
+use driftwood_executor::{Door, Executor, Machine, Monitor, Urgency};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
 use driftwood_protocol::Boot;
@@ -42,6 +42,12 @@ impl Cluster {
             true => self.objects.mixing_up(&BUILD.artifact_key, FLAWED_ARTIFACT_KEY),
             false => self.objects.clone(),
         };
+        // Weak, as the cluster keeps the monitor.
+        let cluster = Arc::downgrade(self);
+        let monitor = Monitor::default().on_revocation(move |id, why| {
+            cluster.upgrade().inspect(|cluster| cluster.history().handle_revocation(id, why));
+        });
+        self.on(host, |computer| computer.executor = Some(monitor.clone()));
         Executor {
             name: host.to_string(),
             rack: rack(host),
@@ -53,14 +59,16 @@ impl Cluster {
             cache: Cache::none(Store::new(Arc::new(objects))),
             network: Arc::new(Tcp),
             machine: Arc::new(Hardware { cluster: self.clone(), host }),
-            monitor: Default::default(),
+            monitor,
         }
     }
 
     async fn run_anchor(&self, host: Host, terminate: CancellationToken) {
         thread_local!(static TRUST: Trust = Trust::nobody());
+        let boot = Boot(chance::bits());
+        self.history().handle_anchor_born(world::current(), boot);
         let config = driftwood_anchor::Config {
-            boot: Boot(chance::bits()),
+            boot,
             listen: user_address(host),
             link_listen: format!("{host}:2"),
             advertise: None,
@@ -73,7 +81,7 @@ impl Cluster {
         let membership = Membership { name, rack: rack(host), controllers };
         if anchor.serve(membership, terminate.cancelled()).await.is_err() {
             tally("anchors evicted");
-            self.history().handle_eviction(host);
+            self.history().handle_eviction(world::current());
         }
     }
 

@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::guest::{RECORD_BYTES, Record};
 use crate::history::{Attempt, head_length};
 use crate::world::net::{self, Stream};
-use crate::world::{chance, sleep, violate};
+use crate::world::{chance, now, sleep, violate};
 
 /// The guest's rules, in the order of its commands.
 pub const EGRESS: &str = r#"egress = [
@@ -51,10 +51,14 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
         let answer = compose();
         let cut = chance::one_in(20).then(|| chance::pick(&[0, chance::within(0..answer.len())]));
         // Some requests are dropped every time, so that their attempts run out.
-        let is_cursed = record.entropy % 32 == 0 && cluster.history().is_stormy();
+        let is_cursed = record.entropy % 32 == 0 && cluster.history().is_stormy;
         let cut = if is_cursed { Some(0) } else { cut };
-        let attempt =
-            Attempt { anchor: stream.peer(), answer: answer.clone(), is_cut: cut.is_some() };
+        let attempt = Attempt {
+            anchor: stream.peer(),
+            at: now(),
+            answer: answer.clone(),
+            is_cut: cut.is_some(),
+        };
         cluster.history().handle_request(record, &request, key, server == Server::Model, attempt);
         trickle(&mut stream, &answer[..cut.unwrap_or(answer.len())], cluster.tempo_ms).await?;
         if cut.is_some() {

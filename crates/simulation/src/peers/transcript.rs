@@ -7,7 +7,7 @@ use bytes::{Buf, BytesMut};
 use driftwood_protocol::ProgramId;
 
 use crate::guest::{Command, Kind, Record, TIMER};
-use crate::history::{History, head_length};
+use crate::history::{EffectId, History, Outcome, head_length};
 use crate::world::{chance, now, tally};
 
 const BINARY: u8 = 0x82;
@@ -43,8 +43,8 @@ pub struct Transcript {
     unechoed: BytesMut,
     /// The command under way, and when it was given.
     command: Option<(Command, Duration)>,
-    /// The serial of the guest's request, and its answer so far.
-    effect: Option<(u64, Vec<u8>)>,
+    /// The guest's request, and its answer so far.
+    effect: Option<(EffectId, Vec<u8>)>,
     last_serial: Option<u64>,
 }
 
@@ -87,12 +87,16 @@ impl Transcript {
         }
     }
 
-    /// Whether we wait for a server, on a stream that no other anchor could take over.
-    pub fn is_tied_to_an_anchor(&self) -> bool {
-        match (self.command, &self.effect) {
-            (Some((Command::AskModel, _)), Some((_, answer))) => !answer.is_empty(),
-            (_, effect) => effect.is_some(),
-        }
+    /// The effect that we wait for, if no other anchor could take it over.
+    pub fn effect_tied_to_an_anchor(&self) -> Option<EffectId> {
+        let (id, answer) = self.effect.as_ref()?;
+        let can_move = matches!(self.command, Some((Command::AskModel, _))) && answer.is_empty();
+        (!can_move).then_some(*id)
+    }
+
+    /// Whether the program owes us so much that its output may be held up in mid-frame.
+    pub fn is_backed_up(&self) -> bool {
+        self.unechoed.len() >= LONG_BYTES
     }
 
     /// Whether the program has been told something after which it reads no more.
@@ -168,11 +172,14 @@ impl Transcript {
         match (record.kind, self.command, &mut self.effect) {
             (Kind::Echo, ..) => return self.handle_echo(payload),
             (Kind::Asked, Some((AskModel | CallTool | DialRaw, _)), None) => {
-                self.effect = Some((record.detail, Vec::new()));
+                self.effect = Some(((record.identity, record.detail), Vec::new()));
             }
             (Kind::Answer, _, Some((_, answer))) => answer.extend(payload),
-            (Kind::Answered, _, Some((serial, answer))) => {
-                history.handle_answer((record.identity, *serial), answer, record.detail);
+            (Kind::Answered, Some((command, ordered_at)), Some((id, answer))) => {
+                history.handle_answer(
+                    *id,
+                    &Outcome { command, ordered_at, answer, errno: record.detail },
+                );
                 (self.command, self.effect) = (None, None);
             }
             (Kind::TimerFired, Some((SetTimer, set_at)), _) => {

@@ -12,11 +12,16 @@ use tokio_util::sync::CancellationToken;
 use super::transcript::{Parting, Transcript};
 use crate::cluster::{Cluster, user_address};
 use crate::guest::Command;
-use crate::history::{Ordeal, STALL_MAX};
+use crate::history::{Cause, History, STALL_MAX};
 use crate::world::net::{self, Stream};
 use crate::world::{Host, Pid, chance, now, sleep, tally, violate};
 
 const PONG_WITHIN: Duration = Duration::from_secs(1);
+/// So that a siege often begins while some connection is full, which must hold up no other.
+const FLOODS_UNTIL: Duration = Duration::from_secs(4);
+/// How long an executor may go on opening streams through an anchor that it no longer reaches.
+const LINK_MISSED_WITHIN: Duration = Duration::from_secs(5);
+const INTERNAL_ERROR: u16 = 1011;
 const SERVICE_RESTART: u16 = 1012;
 
 #[derive(Clone)]
@@ -24,8 +29,8 @@ pub struct User {
     pub cluster: Arc<Cluster>,
     pub program: ProgramId,
     pub credential: String,
-    /// Until then, it often sends more than the program has room to echo.
-    pub floods_until: Duration,
+    /// Whether the program's writes block, so that one user can keep another waiting.
+    pub may_block: bool,
 }
 
 /// How a connection ended.
@@ -68,6 +73,7 @@ impl User {
         let mut visit = Visit {
             user: self,
             anchor,
+            connected_at: now(),
             reader,
             writer,
             transcript,
@@ -85,6 +91,7 @@ impl User {
 struct Visit<'a> {
     user: &'a User,
     anchor: Pid,
+    connected_at: Duration,
     reader: ReadHalf<Stream>,
     writer: WriteHalf<Stream>,
     transcript: Transcript,
@@ -102,6 +109,7 @@ impl Visit<'_> {
         let (turns_mean, thought_ms) =
             (chance::pick(&[3, 100]), chance::pick(&[1, 10, 50]) * self.user.cluster.tempo_ms);
         self.settle().await?;
+        self.user.cluster.history().handle_served(self.user.program, self.connected_at);
         while !calm.is_cancelled() {
             self.take_turn();
             self.settle().await?;
@@ -124,7 +132,7 @@ impl Visit<'_> {
     fn take_turn(&mut self) {
         let mut history = self.user.cluster.history();
         let subject = history.subject(self.user.program);
-        if now() < self.user.floods_until && chance::one_in(10) {
+        if !self.user.may_block && now() < FLOODS_UNTIL && chance::one_in(10) {
             return self.flood();
         }
         match chance::within(0..1000) {
@@ -212,16 +220,15 @@ impl Visit<'_> {
 
     /// A whole turn counts, and not just a silence, as echoes would hide an effect that hangs.
     fn check_stall(&self, began: Duration) {
-        let mut history = self.user.cluster.history();
-        let Ordeal { absent_until, isolated_until, .. } = *history.ordeal(self.anchor.host);
-        let mut since = began.max(history.stalls_count_from).max(absent_until).max(isolated_until);
-        if self.transcript.is_tied_to_an_anchor() {
-            since = since.max(history.marooned_until(began));
+        let history = self.user.cluster.history();
+        if now() > began + STALL_MAX {
+            let since = self.stall_counts_from(&history, began);
+            if now() > since + STALL_MAX {
+                let debts = self.transcript.debts();
+                self.complain(&format!("stall: since {since:.3?} it has waited for {debts}"));
+            }
         }
-        if now().saturating_sub(since) > STALL_MAX {
-            let debts = self.transcript.debts();
-            self.complain(&format!("stall: since {since:.3?} it has waited for {debts}"));
-        }
+        let absent_until = history.impairments.down_until(self.anchor.host);
         let pinged_at = self.transcript.pings.front().filter(|_| self.transcript.parting.is_none());
         if pinged_at
             .is_some_and(|at| now() > absent_until.max(self.deaf_until).max(*at) + PONG_WITHIN)
@@ -230,25 +237,68 @@ impl Visit<'_> {
         }
     }
 
+    /// Besides a quorum, a turn needs the user's anchor, and the one that its effect cannot leave.
+    fn stall_counts_from(&self, history: &History, began: Duration) -> Duration {
+        let (impairments, anchors) = (&history.impairments, self.user.cluster.all(Host::Anchor));
+        let needed = match self.transcript.effect_tied_to_an_anchor() {
+            // The guest may be blocked in a write to a user at any anchor.
+            _ if self.user.may_block => anchors,
+            Some(effect) => history.anchor_of(effect).map_or_else(
+                || {
+                    let is_in_use =
+                        |&it: &Host| began < impairments.marooned(it).start + LINK_MISSED_WITHIN;
+                    anchors.into_iter().filter(is_in_use).collect()
+                },
+                |anchor| vec![anchor],
+            ),
+            None => Vec::new(),
+        };
+        let own = impairments.unreachable_until(self.anchor.host);
+        let others = needed.into_iter().map(|anchor| impairments.marooned(anchor).end);
+        others.chain([began, own, impairments.stalls_count_from()]).max().unwrap_or(began)
+    }
+
     fn judge(&self, end: &End) {
-        let mut history = self.user.cluster.history();
-        let subject = *history.subject(self.user.program);
-        let is_anchor_lost = history.is_lost(self.anchor);
-        match (end, self.transcript.parting) {
-            (End::Vanished, _) | (End::Closed, Some(Parting::Farewell)) => {}
-            (End::Closed, None) if self.has_closed || subject.may_exit => {}
-            (End::Closed, None) => self.complain("false end: its connection was closed cleanly"),
-            (_, Some(Parting::Closed(SERVICE_RESTART))) if is_anchor_lost => {
-                tally("users sent away")
-            }
-            (_, Some(Parting::Refused(503))) => tally("users asked to try elsewhere"),
-            (_, None | Some(Parting::Farewell)) if is_anchor_lost => {
-                tally("users lost with their anchor");
-            }
+        let (mut history, program) = (self.user.cluster.history(), self.user.program);
+        let (anchor, time) = (self.anchor, self.connected_at..now());
+        let draining = history.was_draining(anchor, &time).then_some(Cause::AnchorDraining);
+        let cause = match (end, self.transcript.parting) {
+            (End::Vanished, _) | (End::Closed, Some(Parting::Farewell)) => return,
+            (End::Closed, None) if self.has_closed => return,
             // A program that exits closes every connection that it has accepted.
-            _ if subject.may_exit && !self.transcript.is_upgraded() => {}
-            _ if subject.may_break_off() => tally("users of programs that ended"),
-            (end, parting) => self.complain(&format!("needless reset: {end:?} after {parting:?}")),
+            (End::Closed, None) if history.subject(program).may_exit => {
+                history.explain_ending(program)
+            }
+            (End::Closed, None) => {
+                return self.complain("false end: its connection was closed cleanly");
+            }
+            // A program that is exiting, with any code, accepts nobody.
+            (_, Some(Parting::Refused(503))) => {
+                history.explain_refusal(anchor, &time).or_else(|| {
+                    let subject = history.subject(program);
+                    (subject.may_exit || subject.may_trap)
+                        .then(|| history.explain_ending(program))?
+                })
+            }
+            (_, Some(Parting::Closed(SERVICE_RESTART))) => draining,
+            (_, Some(Parting::Closed(INTERNAL_ERROR) | Parting::Refused(410 | 502))) => {
+                history.explain_ending(program)
+            }
+            (End::Reset, None | Some(Parting::Farewell)) if !anchor.is_alive() => {
+                Some(Cause::AnchorDied)
+            }
+            // The anchor has no way to say why, behind output that is unread or half a frame.
+            (End::Reset, None) if self.transcript.is_backed_up() => {
+                draining.or_else(|| history.explain_ending(program))
+            }
+            _ => None,
+        };
+        match cause {
+            Some(cause) => cause.tally(),
+            None => self.complain(&format!(
+                "needless reset: {end:?} after {:?}, on a connection of {:.3?}",
+                self.transcript.parting, time.start
+            )),
         }
     }
 

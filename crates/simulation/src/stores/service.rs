@@ -14,7 +14,7 @@ const LATENESS_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug)]
 pub struct Service {
-    host: Host,
+    pub host: Host,
     flaky_until: Arc<Mutex<Duration>>,
 }
 

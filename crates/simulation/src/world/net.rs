@@ -86,6 +86,11 @@ pub fn sever(host: Host) {
     }
 }
 
+/// The machines that hold an end of a connection to `pid`, which may be dead without their knowing.
+pub fn callers(pid: Pid) -> Vec<Host> {
+    select(|ends| ends.out.to == pid).iter().map(|ends| ends.out.from.host).collect()
+}
+
 pub(super) fn close_all(pid: Pid) {
     withdraw(pid).iter().for_each(Ends::close);
 }

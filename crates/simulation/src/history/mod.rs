@@ -1,0 +1,95 @@
+//! All that peers have seen of all programs, and whether one faultless run could explain it.
+//!
+//! Whatever such a run could not explain needs a [`Cause`]: something that was done to that very
+//! program, or to the anchor's process that carried that very stream, while the stream was open.
+
+mod anchors;
+mod cause;
+mod effects;
+mod impairments;
+mod programs;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use driftwood_protocol::ProgramId;
+
+use self::anchors::Anchors;
+pub use self::cause::Cause;
+use self::effects::Effects;
+pub use self::effects::{Attempt, EffectId, Outcome};
+pub use self::impairments::Impairment;
+use self::impairments::Impairments;
+use self::programs::Subject;
+use crate::guest::Record;
+use crate::world::{Host, tally, violate};
+
+pub const STALL_MAX: Duration = Duration::from_secs(30);
+
+pub struct History {
+    pub impairments: Impairments,
+    /// Whether a storm is going on, in which servers are at their worst too.
+    pub is_stormy: bool,
+    has_faulty_processor: bool,
+    programs: BTreeMap<ProgramId, Subject>,
+    /// Each program's records, by its identity and their serial.
+    records: BTreeMap<(u64, u64), Record>,
+    entropy: BTreeSet<u64>,
+    effects: Effects,
+    anchors: Anchors,
+}
+
+impl History {
+    pub fn new(hosts: Vec<Host>, has_faulty_processor: bool) -> Self {
+        Self {
+            impairments: Impairments::new(hosts),
+            is_stormy: false,
+            has_faulty_processor,
+            programs: BTreeMap::new(),
+            records: BTreeMap::new(),
+            entropy: BTreeSet::new(),
+            effects: Effects::default(),
+            anchors: Anchors::default(),
+        }
+    }
+
+    /// A user has heard `record` from `program`.
+    pub fn handle_told(&mut self, program: ProgramId, record: Record) {
+        let subject = self.subject(program);
+        if *subject.identity.get_or_insert(record.identity) != record.identity {
+            violate(format!("fork: program {program} has started over"));
+        }
+        if record.clean_ends > subject.clean_ends {
+            violate(format!("false end: program {program} took a broken connection for closed"));
+        }
+        if self.records.contains_key(&(record.identity, record.serial)) {
+            violate(format!("fork or duplicate: {record:?} has the serial of another"));
+        }
+        self.add(record);
+    }
+
+    fn add(&mut self, record: Record) {
+        let Record { identity, serial, .. } = record;
+        let before = self.records.range((identity, 0)..=(identity, serial)).next_back();
+        let after = self.records.range((identity, serial)..=(identity, u64::MAX)).next();
+        let pairs = [before.map(|(_, it)| (*it, record)), after.map(|(_, it)| (record, *it))];
+        for (earlier, later) in pairs.into_iter().flatten() {
+            let distance = later.serial - earlier.serial;
+            if distance == 0 || distance == 1 && later.previous != earlier.hash {
+                violate(format!("fork: {later:x?} does not follow {earlier:x?}"));
+            } else if later.monotonic_ns < earlier.monotonic_ns {
+                violate(format!("time went back: from {earlier:?} to {later:?}"));
+            }
+        }
+        if !self.entropy.insert(record.entropy) {
+            violate(format!("entropy was drawn twice: {record:x?}"));
+        }
+        tally("records");
+        self.records.insert((identity, serial), record);
+    }
+}
+
+/// The length of an HTTP message's head, if it is all there.
+pub fn head_length(message: &[u8]) -> Option<usize> {
+    message.windows(4).position(|window| window == b"\r\n\r\n").map(|at| at + 4)
+}

@@ -1,0 +1,121 @@
+//! What was done to each program, and which endings and revoked replays that explains.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::control::{Incarnation, Outcome};
+
+use super::{Cause, History};
+use crate::guest::EXIT_CODE;
+use crate::world::{now, tally, violate};
+
+/// In the reason for a revocation, if the guest ran and did not do what it had done before.
+const DIVERGED: &str = "replay diverged";
+/// In it, if a stored object was found damaged or missing.
+const DAMAGED: [&str; 2] = ["corrupt", "store has no"];
+
+#[derive(Clone, Default)]
+pub struct Subject {
+    pub(super) identity: Option<u64>,
+    pub clean_ends: u64,
+    pub may_stop: bool,
+    pub may_exit: bool,
+    pub may_trap: bool,
+    /// Some of what is stored of it has been damaged or deleted.
+    pub is_damaged: bool,
+    pub was_retried: bool,
+    revoked_at: Vec<Duration>,
+    /// When a user first lost a connection that only the program's end could explain.
+    presumed_ended_at: Option<Duration>,
+}
+
+impl Subject {
+    /// Whether it may have ended as `diverged`, and then been brought back.
+    fn was_revived(&self) -> bool {
+        self.was_retried && !self.revoked_at.is_empty()
+    }
+}
+
+impl History {
+    pub fn subject(&mut self, program: ProgramId) -> &mut Subject {
+        self.programs.entry(program).or_default()
+    }
+
+    /// Damaged state must be noticed before it is run, so only a faulty processor explains a
+    /// divergence. Nothing explains a hole in the journal, which never loses a second copy here.
+    pub fn handle_revocation(&mut self, Incarnation { program, epoch }: Incarnation, why: &str) {
+        let has_faulty_processor = self.has_faulty_processor;
+        let subject = self.subject(program);
+        subject.revoked_at.push(now());
+        let cause = if why.contains(DIVERGED) {
+            has_faulty_processor.then_some(Cause::FaultyProcessor)
+        } else {
+            let is_damage = DAMAGED.iter().any(|word| why.contains(word));
+            (is_damage && subject.is_damaged).then_some(Cause::Damage)
+        };
+        match cause {
+            Some(cause) => cause.tally(),
+            None => violate(format!("revoked replay: program {program} in epoch {epoch}: {why}")),
+        }
+    }
+
+    pub fn handle_outcome(&mut self, program: ProgramId, outcome: &Outcome) {
+        let subject = self.subject(program);
+        let (is_explained, what) = match outcome {
+            Outcome::Exited(code) => (subject.may_exit && *code == 0, "programs exited"),
+            Outcome::Failed(why) if why.ends_with(&format!("exited with code {EXIT_CODE}")) => {
+                (subject.may_trap, "programs exited with an error")
+            }
+            Outcome::Stopped => (subject.may_stop, "programs stopped"),
+            Outcome::Failed(why) if why.contains("divide") => {
+                (subject.may_trap, "programs trapped")
+            }
+            Outcome::Failed(_) => (false, "programs failed"),
+            Outcome::Diverged(_) => (!subject.revoked_at.is_empty(), "programs diverged"),
+        };
+        tally(what);
+        if !is_explained {
+            violate(format!("lost program: {program} ended as {outcome:?}"));
+        }
+    }
+
+    /// Why a user may have been closed with an error, or turned away for good.
+    ///
+    /// The order to end may have been lost on its way, and a revoked replay may have been followed
+    /// by a good one. So the excuse is provisional: see [`Self::handle_served`].
+    pub fn explain_ending(&mut self, program: ProgramId) -> Option<Cause> {
+        let subject = self.subject(program);
+        if subject.was_revived() {
+            return Some(Cause::ReplayRevoked);
+        }
+        let was_told = subject.may_stop || subject.may_exit || subject.may_trap;
+        let revoked = (!subject.revoked_at.is_empty()).then_some(Cause::ReplayRevoked);
+        let cause = was_told.then_some(Cause::ProgramEnded).or(revoked)?;
+        subject.presumed_ended_at.get_or_insert(now());
+        Some(cause)
+    }
+
+    /// The program has served a user who connected at that time, so it had not ended by then.
+    pub fn handle_served(&mut self, program: ProgramId, connected_at: Duration) {
+        let subject = self.subject(program);
+        let contradicted = subject.presumed_ended_at.filter(|at| *at < connected_at);
+        if let Some(at) = contradicted.filter(|_| !subject.was_revived()) {
+            violate(format!("needless reset: program {program} lost a user at {at:.3?} and lives"));
+        }
+    }
+
+    pub(super) fn was_revived(&self, identity: u64) -> bool {
+        self.with_identity(identity).is_some_and(Subject::was_revived)
+    }
+
+    /// An anchor resets a stream whose past a replay contradicts, whether or not the next succeeds.
+    pub(super) fn was_revoked_during(&self, identity: u64, time: &Range<Duration>) -> bool {
+        let revocations = self.with_identity(identity).map_or(&[][..], |it| &it.revoked_at);
+        revocations.iter().any(|at| time.contains(at))
+    }
+
+    fn with_identity(&self, identity: u64) -> Option<&Subject> {
+        self.programs.values().find(|it| it.identity == Some(identity))
+    }
+}
