@@ -19,6 +19,9 @@ const READING_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Waiter {
     goal: Goal,
     since: Duration,
+    /// The commit that must succeed first. A leader that has been deposed without knowing it may
+    /// find a goal met already, when its successor has long since changed that.
+    confirmation: Option<u64>,
 }
 
 pub enum Goal {
@@ -52,7 +55,8 @@ impl Cluster {
     }
 
     pub(super) fn await_goal(&mut self, request: RequestId, goal: Goal) {
-        self.waiters.insert(request, Waiter { goal, since: self.now });
+        let confirmation = (!goal.is_reading()).then(|| self.unsaved.confirm_leadership());
+        self.waiters.insert(request, Waiter { goal, since: self.now, confirmation });
         self.progressed = true;
     }
 
@@ -111,6 +115,8 @@ impl Cluster {
                 return Ok(Answer::Streams(Vec::new()));
             }
         }
+        let is_confirmed = waiter.confirmation.is_none_or(|it| self.unsaved.has_committed(it));
+        require(is_confirmed, || "the metadata store has not confirmed it")?;
         Ok(Answer::Done)
     }
 

@@ -30,6 +30,9 @@ pub struct Unsaved {
     routine_is_due: bool,
     in_flight: Option<Vec<(Key, Copy)>>,
     last_begun_at: Duration,
+    /// How many commits have begun, and how many a command is waiting for.
+    begun: u64,
+    awaited: u64,
 }
 
 /// What was written, for the records whose saved form matters.
@@ -49,6 +52,8 @@ impl Unsaved {
             routine_is_due: false,
             in_flight: None,
             last_begun_at: now,
+            begun: 0,
+            awaited: 0,
         }
     }
 
@@ -73,6 +78,17 @@ impl Unsaved {
             || self.in_flight.iter().flatten().any(|(flying, _)| flying == key)
     }
 
+    /// Asks for a commit that has not begun yet, and returns its number. If that one succeeds, no
+    /// other controller had taken over by now.
+    pub fn confirm_leadership(&mut self) -> u64 {
+        self.awaited = self.begun + 1;
+        self.awaited
+    }
+
+    pub fn has_committed(&self, number: u64) -> bool {
+        self.begun - u64::from(self.in_flight.is_some()) >= number
+    }
+
     fn pop_routine(&mut self) -> Option<Key> {
         let key = std::iter::from_fn(|| self.routine_order.pop_front())
             .find(|key| self.routine.remove(key));
@@ -90,7 +106,8 @@ impl Cluster {
 
     pub(super) fn begin_commit(&mut self) {
         let is_urgent = !self.unsaved.urgent.is_empty();
-        let must_renew = self.since(self.unsaved.last_begun_at) >= RENEW_EVERY;
+        let must_renew = self.since(self.unsaved.last_begun_at) >= RENEW_EVERY
+            || self.unsaved.begun < self.unsaved.awaited;
         if self.unsaved.in_flight.is_some()
             || !(is_urgent || must_renew || self.unsaved.routine_is_due)
         {
@@ -112,6 +129,7 @@ impl Cluster {
         }
         self.unsaved.in_flight = Some(copies);
         self.unsaved.last_begun_at = self.now;
+        self.unsaved.begun += 1;
         self.outputs.push_back(Output::Commit(self.leader.format, writes));
     }
 
@@ -147,8 +165,8 @@ impl Cluster {
         let copies = self.unsaved.in_flight.take().expect("a commit ended that had not begun");
         let mut retirements = Vec::new();
         let mut membership_changed = false;
+        self.progressed = true;
         for (_, copy) in copies {
-            self.progressed = true;
             match copy {
                 Copy::Boot(boot, record) => membership_changed |= self.boot_saved(boot, record),
                 Copy::Program(id, Some(record)) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_controller::view::{ProgramState, RefusalKind, Start};
+use driftwood_controller::view::{Drain, ProgramState, RefusalKind, Start};
 use driftwood_controller::{App, Command, Handle};
 use driftwood_metadata::Metadata;
 use driftwood_protocol::control::Secret;
@@ -78,6 +78,20 @@ async fn a_deposed_leader_that_nobody_told_cannot_write() {
     let set = Command::SetSecret("KEY".into(), Secret("value".into()), Default::default());
     old.handle.command(set).await.unwrap_err();
     assert_eq!(rig.metadata.get("cluster/secrets").await.unwrap(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_does_not_call_a_command_done_because_it_has_nothing_to_change() {
+    let rig = Rig::new();
+    let old = rig.controller("c0", "").await;
+    let _executor = rig.executor(1);
+    prepare(&old.handle, 1).await;
+    *old.metadata.mood.lock() = Mood::Unreachable;
+    let new = rig.controller("c0", "").await;
+    new.handle.command(Command::Drain("e1".into(), Drain::default())).await.unwrap();
+    assert!(old.leads());
+
+    old.handle.command(Command::Undrain("e1".into())).await.unwrap_err();
 }
 
 #[tokio::test(start_paused = true)]
