@@ -216,6 +216,7 @@ impl Anchor {
                 () = &mut shutdown => break,
                 Some(event) = orders.recv() => match event {
                     UplinkEvent::Connected => self.inquire(|_is_awaited| true, &report),
+                    UplinkEvent::Disconnected => self.hub.switchboard().allow_newcomers(),
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
                     UplinkEvent::Message(AnchorOrder::Retire(ended)) => {
                         ended.into_iter().for_each(|ended| self.hub.switchboard().retire(ended));

@@ -189,6 +189,7 @@ async fn supervise(
             event = orders.recv() => match event {
                 Some(UplinkEvent::Connected) => has_said_leaving = false,
                 Some(UplinkEvent::Refused(mismatch)) => return Farewell::Refused(mismatch),
+                Some(UplinkEvent::Disconnected) => {}
                 Some(UplinkEvent::Message(Order::Evicted)) | None => return Farewell::Evicted,
                 Some(UplinkEvent::Message(Order::Dismissed)) => return Farewell::Dismissed,
                 Some(UplinkEvent::Message(order)) => supervisor.handle_order(order),

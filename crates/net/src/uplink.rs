@@ -27,6 +27,8 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 pub enum UplinkEvent<M> {
     /// It has found a leader. Reports made before now may have been lost.
     Connected,
+    /// It has lost that leader, and is looking for one.
+    Disconnected,
     /// The leader said this.
     Message(M),
     /// The cluster is at a level that this build cannot read. Nothing follows.
@@ -85,6 +87,9 @@ impl Uplink {
             let Err(error) = session.await else { return };
             tracing::warn!(%error, "lost the leading controller");
             _ = timeout(HEARTBEAT, outbound.send(&Up::<R>::Goodbye)).await;
+            if events.send(UplinkEvent::Disconnected).await.is_err() {
+                return;
+            }
         }
     }
 

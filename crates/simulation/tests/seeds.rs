@@ -58,8 +58,8 @@ fn no_seed_breaks_a_promise() {
     }
 }
 
-fn assert_ridden_out(fault: Fault, seeds: Range<u64>) {
-    let besiege = |seed| simulate_plot(Plot::Siege(fault), seed);
+fn assert_ridden_out(plot: Plot, seeds: Range<u64>) {
+    let besiege = |seed| simulate_plot(plot, seed);
     for (seed, report) in play(seeds, besiege, |report| report.violation.is_some()) {
         assert_eq!(report.violation, None, "in seed {seed}");
     }
@@ -67,22 +67,28 @@ fn assert_ridden_out(fault: Fault, seeds: Range<u64>) {
 
 #[test]
 fn programs_go_on_though_no_controller_reaches_their_executor_or_their_anchor() {
-    assert_ridden_out(Fault::Strand, 0..60);
+    assert_ridden_out(Plot::Siege(Fault::Strand), 0..60);
+}
+
+/// Among others, an executor restarts and must be let in by an anchor that cannot hear of it.
+#[test]
+fn programs_go_on_through_a_storm_while_no_controller_reaches_their_anchor() {
+    assert_ridden_out(Plot::StormInSiege(Fault::Strand), 0..60);
 }
 
 #[test]
 fn whatever_one_node_is_cut_off_from_all_that_has_another_way_takes_it() {
-    assert_ridden_out(Fault::Partition, 0..40);
+    assert_ridden_out(Plot::Siege(Fault::Partition), 0..40);
 }
 
 #[test]
 fn effects_leave_an_anchor_that_only_the_controller_reaches() {
-    assert_ridden_out(Fault::Maroon, 0..40);
+    assert_ridden_out(Plot::Siege(Fault::Maroon), 0..40);
 }
 
 #[test]
 fn programs_leave_an_executor_that_reaches_all_but_the_store() {
-    assert_ridden_out(Fault::Starve, 0..20);
+    assert_ridden_out(Plot::Siege(Fault::Starve), 0..20);
 }
 
 #[test]

@@ -1,12 +1,15 @@
 //! Which executors may speak, over which links, and what each link has to say.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::FromAnchor;
 
 use super::Slot;
+
+/// A zombie learns of its seal within a second of running, so only the latest can still call.
+const SEALED_MAX: usize = 1_024;
 
 /// Numbers links in the order in which they were accepted. Never reused, so one that is no longer
 /// open needs no forgetting.
@@ -36,6 +39,11 @@ pub struct Links {
     /// Every boot that is not sealed, and the newest link that it has made.
     executors: BTreeMap<Boot, Option<LinkId>>,
     open: BTreeMap<LinkId, Link>,
+    /// The boots that the controller listed last, if it ever has.
+    listed: Option<BTreeSet<Boot>>,
+    /// Those that it listed before and no longer does, oldest first.
+    sealed: VecDeque<Boot>,
+    allows_newcomers: bool,
 }
 
 impl Links {
@@ -45,6 +53,19 @@ impl Links {
         let allowed = allowed.collect();
         let sealed = std::mem::replace(&mut self.executors, allowed);
         sealed.into_values().flatten().for_each(|link| self.close(link));
+
+        let before = self.listed.replace(boots.iter().copied().collect()).into_iter().flatten();
+        self.sealed.extend(before.filter(|boot| !self.executors.contains_key(boot)));
+        self.sealed.drain(..self.sealed.len().saturating_sub(SEALED_MAX));
+        self.allows_newcomers = false;
+    }
+
+    /// An anchor that has lost the controller hears of no new boots, and its programs may fail over
+    /// to one. A newcomer may be sealed by now, but so may any on its old list, and epochs fence both.
+    ///
+    /// An anchor that has never had a list has no settings either, and still allows nobody.
+    pub fn allow_newcomers(&mut self) {
+        self.allows_newcomers = self.listed.is_some();
     }
 
     /// Opens a link in place of the executor's last.
@@ -52,6 +73,9 @@ impl Links {
     /// An `Attach` that lingered in an abandoned link's buffers carries the right epoch, so it
     /// would steal the program from the new link and rewind it to stale offsets.
     pub fn open(&mut self, link: LinkId, executor: Boot) -> bool {
+        if self.allows_newcomers && !self.sealed.contains(&executor) {
+            self.executors.entry(executor).or_default();
+        }
         let Some(newest) = self.executors.get_mut(&executor) else { return false };
         if *newest > Some(link) {
             return false;

@@ -98,6 +98,11 @@ impl Switchboard {
         self.links.allow(executors);
     }
 
+    /// Until the next [`Self::allow`], also takes links from executors that it has not heard of.
+    pub fn allow_newcomers(&mut self) {
+        self.links.allow_newcomers();
+    }
+
     pub fn retire(&mut self, Retirement { program, epoch }: Retirement) {
         let program = self.programs.entry(program).or_default();
         if epoch < program.epoch {

@@ -140,6 +140,24 @@ fn a_zombie_can_neither_attach_nor_speak_nor_dial_nor_retire_its_successor() {
 }
 
 #[test]
+fn an_anchor_without_a_controller_takes_links_from_new_executors_but_not_from_sealed_ones() {
+    let (mut board, _) = with_user();
+    board.allow(&[Boot(2)]);
+    assert!(!board.open_link(LinkId(3), Boot(3)));
+    board.allow_newcomers();
+    assert!(board.open_link(LinkId(4), Boot(3)) && board.open_link(LinkId(5), Boot(4)));
+    assert!(!board.open_link(LinkId(6), Boot(1)));
+
+    board.allow(&[Boot(3)]);
+    assert!(board.backlog(LinkId(4)).is_some() && board.backlog(LinkId(5)).is_none());
+    assert!(!board.open_link(LinkId(7), Boot(4)));
+
+    let mut unconfigured = Switchboard::default();
+    unconfigured.allow_newcomers();
+    assert!(!unconfigured.open_link(A, Boot(1)));
+}
+
+#[test]
 fn a_sealed_executor_is_cut_off_even_where_its_successor_never_came() {
     let (mut board, user) = with_user();
     board.allow(&[Boot(2)]);
