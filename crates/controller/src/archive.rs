@@ -187,3 +187,34 @@ where
         sleep(RETRY_AFTER).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_metadata::{Expect, Memory};
+
+    use super::*;
+    use crate::records::Contact;
+
+    /// Followers tell from the lease that the leader lives, and the leader that its commit went in.
+    #[tokio::test]
+    async fn every_commit_changes_the_lease() {
+        let (metadata, format) = (Arc::new(Memory::new()), FormatLevel::V1);
+        let [name, control_address, api_url] = Default::default();
+        let holder = Contact { name, control_address, api_url };
+        let lease = Lease { term: Term(1), holder, nonce: 1, serial: 0 };
+        let claim = Op::Put {
+            key: LEASE_KEY.into(),
+            value: encode(format, &lease),
+            expect: Expect::Absent,
+        };
+        let version = metadata.commit(vec![claim]).await.unwrap()[0];
+        let mut archive = Archive::new(metadata.clone(), lease.clone(), format, version);
+        let mut seen = vec![encode(format, &lease)];
+        for _ in 0..2 {
+            archive.commit(format, Vec::new()).await.unwrap();
+            let stored = metadata.get(LEASE_KEY).await.unwrap().unwrap().value;
+            assert!(!seen.contains(&stored));
+            seen.push(stored);
+        }
+    }
+}

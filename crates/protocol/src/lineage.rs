@@ -213,6 +213,28 @@ mod tests {
     }
 
     #[test]
+    fn a_history_names_the_layers_and_spans_of_its_fallback_too() {
+        let mut history = History::default();
+        history.open(Epoch(1), Boot(1), Position(0));
+        history.advance(checkpoint(1, 1), Position(10));
+        history.advance(checkpoint(1, 2), Position(20));
+        assert_eq!(Vec::from_iter(history.layers().map(|layer| layer.serial)), [2, 1]);
+        assert_eq!(Vec::from_iter(history.spans().map(|span| span.from.0)), [20, 10]);
+    }
+
+    /// A program is deleted by its prefix, so that must cover all its keys and no other program's.
+    #[test]
+    fn a_programs_keys_sort_by_age_and_lie_under_its_prefix_alone() {
+        let (program, other) = (ProgramId(1), ProgramId(10));
+        let layer = |(epoch, serial)| Layer { epoch: Epoch(epoch), serial, bytes: 1 }.key(program);
+        let layers = [(2, 9), (2, 10), (10, 1)].map(layer);
+        assert!(layers.is_sorted_by(|older, newer| older < newer));
+        let mut keys = layers.into_iter().chain([program.console_key()]);
+        assert!(keys.all(|key| key.starts_with(&program.prefix())));
+        assert!(!other.console_key().starts_with(&program.prefix()));
+    }
+
+    #[test]
     fn a_repeated_or_late_checkpoint_changes_nothing() {
         let mut history = History::default();
         history.open(Epoch(1), Boot(1), Position(0));

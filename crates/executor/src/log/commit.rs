@@ -176,6 +176,18 @@ mod tests {
         assert_eq!(commit.poll_release(), Some("answer"));
     }
 
+    /// A release closes its span at this position, and a zombie must never be given one.
+    #[test]
+    fn a_sync_waits_for_an_entry_of_its_own_even_in_an_idle_log() {
+        let mut commit = GroupCommit::default();
+        assert_eq!(commit.hold_for_new_entry("synced"), Position(1));
+        assert!(commit.has_work(START) && commit.poll_batch(START).is_some());
+        assert!(!commit.has_work(START));
+        commit.handle_commit(Position(1));
+        assert!(commit.has_work(START));
+        assert_eq!(commit.poll_release(), Some("synced"));
+    }
+
     #[test]
     fn records_that_nothing_waits_for_are_in_no_hurry() {
         let mut commit = GroupCommit::<()>::default();

@@ -128,3 +128,54 @@ fn a_broken_link_brings_the_last_acknowledgement_again_and_no_newer_one() {
     pipe.apply(&Step::BreakLink);
     assert_eq!(pipe.backward, [Frame::Ack(Offset(0).after(ACK_BYTES))]);
 }
+
+#[test]
+fn a_sender_is_finished_only_once_its_ending_too_is_acknowledged() {
+    let mut sender = Sender::default();
+    sender.write(b"last words");
+    assert!(sender.is_open() && !sender.is_stopped());
+    sender.end(Ending::Clean);
+    sender.write(b"too late");
+    assert_eq!(sender.kept_bytes(), 10);
+
+    for offset in [10, 4] {
+        sender.handle_ack(Offset(offset)).unwrap();
+        assert_eq!((sender.acknowledged(), sender.is_finished()), (Offset(10), false));
+    }
+    sender.handle_ack(Offset(11)).unwrap();
+    assert!(sender.is_finished());
+}
+
+#[test]
+fn an_ending_is_acknowledged_only_once_all_before_it_is_read_and_counts_once() {
+    let mut receiver = Receiver::default();
+    receiver.repeat();
+    assert_eq!(receiver.poll_frame(), None);
+    receiver.handle_data(Offset(0), &vec![0; ACK_BYTES + 5]).unwrap();
+    let end = Offset(0).after(ACK_BYTES + 5);
+    (0..2).for_each(|_| receiver.handle_end(end, Ending::Clean).unwrap());
+
+    receiver.consume(ACK_BYTES);
+    assert_eq!(receiver.poll_frame(), Some(Frame::Ack(Offset(0).after(ACK_BYTES))));
+    receiver.consume(5);
+    assert_eq!(receiver.poll_frame(), Some(Frame::Ack(end.after(1))));
+}
+
+#[test]
+fn a_receiver_that_stops_says_so_once_on_each_link_and_the_sender_then_keeps_nothing() {
+    let mut receiver = Receiver::default();
+    assert!(!receiver.is_stopped());
+    receiver.stop();
+    assert!(receiver.is_stopped());
+    for _link in 0..2 {
+        assert_eq!([receiver.poll_frame(), receiver.poll_frame()], [Some(Frame::Stop), None]);
+        receiver.repeat();
+    }
+
+    let mut sender = Sender::default();
+    sender.write(b"unwanted");
+    sender.handle_stop();
+    sender.write(b"more");
+    assert!(sender.is_stopped() && sender.is_finished());
+    assert_eq!((sender.kept_bytes(), sender.poll_frame()), (0, None));
+}

@@ -133,6 +133,83 @@ fn layers_are_collected_a_while_after_the_last_history_that_names_them() {
 }
 
 #[test]
+fn layers_that_a_lost_incarnation_may_have_left_are_collected_once_the_next_has_a_checkpoint() {
+    let mut world = World::with_programs(2, 2, 1);
+    let collections =
+        |world: &World| world.chores.iter().filter(|it| matches!(it, Chore::Collect(..))).count();
+    world.kill(&["e0"]);
+    world.pass(secs(10));
+    assert_eq!(collections(&world), 0);
+    world.checkpoint("p0", &[1]);
+    world.pass(secs(10));
+    assert_eq!(collections(&world), 1);
+    world.checkpoint("p0", &[1, 2]);
+    world.pass(secs(10));
+    assert_eq!(collections(&world), 1, "no layer has been dropped");
+}
+
+#[test]
+fn a_trim_or_a_deletion_that_has_succeeded_is_not_repeated_and_one_that_has_failed_is_made_up_for()
+{
+    let mut world = World::with_programs(2, 2, 1);
+    let [live, dead] = ["e0", "e1"].map(|name| world.node(name).hello.boot);
+    world.kill(&["e1"]);
+    world.pass(secs(20));
+    let count = |world: &World, is_it: &dyn Fn(&Chore) -> bool| {
+        world.chores.iter().filter(|chore| is_it(chore)).count()
+    };
+    assert_eq!(count(&world, &|it| matches!(it, Chore::Trim(log, _) if *log == live)), 1);
+    assert_eq!(count(&world, &|it| *it == Chore::DeleteLog(dead)), 1);
+
+    world.chores.clear();
+    world.input(Input::ChoreDone(Chore::Purge(ProgramId(9)), None));
+    world.pass(secs(20));
+    assert_eq!(count(&world, &|it| *it == Chore::Survey), 0);
+    world.pass(secs(20));
+    assert_eq!(count(&world, &|it| *it == Chore::Survey), 1);
+}
+
+#[test]
+fn a_survey_has_layers_collected_only_if_more_are_stored_than_are_named() {
+    let mut world = World::with_programs(1, 1, 3);
+    (0..3).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[1, 2]));
+    world.pass(secs(10));
+    world.chores.clear();
+    let stored = [(ProgramId(1), 1), (ProgramId(2), 2), (ProgramId(3), 3)].into();
+    world.input(Input::ChoreDone(Chore::Survey, Some(Finding::Objects(stored, [].into()))));
+    world.pass(secs(6));
+    world.chores.retain(|chore| matches!(chore, Chore::Collect(..)));
+    assert!(matches!(world.chores[..], [Chore::Collect(ProgramId(3), _)]), "{:?}", world.chores);
+}
+
+#[test]
+fn a_journal_that_is_short_of_copies_is_reported() {
+    let mut world = World::new(1, 1);
+    world.input(Input::ChoreDone(Chore::Repair, Some(Finding::Degraded(3))));
+    assert!(world.has_problem("3 "), "{:?}", world.cluster.status().problems);
+}
+
+/// The record of a boot's end is what bars it, and what lets its log be trimmed and deleted.
+#[test]
+fn the_oldest_ended_boots_are_forgotten_but_not_one_whose_log_is_still_needed() {
+    let mut world = World::with_programs(2, 2, 1);
+    let needed = world.node("e0").hello.boot;
+    world.kill(&["e0"]);
+    world.pass(secs(1));
+    let boot_and_die = |_| {
+        world.now += ms(1);
+        world.boot("e2", "r0");
+        let boot = world.node("e2").hello.boot;
+        world.kill(&["e2"]);
+        boot
+    };
+    let ended: Vec<_> = (0..2_001).map(boot_and_die).collect();
+    world.pass(secs(11));
+    let is_kept = |boot: Boot| world.metadata.contains_key(&format!("boots/{boot}"));
+    assert_eq!([needed, ended[0], ended[1]].map(is_kept), [true, false, true]);
+}
+
+#[test]
 fn a_slow_store_is_asked_for_many_collections_at_once_and_holds_up_no_trimming() {
     let mut world = World::with_programs(1, 1, 200);
     world.is_store_stuck = true;
@@ -188,6 +265,25 @@ fn machine_code_is_deleted_long_after_it_was_last_wanted() {
     world.pass(secs(600));
     world.chores.retain(|chore| matches!(chore, Chore::DeleteMachineCode(_)));
     assert_eq!(world.chores, [Chore::DeleteMachineCode(ModuleHash("two".into()))]);
+}
+
+/// Its code would otherwise be uploaded, and then lost to the deletion that is under way.
+#[test]
+fn a_module_cannot_be_reserved_while_its_machine_code_is_being_deleted() {
+    let mut world = World::new(1, 1);
+    world.deploy("two");
+    world.is_store_stuck = true;
+    world.now += secs(1_000);
+    world.pass(secs(6));
+    let deletion = Chore::DeleteMachineCode(ModuleHash("one".into()));
+    assert!(world.chores.contains(&deletion));
+
+    world.command(Command::Reserve(ModuleHash("three".into()))).unwrap();
+    let request = world.ask(Command::Reserve(ModuleHash("one".into())));
+    world.pass(secs(1));
+    assert!(!world.replies.contains_key(&request));
+    world.input(Input::ChoreDone(deletion, Some(Finding::Nothing)));
+    world.wait(request).unwrap();
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub struct World {
     pub is_metadata_down: bool,
     pub is_journal_down: bool,
     pub is_store_down: bool,
-    /// Collections of layers begin, and never end.
+    /// Collections of layers and deletions of machine code begin, and never end.
     pub is_store_stuck: bool,
     pub commits: Vec<Vec<Write>>,
     pub chores: Vec<Chore>,
@@ -321,14 +321,18 @@ impl World {
             Output::Chore(chore @ Chore::TryStore) if self.is_store_down => {
                 self.inputs.push_back(Input::ChoreDone(chore, None));
             }
-            Output::Chore(chore @ Chore::Collect(..)) if self.is_store_stuck => {
+            Output::Chore(chore @ (Chore::Collect(..) | Chore::DeleteMachineCode(_)))
+                if self.is_store_stuck =>
+            {
                 self.chores.push(chore)
             }
             Output::Chore(chore) => {
                 let finding = match &chore {
-                    Chore::ListLogs => Finding::Logs(
-                        self.log_ends.keys().chain(&self.unlisted_logs).copied().collect(),
-                    ),
+                    Chore::ListLogs => {
+                        let logs = self.log_ends.keys().chain(&self.unlisted_logs).copied();
+                        let is_deleted = |log| self.chores.contains(&Chore::DeleteLog(log));
+                        Finding::Logs(logs.filter(|&log| !is_deleted(log)).collect())
+                    }
                     _ => Finding::Nothing,
                 };
                 self.chores.push(chore.clone());
