@@ -20,7 +20,7 @@ use crate::workload::{Action, Fault, Victim};
 const LEAD: Duration = Duration::from_millis(200);
 const PS_LIMIT: Duration = Duration::from_secs(1);
 /// An anchor that is paused for less than this has no excuse for closing anything.
-const BRIEF_PAUSE_S: f64 = 10.0;
+const BRIEF_PAUSE_S: f64 = 15.0;
 /// How long a woken anchor is given to find out that it was declared dead.
 const ANCHOR_VERDICT: Duration = Duration::from_secs(3);
 /// How much of its work a rewound node forgets.
@@ -220,6 +220,10 @@ impl<'a> Saboteur<'a> {
             // Another fault may have taken the controller away.
             Action::Drain => wait::until("`undrain`", || Ok(self.client.undrain(target).is_ok()))?,
             Action::Migrate => {}
+        }
+        if fault.action == Action::Drain && may_end_anchor(fault) {
+            // This replaces the long time that the drain was allowed.
+            self.load.expect_death_of(target, Duration::ZERO);
         }
         if fault.action == Action::Pause && may_end_anchor(fault) {
             wait::sleep_until(Instant::now() + ANCHOR_VERDICT)?;

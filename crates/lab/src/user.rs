@@ -81,7 +81,14 @@ impl User {
             // The default buffer of 128 KiB would be zeroed before every read.
             let config = WebSocketConfig::default().read_buffer_size(4096);
             let connecting = connect_async_with_config(url, Some(config), true);
-            if let Ok(Ok((socket, _))) = timeout(CONNECT_TIMEOUT, connecting).await {
+            let connected = timeout(CONNECT_TIMEOUT, connecting).await;
+            if let Ok(Err(tungstenite::Error::Http(refusal))) = &connected {
+                let text = String::from_utf8_lossy(refusal.body().as_deref().unwrap_or_default());
+                self.witness.judge(self.harness, |history| {
+                    history.handle_refusal(anchor, refusal.status().as_u16(), &text, Instant::now())
+                });
+            }
+            if let Ok(Ok((socket, _))) = connected {
                 self.subject().history().handle_connect(anchor, Instant::now());
                 self.record(Entry::Connected { anchor });
                 let mut connection =

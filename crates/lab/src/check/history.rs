@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -12,6 +12,13 @@ use super::turn::Turn;
 use super::{Breach, Counts, STALL_LIMIT, Verdict, Violation, Wait, WaitKind, require};
 use crate::answer::Answer;
 use crate::wire::{Done, Hello, Reply, Said};
+
+/// An anchor that is told to end turns users away for a few seconds before it does.
+const WIND_DOWN: Duration = Duration::from_secs(5);
+/// In the 503 of an anchor that has started while no controller was up.
+const UNREGISTERED: &str = "has not reached a controller";
+/// In an error's text, this invites the guest to send the request again as a new effect.
+const NOT_SENT: &str = "not sent";
 
 /// What all the histories of a run are judged by.
 #[derive(Default)]
@@ -205,6 +212,8 @@ impl History {
             let excused = in_doubt || turn.ended_at_cut() || anchors_lost > 0;
             require!(excused, Reset, "a turn failed although its anchor lives: {error}");
             require!(!turn.answers.is_empty(), Gap, "the model was never asked: {error}");
+            let is_denied = error.contains(NOT_SENT) && turn.has_last_effect_arrived();
+            require!(!is_denied, FalseDenial, "a server got the request, and yet: {error}");
             self.counts.failed_turns += 1;
         } else {
             turn.handle_success(done)?;
@@ -227,6 +236,15 @@ impl History {
         require!(code != Some(1000), CleanClose, "{anchor} closed the connection normally");
         require!(self.is_anchor_doomed(now), Reset, "lost {anchor}, which lives: {why}");
         self.leave(now);
+        Ok(None)
+    }
+
+    /// An anchor has answered the request for a WebSocket with an error.
+    pub fn handle_refusal(&self, anchor: &str, status: u16, text: &str, now: Instant) -> Verdict {
+        let doomed = self.doomed.iter().find(|(doomed, _)| doomed == anchor);
+        let is_excused = self.rules.anchors_may_die
+            || doomed.is_some_and(|(_, by)| now <= *by + WIND_DOWN || text.contains(UNREGISTERED));
+        require!(status == 503 && is_excused, Reset, "{anchor} refused a user: {status} {text}");
         Ok(None)
     }
 

@@ -39,6 +39,8 @@ pub enum Breach {
     CleanClose,
     /// An effect had no key or another effect's, or a retry differed from the first attempt.
     ChangedEffect,
+    /// A guest was told that an effect was not sent, though a server got it.
+    FalseDenial,
     /// The model was asked twice for one answer.
     SecondModelRequest,
     /// A user waited for more than 30 seconds.

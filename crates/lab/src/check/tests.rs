@@ -234,6 +234,30 @@ fn a_failed_turn_is_a_reset_unless_its_own_anchor_died() {
 }
 
 #[test]
+fn a_user_may_be_turned_away_only_with_503_and_only_by_an_anchor_that_is_going() {
+    let mut play = Play::new();
+    play.doom("anchor-0");
+    play.history.handle_refusal("anchor-0", 503, "", play.now).unwrap();
+    let later = play.now + STALL_LIMIT;
+    for (anchor, status, at) in
+        [("anchor-1", 503, play.now), ("anchor-0", 410, play.now), ("anchor-0", 503, later)]
+    {
+        assert_breach(play.history.handle_refusal(anchor, status, "", at), Breach::Reset);
+    }
+}
+
+#[test]
+fn not_even_an_anchors_death_excuses_denying_a_request_that_arrived() {
+    for (events, breach) in [(0, Some(Breach::FalseDenial)), (EVENTS, None)] {
+        let mut play = Play::new();
+        play.stream(0..events);
+        play.doom("anchor-0");
+        let verdict = play.say(done(None, Some("the request was not sent")));
+        assert_eq!(verdict.err().map(|violation| violation.breach), breach);
+    }
+}
+
+#[test]
 fn an_answer_dies_with_the_anchor_that_its_user_has_just_left_and_with_no_other() {
     for (doomed, breach) in [("anchor-0", None), ("anchor-2", Some(Breach::Reset))] {
         let mut play = Play::new();

@@ -79,6 +79,16 @@ impl Turn {
         self.answers.iter().any(|answer| answer.is_cut && answer.events == self.next_event)
     }
 
+    /// Whether a server has read the request that the harness was waiting on: the tool call once the
+    /// answer is whole, and until then the question to the model.
+    pub fn has_last_effect_arrived(&self) -> bool {
+        let is_whole = self.answers.iter().any(|answer| answer.events == self.next_event);
+        match is_whole {
+            true => self.tool_drops > 0 || !self.results.is_empty(),
+            false => !self.answers.is_empty(),
+        }
+    }
+
     /// Checks a turn that the harness says went well.
     pub fn handle_success(&self, done: &Done) -> Result<(), Violation> {
         let number = self.number;
