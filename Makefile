@@ -1,4 +1,4 @@
-.PHONY: browser build componentizers demo deps fixtures jars lint test
+.PHONY: browser build componentizers demo deps fixtures jars lint mutants test
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -25,6 +25,11 @@ test: lint deps componentizers browser
 # formats" in CONTRIBUTING.md first.
 fixtures:
 	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test image --test run --test runtime level_1
+
+# Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
+mutants:
+	cargo mutants --version >/dev/null 2>&1 || cargo install --locked cargo-mutants
+	cargo mutants --workspace --jobs 3
 
 # The servers that `driftwood up --replicated` starts.
 deps: jars .deps/driftwood-s3

@@ -60,6 +60,7 @@ is written when its decision is made, so its figures are of that day. Current on
 
 **Trying to break it**
 - [Checking and timing from outside](checking-from-outside.md)
-- [Deterministic simulation](simulation.md)
+- [Deterministic simulation](simulation.md), and [what its checks excuse](excuses.md)
+- [Mutation testing](mutation-testing.md)
 - [Reviewing the promises](reviewing-the-promises.md)
 - [Every bug found](bugs.md)

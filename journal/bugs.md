@@ -19,7 +19,7 @@ The next five were first left open, and the checks narrowed to pass them. The ch
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| The user of a stopped program was not closed until a partition healed (seed 1050318). | Only the leader and the program's executor told anchors of its end, and both were cut off from this one. | The leader has another executor pass the word on: `users_of_a_stopped_program_are_closed_though_no_controller_reaches_their_anchor` |
+| The user of a stopped program was not closed until a partition healed (seed 1050318). | Only the leader and the program's executor told anchors of its end, and both were cut off from this one. | The leader has another executor pass the word on: `without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_their_anchor` |
 | An effect waited for ever at an anchor that only the controller reached. | Effects left an anchor only when it died. | Those that may be repeated [leave after 20 s](effects.md#who-counts-the-attempts): `effects_leave_an_anchor_that_only_the_controller_reaches` |
 | In a quiet cluster, programs waited on an executor that alone had lost the checkpoint store. | Only another executor's checkpoint showed that the store was up. | The leader writes to it too: `programs_leave_an_executor_that_alone_cannot_reach_the_store_though_no_other_uses_it` |
 | A living anchor's users were reset. | A reset control connection and 1.5 s out of reach counted as death. | It [gets its 20 s](failure-detection.md): `a_reset_connection_does_not_shorten_the_wait_for_an_anchor_that_may_live` |
@@ -166,6 +166,19 @@ The first three were found by an independent review, and the last by looking for
 | A user's bytes were acknowledged, and after a failover the page's old contents came back. | A page counted as changed only if its [unkeyed hash](hashing-pages.md) had. | Pages were filled with random or numbered bytes, never with chosen ones. | `bytes_chosen_to_collide_with_what_a_page_held_are_captured` |
 | A deep recursion worked, and overflowed when it was replayed. | [The native stack was the limit](stack-depth.md), and each capture emptied it. | Tests asked whether an endless recursion overflows, and not at which call. The fuzzer kept away from the limit on purpose. | `a_stack_overflows_at_the_same_call_however_often_it_is_saved_or_moved` |
 | A program that no executor could run was `failed` if they gave up quickly, and retried for ever if slowly. | Give-ups were forgotten after a minute. | The count had no test. | `a_program_fails_after_five_executors_give_it_up_without_a_checkpoint_however_long_each_takes` |
+
+## Found once the checks excused less
+
+An independent review found the simulation's [excuses too wide](excuses.md). Narrowing them showed the first three within 7,000 seeds.
+
+| Symptom | Cause | Why the checks missed it | Test |
+|---|---|---|---|
+| A faithful replay diverged (1 seed in 1,800). | Host calls that observed and said nothing ended in no chunk, so a draft or checkpoint could be a few calls ahead of the journal. An incarnation that was restored without it wrote its first record at an earlier call, and a later restore with it could not place that record. | The next try, without drafts or from the fallback, succeeded, and only a program's outcome was judged. | `a_checkpoint_is_never_ahead_of_the_journal_even_by_calls_that_observe_nothing` |
+| `undrain` returned, and the node stayed drained (1 seed in 5,000). | A leader that had been deposed without knowing it had never heard of the drain. With nothing to save, it said that it was done. Any command could do that. Each now waits for a commit that began after it. | Before it looked at the cluster's health, the simulation undrained every node once more. | `a_deposed_leader_does_not_call_a_command_done_because_it_has_nothing_to_change` |
+| An anchor that was cut off from the controllers alone was declared dead, and its users waited for the partition to end (4 seeds in 5,000). | Executors restarted meanwhile. The anchor took links only from the boots on its last list, so none reached it. It now [takes newcomers](excuses.md#letting-an-anchor-take-links-from-executors-that-it-has-not-heard-of) while it has no controller. | Long faults came singly, and stalls were not timed in storms. | `programs_go_on_through_a_storm_while_no_controller_reaches_their_anchor` |
+| A replica that diverged was not reported as revoked, nor was a replay that was begun again on fresh copies. A zombie whose layers had rightly been deleted could be. | Only an owner's turn to another lineage was reported, whatever the reason. | Nothing read those reports. | `a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_stores` for the second. The simulation and the lab fail on a false report. |
+| The test cited for seed 1050318 passed without its fix. | The program has to be stopped between the partition and its failover, and the test stopped it at any time in eight seconds. | Nobody had seen it fail. Its successor switches the relay off, and passes only if a seed notices. | `without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_their_anchor` |
+| Trimming a log to the latest lineage's floor, past the fallback's, failed no test. | Every test set the two floors to one position. | [No mutation testing](mutation-testing.md) had been done. | `a_live_log_keeps_what_only_a_fallback_needs` |
 
 ## Still open
 

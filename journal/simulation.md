@@ -19,13 +19,15 @@ A seed draws a cluster of 8 to 14 machines and gives up to three programs users.
 
 - a *storm* of overlapping faults, from 21 kinds, while an operator moves, drains, stops and retries.
   About half the faults lie in wait for a delicate moment, such as a fence or the saving of a program;
-- a *siege*: one machine or rack is out for 40 s, and nobody may wait for more than 30 s.
+- a *siege*: one machine or rack is out for 40 s, and nobody may wait for more than 30 s;
+- a storm during a siege of 55 s, so that the cluster has to recover from overlapping faults while a machine is still out.
 
 Afterwards every program must answer through every anchor, and the controller must report no
 problem. Some seeds go on to lose a (second) journal disk and all power, and one in ten waits for
 storage to be reclaimed. The guest stamps each output with a hash of all that it has observed. Users
 and servers check those stamps, their own bytes, effects, timers and closes. They accept a broken
-connection only if something was done that explains it. Any panic fails the seed.
+connection, a refusal, a failed or repeated effect or a revoked replay only for [a named cause](excuses.md) that touched that very stream
+or program. Stalls are timed throughout, from the last fault and while there is a quorum. Any panic fails the seed.
 
 ## How a process is simulated
 
@@ -62,6 +64,7 @@ without it and passes with it.
 | de-duplication | both ends of a stream | bytes twice |
 | the divergence check | runtime, and a stream's sender | a fork, once one executor's machine code multiplies wrongly |
 | fsync | simulated bookie | after a power cut, a fork or a lost program |
+| the relay of a program's end | controller | a stall, for the user of a stopped program at an anchor that no controller reaches |
 
 Two hooks are in the stand-in because there the work is a bookie's. They show that the checks notice,
 and say nothing of how a real bookie is configured or of the embedded journal's own sync.
@@ -80,7 +83,7 @@ journal and then kills it. In storms of that, 2 seeds of 200 notice.
 
 ## What it found
 
-Fifteen bugs, listed in [bugs.md](bugs.md). One fired timers early, two broke connections, one leaked, and the
+Fifteen bugs, and [three more](bugs.md#found-once-the-checks-excused-less) once its checks excused less. The fifteen are listed in [bugs.md](bugs.md). One fired timers early, two broke connections, one leaked, and the
 rest cost time or gave a wrong message. No seed has shown a fork, a gap, a duplicate or a changed effect.
 
 The first long run had 59,500 seeds: ten processes got no further in 18
@@ -103,7 +106,10 @@ were fixed, and one of them fails: see below.
 **An anchor that no executor can reach** can serve nobody. If the controller hears it, it is not declared dead, since that
 would reset connections which may yet go on. So its users may wait until the partition ends, and so may a stream to a
 server that cannot be taken from it: a raw connection, an answer that has begun, or an effect that must not be repeated.
-The check for stalls excuses these, and nothing else. Carrying links through a third node would close the gap.
+The check for stalls excuses these. Carrying links through a third node would close the gap.
+
+**A bookie that restarts while another is down** is not believed about the ledgers that were open, so sealing one of those waits for the other
+to return. The check counts that as a time without a quorum, and [the guarantees](../docs/guarantees.md) list it as a limit.
 
 ## Two seeds for which the guest was to blame
 
