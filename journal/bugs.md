@@ -133,6 +133,8 @@ Found by an independent review.
 |---|---|---|---|
 | A Go panic deleted the conversation, and closed its users' connections cleanly. | [Every exit counted as a good end](failing-and-retrying.md). | The tests made Go trap, with a wild pointer, and required `exit 3` to be `exited`. | `a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop` |
 | Raising `memory`, as the error advised, did not help a `retry`. | A program kept its first limit for life. | The advice was matched as text, and never followed. | `more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts` |
+| After a power cut, the nodes that the instructions asked for did not serve, and `status` did not say which was missing. | [A seal then needs all three bookies](a-green-status.md), and `status` knew the stores only by their effects. | Every test of a power cut started all nodes. | `after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for` |
+| `status` was green with a failed program, a dead metadata node, or a bookie that had just lost its disk. | It listed no program's state, and its count of ledgers was up to 5 s old and left open ones out. | Tests waited for green, and none required red. | `status_names_any_node_that_is_down_and_is_green_again_once_it_has_caught_up` |
 
 ## Effects and upstream connections
 

@@ -7,9 +7,9 @@
 //! This takes the place of BookKeeper's autorecovery, which must be off: it would believe an old
 //! disk when it closes a ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use tracing::warn;
 
 use crate::proto::ledger::{Ledger, Witness};
@@ -37,12 +37,10 @@ impl Client {
     pub async fn repair(&self, ids: &[LedgerId]) -> Result<Repairs, Error> {
         let roster = self.catalog.bookies().await?;
         let mut in_doubt = Vec::new();
-        let mut lookups = stream::iter(ids.to_vec())
-            .map(|id| async move { (id, self.ledger(id).await) })
-            .buffered(LOOKUPS_IN_FLIGHT);
+        let mut lookups = self.look_up(ids);
         while let Some((id, lookup)) = lookups.next().await {
             match lookup {
-                Ok((ledger, _)) if is_sound(&ledger, &roster) => {}
+                Ok(ledger) if is_sound(&ledger, &roster) => {}
                 Err(Error::NoLedger(_)) => {}
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 _ => in_doubt.push(id),
@@ -65,6 +63,32 @@ impl Client {
             }
         }
         Ok(repairs)
+    }
+
+    /// For each bookie, how many of these ledgers, open or closed, have a copy in doubt there.
+    pub async fn missing_copies(
+        &self,
+        ids: &[LedgerId],
+    ) -> Result<BTreeMap<Address, usize>, Error> {
+        let (roster, mut missing) = (self.catalog.bookies().await?, BTreeMap::new());
+        let mut lookups = self.look_up(ids);
+        while let Some((_, lookup)) = lookups.next().await {
+            let ledger = match lookup {
+                Ok(ledger) => ledger,
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                Err(_) => continue,
+            };
+            for member in doubtful(&ledger, &roster) {
+                *missing.entry(ledger.last_ensemble().1[member].clone()).or_default() += 1;
+            }
+        }
+        Ok(missing)
+    }
+
+    fn look_up(&self, ids: &[LedgerId]) -> impl Stream<Item = (LedgerId, Result<Ledger, Error>)> {
+        stream::iter(ids.to_vec())
+            .map(move |id| async move { (id, self.ledger(id).await.map(|(ledger, _)| ledger)) })
+            .buffered(LOOKUPS_IN_FLIGHT)
     }
 }
 
@@ -140,7 +164,7 @@ fn is_sound(ledger: &Ledger, roster: &[Bookie]) -> bool {
         || (ledger.closed_at().is_some() && doubtful(ledger, roster).is_empty())
 }
 
-/// The members of a closed ledger that cannot be counted on to serve all of it.
+/// The members of a ledger that cannot be counted on to serve all of it.
 fn doubtful(ledger: &Ledger, roster: &[Bookie]) -> Vec<usize> {
     let (_, members) = ledger.last_ensemble();
     let witnesses = ledger.witnesses().unwrap_or_default();

@@ -28,7 +28,9 @@ async function refresh() {
     signIn(address().get("token"));
     history.replaceState(null, "", location.pathname);
   }
-  const [status, nodes] = await Promise.all([get("status"), get("nodes")]);
+  const status = await get("status");
+  if (!status.leader) return status.problems;
+  const nodes = await get("nodes");
   const programs = Object.entries(status.programs).map(([state, number]) => `${number.toLocaleString()} ${state}`);
   const serving = [count(status.executors_up, "executor"), count(status.anchors_up, "anchor")];
   show(byId("summary"), [...programs, ...serving, `led by ${status.leader}`].join(" · "));

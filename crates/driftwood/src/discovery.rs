@@ -74,12 +74,22 @@ impl Discovery {
         })
     }
 
+    /// Whether commands go to the local cluster.
+    pub fn is_local(&self) -> bool {
+        self.api.is_empty() || self.dir_flag_overrides_api_variable()
+    }
+
+    /// The API of the local cluster.
+    pub fn local_endpoints(&self) -> anyhow::Result<Endpoints> {
+        let cluster = self.local()?;
+        let tls = trust(cluster.certs(&self.dir()?).as_deref())?;
+        Ok(Endpoints { apis: cluster.apis, token: Some(cluster.token), tls })
+    }
+
     /// The API named by `--api`, or else that of the local cluster.
     pub fn endpoints(&self) -> anyhow::Result<Endpoints> {
-        if self.api.is_empty() || self.dir_flag_overrides_api_variable() {
-            let cluster = self.local()?;
-            let tls = trust(cluster.certs(&self.dir()?).as_deref())?;
-            return Ok(Endpoints { apis: cluster.apis, token: Some(cluster.token), tls });
+        if self.is_local() {
+            return self.local_endpoints();
         }
         if let Some(api) = self.api.iter().find(|api| api.starts_with("https:"))
             && self.certs.is_none()

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{Catalog, ZooKeeper};
+use driftwood_bookkeeper::Catalog;
 use driftwood_controller::{Handle, Leadership};
 use driftwood_net::Network;
 use futures::future::select_ok;
@@ -61,8 +61,7 @@ pub async fn announce_with_stores(
     stores: &Stores,
     security: &Security,
 ) -> Infallible {
-    let catalog = stores.journal.strip_prefix("bk://").and_then(ZooKeeper::new);
-    let catalog = catalog.map(|catalog| catalog.with_tls(security.tls()));
+    let catalog = stores.catalog(security);
     let (known, network) = ([own, named_by(stores)].concat(), security.network());
     loop {
         let mut ports = known.clone();
@@ -92,8 +91,10 @@ fn named_by(stores: &Stores) -> Vec<String> {
     ports
 }
 
+/// The `host:port` of the S3 server in a store's URL.
+///
 /// An endpoint on port 80 or 443 is left out: it may share its address with half the web.
-fn endpoint(store: &str) -> Option<String> {
+pub fn endpoint(store: &str) -> Option<String> {
     let store = Url::parse(store).ok()?;
     let endpoint = Url::parse(&store.query_pairs().find(|(name, _)| name == "endpoint")?.1).ok()?;
     Some(join_address(endpoint.host_str()?, endpoint.port()?))

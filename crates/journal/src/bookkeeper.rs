@@ -1,5 +1,6 @@
 //! Ledgers on Apache BookKeeper: three copies in different racks, acknowledged once two are synced.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::task::{Context, Poll};
 
@@ -54,6 +55,11 @@ impl Ledgers for BookKeeper {
         let numbers: Vec<_> = ids.iter().copied().map(number).collect();
         let Repairs { repaired, degraded } = self.0.repair(&numbers).await?;
         Ok(Redundancy { repaired, degraded })
+    }
+
+    async fn missing_copies(&self, ids: &[LedgerId]) -> Result<BTreeMap<String, usize>, Error> {
+        let numbers: Vec<_> = ids.iter().copied().map(number).collect();
+        Ok(self.0.missing_copies(&numbers).await?)
     }
 
     async fn rehearse(&self, nonce: u64) {

@@ -1,5 +1,6 @@
 //! The handle through which logs are created, sealed, read and cleaned up.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -146,6 +147,18 @@ impl Journal {
             ids.extend(useful.map(|segment| LedgerId { log, index: segment.index }));
         }
         self.ledgers.repair(&ids).await
+    }
+
+    /// For each server, by address, how many ledgers lack the copy that it should have. Open ones
+    /// count too: until this is empty, the loss of another server can lose entries.
+    pub async fn missing_copies(&self) -> Result<BTreeMap<String, usize>, Error> {
+        let mut ids = Vec::new();
+        for (log, chain) in self.chains.list().await? {
+            let finished = chain.finished().iter().filter(|segment| !segment.range.is_empty());
+            let indexes = finished.map(|segment| &segment.index).chain(chain.open());
+            ids.extend(indexes.map(|&index| LedgerId { log, index }));
+        }
+        self.ledgers.missing_copies(&ids).await
     }
 
     /// Makes the first seal and the first reads as quick as later ones, for as long as it runs.

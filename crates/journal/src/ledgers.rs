@@ -1,5 +1,6 @@
 //! What a backend must provide: ledgers that can be appended to, fenced, read and deleted.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::task::{Context, Poll};
@@ -66,6 +67,11 @@ pub trait Ledgers: Send + Sync + 'static {
     /// exist are skipped. A store that keeps one copy has nothing to do.
     async fn repair(&self, _ids: &[LedgerId]) -> Result<Redundancy, Error> {
         Ok(Redundancy::default())
+    }
+
+    /// For each server, by address, how many of these ledgers lack the copy that it should have.
+    async fn missing_copies(&self, _ids: &[LedgerId]) -> Result<BTreeMap<String, usize>, Error> {
+        Ok(BTreeMap::new())
     }
 
     /// Keeps the servers ready for a seal, if they need that. It may never return.

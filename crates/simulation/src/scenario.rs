@@ -142,11 +142,12 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
     }
 }
 
-/// Every node must be back, and the controller must have nothing to complain of.
+/// Every node must be back, and the controller must have nothing to complain of but programs that
+/// have ended badly, each of which the history has judged.
 async fn await_health(operator: &Operator) {
     let nodes = [Host::Executor, Host::Anchor].map(|role| operator.cluster.all(role).len());
     let check = async |leader: Handle| match leader.status().await? {
-        it if it.problems.is_empty() && [it.executors_up, it.anchors_up] == nodes => Ok(()),
+        it if it.is_settled() && [it.executors_up, it.anchors_up] == nodes => Ok(()),
         status => Err(RefusalKind::Pending.because(format!("{status:?}"))),
     };
     operator.insist("see a healthy cluster", check).await;

@@ -17,7 +17,7 @@ use crate::Leadership;
 use crate::view::{Refusal, RefusalKind};
 
 /// Keeps two controllers that each take the other for the leader from passing a call back and forth.
-const FORWARDED_HEADER: &str = "driftwood-forwarded";
+pub(super) const FORWARDED_HEADER: &str = "driftwood-forwarded";
 const ELECTION_WAIT: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 

@@ -24,6 +24,7 @@ mod evidence;
 mod forward;
 mod routes;
 mod server;
+mod status;
 mod transport;
 
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub use self::access::Access;
 pub use self::client::{Client, Console};
 pub use self::deploy::{Compiler, Upload};
 pub use self::server::serve;
+pub use self::status::StoreHealth;
 use self::transport::Transport;
 use crate::view::{Refusal, RefusalKind};
 use crate::{Handle, Stores};
@@ -56,6 +58,7 @@ struct Api {
     handle: Handle,
     store: Store,
     journal: Journal,
+    store_health: Arc<dyn StoreHealth>,
     compiler: Arc<dyn Compiler>,
     /// Held while compiling, which takes every core. Whoever waits may find its work done.
     workshop: Arc<tokio::sync::Mutex<()>>,
@@ -66,6 +69,7 @@ struct Api {
 pub fn router(
     handle: Handle,
     stores: Stores,
+    store_health: Arc<dyn StoreHealth>,
     compiler: Arc<dyn Compiler>,
     access: Access,
     tls: &Connector,
@@ -75,13 +79,15 @@ pub fn router(
         handle,
         store,
         journal,
+        store_health,
         compiler,
         workshop: Arc::default(),
         transport: Transport::new(tls),
     };
     let upload = post(deploy::deploy).layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));
+    let to_leader = middleware::from_fn_with_state(api.clone(), forward::to_leader);
+    let complete = middleware::from_fn_with_state(api.clone(), status::complete);
     Router::new()
-        .route("/v1/status", get(routes::status))
         .route("/v1/events", get(routes::events))
         .route("/v1/apps", upload.get(routes::apps))
         .route("/v1/programs", get(routes::programs).post(routes::start))
@@ -101,7 +107,8 @@ pub fn router(
         .route("/v1/format/raise", post(routes::raise_format))
         .route("/v1/secrets", get(routes::secrets))
         .route("/v1/secrets/{name}", put(routes::set_secret).delete(routes::remove_secret))
-        .route_layer(middleware::from_fn_with_state(api.clone(), forward::to_leader))
+        .route_layer(to_leader.clone())
+        .route("/v1/status", get(routes::status).route_layer(to_leader).route_layer(complete))
         .route_layer(middleware::from_fn_with_state(access, access::check))
         .route("/healthz", get(routes::health))
         .merge(dashboard::router())

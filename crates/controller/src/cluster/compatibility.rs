@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use driftwood_protocol::{Boot, Position, ProgramId};
 
 use super::Cluster;
+use super::problems::programs_wait;
 use super::program::Program;
-use super::views::programs_wait;
 use crate::view::Ending;
 
 /// Who has failed to read a program. An executor's build lasts as long as its boot, and so does this.

@@ -113,6 +113,11 @@ impl Executor {
         self.is_refuge() && !self.is_cut_off && !self.vitals.overloaded
     }
 
+    /// Whether it can be the standby of others' programs.
+    pub fn may_stand_by(&self) -> bool {
+        self.is_refuge() && !self.is_cut_off
+    }
+
     pub fn load(&self) -> usize {
         self.owned.len() + self.replicas.len()
     }

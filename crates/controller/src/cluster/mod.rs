@@ -26,6 +26,7 @@ mod moves;
 mod placement;
 mod ports;
 mod presence;
+mod problems;
 mod program;
 mod retirements;
 mod saving;

@@ -66,10 +66,8 @@ impl Cluster {
         let share = |boot: &Boot| owner.standbys.get(boot).copied().unwrap_or(0);
         let is_near = |it: &Executor| it.rack == owner.rack;
         let is_full = owner.standbys.len() >= STANDBYS_PER_EXECUTOR_MAX;
-        let candidates = self
-            .executors
-            .iter()
-            .filter(|(other, it)| **other != boot && it.is_refuge() && !it.is_cut_off);
+        let candidates =
+            self.executors.iter().filter(|(other, it)| **other != boot && it.may_stand_by());
         let best = candidates.min_by_key(|(other, it)| {
             (is_near(it), is_full && share(other) == 0, share(other), it.standing_by.len())
         });

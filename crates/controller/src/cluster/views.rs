@@ -17,8 +17,6 @@ use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
 use crate::view::{StreamKind, StreamView};
 
 const ACQUAINTED_AFTER: Duration = Duration::from_millis(500);
-/// Longer than it takes to dial an anchor that has just joined.
-const UNREACHED_MS: u64 = 2_000;
 
 /// What it takes to make programs' URLs, which is too slow to do for a whole fleet in the
 /// state machine.
@@ -215,82 +213,16 @@ impl Cluster {
         for program in self.programs.values() {
             *programs.entry(self.state(program)).or_default() += 1;
         }
-        let absent =
-            nodes.iter().filter(|it| matches!(it.state, NodeState::Down | NodeState::Suspect));
-        let mut problems = self.problems();
-        problems.extend(absent.map(|node| format!("{} is {}", node.name, node.state)));
         StatusView {
-            leader: self.leader.name.clone(),
+            leader: Some(self.leader.name.clone()),
             term: self.leader.term,
-            format: self.format_view(),
+            format: Some(self.format_view()),
             executors_up: up(NodeRole::Executor),
             anchors_up: up(NodeRole::Anchor),
             programs,
-            problems,
+            problems: self.problems(&nodes),
         }
     }
-
-    fn problems(&self) -> Vec<String> {
-        let mut problems = Vec::new();
-        if let Some(outage) = self.metadata_outage() {
-            problems.push(format!(
-                "the metadata store has not answered for {} s: programs run on, but none can be \
-                 started, moved or failed over",
-                outage.as_secs()
-            ));
-        }
-        let mut complain = |what: &str, is_affected: fn(&Executor) -> bool| {
-            let speaking = || self.executors.values().filter(|it| it.presence.is_speaking());
-            let names: Vec<_> =
-                speaking().filter(|it| is_affected(it)).map(|it| &*it.name).collect();
-            match names.len() {
-                0 => {}
-                all if all == speaking().count() => problems.push(format!("every executor {what}")),
-                _ => problems.extend(names.iter().map(|name| format!("{name} {what}"))),
-            }
-        };
-        complain("is waiting for the journal: output is held back, and nothing is lost", |it| {
-            !it.is_healthy()
-        });
-        complain("is unable to reach the checkpoint store: programs run on the journal", |it| {
-            it.vitals.store_down
-        });
-        complain("is unable to reach an anchor or a store that others can", |it| it.is_cut_off);
-        complain("is overloaded", |it| it.vitals.overloaded);
-        let unreached = self.anchors.iter().filter(|(boot, anchor)| {
-            let has_missed = |it: &Executor| it.vitals.unreachable.get(boot) > Some(&UNREACHED_MS);
-            anchor.reached_ticks == 0 && self.executors.values().any(has_missed)
-        });
-        problems.extend(unreached.map(|(_, it)| format!("no executor can reach {}", it.name)));
-        for executor in self.executors.values().filter(|it| it.eviction.is_some()) {
-            let (name, programs_wait) = (&executor.name, programs_wait(executor.owned.len()));
-            problems.push(format!("{programs_wait} for the journal to seal {name}'s log"));
-        }
-        match self.housekeeping.degraded_ledgers {
-            0 => {}
-            1 => problems.push("1 ledger of the journal is short of a copy".into()),
-            count => problems.push(format!("{count} ledgers of the journal are short of a copy")),
-        }
-        if !self.homeless.is_empty() {
-            problems.push(format!("{} for an executor", programs_wait(self.homeless.len())));
-        }
-        problems.extend(self.compatibility_problem());
-        problems.extend(self.programs.values().filter_map(|program| {
-            let (name, place) = (&program.spec.name, program.slow_replay.as_ref()?);
-            Some(format!(
-                "the replay of {name} is still computing at {place}: it is slow, or has diverged \
-                 into an endless loop, which only `driftwood stop {name}` ends"
-            ))
-        }));
-        problems.extend(self.unreadable.iter().map(|record| {
-            format!("the record {record} is unreadable: nothing is cleaned up until it is mended")
-        }));
-        problems
-    }
-}
-
-pub(super) fn programs_wait(count: usize) -> String {
-    if count == 1 { "1 program waits".into() } else { format!("{count} programs wait") }
 }
 
 fn absent(name: &str, role: NodeRole, formats: FormatRange) -> NodeView {

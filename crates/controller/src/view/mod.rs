@@ -35,14 +35,14 @@ macro_rules! display_as_json {
 display_as_json!(ProgramState, NodeRole, NodeState, StreamKind);
 
 /// The answer to `status`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatusView {
-    /// The controller that leads.
-    pub leader: String,
+    /// The controller that leads. If none does, nothing is known but the problems.
+    pub leader: Option<String>,
     /// Its reign.
     pub term: Term,
     /// The format level, and whether it can be raised.
-    pub format: FormatView,
+    pub format: Option<FormatView>,
     /// How many executors serve.
     pub executors_up: usize,
     /// How many anchors serve.
@@ -51,6 +51,15 @@ pub struct StatusView {
     pub programs: BTreeMap<ProgramState, usize>,
     /// All that is wrong, in sentences.
     pub problems: Vec<String>,
+}
+
+impl StatusView {
+    /// Whether nothing is wrong, except for programs that have failed or diverged. Each of those
+    /// two states is one problem, which no amount of waiting mends.
+    pub fn is_settled(&self) -> bool {
+        let lasting = [ProgramState::Failed, ProgramState::Diverged];
+        self.problems.len() == lasting.iter().filter(|it| self.programs.contains_key(it)).count()
+    }
 }
 
 /// Where the cluster stands in an upgrade.

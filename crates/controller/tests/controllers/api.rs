@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use driftwood_controller::api::{self, Access, Client, Compiler, Upload, router};
+use driftwood_controller::api::{self, Access, Client, Compiler, StoreHealth, Upload, router};
 use driftwood_controller::view::{ProgramState, RefusalKind, Start};
 use driftwood_metadata::Metadata;
 use driftwood_net::{Network, Tcp};
 use driftwood_protocol::control::Secret;
 use driftwood_protocol::{ModuleHash, Offset};
 use driftwood_tls::Connector;
+use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -40,6 +41,14 @@ impl Compiler for Counting {
     }
 }
 
+struct Healthy;
+
+impl StoreHealth for Healthy {
+    fn problems(&self) -> BoxFuture<'_, Vec<String>> {
+        Box::pin(async { Vec::new() })
+    }
+}
+
 async fn serve(
     rig: &Rig,
     name: &str,
@@ -53,6 +62,7 @@ async fn serve(
     let router = router(
         running.handle.clone(),
         rig.stores(),
+        Arc::new(Healthy),
         compiler,
         access.clone(),
         &Connector::default(),
@@ -139,7 +149,7 @@ async fn calls_through_a_follower_outlive_the_leader() {
     };
     let (states, ()) = tokio::join!(futures::future::join_all((0..50).map(start)), kill);
     assert_eq!(states, [ProgramState::Running; 50]);
-    assert_eq!(client.status().await.unwrap().leader, "c1");
+    assert_eq!(client.status().await.unwrap().leader.unwrap(), "c1");
     assert_eq!(client.secrets().await.unwrap()[0].name, "KEY");
     let stored = rig.metadata.get("cluster/secrets").await.unwrap().unwrap().value;
     assert!(!stored.windows(7).any(|window| window == b"hunter2"));

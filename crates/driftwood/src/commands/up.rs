@@ -56,8 +56,16 @@ impl Args {
         };
         let progress = spinner("starting".to_owned());
         let waiting_for = |node: &Node| progress.set_message(format!("waiting for {}", node.name));
-        let lacking = tokio::select! {
-            outcome = local::wait_until_serving(&dir, &mut started, waiting_for) => outcome?,
+        let wait = async {
+            let lacking = local::wait_until_serving(&dir, &mut started, waiting_for).await?;
+            if self.only.is_some() || lacking.is_some() {
+                return anyhow::Ok((lacking, Vec::new()));
+            }
+            progress.set_message("waiting for a green status");
+            Ok((None, local::wait_until_green(&discovery.local_endpoints()?.client()).await?))
+        };
+        let (lacking, problems) = tokio::select! {
+            outcome = wait => outcome?,
             () = &mut interrupted => bail!("interrupted before the cluster was up"),
         };
         drop(progress);
@@ -68,6 +76,7 @@ impl Args {
             None if self.only.is_some() => println!("{subject} is up."),
             None => println!("{}", summary(&cluster, &dir)),
         }
+        problems.iter().for_each(|problem| println!("problem: {problem}"));
         if self.detach {
             return Ok(());
         }

@@ -30,7 +30,7 @@ use rustix::process::{Signal, geteuid};
 pub use self::layout::Shape;
 use self::ports::Ports;
 pub use self::process::{Lifetime, Started, State, state};
-pub use self::readiness::wait_until_serving;
+pub use self::readiness::{wait_until_green, wait_until_serving};
 use crate::cluster_file::{ClusterFile, Node, Role};
 use crate::report::failure;
 use crate::servers;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_bookkeeper::transport;
+use driftwood_controller::api::Client;
 use futures::future::join_all;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
@@ -17,6 +18,9 @@ use crate::report::failure;
 use crate::security::Security;
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// For programs to recover and the journal to be repaired, once every node serves.
+const GREEN_PATIENCE: Duration = Duration::from_secs(30);
+const POLL_STATUS_EVERY: Duration = Duration::from_millis(100);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 /// How long a node that cannot serve yet is watched, in case it fails outright.
 const PROBATION: Duration = Duration::from_millis(500);
@@ -55,6 +59,19 @@ pub async fn wait_until_serving(
             Some(laggard) => waiting_for(&laggard.node),
         }
         sleep(POLL_EVERY).await;
+    }
+}
+
+/// Waits until `status` is green, or as near to it as waiting can bring it, and returns the problems
+/// that are left.
+pub async fn wait_until_green(client: &Client) -> anyhow::Result<Vec<String>> {
+    let began = Instant::now();
+    loop {
+        let status = client.status().await?;
+        if status.is_settled() || began.elapsed() > GREEN_PATIENCE {
+            return Ok(status.problems);
+        }
+        sleep(POLL_STATUS_EVERY).await;
     }
 }
 

@@ -1,14 +1,19 @@
 //! What each role says of itself. `docs/reference.md` lists the same figures.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_controller::view::{Event, NodeRole, NodeState, NodeView, StatusView};
 use driftwood_controller::{Handle, Leadership};
 
 use super::{Page, Subject};
+use crate::node::store_health::StoreNodes;
 
 /// An idle executor appends twice a second.
 const STALLED_AFTER_MS: u64 = 2_000;
+/// Strangers may scrape as often as they like, and the stores must not feel it.
+const STORES_FRESH_FOR: Duration = Duration::from_secs(5);
 
 impl Subject for driftwood_executor::Monitor {
     async fn ailment(&self) -> Option<&'static str> {
@@ -51,16 +56,19 @@ impl Subject for driftwood_anchor::Monitor {
     }
 }
 
-impl Subject for Handle {
+impl Subject for (Handle, Arc<StoreNodes>) {
     async fn ailment(&self) -> Option<&'static str> {
-        matches!(*self.leadership().borrow(), Leadership::Unknown).then_some("no controller leads")
+        matches!(*self.0.leadership().borrow(), Leadership::Unknown)
+            .then_some("no controller leads")
     }
 
     /// Only the leader speaks for the cluster, so a sum over controllers counts nothing twice.
     async fn measure(&self, page: &mut Page) {
-        let answers = tokio::try_join!(self.status(), self.nodes(), self.events(0));
+        let (handle, store_nodes) = self;
+        let answers = tokio::try_join!(handle.status(), handle.nodes(), handle.events(0));
         page.flag("controller_leading", "Whether this controller leads.", answers.is_ok());
-        if let Ok((status, nodes, events)) = answers {
+        if let Ok((mut status, nodes, events)) = answers {
+            status.problems.extend(store_nodes.problems_within(STORES_FRESH_FOR).await);
             measure_status(page, &status);
             measure_nodes(page, &nodes);
             measure_last_failover(page, &events);

@@ -16,6 +16,8 @@ use rand::rngs::StdRng;
 use super::compiler::Compiler;
 use super::flags::{Identity, Stores, public_host};
 use super::shared_port;
+use super::store_health::StoreNodes;
+use crate::commands::assignment;
 use crate::metrics::Metrics;
 use crate::ports;
 use crate::report::failure;
@@ -45,6 +47,10 @@ pub struct Args {
     advertise: Option<String>,
     #[command(flatten)]
     stores: Stores,
+    /// What `status` should call the journal, metadata or store node at an address [default: that
+    /// address]
+    #[arg(long = "node-name", value_name = "HOST:PORT=NAME", value_parser = assignment)]
+    node_names: Vec<(String, String)>,
     /// Encrypt secrets, and sign compiled code, with the random bytes in this file, the same on every controller
     #[arg(long, env = "DRIFTWOOD_SECRETS_KEY_FILE", value_name = "FILE")]
     secrets_key_file: PathBuf,
@@ -102,9 +108,12 @@ impl Args {
             controller.with_context(|| format!("cannot listen on {}", self.control_listen))?;
         tracing::info!(api_url, control_address = controller.control_address(), "listening");
 
-        self.metrics.serve(security, controller.handle()).await?;
+        let names = self.node_names.iter().cloned().collect();
+        let store_nodes = StoreNodes::new(&self.stores, &stores, names, security);
+        self.metrics.serve(security, (controller.handle(), store_nodes.clone())).await?;
         let tls = security.tls().map(|tls| tls.connector().clone()).unwrap_or_default();
-        let router = api::router(controller.handle(), stores, compiler, access.clone(), &tls);
+        let router =
+            api::router(controller.handle(), stores, store_nodes, compiler, access.clone(), &tls);
         let serve_shared = async {
             let Some(port) = shared else { return pending().await };
             let port = security.for_visitors(Box::new(port.await.context("cannot share a port")?));

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use driftwood_bookkeeper::ZooKeeper;
 use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
@@ -72,6 +73,11 @@ impl Stores {
         security: &Security,
     ) -> anyhow::Result<Journal> {
         Journal::open(&self.journal, metadata, security.tls()).context("cannot open --journal")
+    }
+
+    /// Where the journal's servers are listed, unless it is embedded.
+    pub fn catalog(&self, security: &Security) -> Option<ZooKeeper> {
+        Some(ZooKeeper::new(self.journal.strip_prefix("bk://")?)?.with_tls(security.tls()))
     }
 
     /// Opens the checkpoint store.

@@ -9,6 +9,7 @@ pub mod journal;
 pub mod metadata;
 mod shared_port;
 pub mod store;
+pub(crate) mod store_health;
 
 use clap::builder::FalseyValueParser;
 use driftwood_tls::Role;

@@ -16,7 +16,9 @@ fn loaded() -> Result<(Cluster, Load)> {
 }
 
 fn leader(cluster: &Cluster) -> Result<String> {
-    Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.leader)
+    wait::for_value("a leader", wait::PATIENCE, || {
+        Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.leader)
+    })
 }
 
 /// A failover needs the journal, the metadata and a controller, so it shows that all three work.
@@ -54,7 +56,9 @@ fn programs_run_on_the_journal_alone_while_the_checkpoint_store_is_away() -> Res
     cluster.pause(&store)?;
     load.wait_until_served()?;
     cluster.kill(&store)?;
-    wait::until("the outage to be reported", || Ok(cluster.cli(&["status"])?.contains("store")))?;
+    wait::until("the outage to be reported", || {
+        Ok(cluster.cli(&["status"])?.contains("unable to reach the checkpoint store"))
+    })?;
     load.wait_until_served()?;
     cluster.restart(&store)?;
     fail_over(&cluster, &load)?;
@@ -80,7 +84,9 @@ fn with_two_bookies_dead_output_stops_and_nothing_resets_until_one_returns() -> 
     let dead = &cluster.names(Role::Journal)?[1..];
     cluster.kill_all(dead)?;
     let blocked = Instant::now();
-    wait::until("the outage to be reported", || Ok(cluster.cli(&["status"])?.contains("journal")))?;
+    wait::until("the outage to be reported", || {
+        Ok(cluster.cli(&["status"])?.contains("waiting for the journal"))
+    })?;
     assert_eq!(load.served_since(blocked), 0, "output got out ahead of the journal");
     cluster.restart(&dead[0])?;
     load.wait_until_served()?;

@@ -8,3 +8,4 @@ mod endings;
 mod outages;
 mod readers;
 mod rig;
+mod status;

@@ -43,7 +43,7 @@ fn any_one_old_node_holds_the_level_back_even_while_it_is_down() {
         world.pass(secs(30));
         assert_ne!(world.node_state(old), NodeState::Up);
 
-        assert_eq!(world.cluster.status().format.held_back_by, [old]);
+        assert_eq!(world.cluster.status().format.unwrap().held_back_by, [old]);
         let refusal = world.command(Command::RaiseFormat).unwrap_err();
         assert!(refusal.kind == RefusalKind::Conflict && refusal.error.contains(old));
         assert!(!is_anything_at(&world, NEXT));
@@ -57,11 +57,11 @@ fn the_level_rises_only_by_command_and_nobody_hears_of_it_before_it_is_saved() {
     world.is_metadata_down = true;
     let raise = world.ask(Command::RaiseFormat);
     world.connect("e0");
-    assert!(!is_anything_at(&world, NEXT) && world.cluster.status().format.level == NOW);
+    assert!(!is_anything_at(&world, NEXT) && world.cluster.status().format.unwrap().level == NOW);
 
     world.is_metadata_down = false;
     world.wait(raise).unwrap();
-    assert_eq!(world.cluster.status().format.level, NEXT);
+    assert_eq!(world.cluster.status().format.unwrap().level, NEXT);
     assert!(["e0", "e1", "e2"].iter().all(|it| world.nodes[*it].surroundings.format == NEXT));
     assert!(world.metadata["cluster/settings"].starts_with(format!("v{NEXT} ").as_bytes()));
 }
@@ -71,7 +71,7 @@ fn a_node_that_is_rolled_back_holds_the_level_back_again() {
     let mut world = upgraded_except(&[]);
     restart_as(&mut world, "e0", OLD);
     world.input(Input::Follower("c0".into(), OLD));
-    assert_eq!(world.cluster.status().format.held_back_by, ["c0", "e0"]);
+    assert_eq!(world.cluster.status().format.unwrap().held_back_by, ["c0", "e0"]);
 }
 
 #[test]
@@ -103,5 +103,5 @@ fn a_node_that_is_gone_for_good_can_be_forgotten_but_one_that_is_up_cannot() {
 
     world.elect();
     world.command(Command::RaiseFormat).unwrap();
-    assert_eq!(world.cluster.status().format.level, NEXT);
+    assert_eq!(world.cluster.status().format.unwrap().level, NEXT);
 }

@@ -10,5 +10,6 @@ mod moves;
 mod node;
 mod secrets;
 mod sizes;
+mod status;
 mod succession;
 mod world;

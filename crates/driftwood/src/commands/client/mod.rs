@@ -81,7 +81,9 @@ impl Command {
             Self::Undrain { node } => Ok(client.undrain(&node).await?),
             Self::Forget { node } => Ok(client.forget(&node).await?),
             Self::RaiseFormat => nodes::raise_format(client).await,
-            Self::Status(format) => format.print(&client.status().await?, nodes::status),
+            Self::Status(format) => {
+                format.print(&nodes::ask_status(client, cluster).await?, nodes::status)
+            }
             Self::Events(format) => format.print(&client.events().await?, |it| events::text(it)),
             Self::Secret(command) => command.run(client).await,
         }

@@ -3,11 +3,16 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use anyhow::Context;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, FormatView, NodeRole, NodeView, StatusView};
+use driftwood_controller::view::{
+    self, FormatView, NodeRole, NodeView, Refusal, RefusalKind, StatusView,
+};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::commands::print::{self, emit, or_dash};
+use crate::discovery::Discovery;
+use crate::local::{self, State};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
@@ -56,7 +61,7 @@ impl Drain {
 
 pub async fn raise_format(client: &Client) -> anyhow::Result<()> {
     client.raise_format().await?;
-    let level = client.status().await?.format.level;
+    let level = client.status().await?.format.context("no controller leads any more")?.level;
     emit(format!("the cluster is at format level {level}\n").as_bytes()).map(drop)
 }
 
@@ -87,16 +92,34 @@ pub fn table(nodes: &[NodeView]) -> String {
     print::table(header, nodes.iter().map(row))
 }
 
+/// When no controller answers, a local cluster's directory can still say which nodes are missing.
+pub async fn ask_status(client: &Client, cluster: &Discovery) -> Result<StatusView, Refusal> {
+    client.status().await.map_err(|refusal| {
+        let local = cluster.is_local().then(|| cluster.local().ok()).flatten();
+        let nodes = local.into_iter().flat_map(|cluster| cluster.nodes);
+        let absent = nodes.filter(|node| local::state(node) != State::Running);
+        let absent: Vec<_> = absent.map(|node| node.name).collect();
+        if absent.is_empty() || refusal.kind != RefusalKind::Unavailable {
+            return refusal;
+        }
+        refusal.help(format!("`driftwood up` starts what is not running: {}", absent.join(", ")))
+    })
+}
+
 pub fn status(status: &StatusView) -> String {
     let programs: Vec<_> =
         status.programs.iter().map(|(state, n)| format!("{n} {state}")).collect();
-    let mut facts = vec![
-        ("leader", format!("{}, in term {}", status.leader, status.term)),
-        ("format", format_level(&status.format)),
-        ("executors", format!("{} up", status.executors_up)),
-        ("anchors", format!("{} up", status.anchors_up)),
-        ("programs", if programs.is_empty() { "none".to_owned() } else { programs.join(", ") }),
-    ];
+    let programs = if programs.is_empty() { "none".to_owned() } else { programs.join(", ") };
+    let mut facts = match status.leader.as_ref().zip(status.format.as_ref()) {
+        None => vec![("leader", "none".to_owned())],
+        Some((leader, format)) => vec![
+            ("leader", format!("{leader}, in term {}", status.term)),
+            ("format", format_level(format)),
+            ("executors", format!("{} up", status.executors_up)),
+            ("anchors", format!("{} up", status.anchors_up)),
+            ("programs", programs),
+        ],
+    };
     if status.problems.is_empty() {
         facts.push(("problems", "none".to_owned()));
     }

@@ -1,0 +1,43 @@
+//! `GET /v1/status`: the leader's view, and what the stores' nodes say when they are asked.
+//!
+//! The controller that was called does the asking, and answers even if nobody leads. That is when
+//! an operator most needs to know what the cluster is waiting for.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures::future::BoxFuture;
+use tokio::time::timeout;
+
+use super::Api;
+use super::forward::FORWARDED_HEADER;
+use crate::view::StatusView;
+
+const LEADER_WAIT: Duration = Duration::from_secs(3);
+const NO_LEADER: &str = "no controller leads: programs run on, but none can be started, moved or \
+    failed over; an election takes a few seconds, and needs two metadata nodes that serve";
+
+/// Knows how to ask the servers behind the three stores.
+pub trait StoreHealth: Send + Sync + 'static {
+    /// What is wrong with them, as found after this was called. It takes a few seconds at most.
+    fn problems(&self) -> BoxFuture<'_, Vec<String>>;
+}
+
+pub(super) async fn complete(State(api): State<Api>, request: Request, next: Next) -> Response {
+    if request.headers().contains_key(FORWARDED_HEADER) {
+        return next.run(request).await;
+    }
+    let ask_leader = async {
+        let answer = timeout(LEADER_WAIT, next.run(request)).await.ok()?;
+        serde_json::from_slice(&to_bytes(answer.into_body(), usize::MAX).await.ok()?).ok()
+    };
+    let (status, of_stores) = tokio::join!(ask_leader, api.store_health.problems());
+    let leaderless = || StatusView { problems: vec![NO_LEADER.into()], ..StatusView::default() };
+    let mut status: StatusView = status.unwrap_or_else(leaderless);
+    status.problems.splice(..0, of_stores);
+    Json(status).into_response()
+}

@@ -1,0 +1,198 @@
+//! All that the leader knows to be wrong, in sentences that name it and say what to do.
+//!
+//! There is one sentence for each kind of problem, so the list is short however large the cluster.
+
+use std::collections::BTreeMap;
+
+use super::Cluster;
+use super::executors::Executor;
+use super::program::Program;
+use crate::view::{NodeState, NodeView, ProgramState};
+
+const NAMES_MAX: usize = 5;
+/// Longer than it takes to dial an anchor that has just joined.
+const UNREACHED_MS: u64 = 2_000;
+
+impl Cluster {
+    /// Causes come before their effects.
+    pub(super) fn problems(&self, nodes: &[NodeView]) -> Vec<String> {
+        [
+            self.metadata_problems(),
+            absent_nodes(nodes),
+            self.executor_problems(),
+            self.journal_problems(),
+            self.program_problems(),
+        ]
+        .concat()
+    }
+
+    fn metadata_problems(&self) -> Vec<String> {
+        let outage = self.metadata_outage().map(|outage| {
+            format!(
+                "the metadata store has not answered for {} s: programs run on, but none can be \
+                 started, moved or failed over until two metadata nodes are back",
+                outage.as_secs()
+            )
+        });
+        let unreadable = Names::from_iter(&self.unreadable)
+            .are("unreadable in the metadata store: nothing is cleaned up until that is mended");
+        outage.into_iter().chain(unreadable).collect()
+    }
+
+    fn executor_problems(&self) -> Vec<String> {
+        let speaking = || self.executors.values().filter(|it| it.presence.is_speaking());
+        let those = |is_affected: fn(&Executor) -> bool, what: &str| {
+            let names =
+                Names::from_iter(speaking().filter(|it| is_affected(it)).map(|it| &it.name));
+            match names.count {
+                1.. if names.count == speaking().count() => {
+                    Some(format!("every executor is {what}"))
+                }
+                _ => names.are(what),
+            }
+        };
+        let unreached = self.anchors.iter().filter(|(boot, anchor)| {
+            let has_missed = |it: &Executor| it.vitals.unreachable.get(boot) > Some(&UNREACHED_MS);
+            anchor.reached_ticks == 0 && self.executors.values().any(has_missed)
+        });
+        let unreached = Names::from_iter(unreached.map(|(_, anchor)| &anchor.name)).list();
+        let sentences = [
+            those(
+                |it| !it.is_healthy(),
+                "waiting for the journal: output is held back, and nothing is lost",
+            ),
+            those(
+                |it| it.vitals.store_down,
+                "unable to reach the checkpoint store: programs run on the journal",
+            ),
+            those(
+                |it| it.is_cut_off,
+                "unable to reach an anchor or a store that others can: check the network",
+            ),
+            those(|it| it.vitals.overloaded, "overloaded: add executors, or stop programs"),
+            unreached.map(|names| format!("no executor can reach {names}: check the network")),
+        ];
+        sentences.into_iter().flatten().collect()
+    }
+
+    fn journal_problems(&self) -> Vec<String> {
+        let evicted = || self.executors.values().filter(|it| it.eviction.is_some());
+        let unsealed = Names::from_iter(evicted().map(|it| &it.name)).list().map(|names| {
+            format!(
+                "{} for the journal to seal {names}'s log, which needs two journal nodes, or all \
+                 three if they have restarted",
+                programs_wait(evicted().map(|it| it.owned.len()).sum()),
+            )
+        });
+        let degraded = match self.housekeeping.degraded_ledgers {
+            0 => None,
+            1 => Some("1 ledger of the journal is short of a copy".into()),
+            count => Some(format!("{count} ledgers of the journal are short of a copy")),
+        };
+        unsealed.into_iter().chain(degraded).collect()
+    }
+
+    fn program_problems(&self) -> Vec<String> {
+        let (mut by_state, mut unprotected) = (BTreeMap::<_, Names>::new(), Names::default());
+        let standbys = self.executors.iter().filter(|(_, it)| it.may_stand_by());
+        let standbys: Vec<_> = standbys.map(|(boot, _)| *boot).take(2).collect();
+        for program in self.programs.values() {
+            let Program { spec, record, .. } = program;
+            by_state.entry(self.state(program)).or_default().push(&spec.name);
+            let could_have_standby = standbys.iter().any(|boot| Some(*boot) != record.owner());
+            if program.is_movable() && record.standby.is_none() && could_have_standby {
+                unprotected.push(&spec.name);
+            }
+        }
+        let homeless = (!self.homeless.is_empty()).then(|| {
+            format!("{} for an executor: start or undrain one", programs_wait(self.homeless.len()))
+        });
+        let unwell = by_state.into_iter().filter_map(|(state, names)| {
+            names.programs_are(&format!("{state}: {}", advice(state)?))
+        });
+        let causes = [homeless, self.compatibility_problem(), self.slow_replays()];
+        let unprotected = unprotected.programs_are("without a standby, until one has been chosen");
+        causes.into_iter().flatten().chain(unwell).chain(unprotected).collect()
+    }
+
+    fn slow_replays(&self) -> Option<String> {
+        let programs = self.programs.values();
+        let mut slow = programs.filter_map(|it| Some((&it.spec.name, it.slow_replay.as_ref()?)));
+        let (name, place) = slow.next()?;
+        let others = Names::from_iter(slow.map(|(name, _)| name)).list();
+        Some(format!(
+            "the replay of {name} is still computing at {place}: it is slow, or has diverged into \
+             an endless loop, which only `driftwood stop {name}` ends{}",
+            others.map(|names| format!("; the same goes for {names}")).unwrap_or_default()
+        ))
+    }
+}
+
+fn absent_nodes(nodes: &[NodeView]) -> Vec<String> {
+    let named =
+        |state| Names::from_iter(nodes.iter().filter(|it| it.state == state).map(|it| &it.name));
+    let sentences = [
+        named(NodeState::Down).are("down: restart, or `driftwood forget` what is gone for good"),
+        named(NodeState::Suspect).are("suspect: silent, and about to be evicted"),
+        named(NodeState::Joining).are("joining, and not in the metadata store yet"),
+    ];
+    sentences.into_iter().flatten().collect()
+}
+
+/// What to do about a program in this state, if it is a problem.
+fn advice(state: ProgramState) -> Option<&'static str> {
+    match state {
+        ProgramState::Running | ProgramState::Sleeping | ProgramState::Exited => None,
+        ProgramState::Starting | ProgramState::Moving | ProgramState::Recovering => {
+            Some("if that lasts, see `driftwood inspect NAME` and `driftwood events`")
+        }
+        ProgramState::Failed | ProgramState::Diverged => {
+            Some("see `driftwood inspect NAME`, and then `retry` or `rm`")
+        }
+    }
+}
+
+pub(super) fn programs_wait(count: usize) -> String {
+    if count == 1 { "1 program waits".into() } else { format!("{count} programs wait") }
+}
+
+/// The first few of any number of names.
+#[derive(Default)]
+struct Names<'a> {
+    first: Vec<&'a str>,
+    count: usize,
+}
+
+impl<'a> Names<'a> {
+    fn push(&mut self, name: &'a str) {
+        self.count += 1;
+        if self.first.len() < NAMES_MAX {
+            self.first.push(name);
+        }
+    }
+
+    /// Such as "a, b and 7 more". Like the sentences below, it is `None` if there are no names.
+    fn list(&self) -> Option<String> {
+        Some(match (self.first.split_last()?, self.count - self.first.len()) {
+            ((only, []), _) => (*only).to_owned(),
+            ((last, others), 0) => format!("{} and {last}", others.join(", ")),
+            (_, more) => format!("{} and {more} more", self.first.join(", ")),
+        })
+    }
+
+    fn are(&self, what: &str) -> Option<String> {
+        Some(format!("{} {} {what}", self.list()?, if self.count == 1 { "is" } else { "are" }))
+    }
+
+    fn programs_are(&self, what: &str) -> Option<String> {
+        Some(format!("program{} {}", if self.count == 1 { "" } else { "s" }, self.are(what)?))
+    }
+}
+
+impl<'a> FromIterator<&'a String> for Names<'a> {
+    fn from_iter<I: IntoIterator<Item = &'a String>>(all: I) -> Self {
+        let mut names = Self::default();
+        all.into_iter().for_each(|name| names.push(name));
+        names
+    }
+}

@@ -1,0 +1,34 @@
+use driftwood_protocol::control::Outcome;
+
+use super::world::*;
+use crate::cluster::Command;
+
+#[test]
+fn problems_take_a_few_lines_however_many_programs_they_concern() {
+    let mut world = World::with_programs(2, 2, 200);
+    (0..100).for_each(|n| world.end(&format!("p{n}"), Outcome::Failed("trap".into())));
+    assert!(world.has_problem("programs p0, p1, p2, p3, p4 and 95 more are failed"));
+    assert!(world.cluster.status().is_settled());
+
+    world.kill(&["e0", "e1"]);
+    world.pass(secs(15));
+    assert!(world.has_problem("e0 and e1 are down") && world.has_problem("95 more are recovering"));
+    assert!(world.cluster.status().problems.concat().len() < 500);
+}
+
+#[test]
+fn a_program_without_a_standby_is_a_problem_only_where_it_could_have_one() {
+    let mut world = World::with_programs(3, 3, 1);
+    let standby = |world: &World| world.inspect("p0").standby.unwrap();
+    let first = standby(&world);
+    world.kill(&[&first]);
+    assert!(world.has_problem("program p0 is without a standby"));
+    world.pass(secs(5));
+    assert_eq!(world.cluster.status().problems.len(), 1, "only the executor is still missed");
+    world.command(Command::Forget(first)).unwrap();
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+
+    let second = standby(&world);
+    world.kill(&[&second]);
+    assert!(world.has_problem(&format!("{second} is down")) && !world.has_problem("standby"));
+}

@@ -1,0 +1,206 @@
+//! Asks the journal, metadata and store nodes how they are, for `status`.
+//!
+//! They send the controller no heartbeats, and `status` must not be green on old news: an operator
+//! who sees it green goes on to take the next node down. So they are asked each time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_bookkeeper::{Bookie, COPIES, Catalog, Standing, ZooKeeper, serves, transport};
+use driftwood_checkpoint::{Error, Store};
+use driftwood_controller::api::StoreHealth;
+use driftwood_journal::Journal;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::flags::Stores;
+use crate::security::Security;
+use crate::{ports, probe};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Reading it shows that the checkpoint store answers, whether or not it exists.
+const PROBE_KEY: &str = "probe";
+
+/// The servers behind one controller's stores. Embedded stores have none.
+pub struct StoreNodes {
+    metadata: Vec<String>,
+    catalog: Option<ZooKeeper>,
+    journal: Journal,
+    store: Store,
+    store_address: Option<String>,
+    /// By address.
+    names: BTreeMap<String, String>,
+    security: Security,
+    /// When the last round of questions began, and what it found. There is one round at a time.
+    last: Mutex<Option<(Instant, Vec<String>)>>,
+}
+
+impl StoreHealth for StoreNodes {
+    fn problems(&self) -> BoxFuture<'_, Vec<String>> {
+        self.problems_within(Duration::ZERO).boxed()
+    }
+}
+
+impl StoreNodes {
+    pub fn new(
+        urls: &Stores,
+        stores: &driftwood_controller::Stores,
+        names: BTreeMap<String, String>,
+        security: &Security,
+    ) -> Arc<Self> {
+        let metadata = urls.metadata.strip_prefix("zk://").into_iter().flat_map(|it| it.split(','));
+        Arc::new(Self {
+            metadata: metadata.map(str::to_owned).collect(),
+            catalog: urls.catalog(security),
+            journal: stores.journal.clone(),
+            store: stores.store.clone(),
+            store_address: ports::endpoint(&urls.store),
+            names,
+            security: security.clone(),
+            last: Mutex::default(),
+        })
+    }
+
+    /// What a round of questions found that began at most `max_age` before this call.
+    pub async fn problems_within(&self, max_age: Duration) -> Vec<String> {
+        let asked_at = Instant::now();
+        let mut last = self.last.lock().await;
+        if let Some((_, problems)) = last.as_ref().filter(|(at, _)| *at + max_age >= asked_at) {
+            return problems.clone();
+        }
+        let began_at = Instant::now();
+        let (metadata, journal, store) =
+            tokio::join!(self.ask_metadata(), self.ask_journal(), self.ask_store());
+        last.insert((began_at, [metadata, journal, store].concat())).1.clone()
+    }
+
+    fn name(&self, role: &str, address: &str) -> String {
+        self.names.get(address).cloned().unwrap_or_else(|| format!("the {role} node at {address}"))
+    }
+
+    async fn ask_metadata(&self) -> Vec<String> {
+        let network = &*self.security.network();
+        let ask = async |address: &String| {
+            (self.name("metadata", address), probe::ask(network, address, "srvr").await)
+        };
+        judge_metadata(&join_all(self.metadata.iter().map(ask)).await)
+    }
+
+    async fn ask_journal(&self) -> Vec<String> {
+        let Some(catalog) = &self.catalog else { return Vec::new() };
+        let roll_call = async {
+            let answers = async |bookie: Bookie| {
+                let answer = serves(transport(self.security.tls()), &bookie.address);
+                (timeout(PATIENCE, answer).await == Ok(true), bookie)
+            };
+            let bookies = timeout(PATIENCE, catalog.bookies()).await.ok()?.ok()?;
+            Some(join_all(bookies.into_iter().map(answers)).await)
+        };
+        let (Some(bookies), Ok(Ok(missing))) =
+            tokio::join!(roll_call, timeout(PATIENCE, self.journal.missing_copies()))
+        else {
+            return vec![
+                "the journal's copies cannot be counted until the metadata store answers".into(),
+            ];
+        };
+        let is_fit =
+            |(answers, it): &&(bool, Bookie)| *answers && it.standing == Standing::Writable;
+        let fit = bookies.iter().filter(is_fit).count();
+        let judge = |(answers, bookie): &(bool, Bookie)| {
+            let missing = missing.get(&bookie.address).copied();
+            let ailment = judge_bookie(*answers, bookie.standing, missing, fit)?;
+            Some(format!("{} {ailment}", self.name("journal", &bookie.address)))
+        };
+        let too_few = (bookies.len() < COPIES).then(|| {
+            format!("the journal needs {COPIES} nodes, and {} have ever started", bookies.len())
+        });
+        bookies.iter().filter_map(judge).chain(too_few).collect()
+    }
+
+    async fn ask_store(&self) -> Vec<String> {
+        let why = match timeout(PATIENCE, self.store.get(PROBE_KEY)).await {
+            Ok(Ok(_) | Err(Error::NotFound(_))) => return Vec::new(),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it does not answer".to_owned(),
+        };
+        let name = self.store_address.as_ref().map(|address| self.name("store", address));
+        let name = name.as_deref().unwrap_or("the checkpoint store");
+        vec![format!("{name} is down: bring it back with its data ({why})")]
+    }
+}
+
+/// From each metadata node's name, and its answer to `srvr` if it gave one.
+fn judge_metadata(reports: &[(String, Option<String>)]) -> Vec<String> {
+    let says = |report: &Option<String>, text| report.as_ref().is_some_and(|it| it.contains(text));
+    let count = |text| reports.iter().filter(|(_, report)| says(report, text)).count();
+    // Our leader serves no clients, and so says just what a node in an election says. But followers
+    // have a leader, so if only one node says that, it is that one.
+    let modeless = reports.iter().filter(|(_, it)| it.is_some() && !says(it, "Mode: ")).count();
+    let is_leader_known =
+        modeless == 1 && count("Mode: follower") > 0 && count("Mode: leader") == 0;
+    let judge = |(name, report): &(String, Option<String>)| {
+        let ailment = match report {
+            None => "is down: start it again, with an empty disk if its own is lost",
+            _ if says(report, "Mode: waiting") => {
+                "may have an old disk, so it waits until both other metadata nodes are up"
+            }
+            _ if says(report, "Mode: ") || is_leader_known => return None,
+            _ => "is in an election or catching up, which needs a second metadata node",
+        };
+        Some(format!("{name} {ailment}"))
+    };
+    reports.iter().filter_map(judge).collect()
+}
+
+/// `missing` counts the ledgers whose copy on it is in doubt, and `fit` the bookies that take entries.
+fn judge_bookie(
+    answers: bool,
+    standing: Standing,
+    missing: Option<usize>,
+    fit: usize,
+) -> Option<String> {
+    Some(match (answers, standing, missing) {
+        // It has been replaced: others hold all that it did.
+        (false, Standing::Gone, None) if fit >= COPIES => return None,
+        (false, ..) => "is down: start it again, with an empty disk if its own is lost".into(),
+        (true, Standing::ReadOnly, _) => "is read-only: make room on its disk".into(),
+        (true, Standing::Gone, _) => "has not registered with the metadata nodes yet".into(),
+        (true, Standing::Writable, missing) => format!(
+            "is catching up, with ledgers left to check: {}; leave the other journal nodes up",
+            missing?
+        ),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOT_SERVING: Option<&str> = Some("This ZooKeeper instance is not currently serving");
+    const FOLLOWER: Option<&str> = Some("Zxid: 0x1\nMode: follower\n");
+
+    fn named(reports: [Option<&str>; 3]) -> String {
+        let reports = ["a", "b", "c"].into_iter().zip(reports);
+        let reports: Vec<_> = reports.map(|(name, it)| (name.into(), it.map(Into::into))).collect();
+        judge_metadata(&reports).iter().map(|problem| &problem[..1]).collect()
+    }
+
+    #[test]
+    fn a_metadata_node_that_serves_nobody_is_healthy_only_if_it_must_be_the_leader() {
+        assert_eq!(named([NOT_SERVING, FOLLOWER, FOLLOWER]), "");
+        assert_eq!(named([NOT_SERVING, FOLLOWER, None]), "c");
+        assert_eq!(named([NOT_SERVING, FOLLOWER, Some("Mode: waiting\n")]), "c");
+        assert_eq!(named([NOT_SERVING, FOLLOWER, NOT_SERVING]), "ac");
+        assert_eq!(named([NOT_SERVING, FOLLOWER, Some("Mode: leader\n")]), "a");
+        assert_eq!(named([NOT_SERVING, None, None]), "abc");
+    }
+
+    #[test]
+    fn a_dead_bookie_stops_being_a_problem_once_three_others_hold_all_that_it_did() {
+        let is_problem = |missing, fit| judge_bookie(false, Standing::Gone, missing, fit).is_some();
+        assert!(is_problem(None, 2) && is_problem(Some(1), 3) && !is_problem(None, 3));
+    }
+}

@@ -1,0 +1,113 @@
+//! What `status` says, and the instructions of docs/recovering.md that rest on it.
+
+use anyhow::Result;
+use driftwood_controller::view::StatusView;
+use driftwood_lab::{Cluster, Role, wait};
+
+use crate::rig::{User, await_state, cluster, cluster_on};
+
+fn problems(cluster: &Cluster) -> Result<Vec<String>> {
+    Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
+}
+
+fn has_problem(cluster: &Cluster, start: &str) -> Result<bool> {
+    Ok(problems(cluster)?.iter().any(|problem| problem.starts_with(start)))
+}
+
+fn await_problem(cluster: &Cluster, start: &str) -> Result<()> {
+    wait::until(&format!("`{start}`"), || has_problem(cluster, start))
+}
+
+fn await_green(cluster: &Cluster) -> Result<()> {
+    let green = wait::until("a green status", || Ok(problems(cluster)?.is_empty()));
+    green.map_err(|error| error.context(format!("{:?}", problems(cluster))))
+}
+
+#[test]
+fn a_failed_program_is_a_problem_until_it_is_removed_and_one_that_ended_well_is_none() -> Result<()>
+{
+    let cluster = cluster("")?;
+    for (name, command, state) in [("good", "exit 0", "exited"), ("bad", "exit 1", "failed")] {
+        await_green(&cluster)?;
+        User::connect(&cluster.start("probe", name, &[])?, "anchor-0")?.tell(command)?;
+        await_state(&cluster, name, state)?;
+    }
+    assert!(has_problem(&cluster, "program bad is failed")?);
+    cluster.cli(&["down"])?;
+    assert!(cluster.cli(&["up", "--detach"])?.contains("program bad is failed"));
+    cluster.remove("bad")?;
+    await_green(&cluster)
+}
+
+#[test]
+fn status_names_any_node_that_is_down_and_is_green_again_once_it_has_caught_up() -> Result<()> {
+    let cluster = cluster_on(true, "")?;
+    assert_eq!(problems(&cluster)?, [""; 0], "`up` returned too soon");
+    cluster.start("probe", "a", &[])?;
+    for node in ["journal-1", "metadata-0", "metadata-1", "metadata-2", "store-0"] {
+        cluster.kill(node)?;
+        assert!(has_problem(&cluster, &format!("{node} is down"))?, "{:?}", problems(&cluster));
+        cluster.restart(node)?;
+        await_green(&cluster)?;
+    }
+    for node in ["controller-0", "controller-1", "anchor-0", "executor-0"] {
+        cluster.kill(node)?;
+        await_problem(&cluster, &format!("{node} is down"))?;
+        cluster.restart(node)?;
+        await_green(&cluster)?;
+    }
+
+    cluster.pause("metadata-0")?;
+    assert!(has_problem(&cluster, "metadata-0 is down")?);
+    Ok(())
+}
+
+#[test]
+fn whoever_waits_for_a_green_status_can_empty_every_journal_nodes_disk_in_turn() -> Result<()> {
+    let cluster = cluster_on(true, "")?;
+    let program = cluster.start("probe", "a", &[])?;
+    assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "1");
+    // A failed program is never checkpointed again, so all that it said is in the journal alone.
+    User::connect(&program, "anchor-0")?.tell("panic for the record")?;
+    await_state(&cluster, "a", "failed")?;
+    for node in cluster.names(Role::Journal)? {
+        cluster.kill(&node)?;
+        cluster.wipe(&node)?;
+        cluster.restart(&node)?;
+        wait::until("no problem but the program's", || Ok(problems(&cluster)?.len() == 1))?;
+    }
+    assert!(cluster.cli(&["replay", "a"]).is_ok());
+    Ok(())
+}
+
+#[test]
+fn after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for() -> Result<()> {
+    let cluster = cluster_on(true, "")?;
+    let program = cluster.start("probe", "a", &[])?;
+    assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "1");
+    cluster.kill_all(&Vec::from_iter(cluster.nodes()?.into_iter().map(|node| node.name)))?;
+    // The machines reboot, so no metadata node can vouch for its disk. And two disks are lost.
+    for node in cluster.names(Role::Metadata)? {
+        std::fs::remove_file(cluster.dir().join(format!("run/{node}.witness")))?;
+    }
+    cluster.wipe("metadata-2")?;
+    cluster.wipe("journal-2")?;
+    let complaint = cluster.cli(&["status"]).expect_err("no controller is up").to_string();
+    assert!(complaint.contains("controller-0"), "{complaint}");
+
+    let first = ["executor-1", "anchor-0", "controller-1", "store-0", "journal-0", "journal-1"];
+    first.iter().chain(&["metadata-0", "metadata-1"]).try_for_each(|node| cluster.restart(node))?;
+    assert!(has_problem(&cluster, "no controller leads")?);
+    assert!(has_problem(&cluster, "metadata-2 is down")?);
+
+    cluster.restart("metadata-2")?;
+    await_problem(&cluster, "1 program waits for the journal to seal")?;
+    await_problem(&cluster, "journal-2 is down")?;
+
+    cluster.restart("journal-2")?;
+    await_state(&cluster, "a", "running")?;
+    assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "2");
+    cluster.cli(&["up", "--detach"])?;
+    assert_eq!(problems(&cluster)?, [""; 0]);
+    Ok(())
+}
