@@ -21,6 +21,8 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Slow readers](slow-readers.md)
 - [Effects](effects.md)
 - [Mutual TLS](mutual-tls.md)
+- [Effects](effects.md)
+- [Mutual TLS](mutual-tls.md), and why [loopback is not a credential](loopback.md)
 
 **Keeping programs apart**
 - [Binding secrets to apps and hosts](binding-secrets.md)

@@ -135,6 +135,7 @@ Found by an independent review.
 | Raising `memory`, as the error advised, did not help a `retry`. | A program kept its first limit for life. | The advice was matched as text, and never followed. | `more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts` |
 | After a power cut, the nodes that the instructions asked for did not serve, and `status` did not say which was missing. | [A seal then needs all three bookies](a-green-status.md), and `status` knew the stores only by their effects. | Every test of a power cut started all nodes. | `after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for` |
 | `status` was green with a failed program, a dead metadata node, or a bookie that had just lost its disk. | It listed no program's state, and its count of ledgers was up to 5 s old and left open ones out. | Tests waited for green, and none required red. | `status_names_any_node_that_is_down_and_is_green_again_once_it_has_caught_up` |
+| Any user of the machine could list every URL, or pose as an anchor and be sent the secrets. | [Loopback was trusted](loopback.md). | It was meant, and a test required it. | `no_port_tells_a_caller_without_credentials_anything_of_a_program` |
 
 ## Effects and upstream connections
 

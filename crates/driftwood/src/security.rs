@@ -5,7 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use driftwood_net::{Listener, MutualTls, Network, Tcp, with_tls};
+use driftwood_net::{Listener, MutualTls, Network, SharedKey, Tcp, with_tls};
+use driftwood_protocol::control::Secret;
 use driftwood_tls::{Credentials, Role};
 
 use crate::report::failure;
@@ -14,6 +15,7 @@ use crate::report::failure;
 #[derive(Clone, Debug, Default)]
 pub struct Security {
     credentials: Option<Credentials>,
+    node_key: Option<SharedKey>,
     is_insecure: bool,
 }
 
@@ -23,7 +25,13 @@ impl Security {
         let credentials = certs.map(Credentials::load).transpose().map_err(|error| {
             failure(error.to_string(), "--certs takes a machine's folder from `driftwood certs`")
         })?;
-        Ok(Self { credentials, is_insecure })
+        Ok(Self { credentials, node_key: None, is_insecure })
+    }
+
+    /// Without TLS, has nodes prove to each other that they know `key`, if there is one.
+    #[must_use]
+    pub fn with_node_key(self, key: Option<String>) -> Self {
+        Self { node_key: key.map(Secret).map(SharedKey::new), ..self }
     }
 
     /// This machine's credentials, if the cluster speaks TLS.
@@ -31,8 +39,16 @@ impl Security {
         self.credentials.as_ref()
     }
 
-    /// How to reach other nodes.
+    /// How executors, anchors and controllers reach each other.
     pub fn network(&self) -> Arc<dyn Network> {
+        match (self.tls(), &self.node_key) {
+            (None, Some(key)) => Arc::new(key.clone()),
+            _ => self.server_network(),
+        }
+    }
+
+    /// How to reach ZooKeeper and HTTP servers, which know nothing of a node key.
+    pub fn server_network(&self) -> Arc<dyn Network> {
         match self.tls() {
             Some(credentials) => Arc::new(MutualTls(credentials.clone())),
             None => Arc::new(Tcp),
@@ -91,7 +107,7 @@ impl Security {
 }
 
 /// Whether only this machine can reach a listener on `address`, a `host:port`.
-pub fn is_loopback(address: &str) -> anyhow::Result<bool> {
+fn is_loopback(address: &str) -> anyhow::Result<bool> {
     let found = address.to_socket_addrs();
     let mut found = found.with_context(|| format!("cannot listen on {address}"))?;
     Ok(found.all(|address| address.ip().to_canonical().is_loopback()))

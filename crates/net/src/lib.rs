@@ -10,6 +10,7 @@ pub mod lobby;
 mod network;
 #[cfg(feature = "pipes")]
 mod pipes;
+mod shared_key;
 mod tls;
 mod uplink;
 
@@ -18,5 +19,6 @@ pub use handshake::{format_mismatch, handshake};
 pub use network::{Listener, Network, SendQueue, Socket, Tcp};
 #[cfg(feature = "pipes")]
 pub use pipes::Pipes;
+pub use shared_key::SharedKey;
 pub use tls::{MutualTls, with_tls};
 pub use uplink::{Uplink, UplinkEvent};

@@ -49,16 +49,11 @@ impl StoreHealth for Healthy {
     }
 }
 
-async fn serve(
-    rig: &Rig,
-    name: &str,
-    compiler: Arc<Counting>,
-    is_local: bool,
-) -> (Running, String) {
+async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, String) {
     let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
     let url = format!("http://127.0.0.1:{}", listener.port());
     let running = rig.controller(name, &url).await;
-    let access = Access { token: Some(Secret("token".into())), is_local };
+    let access = Access::Token(Secret("token".into()));
     let router = router(
         running.handle.clone(),
         rig.stores(),
@@ -80,10 +75,10 @@ fn upload(wasm: &'static str) -> Upload {
     Upload { manifest, wasm: wasm.into(), files: BTreeMap::new() }
 }
 
-async fn status_without_token(url: &str, request: &str, host: &str) -> u16 {
+async fn status_without_token(url: &str, request: &str) -> u16 {
     let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     stream
-        .write_all(format!("{request} HTTP/1.0\r\nHost: {host}\r\n\r\n").as_bytes())
+        .write_all(format!("{request} HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n").as_bytes())
         .await
         .unwrap();
     let mut answer = String::new();
@@ -92,28 +87,27 @@ async fn status_without_token(url: &str, request: &str, host: &str) -> u16 {
 }
 
 #[tokio::test]
-async fn only_a_local_listing_needs_no_token() {
-    let (local, public) = (Rig::new(), Rig::new());
-    let (_running, local) = serve(&local, "c0", Arc::default(), true).await;
-    let (_running, public) = serve(&public, "c0", Arc::default(), false).await;
-    for (url, request, host, status) in [
-        (&local, "GET /v1/programs", "127.0.0.1:7000", 200),
-        (&local, "GET /v1/programs", "rebound.example", 401),
-        (&local, "POST /v1/programs", "localhost", 401),
-        (&local, "GET /v1/secrets", "localhost", 401),
-        (&public, "GET /v1/programs", "127.0.0.1", 401),
-        (&public, "GET /healthz", "any", 200),
+async fn even_on_loopback_only_the_health_check_and_the_dashboard_need_no_token() {
+    let rig = Rig::new();
+    let (_running, url) = serve(&rig, "c0", Arc::default()).await;
+    for (request, status) in [
+        ("GET /v1/programs", 401),
+        ("POST /v1/programs", 401),
+        ("GET /v1/status", 401),
+        ("GET /v1/secrets", 401),
+        ("GET /healthz", 200),
+        ("GET /", 200),
     ] {
-        assert_eq!(status_without_token(url, request, host).await, status, "{request} {host}");
+        assert_eq!(status_without_token(&url, request).await, status, "{request}");
     }
-    let guess = Client::new(vec![public], Some("guess".into()));
+    let guess = Client::new(vec![url], Some("guess".into()));
     assert_eq!(guess.nodes().await.unwrap_err().kind, RefusalKind::Unauthorized);
 }
 
 #[tokio::test]
 async fn a_module_is_compiled_once_and_one_that_breaks_the_compiler_harms_nothing() {
     let (rig, compiler) = (Rig::new(), Arc::new(Counting::default()));
-    let (_running, url) = serve(&rig, "c0", compiler.clone(), true).await;
+    let (_running, url) = serve(&rig, "c0", compiler.clone()).await;
     let client = client(&[&url]);
     assert_eq!(client.deploy(&upload("poison")).await.unwrap_err().kind, RefusalKind::Invalid);
 
@@ -127,8 +121,8 @@ async fn a_module_is_compiled_once_and_one_that_breaks_the_compiler_harms_nothin
 #[tokio::test]
 async fn calls_through_a_follower_outlive_the_leader() {
     let rig = Rig::new();
-    let (leader, _) = serve(&rig, "c0", Arc::default(), true).await;
-    let (_follower, url) = serve(&rig, "c1", Arc::default(), true).await;
+    let (leader, _) = serve(&rig, "c0", Arc::default()).await;
+    let (_follower, url) = serve(&rig, "c1", Arc::default()).await;
     // A port that accepts and never answers, like that of a paused process.
     let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = client(&[&format!("http://{}", paused.local_addr().unwrap()), &url]);

@@ -161,10 +161,17 @@ async fn watch(dir: &Path, mut started: Vec<Started>) -> anyhow::Result<()> {
 }
 
 fn summary(cluster: &ClusterFile, dir: &Path) -> String {
+    let shape = Shape::of(cluster);
+    let caveat = match shape {
+        Shape { replicated: true, tls: false, .. } => {
+            "\nWithout --tls, this machine's other users can reach the journal and the metadata."
+        }
+        _ => "",
+    };
     format!(
         "The cluster is up: {}.\n  API   {}\n  logs  {}\n\
-         `driftwood dashboard` prints a link that shows it in a browser.",
-        describe(Shape::of(cluster)),
+         `driftwood dashboard` prints a link that shows it in a browser.{caveat}",
+        describe(shape),
         cluster.api,
         dir.join("logs").display(),
     )

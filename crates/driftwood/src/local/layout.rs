@@ -173,5 +173,5 @@ fn set_credentials(command: &mut Command, token: &str) {
         }
     }
     command.env("AWS_ACCESS_KEY_ID", BUCKET).env("AWS_SECRET_ACCESS_KEY", token);
-    command.env("DRIFTWOOD_TOKEN", token);
+    command.env("DRIFTWOOD_TOKEN", token).env("DRIFTWOOD_NODE_KEY", token);
 }

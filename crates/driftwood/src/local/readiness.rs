@@ -99,7 +99,7 @@ struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     async fn take(cluster: &'a ClusterFile, security: Security) -> Self {
-        let network = &*security.network();
+        let network = &*security.server_network();
         let mode =
             async |node: &'a Node| (&*node.name, metadata::mode(network, &node.address(0)).await);
         let modes = join_all(running(cluster, Role::Metadata).map(mode)).await;

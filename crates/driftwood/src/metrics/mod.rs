@@ -69,7 +69,7 @@ async fn answer<S: Subject>(listener: Box<dyn Listener>, subject: S) -> Infallib
         .layer(map_response(async |answer: Response| ([(CONNECTION, "close")], answer)))
         .with_state(Arc::new(subject));
     // Every caller stays a stranger, who gets one answer and only so much time.
-    api::serve(listener, router, Access::default()).await
+    api::serve(listener, router, Access::Nobody).await
 }
 
 async fn metrics<S: Subject>(State(subject): State<Arc<S>>) -> impl IntoResponse {

@@ -102,7 +102,8 @@ impl Examiner {
             Server::Journal { address, .. } => self.examine_bookie(address, &mut page).await,
             Server::Metadata { address } => self.examine_zookeeper(address, &mut page).await,
             Server::Store { address } => {
-                let answer = probe::get(&*self.security.network(), address, "/health", "").await;
+                let answer =
+                    probe::get(&*self.security.server_network(), address, "/health", "").await;
                 answer.is_none().then_some(SILENT)
             }
         };
@@ -137,7 +138,7 @@ impl Examiner {
     }
 
     async fn examine_zookeeper(&self, address: &str, page: &mut Page) -> Option<&'static str> {
-        let network = self.security.network();
+        let network = self.security.server_network();
         let Some(mode) = metadata::mode(&*network, address).await else {
             return Some("it is in an election, or its server does not answer");
         };

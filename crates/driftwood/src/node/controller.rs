@@ -21,7 +21,7 @@ use crate::commands::assignment;
 use crate::metrics::Metrics;
 use crate::ports;
 use crate::report::failure;
-use crate::security::{Security, is_loopback};
+use crate::security::Security;
 
 const KEY_BYTES_MIN: usize = 32;
 
@@ -32,7 +32,7 @@ pub struct Args {
     identity: Identity,
     #[command(flatten)]
     metrics: Metrics,
-    /// Where the API listens. It asks for the token in DRIFTWOOD_TOKEN, which only loopback can do without
+    /// Where the API listens. It asks for the token in DRIFTWOOD_TOKEN
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
     /// Also serve the API on a port that this machine's controllers hold together, and which so
@@ -68,21 +68,15 @@ impl Args {
     /// Runs the controller until it is killed.
     pub fn run(self, security: &Security, token: Option<&str>) -> anyhow::Result<()> {
         security.check_listener(&self.control_listen)?;
-        let mut is_local = true;
-        for api in self.apis() {
-            security.check_listener(&api)?;
-            is_local &= is_loopback(&api)?;
-        }
-        let token = token.filter(|token| !token.is_empty()).map(|token| Secret(token.to_owned()));
-        let access = Access { token, is_local };
-        if access.token.is_none() && !access.is_local {
-            return Err(failure(
-                "the API is open to other machines, and has no token",
+        self.apis().try_for_each(|api| security.check_listener(&api))?;
+        let token = token.filter(|token| !token.is_empty()).ok_or_else(|| {
+            failure(
+                "the API has no token",
                 "make one with `openssl rand -hex 16`, and set DRIFTWOOD_TOKEN on every controller",
-            ));
-        }
+            )
+        })?;
         self.identity.create_dir()?;
-        super::serve(self.serve(security, access))
+        super::serve(self.serve(security, Access::Token(Secret(token.to_owned()))))
     }
 
     async fn serve(self, security: &Security, access: Access) -> anyhow::Result<()> {

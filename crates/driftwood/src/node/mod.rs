@@ -32,6 +32,11 @@ pub struct Args {
     #[arg(long, global = true, env = "DRIFTWOOD_INSECURE", value_parser = FalseyValueParser::new())]
     #[arg(help_heading = "Every role")]
     insecure: bool,
+    /// Without TLS: a long random text that executors, anchors and controllers prove to each other,
+    /// which keeps this machine's other users out. Set it in the environment, where they cannot see it
+    #[arg(long, global = true, env = "DRIFTWOOD_NODE_KEY", hide_env_values = true)]
+    #[arg(help_heading = "Every role", value_name = "KEY")]
+    node_key: Option<String>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -55,7 +60,8 @@ impl Args {
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         // Heaps and journals hold private conversations. The servers that we become inherit this.
         umask(Mode::RWXG | Mode::RWXO);
-        let security = &Security::load(cluster.certs(), self.insecure)?;
+        let security =
+            &Security::load(cluster.certs(), self.insecure)?.with_node_key(self.node_key);
         let acting_as = |role| security.check_role(role).map(|()| security);
         match self.launcher {
             Launcher::Anchor(args) => args.run(acting_as(Role::Anchor)?),

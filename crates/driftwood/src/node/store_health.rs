@@ -82,7 +82,7 @@ impl StoreNodes {
     }
 
     async fn ask_metadata(&self) -> Vec<String> {
-        let network = &*self.security.network();
+        let network = &*self.security.server_network();
         let ask = async |address: &String| {
             (self.name("metadata", address), probe::ask(network, address, "srvr").await)
         };

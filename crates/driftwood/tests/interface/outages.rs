@@ -40,12 +40,15 @@ fn the_api_in_cluster_json_answers_every_call_while_either_controller_is_dead_or
 -> Result<()> {
     let cluster = cluster_on(true, "")?;
     cluster.start("probe", "a", &[])?;
-    let api = ClusterFile::read(cluster.dir())?.context("no cluster.json")?.api;
+    let ClusterFile { api, token, .. } =
+        ClusterFile::read(cluster.dir())?.context("no cluster.json")?;
     let is_listed_each_time = || {
         for _ in 0..20 {
             let mut socket = TcpStream::connect(api.trim_start_matches("http://"))?;
             socket.set_read_timeout(Some(wait::PATIENCE))?;
-            socket.write_all(b"GET /v1/programs HTTP/1.0\r\n\r\n")?;
+            let request =
+                format!("GET /v1/programs HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+            socket.write_all(request.as_bytes())?;
             let mut answer = String::new();
             socket.read_to_string(&mut answer)?;
             assert!(answer.contains(r#""name":"a""#), "{answer}");

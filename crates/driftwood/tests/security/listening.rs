@@ -63,9 +63,9 @@ fn no_node_listens_beyond_loopback_without_tls_unless_told_to() -> Result<()> {
 }
 
 #[test]
-fn nothing_lets_an_api_beyond_loopback_do_without_a_token() -> Result<()> {
+fn nothing_lets_an_api_do_without_a_token() -> Result<()> {
     let dir = with_certs()?;
-    let flags = format!("{CONTROLLER} --listen 0.0.0.0:0 --control-listen 127.0.0.1:0");
+    let flags = format!("{CONTROLLER} --listen 127.0.0.1:0 --control-listen 127.0.0.1:0");
     for env in [("DRIFTWOOD_INSECURE", "1"), ("DRIFTWOOD_CERTS", "all/n")] {
         assert!(complaint(&dir, &flags, &[env, ("DRIFTWOOD_TOKEN", "")])?.contains("has no token"));
         assert!(!complaint(&dir, &flags, &[env, ("DRIFTWOOD_TOKEN", "t")])?.contains("no token"));

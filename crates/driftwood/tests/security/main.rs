@@ -6,6 +6,7 @@ mod courier;
 mod egress;
 mod keys;
 mod listening;
+mod neighbours;
 mod secrets;
 mod strangers;
 mod tls;

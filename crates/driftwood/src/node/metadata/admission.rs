@@ -67,7 +67,7 @@ pub(super) async fn wait(
 ) -> Admission {
     let standing = Standing { progress, id: ensemble.id() };
     let [first, second] = ensemble.others();
-    let network = &*security.network();
+    let network = &*security.server_network();
     tokio::select! {
         () = commit_through([&first, &second], security) => Admission::OthersServe,
         () = find_behind(network, &first, standing) => Admission::AheadOf(first.clone()),

@@ -87,7 +87,7 @@ impl Args {
     ) -> anyhow::Result<()> {
         // Holding the port also shows that no earlier ZooKeeper of this node is still running.
         let mut port = security
-            .network()
+            .server_network()
             .listen(&self.listen.to_string())
             .await
             .with_context(|| format!("cannot listen on {}", self.listen))?;

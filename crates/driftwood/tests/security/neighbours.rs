@@ -1,0 +1,92 @@
+//! What another user of the same machine can get from the ports of a plain `driftwood up`.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use anyhow::{Context, Result};
+use driftwood::cluster_file::Role;
+use driftwood_lab::{guest, wait};
+use driftwood_net::{Encoding, Network, SharedKey, Tcp, handshake};
+use driftwood_protocol::control::{
+    self, AnchorOrder, AnchorReport, Down, Greeting, Hello, Secret, Up,
+};
+use driftwood_protocol::{Boot, FormatRange};
+
+use crate::{cluster, file_of};
+
+const PATHS: [&str; 15] = [
+    "/",
+    "/metrics",
+    "/healthz",
+    "/v1/status",
+    "/v1/events",
+    "/v1/nodes",
+    "/v1/apps",
+    "/v1/secrets",
+    "/v1/programs",
+    "/v1/programs/telltale",
+    "/v1/programs/telltale/logs",
+    "/v1/programs/telltale/streams",
+    "/v1/programs/telltale/past",
+    "/v1/objects/programs/1/console",
+    "/v1/journal/1?from=0&to=1",
+];
+
+fn get(address: &str, path: &str) -> Result<String> {
+    let mut socket = TcpStream::connect(address)?;
+    socket.set_read_timeout(Some(wait::PATIENCE))?;
+    let mut answer = Vec::new();
+    _ = write!(socket, "GET {path} HTTP/1.0\r\nHost: {address}\r\nAccept: */*\r\n\r\n");
+    _ = socket.read_to_end(&mut answer);
+    Ok(String::from_utf8_lossy(&answer).into_owned())
+}
+
+/// The key behind every URL, if the controller gives it to one who says that it is an anchor.
+async fn pose_as_anchor(network: &dyn Network, controller: &str) -> Option<Secret> {
+    let socket = network.connect(controller).await.ok()?;
+    let (mut inbound, mut outbound) =
+        handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await.ok()?;
+    let role = control::Role::Anchor { link_address: "127.0.0.1:1".into(), url: "ws://x".into() };
+    let hello = Hello {
+        name: "impostor".into(),
+        rack: "r".into(),
+        boot: Boot(rand::random()),
+        role,
+        formats: FormatRange::SUPPORTED,
+    };
+    outbound.send(&Greeting::Node(hello)).await.ok()?;
+    let vitals = AnchorReport::Vitals { connections: 0, draining: false };
+    outbound.send(&Up::Message(vitals)).await.ok()?;
+    loop {
+        if let Down::Message(AnchorOrder::Settings(settings)) = inbound.recv().await.ok()? {
+            return Some(settings.url_key.0);
+        }
+    }
+}
+
+#[test]
+fn no_port_tells_a_caller_without_credentials_anything_of_a_program() -> Result<()> {
+    let cluster = cluster().up()?;
+    cluster.deploy(&format!(
+        "name = 'probe'\nmodule = {:?}",
+        guest::build_wasm("crates/lab/probe")?
+    ))?;
+    let program = cluster.start("probe", "telltale", &[("MARK", "telltale".into())])?;
+    let credential = program.urls["anchor-0"].split('/').nth(3).context("no credential")?;
+    let file = file_of(&cluster)?;
+    for node in &file.nodes {
+        for (port, path) in (0..node.ports.len()).flat_map(|port| PATHS.map(|path| (port, path))) {
+            let answer = get(&node.address(port), path)?;
+            let is_api = (node.role, port) == (Role::Controller, 0) && path.starts_with("/v1/");
+            assert!(!is_api || answer.contains(" 401 "), "{path}: {answer}");
+            assert!(!answer.contains("telltale") && !answer.contains(credential), "{answer}");
+        }
+    }
+
+    let controller = file.with_role(Role::Controller).next().context("no controller")?.address(1);
+    tokio::runtime::Runtime::new()?.block_on(async {
+        assert_eq!(pose_as_anchor(&Tcp, &controller).await, None);
+        assert!(pose_as_anchor(&SharedKey::new(Secret(file.token)), &controller).await.is_some());
+    });
+    Ok(())
+}
