@@ -84,6 +84,20 @@ fn a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop() ->
 }
 
 #[test]
+fn a_stop_that_comes_while_a_panic_is_still_being_delivered_deletes_nothing() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    let _bystander = User::connect(&program, "anchor-1")?;
+    // The program does not end until this anchor has heard that its connection is broken.
+    cluster.pause("anchor-1")?;
+    user.tell("panic out of cheese")?;
+    assert_eq!(user.close_code()?, 1011);
+    assert!(cluster.cli(&["stop", "a"])?.contains("a failed"));
+    cluster.cli(&["replay", "a"]).map(drop)
+}
+
+#[test]
 fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts() -> Result<()> {
     let cluster = cluster("memory = '64MiB'")?;
     let program = cluster.start("probe", "a", &[])?;

@@ -57,9 +57,16 @@ fn status_names_any_node_that_is_down_and_is_green_again_once_it_has_caught_up()
         await_green(&cluster)?;
     }
 
-    cluster.pause("metadata-0")?;
-    assert!(has_problem(&cluster, "metadata-0 is down")?);
-    Ok(())
+    // A bookie that has come back empty cannot catch up while the other two are paused.
+    cluster.kill("journal-0")?;
+    cluster.wipe("journal-0")?;
+    let others = ["journal-1", "journal-2"];
+    others.iter().try_for_each(|node| cluster.pause(node))?;
+    cluster.restart("journal-0")?;
+    await_problem(&cluster, "journal-0 is catching up")?;
+    assert!(has_problem(&cluster, "journal-2 is down")?);
+    others.iter().try_for_each(|node| cluster.resume(node))?;
+    await_green(&cluster)
 }
 
 #[test]
