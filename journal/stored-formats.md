@@ -77,5 +77,9 @@ each from its start, restore it and replay its tail, and then finish its convers
 Two programs cannot use every variant, so `serde-reflection` also lists every stored type, with the bytes of a sample of each variant,
 in `layout.txt`. A reviewer sees a change of format as a change to that file.
 
+We checked both by breaking things: a rotation of 28 bits in the digest, for 29, fails the two programs, and swapping two variants of a
+TCP socket's stage, which neither program has, fails the listing. The first real catch came within the hour, when the count of slices was
+taken out of chunks.
+
 What is not held: the component fixture calls a dozen of the functions that components may import, so a changed answer from one of the others would pass. Real
 Python and JavaScript components would cover more, and are tens of megabytes.
