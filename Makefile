@@ -24,7 +24,8 @@ test: lint deps componentizers browser
 # Rewrites the stored programs and layouts that tests hold this build to. Read "Stored and wire
 # formats" in CONTRIBUTING.md first.
 fixtures:
-	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test image --test run --test runtime level_1
+	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib \
+		--test controllers --test image --test messages --test run --test runtime level_1
 
 # Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
 mutants:

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use driftwood::commands::Cli;
 
-fn main() -> ExitCode {
+pub(crate) fn main() -> ExitCode {
     Cli::parse().run().unwrap_or_else(|error| {
         eprintln!("{}", driftwood::report::render(&error));
         ExitCode::FAILURE

@@ -160,3 +160,20 @@ fn a_missing_jdk_is_explained_before_anything_starts() {
     assert!(complaint.contains("help: install a JDK"), "{complaint}");
     assert!(!ClusterFile::path(cluster.0.path()).exists());
 }
+
+#[test]
+fn a_cluster_of_an_earlier_version_is_refused_and_left_as_it_was_but_can_be_stopped() {
+    let cluster = Cluster::new();
+    cluster.run("up --detach --executors 1 --anchors 1");
+    let file = ClusterFile::read(cluster.0.path()).unwrap().unwrap();
+    ClusterFile { made_at_format: None, ..file }.write(cluster.0.path()).unwrap();
+    cluster.run("down");
+    assert!(cluster.all_are(State::Gone));
+
+    let before = cluster.nodes();
+    for words in ["up --detach", "up --detach --only executor-0"] {
+        let Output { status, stderr, .. } = cluster.command(words).output().unwrap();
+        assert!(!status.success() && String::from_utf8_lossy(&stderr).contains("0.2 or earlier"));
+        assert_eq!(cluster.nodes(), before, "no node was started");
+    }
+}

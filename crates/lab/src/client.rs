@@ -73,6 +73,11 @@ impl Client {
         }
     }
 
+    /// Runs another build against the same cluster. Nodes that it starts are of that build.
+    pub fn with_binary(&self, binary: PathBuf) -> Self {
+        Self { binary, ..self.clone() }
+    }
+
     /// Kills any command that takes longer than this.
     pub(crate) fn with_limit(self, limit: Duration) -> Self {
         Self { limit, ..self }

@@ -7,6 +7,8 @@ mod binding;
 pub mod control;
 pub mod drafts;
 pub mod envelope;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
 mod format_level;
 mod id;
 mod lineage;

@@ -208,9 +208,21 @@ impl Records {
 mod tests {
     use driftwood_protocol::FormatLevel;
     use driftwood_protocol::control::{Binding, Secret};
+    use driftwood_protocol::fixtures::check_json;
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn records_are_as_at_level_1() {
+        check_json::<Lease>("lease");
+        check_json::<Secrets>("secrets");
+        check_json::<Settings>("settings");
+        check_json::<BootRecord>("boot");
+        check_json::<AppRecord>("app");
+        check_json::<Spec>("spec");
+        check_json::<ProgramRecord>("program");
+    }
 
     #[test]
     fn encrypted_secrets_open_with_their_own_key_only() {

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use driftwood_controller::view::{Drain, NodeState, ProgramState, Start};
+use driftwood_controller::{App, Command, Handle};
 use driftwood_metadata::{Expect, Metadata, Op, Versioned};
 use driftwood_net::UplinkEvent;
-use driftwood_protocol::{FormatLevel, FormatRange};
+use driftwood_protocol::control::Secret;
+use driftwood_protocol::{Boot, Epoch, FormatLevel, FormatRange, ModuleHash, ProgramId, fixtures};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, until};
 
 const DIRECTORIES: [&str; 7] =
     ["cluster", "boots", "apps", "specs", "programs", "logs", "deleted-logs"];
@@ -23,6 +26,70 @@ async fn contents(rig: &Rig) -> BTreeMap<String, Versioned> {
         contents.extend(rig.metadata.list(directory).await.unwrap());
     }
     contents
+}
+
+async fn start(handle: &Handle, name: &str) {
+    let env = [("USER".to_owned(), name.to_owned())].into();
+    let start = Start { app: "chat".into(), name: name.into(), env, request: None };
+    handle.command(Command::Start(start)).await.unwrap();
+}
+
+/// Each line is a key, and then its value: as it is, or in hexadecimal if it is not text.
+async fn make_fixture() -> String {
+    let rig = Rig::new();
+    let handle = &rig.controller("c0", "").await.handle;
+    let _executors = [1, 2, 3].map(|boot| rig.executor(boot));
+    until("executors join", async || handle.status().await.unwrap().executors_up == 3).await;
+    let manifest = "name = 'chat'\nmodule = 'chat.wasm'\nargs = ['--fast']".parse().unwrap();
+    let app = App { manifest, module: ModuleHash("m".into()) };
+    for command in [
+        Command::SetSecret("KEY".into(), Secret("value".into()), Default::default()),
+        Command::Deploy(app),
+        Command::Drain("e3".into(), Drain::default()),
+    ] {
+        handle.command(command).await.unwrap();
+    }
+    for name in ["running", "stopped"] {
+        start(handle, name).await;
+    }
+    handle.command(Command::Stop("stopped".into())).await.unwrap();
+
+    let line = |(key, Versioned { value, .. })| match str::from_utf8(&value) {
+        Ok(text) if !text.contains(char::is_control) => format!("{key} {text}\n"),
+        _ => format!("{key} 0x{}\n", hex::encode(value)),
+    };
+    contents(&rig).await.into_iter().map(line).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_carries_on_with_the_programs_in_metadata_of_level_1() {
+    if fixtures::is_writing() {
+        fixtures::write("metadata", &make_fixture().await);
+    }
+    for fixture in fixtures::read_all("metadata") {
+        let rig = Rig::new();
+        for (key, value) in fixture.lines().map(|line| line.split_once(' ').unwrap()) {
+            let bytes = value.strip_prefix("0x").map(|digits| hex::decode(digits).unwrap());
+            put(&rig, key, bytes.unwrap_or_else(|| value.into())).await;
+        }
+        // The owner of `running` does not come back.
+        let _executors = [2, 3].map(|boot| rig.executor(boot));
+        let handle = &rig.controller("c0", "").await.handle;
+        let program = async |name| handle.inspect(name).await.unwrap().program;
+        assert_eq!(program("running").await.executor.as_deref(), Some("e1"));
+        until("it fails over", async || program("running").await.epoch == Epoch(2)).await;
+        until("it runs", async || program("running").await.state == ProgramState::Running).await;
+
+        assert_eq!(program("stopped").await.state, ProgramState::Exited);
+        assert_eq!(handle.past("running").await.unwrap().spec.env["USER"], "running");
+        assert_eq!(handle.secrets().await.unwrap()[0].name, "KEY");
+        let nodes = handle.nodes().await.unwrap();
+        let drained = nodes.iter().find(|node| node.state == NodeState::Drained);
+        assert_eq!(drained.unwrap().boot, Some(Boot(3)));
+        start(handle, "new").await;
+        assert_eq!(program("new").await.id, ProgramId(3));
+        assert_eq!(handle.past("new").await.unwrap().spec.args, ["--fast"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

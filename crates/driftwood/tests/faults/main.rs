@@ -15,6 +15,7 @@ mod sleep;
 mod smoke;
 mod standbys;
 mod stores;
+mod upgrades;
 mod zombies;
 
 use driftwood_controller::view::Inspection;
