@@ -32,6 +32,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Why BookKeeper](why-bookkeeper.md), [why ZooKeeper](why-zookeeper.md), and [which S3 server](choosing-an-s3-server.md)
 - [Metrics for servers that are not ours](watching-the-stores.md)
 - [What a green status means, and what a power cut needs](a-green-status.md)
+- [One format level for the cluster, and messages that do not grow with it](format-level.md)
 - [A log is a chain of short ledgers](log-chains.md)
 - Old and empty disks: [under a bookie](old-and-empty-journal-disks.md), and [under a metadata node](old-and-empty-metadata-disks.md)
 
