@@ -182,6 +182,16 @@ An independent review found the simulation's [excuses too wide](excuses.md). Nar
 | A replica that diverged was not reported as revoked, nor was a replay that was begun again on fresh copies. A zombie whose layers had rightly been deleted could be. | Only an owner's turn to another lineage was reported, whatever the reason. | Nothing read those reports. | `a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_stores` for the second. The simulation and the lab fail on a false report. |
 | The test cited for seed 1050318 passed without its fix. | The program has to be stopped between the partition and its failover, and the test stopped it at any time in eight seconds. | Nobody had seen it fail. Its successor switches the relay off, and passes only if a seed notices. | `without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_their_anchor` |
 | Trimming a log to the latest lineage's floor, past the fallback's, failed no test. | Every test set the two floors to one position. | [No mutation testing](mutation-testing.md) had been done. | `a_live_log_keeps_what_only_a_fallback_needs` |
+## Messages and metadata
+
+The first was found by an independent review, and the others [while fixing it](format-level.md).
+
+| Symptom | Cause | Why the checks missed it | Test |
+|---|---|---|---|
+| An executor with 64 MiB of specs never obeyed a controller again. | One message held them all, and only its receiver knew of a limit. | Tests had many programs or large specs, never both. | `an_executor_with_over_64_mib_of_specs_obeys_the_next_leader` |
+| Lists of modules and of retirements had no bound either. | The same. | The same. | `any_number_of_modules_reaches_an_executor_in_pages_and_a_deploy_still_ends`, `any_number_of_retirements_reaches_an_anchor` |
+| No controller could have led if listing the specs took over 10 s. | One time limit covered a whole listing. | Found by reading; it has not been seen. | None |
+| Most of the controller's tests gave executors 150 ms longer than real ones get. | Their executors posed as an older version by default. | Both sets of limits were valid. | `a_silent_executor_is_replicated_and_then_evicted` |
 
 ## Still open
 
