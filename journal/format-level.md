@@ -47,7 +47,14 @@ The cargo feature `next-format` raises `FormatLevel::NEWEST` by one. Stored byte
 its records, entries, chunks and checkpoints unreadable to the ordinary build. A few conditional lines in `net`
 put a prefix before its messages. It is built as an example, so that it shares every dependency's build with the tests.
 
-SABOTAGE
+To see that the test can fail, that build was made to write one thing at a time at its new level before the raise:
+
+| Written early | The test |
+|---|---|
+| Entries, chunks and checkpoints | failed: the old executor could not run the programs, and their users were cut off |
+| Metadata records | failed: its settings amounted to a raise, and the old nodes were refused |
+| Messages | failed: the first new node could not join |
+| An executor's chain of ledgers | **passed.** An executor rewrites its chain only when it begins a ledger, every 15 s at the soonest, which the test does not wait for. |
 
 ## Messages that grew with the cluster
 

@@ -142,10 +142,10 @@ fn a_cluster_rolls_to_the_next_format_level_under_load_and_then_refuses_old_node
     assert_refused(new.cli(&["raise-format"]), &holders.join(", "));
     roll.restart("executor-0", old)?;
 
-    // The old build goes on from what the new one wrote.
+    // The old controller and the old executor go on from what the new ones wrote.
+    roll.hand_over("controller-1", new)?;
     roll.fail_over("executor-1")?;
     roll.restart("executor-1", new)?;
-    roll.hand_over("controller-1", new)?;
     old.cli(&["replay", &roll.talkers.program(0)])?;
 
     roll.replace("anchor-0", new)?;
