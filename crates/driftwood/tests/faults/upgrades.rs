@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use driftwood_controller::view::StatusView;
+use driftwood_controller::view::{FormatView, StatusView};
 use driftwood_lab::{Client, Cluster, Load, Options, Range, Workload, guest, wait};
 use driftwood_protocol::FormatLevel;
 
@@ -61,6 +61,10 @@ impl Roll {
         Ok(serde_json::from_str(&self.cluster.cli(&["status", "--json"])?)?)
     }
 
+    fn format(&self) -> Result<FormatView> {
+        self.status()?.format.context("no controller leads")
+    }
+
     fn kill(&self, node: &str) -> Result<()> {
         if node.starts_with("anchor") {
             self.talkers.expect_death_of(node, Duration::ZERO);
@@ -83,7 +87,9 @@ impl Roll {
     /// Restarts a controller as `build`, once the other one has taken over from it.
     fn hand_over(&self, controller: &str, build: &Client) -> Result<()> {
         self.kill(controller)?;
-        wait::until("the other controller to lead", || Ok(self.status()?.leader != controller))?;
+        wait::until("the other controller to lead", || {
+            Ok(self.status()?.leader.is_some_and(|leader| leader != controller))
+        })?;
         self.restart(controller, build)
     }
 
@@ -138,7 +144,7 @@ fn a_cluster_rolls_to_the_next_format_level_under_load_and_then_refuses_old_node
     roll.hand_over("controller-0", old)?;
     roll.fail_over("executor-0")?;
     let holders = ["controller-0", "anchor-0", "executor-0"];
-    assert_eq!(roll.status()?.format.held_back_by, holders, "one of which is down");
+    assert_eq!(roll.format()?.held_back_by, holders, "one of which is down");
     assert_refused(new.cli(&["raise-format"]), &holders.join(", "));
     roll.restart("executor-0", old)?;
 
@@ -155,10 +161,10 @@ fn a_cluster_rolls_to_the_next_format_level_under_load_and_then_refuses_old_node
     // One sleeper will go through a failover after the raise, and the other will wake where it is.
     cluster.migrate(&roll.sleepers.program(0), Some("executor-0"))?;
     roll.wait_for_checkpoints()?;
-    assert_eq!(roll.status()?.format.level, FormatLevel::NEWEST);
+    assert_eq!(roll.format()?.level, FormatLevel::NEWEST);
 
     new.cli(&["raise-format"])?;
-    assert_eq!(roll.status()?.format.level, NEXT);
+    assert_eq!(roll.format()?.level, NEXT);
     let too_new = format!("format level {NEXT}");
     roll.fail_over("executor-1")?;
     assert_refused(old.cli(&["replay", &roll.talkers.program(0)]), &too_new);
