@@ -26,6 +26,7 @@ is written when its decision is made, so its figures are of that day. Current on
 
 **Keeping programs apart**
 - [Binding secrets to apps and hosts](binding-secrets.md)
+- [A web origin for each program](web-origins.md)
 - [Signing compiled code](signing-compiled-code.md)
 
 **The stores**

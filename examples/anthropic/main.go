@@ -18,7 +18,8 @@ import (
 var client = anthropic.NewClient(option.WithAPIKey("unused"), option.WithMaxRetries(0))
 
 func talk(w http.ResponseWriter, r *http.Request) {
-	socket, err := websocket.Accept(w, r, nil)
+	// The URL is the credential, so a page on any origin that has it may connect.
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err != nil {
 		return
 	}

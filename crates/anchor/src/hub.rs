@@ -13,15 +13,16 @@ use driftwood_protocol::control::AnchorSettings;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
-use crate::Options;
 use crate::egress::Upstreams;
 use crate::scheduler::Scheduler;
 use crate::switchboard::{Slot, Stream, Switchboard};
+use crate::{Domain, Options};
 
 pub struct Hub {
     pub boot: Boot,
     /// See [`Options::linger`](crate::Options::linger).
     pub linger: Duration,
+    pub domain: Option<Domain>,
     pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
     /// The controller's last word, which holds while it is down.
@@ -41,6 +42,7 @@ impl Hub {
         Arc::new(Self {
             boot,
             linger: options.linger,
+            domain: options.domain,
             scheduler,
             upstreams,
             settings: Mutex::default(),

@@ -7,8 +7,9 @@
 //! ```
 //!
 //! The `switchboard` decides who may speak for a program and what must be said again. A `session`
-//! decides what a peer's bytes mean. Neither does I/O: one task per socket moves their bytes, run by
-//! the `scheduler`, and every socket comes from a [`Network`](driftwood_net::Network) that a simulation
+//! decides what a peer's bytes mean, and a `site` what a browser may be told. None does I/O: one
+//! task per socket moves their bytes, run by the `scheduler`,
+//! and every socket comes from a [`Network`](driftwood_net::Network) that a simulation
 //! can replace.
 //!
 //! This crate must not know about WebAssembly, journals or where programs run. It keeps nothing on
@@ -26,6 +27,7 @@ mod relay;
 mod reserved;
 mod scheduler;
 mod session;
+mod site;
 mod switchboard;
 mod trust;
 
@@ -35,4 +37,5 @@ pub use node::{Anchor, Config, Error, Membership, Options};
 pub use outside::OutsideTcp;
 pub use reserved::{Avoiding, Reserved};
 pub use scheduler::paced_runtime;
+pub use site::Domain;
 pub use trust::Trust;

@@ -21,7 +21,7 @@ use crate::egress::Upstreams;
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
 use crate::switchboard::Phase;
-use crate::{Avoiding, LINGER_DEFAULT, Monitor, Trust, ingress, link};
+use crate::{Avoiding, Domain, LINGER_DEFAULT, Monitor, Trust, ingress, link};
 
 /// How often to ask after programs that peers wait for.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(500);
@@ -51,13 +51,15 @@ pub struct Config {
 pub struct Options {
     /// With this, users must speak TLS, and URLs begin with `wss://`.
     pub tls: Option<Acceptor>,
+    /// With this, each program has a host name, and so a web origin, of its own.
+    pub domain: Option<Domain>,
     /// How long a peer may take no output at all, once its program has finished with it.
     pub linger: Duration,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { tls: None, linger: LINGER_DEFAULT }
+        Self { tls: None, domain: None, linger: LINGER_DEFAULT }
     }
 }
 
@@ -111,6 +113,10 @@ impl Anchor {
     pub async fn bind_with(config: Config, mut options: Options) -> Result<Self, Error> {
         let advertise = config.advertise.as_deref();
         let (users, address) = listen(&*config.outside, &config.listen, advertise).await?;
+        let address = match &options.domain {
+            Some(domain) => format!("*.{domain}:{}", users.port()),
+            None => address,
+        };
         let (users, url) = match options.tls.take() {
             Some(acceptor) => (with_tls(users, acceptor), format!("wss://{address}")),
             None => (users, format!("ws://{address}")),
@@ -157,7 +163,7 @@ impl Anchor {
         Monitor(self.hub.clone())
     }
 
-    /// The start of every URL that it serves.
+    /// The start of every URL that it serves, in which `*` stands for a program's label.
     pub fn url(&self) -> &str {
         &self.url
     }

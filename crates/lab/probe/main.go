@@ -1,5 +1,6 @@
 // The probe is a guest for testing Driftwood's edges. With $VICE set it misbehaves. Otherwise it
 // is a WebSocket echo server, which for the subprotocol "obey" carries out commands instead.
+// It also has two pages, for browsers.
 package main
 
 import (
@@ -22,7 +23,10 @@ func main() {
 		log.Fatal(err)
 	}
 	fmt.Println(listener.Addr())
-	log.Fatal(http.Serve(listener, http.HandlerFunc(serve)))
+	http.HandleFunc("/", serve)
+	http.HandleFunc("/say", say)
+	http.HandleFunc("/show", show)
+	log.Fatal(http.Serve(listener, nil))
 }
 
 func serve(w http.ResponseWriter, r *http.Request) {

@@ -76,7 +76,8 @@ pub enum Role {
     Anchor {
         /// Where executors dial it.
         link_address: String,
-        /// The start of every URL that it serves, such as `ws://10.0.0.7:7001`.
+        /// The start of every URL that it serves, such as `ws://10.0.0.7:7001`, or
+        /// `wss://*.a1.example.net:443` if each program has a name of its own.
         url: String,
     },
 }

@@ -37,12 +37,39 @@ impl UrlKey {
         format!("{program}-{}", hex::encode(&tag[..Self::TAG_BYTES]))
     }
 
+    /// The program's URL at an anchor whose own start with `base`. A `*` there stands for its
+    /// [label](Self::label).
+    pub fn url(&self, base: &str, program: ProgramId) -> String {
+        let base = match base.split_once('*') {
+            Some((scheme, domain)) => format!("{scheme}{}{domain}", self.label(program)),
+            None => base.to_owned(),
+        };
+        format!("{base}/{}/", self.credential(program))
+    }
+
+    /// The program's own name under a wildcard domain. It opens nothing, because DNS and TLS show
+    /// host names to the network. The tag keeps a new cluster's programs out of an old one's storage.
+    pub fn label(&self, program: ProgramId) -> String {
+        format!("p{program}-{}", self.sign("label", program, &[]).split_at(12).0)
+    }
+
+    /// Shows that the program set this cookie, given as `name=value`.
+    pub fn cookie_tag(&self, program: ProgramId, cookie: &[u8]) -> String {
+        self.sign("cookie", program, cookie)
+    }
+
     /// The program that `credential` opens, if it is genuine.
     pub fn verify(&self, credential: &str) -> Option<ProgramId> {
         let (program, tag) = credential.split_once('-')?;
         let program = ProgramId(program.parse().ok()?);
         let tag = hex::decode(tag).ok().filter(|tag| tag.len() == Self::TAG_BYTES)?;
         hmac::Mac::verify_truncated_left(self.mac(program), &tag).ok().map(|()| program)
+    }
+
+    /// What it signs is longer than a bare id, so no tag from here is ever a credential's.
+    fn sign(&self, purpose: &str, program: ProgramId, text: &[u8]) -> String {
+        let mac = hmac::Mac::chain_update(self.mac(program), [purpose.as_bytes(), text].concat());
+        hex::encode(&hmac::Mac::finalize(mac).into_bytes()[..Self::TAG_BYTES])
     }
 
     fn mac(&self, program: ProgramId) -> hmac::Hmac<sha2::Sha256> {

@@ -54,7 +54,8 @@ func answer(question string, say func(kind, text string)) error {
 }
 
 func talk(w http.ResponseWriter, r *http.Request) {
-	socket, err := websocket.Accept(w, r, nil)
+	// The URL is the credential, so a page on any origin that has it may connect.
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err != nil {
 		return
 	}

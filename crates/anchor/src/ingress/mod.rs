@@ -37,34 +37,46 @@ async fn greet(hub: Arc<Hub>, mut socket: Socket) -> io::Result<()> {
             break head;
         }
     };
-    let admitted = match head {
-        Ok((request, length)) => admit(&hub, request, &bytes[length..]).await,
-        Err(problem) => Err(problem.into()),
+    let answer = match head {
+        Ok((request, length)) => match admit(&hub, request, &bytes[length..]).await {
+            Ok(Admission::Admitted(port, session)) => {
+                hub.scheduler.spawn(relay::run(port, socket, *session));
+                return Ok(());
+            }
+            Ok(Admission::Answered(answer)) => answer,
+            Err(notice) => notice.to_user(),
+        },
+        Err(problem) => Notice::from(problem).to_user(),
     };
-    match admitted {
-        Ok((port, session)) => hub.scheduler.spawn(relay::run(port, socket, session)),
-        Err(notice) => {
-            socket.writer.write_all(&notice.to_user()).await?;
-            timeout(PARTING_TIMEOUT, outside::part(socket)).await??;
-        }
-    }
-    Ok(())
+    socket.writer.write_all(&answer).await?;
+    timeout(PARTING_TIMEOUT, outside::part(socket)).await?
 }
 
-async fn admit(hub: &Arc<Hub>, request: Request, rest: &[u8]) -> Result<(Port, Session), Notice> {
+enum Admission {
+    Admitted(Port, Box<Session>),
+    /// The anchor has this answer, and the program is not asked.
+    Answered(Vec<u8>),
+}
+
+async fn admit(hub: &Arc<Hub>, request: Request, rest: &[u8]) -> Result<Admission, Notice> {
     let settings = timeout(SETTINGS_TIMEOUT, hub.settings()).await.map_err(|_| {
         let message = "this anchor has not reached a controller yet; use another of the URLs";
         Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)
     })?;
-    let route = Route::of(request, &settings.url_key)?;
-    let slot = hub.switchboard().admit(route.program).map_err(explain)?;
+    let Route { program, site, request, body, wants_websocket } =
+        Route::of(request, &settings.url_key, hub.domain.as_ref())?;
+    if let Some(answer) = site.preflight(&request) {
+        return Ok(Admission::Answered(answer));
+    }
+    let slot = hub.switchboard().admit(program).map_err(explain)?;
     let port = Port::new(hub.clone(), slot);
-    let mut session = Session::user(route.body, route.wants_websocket);
+    let mut session = Session::user(site, &request, body, wants_websocket);
+    let head = request.encode();
     port.with(|stream| {
-        stream.write(&route.head);
+        stream.write(&head);
         session.handle_input(rest, stream);
     });
-    Ok((port, session))
+    Ok(Admission::Admitted(port, Box::new(session)))
 }
 
 fn explain(refusal: Refusal) -> Notice {

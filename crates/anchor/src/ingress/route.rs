@@ -4,17 +4,20 @@ use driftwood_http::{Body, Notice, Request, StatusCode};
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::UrlKey;
 
+use crate::site::{Domain, Site};
+
 #[derive(Debug)]
 pub struct Route {
     pub program: ProgramId,
+    pub site: Site,
     /// The request's head as the program sees it.
-    pub head: Vec<u8>,
+    pub request: Request,
     pub body: Body,
     pub wants_websocket: bool,
 }
 
 impl Route {
-    pub fn of(mut request: Request, key: &UrlKey) -> Result<Self, Notice> {
+    pub fn of(mut request: Request, key: &UrlKey, domain: Option<&Domain>) -> Result<Self, Notice> {
         let target = request.path_and_query()?;
         let path = &target[1..];
         let (credential, rest) = path.split_at(path.find(['/', '?']).unwrap_or(path.len()));
@@ -24,18 +27,16 @@ impl Route {
         let body = request.body()?;
         request.target = format!("/{}", rest.strip_prefix('/').unwrap_or(rest));
 
+        let site = Site::of(&request, program, key, domain)?;
         let headers = &mut request.headers;
-        // A browser repeats the page's URL here, and the credential must not reach a heap.
-        if headers.values("referer").any(|url| String::from_utf8_lossy(url).contains(credential)) {
-            headers.remove("referer");
-        }
+        site.screen_request(headers);
         let wants_websocket = headers.lists("upgrade", "websocket") && body.is_complete();
         if !wants_websocket {
             // A second request would need a route of its own, so it needs a connection of its own.
             headers.remove_hop_by_hop();
             headers.add("Connection", "close");
         }
-        Ok(Self { program, head: request.encode(), body, wants_websocket })
+        Ok(Self { program, site, request, body, wants_websocket })
     }
 }
 
@@ -58,9 +59,9 @@ mod tests {
             let shown: String = credential.chars().take(kept).collect();
             let text = format!("GET {before}{shown}{after} HTTP/1.1\r\n\r\n");
             if let Ok(Some((request, _))) = Request::parse(text.as_bytes())
-                && let Ok(Route { program, head, .. }) = Route::of(request, &key)
+                && let Ok(Route { program, request, .. }) = Route::of(request, &key, None)
             {
-                let head = String::from_utf8(head).unwrap();
+                let head = String::from_utf8(request.encode()).unwrap();
                 prop_assert!(program == ProgramId(1) && text.to_lowercase().contains(&credential));
                 prop_assert!(head.starts_with("GET /") && !head.contains(&credential));
             }

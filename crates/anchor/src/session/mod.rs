@@ -5,16 +5,20 @@
 //!   a user: Asking ──┤                                        a tcp:// or tls:// peer: Raw
 //!                    └── any other answer ───▶ Answering
 //! ```
+//!
+//! Clients forgive much that is not HTTP, and each in its own way. So a user is sent only heads that
+//! were parsed, [screened](Site) and written anew, and nothing beyond the one answer's body.
 
 mod frame;
 mod framer;
 mod pings;
 
-use driftwood_http::{Body, Notice, Response, StatusCode};
+use driftwood_http::{Body, Malformed, Notice, Request, Response, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use framer::Framer;
 use pings::{Piece, PingFilter};
 
+use crate::site::Site;
 use crate::switchboard::{Demand, Output, Stream};
 
 /// Twice the window, so that pings are still found behind input that a stalled program leaves.
@@ -23,6 +27,8 @@ const INPUT_BYTES_MAX: usize = 2 * WINDOW_BYTES;
 const UNASKED_BYTES_MAX: usize = 64 << 10;
 const PULL_BYTES: usize = 64 << 10;
 const IDLE_OUTBOX_BYTES_MAX: usize = 512;
+
+const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
 const INTERNAL_ERROR: u16 = 1011;
 const SERVICE_RESTART: u16 = 1012;
@@ -40,13 +46,16 @@ pub enum Farewell {
 enum Stage {
     Raw,
     Asking {
+        site: Box<Site>,
         request: Body,
+        asks_for_head: bool,
         /// What the client sent after asking for a WebSocket, if it did ask.
         early_frames: Option<Vec<u8>>,
         answer: Vec<u8>,
     },
     Answering {
         request: Body,
+        answer: Body,
     },
     WebSocket(PingFilter, Framer),
 }
@@ -66,9 +75,11 @@ impl Session {
     }
 
     /// A user whose request's head has been passed on.
-    pub fn user(request: Body, wants_websocket: bool) -> Self {
+    pub fn user(site: Site, head: &Request, request: Body, wants_websocket: bool) -> Self {
         let early_frames = wants_websocket.then(Vec::new);
-        Self { stage: Stage::Asking { request, early_frames, answer: Vec::new() }, ..Self::raw() }
+        let (site, asks_for_head, answer) = (Box::new(site), head.method == "HEAD", Vec::new());
+        let stage = Stage::Asking { site, request, asks_for_head, early_frames, answer };
+        Self { stage, ..Self::raw() }
     }
 
     /// Whether to read from the peer. Input that nobody wants is read and dropped.
@@ -85,7 +96,7 @@ impl Session {
             Stage::Raw => stream.write(bytes),
             Stage::Asking { early_frames: Some(frames), .. } => frames.extend_from_slice(bytes),
             // Whatever follows the one request has not been routed, so it is dropped.
-            Stage::Asking { request, .. } | Stage::Answering { request } => {
+            Stage::Asking { request, .. } | Stage::Answering { request, .. } => {
                 match request.advance(bytes) {
                     Ok(count) => stream.write(&bytes[..count]),
                     Err(_) => stream.end(Ending::Broken(Failure::PeerLost)),
@@ -118,10 +129,15 @@ impl Session {
                 Output::Bytes(_) if !self.outbox.is_empty() => return true,
                 Output::Bytes(bytes) => {
                     let count = bytes.len().min(PULL_BYTES);
-                    let early_frames = self.handle_output(&bytes[..count]);
+                    let handled = self.handle_output(&bytes[..count]);
                     stream.consume(count);
-                    if !early_frames.is_empty() {
-                        self.handle_input(&early_frames, stream);
+                    match handled {
+                        Ok(early_frames) if early_frames.is_empty() => {}
+                        Ok(early_frames) => self.handle_input(&early_frames, stream),
+                        Err(problem) => {
+                            stream.refuse_output();
+                            self.farewell = Some(self.refuse_answer(problem));
+                        }
                     }
                 }
             }
@@ -148,54 +164,74 @@ impl Session {
     }
 
     /// Returns input that was waiting for this output to say what it means.
-    fn handle_output(&mut self, bytes: &[u8]) -> Vec<u8> {
+    fn handle_output(&mut self, bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
         match &mut self.stage {
-            Stage::Raw | Stage::Answering { .. } => self.outbox.extend_from_slice(bytes),
+            Stage::Raw => self.outbox.extend_from_slice(bytes),
+            Stage::Answering { answer, .. } => {
+                self.outbox.extend_from_slice(&bytes[..answer.advance(bytes)?]);
+            }
             Stage::WebSocket(_, framer) => framer.push(bytes, &mut self.outbox),
             Stage::Asking { answer, .. } => {
                 answer.extend_from_slice(bytes);
                 return self.read_answer();
             }
         }
-        Vec::new()
+        Ok(Vec::new())
     }
 
-    fn read_answer(&mut self) -> Vec<u8> {
-        while let Stage::Asking { request, early_frames, answer } = &mut self.stage {
-            let (mut head, length) = match Response::parse(answer) {
-                Ok(Some(head)) => head,
-                Ok(None) => break,
-                Err(_) => {
-                    self.outbox.append(answer);
-                    self.stage = Stage::Answering { request: *request };
-                    break;
+    fn read_answer(&mut self) -> Result<Vec<u8>, Malformed> {
+        while let Stage::Asking { site, request, asks_for_head, early_frames, answer } =
+            &mut self.stage
+            && let Some((mut head, length)) = Response::parse(answer)?
+        {
+            answer.drain(..length);
+            let (stage, early_frames) = match head.status {
+                100 => {
+                    self.outbox.extend_from_slice(CONTINUE);
+                    continue;
                 }
+                // They are only hints, and their headers would take effect outside the sandbox.
+                102..200 => continue,
+                101 => {
+                    let early_frames =
+                        early_frames.take().ok_or(Malformed("nobody asked to switch protocols"))?;
+                    site.screen_upgrade(&mut head.headers);
+                    let filter = PingFilter::new(head.headers.contains("sec-websocket-extensions"));
+                    (Stage::WebSocket(filter, Framer::default()), early_frames)
+                }
+                200.. => {
+                    let body = head.body(*asks_for_head)?;
+                    site.screen_answer(&mut head);
+                    (Stage::Answering { request: *request, answer: body }, Vec::new())
+                }
+                _ => return Err(Malformed("its status is below 100")),
             };
-            let rest = answer.split_off(length);
-            if let Some(early_frames) = early_frames.take_if(|_| head.status == 101) {
-                self.outbox.append(answer);
-                let filter = PingFilter::new(head.headers.contains("sec-websocket-extensions"));
-                self.stage = Stage::WebSocket(filter, Framer::default());
-                self.handle_output(&rest);
-                return early_frames;
-            } else if head.is_interim() {
-                self.outbox.extend(std::mem::replace(answer, rest));
-            } else {
-                // Even if the program forgets to, the client must be told not to ask again here.
-                head.headers.set("Connection", "close");
-                self.outbox.extend([head.encode(), rest].concat());
-                self.stage = Stage::Answering { request: *request };
-            }
+            let rest = std::mem::take(answer);
+            self.outbox.extend(head.encode());
+            self.stage = stage;
+            self.handle_output(&rest)?;
+            return Ok(early_frames);
         }
-        Vec::new()
+        Ok(Vec::new())
+    }
+
+    fn refuse_answer(&mut self, problem: Malformed) -> Farewell {
+        if !matches!(self.stage, Stage::Asking { .. }) {
+            return Farewell::Reset;
+        }
+        let message = format!("the program's answer cannot be passed on: {problem}");
+        self.outbox.extend(Notice::new(StatusCode::BAD_GATEWAY, message).to_user());
+        Farewell::Close
     }
 
     fn finish(&mut self, ending: Ending, stream: &Stream) -> Farewell {
         let Ending::Broken(failure) = ending else {
             match &mut self.stage {
-                Stage::Asking { answer, .. } => self.outbox.append(answer),
+                Stage::Asking { answer, .. } if !answer.is_empty() => {
+                    return self.refuse_answer(Malformed("its head is cut short"));
+                }
                 Stage::WebSocket(_, framer) => framer.flush(&mut self.outbox),
-                Stage::Raw | Stage::Answering { .. } => {}
+                Stage::Raw | Stage::Asking { .. } | Stage::Answering { .. } => {}
             }
             return Farewell::Close;
         };

@@ -28,7 +28,9 @@ async fn a_program_sees_one_ordinary_request_and_no_credential() {
 
     let serial = executor.accept().await;
     executor.write(serial, "HTTP/1.1 204 No Content\r\n\r\n");
-    assert_eq!(user.read_head().await, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n");
+    let head = user.read_head().await;
+    assert!(head.starts_with("HTTP/1.1 204 No Content\r\n"), "{head}");
+    assert!(head.ends_with("\r\nConnection: close\r\n\r\n"), "{head}");
     user.write("GET /third HTTP/1.1\r\n\r\n").await;
     drop(user);
     let seen = "POST /a/b?c=d HTTP/1.1\r\nContent-Length: 2\r\nConnection: close\r\n\r\nhi";
@@ -47,6 +49,34 @@ async fn a_refused_upgrade_is_no_tunnel() {
     drop(user);
     let seen = "GET /?a HTTP/1.1\r\nUpgrade: websocket\r\n\r\n";
     assert_eq!(executor.read_to_end(serial).await.0, seen);
+}
+
+#[tokio::test]
+async fn however_a_program_frames_its_page_a_user_gets_it_sandboxed_or_not_at_all() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    for (before, status) in [
+        ("HTTP/1.1 200 OK\r\nSet-Cookie: a=b\r\n\r\n", "200"),
+        ("HTTP/1.1 103 Early Hints\r\nSet-Cookie: a=b\r\n\r\nHTTP/1.1 200 OK\r\n\r\n", "200"),
+        ("HTTP/1.1 100 Continue\r\nSet-Cookie: a=b\r\n\r\nHTTP/1.1 200 OK\r\n\r\n", "200"),
+        ("HTTP/1.1 204 No Content\r\n\r\nHTTP/1.1 200 OK\r\nSet-Cookie: a=b\r\n\r\n", "204"),
+        ("", "502"),
+        ("HTTP/1.1 200 OK\r\nBad header: a\r\n\r\n", "502"),
+        ("HTTP/1.1 200 OK\r\nSet-Cookie: a=b\r\nA: ", "502"),
+        ("HTTP/1.1 099 Odd\r\n\r\n", "502"),
+        ("HTTP/1.1 101 Switching Protocols\r\n\r\n", "502"),
+        ("HTTP/1.1 200 OK\r\nContent-Length: 0, 8\r\n\r\n", "502"),
+    ] {
+        let (mut user, serial) = (rig.get().await, executor.accept().await);
+        executor.write(serial, format!("{before}<script>"));
+        executor.close(serial);
+        let got = String::from_utf8(user.read_to_end().await.unwrap()).unwrap();
+        let got = got.trim_start_matches("HTTP/1.1 100 Continue\r\n\r\n");
+        assert!(got.starts_with(&format!("HTTP/1.1 {status}")), "{before}: {got}");
+        assert_eq!(got.contains("<script>"), status == "200", "{before}: {got}");
+        assert_eq!(got.contains("Policy: sandbox"), status != "502", "{before}: {got}");
+        assert!(!got.contains("Set-Cookie"), "{before}: {got}");
+    }
 }
 
 #[tokio::test]

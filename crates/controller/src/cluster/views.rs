@@ -27,9 +27,8 @@ pub struct Entrances {
 
 impl Entrances {
     pub fn fill_in(&self, program: &mut ProgramView) {
-        let credential = self.key.credential(program.id);
         let urls =
-            self.anchors.iter().map(|(name, url)| (name.clone(), format!("{url}/{credential}/")));
+            self.anchors.iter().map(|(name, url)| (name.clone(), self.key.url(url, program.id)));
         program.urls = urls.collect();
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_anchor::{
-    Anchor, Avoiding, Config, LINGER_DEFAULT, Membership, Options, Reserved, Trust, paced_runtime,
+    Anchor, Avoiding, Config, Domain, LINGER_DEFAULT, Membership, Options, Reserved, Trust,
+    paced_runtime,
 };
 use driftwood_protocol::Boot;
 use driftwood_tls::Acceptor;
@@ -34,6 +35,10 @@ pub struct Args {
     /// The PEM file with the key of --user-cert
     #[arg(long, env = "DRIFTWOOD_USER_KEY", value_name = "FILE", requires = "user_cert")]
     user_key: Option<PathBuf>,
+    /// Give each program a host name under this domain, so that its pages can have cookies and
+    /// storage. All of *.DOMAIN must lead to this anchor
+    #[arg(long, env = "DRIFTWOOD_DOMAIN")]
+    domain: Option<Domain>,
     /// Where executors connect
     #[arg(long, value_name = "HOST:PORT")]
     link_listen: String,
@@ -96,7 +101,11 @@ impl Args {
             outside: outside.clone(),
             trust: Trust::system_and(&self.upstream_ca)?,
         };
-        let options = Options { tls: user_tls, linger: Duration::from_secs(self.linger_s) };
+        let options = Options {
+            tls: user_tls,
+            domain: self.domain,
+            linger: Duration::from_secs(self.linger_s),
+        };
         let mut anchor = Anchor::bind_with(config, options).await?;
         anchor.teach(outside);
         anchor.spread_over(self.threads.min(std::thread::available_parallelism()?))?;

@@ -57,7 +57,7 @@ impl OwnAnchor {
         .await?;
 
         let url_key = UrlKey(Secret(format!("{:032x}", rand::random::<u128>())));
-        let url = Some(format!("{}/{}", anchor.url(), url_key.credential(spec.id)));
+        let url = Some(url_key.url(anchor.url(), spec.id));
         let socket = Tcp.connect(anchor.link_address()).await.context(LINK_BROKE)?;
         // Whoever runs the program has chosen both the secrets and the rules.
         let hosts = spec.egress.iter().map(|rule| (&rule.to).into()).collect();

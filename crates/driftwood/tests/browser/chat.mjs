@@ -1,13 +1,13 @@
 // Asks a question, kills the agent's executor in mid-answer, and prints what the page then shows.
 
 import assert from "node:assert/strict";
-import { ask, kill, shoot, withPage } from "./rig.mjs";
+import { ask, kill, shoot, urlOf, withPage } from "./rig.mjs";
 
 await withPage({ width: 760, height: 520 }, async (page) => {
-  const { executor, urls } = ask("inspect", "agent");
+  const { executor } = ask("inspect", "agent");
   const sockets = [];
   page.on("websocket", (socket) => sockets.push(socket));
-  await page.goto(Object.values(urls)[0].replace(/^ws/, "http"));
+  await page.goto(urlOf("agent"));
   await page.getByLabel("Your message").fill("Roll a die and tell me a story.");
   await page.getByRole("button", { name: "Send" }).click();
 

@@ -1,11 +1,11 @@
-//! The dashboard and the chat example's page, in Chromium. Each script leaves its screenshots in
-//! `target/tmp/screenshots`.
+//! The dashboard, the chat example's page and pages that attack each other, in Chromium. Scripts
+//! leave their screenshots in `target/tmp/screenshots`.
 
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use driftwood_lab::{Cluster, Load, Storyteller, Workload, guest};
+use driftwood_lab::{Cluster, ClusterBuilder, Load, Storyteller, Workload, guest};
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 
@@ -49,4 +49,25 @@ fn the_chat_page_finishes_an_answer_on_one_socket_though_its_executor_is_killed(
     assert_eq!(answer, Storyteller::story(1, tool.rsplit(' ').next().unwrap_or_default()));
     assert_eq!(model.requests(), 2, "one request ends in the tool call, and one tells the story");
     Ok(())
+}
+
+fn browse_two_programs(script: &str, builder: ClusterBuilder) -> Result<()> {
+    let (module, cluster) = (guest::build_wasm("crates/lab/probe")?, builder.anchors(1).up()?);
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}"))?;
+    for name in ["evil", "victim"] {
+        cluster.start("probe", name, &[])?;
+    }
+    browse(script, &cluster).map(drop)
+}
+
+#[test]
+fn pages_at_path_urls_share_nothing_and_can_still_call_their_own_program() -> Result<()> {
+    browse_two_programs("sandbox.mjs", Cluster::builder(DRIFTWOOD))
+}
+
+#[test]
+fn under_a_wildcard_domain_each_program_has_cookies_and_storage_of_its_own() -> Result<()> {
+    // Chromium resolves every name under `localhost` to loopback by itself.
+    let builder = Cluster::builder(DRIFTWOOD).set("DRIFTWOOD_DOMAIN", "programs.localhost");
+    browse_two_programs("origins.mjs", builder)
 }

@@ -1,4 +1,4 @@
-// What both scripts need: a page in Chromium, and a hand on the cluster.
+// What the scripts need: a page in Chromium, and a hand on the cluster.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -15,6 +15,12 @@ const require = createRequire(join(deps, "package.json"));
 export const cli = (...args) => execFileSync(binary, ["--dir", dir, ...args], { encoding: "utf8" }).trim();
 export const ask = (...args) => JSON.parse(cli(...args, "--json"));
 export const shoot = (page, name) => page.screenshot({ path: join(screenshots, `${name}.png`), fullPage: true });
+
+export const urlOf = (name) => Object.values(ask("inspect", name).urls)[0].replace(/^ws/, "http");
+// Where the probe at `url` answers with exactly these bytes.
+export const saying = (url, raw) => `${url}say?${new URLSearchParams({ raw })}`;
+export const answer = (type, body, ...headers) =>
+  ["HTTP/1.1 200 OK", `Content-Type: ${type}`, ...headers, "", body].join("\r\n");
 
 export function kill(name) {
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json")));

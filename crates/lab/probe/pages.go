@@ -1,0 +1,24 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// say writes its query's "raw" to the connection as it is, so a test can give any answer at all.
+func say(w http.ResponseWriter, r *http.Request) {
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	io.WriteString(conn, r.URL.Query().Get("raw"))
+}
+
+// show answers with the request as the program saw it.
+func show(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "text/plain")
+	fmt.Fprintln(w, r.Method, r.URL)
+	r.Header.Write(w)
+}
