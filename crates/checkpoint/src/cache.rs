@@ -1,25 +1,35 @@
-//! Copies of a store's objects on local disk.
+//! Copies of a store's objects on local disk. Each is a file:
+//!
+//! ```text
+//! ┌────────────┬─────────────────────────────────────────────┐
+//! │ the object │ its xxh3, seeded with the key's (u64, LE)   │
+//! └────────────┴─────────────────────────────────────────────┘
+//! ```
+//!
+//! Nothing is synced, so after a power cut a file may hold anything. The checksum tells.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as Turn, OwnedMutexGuard, Semaphore};
+use tokio::sync::{Mutex as Turn, OwnedMutexGuard, Semaphore, oneshot};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::disk::{CHECKSUM_BYTES, Copy, Disk, Stamp};
+use crate::files::Files;
 use crate::inventory::Inventory;
-use crate::trickle::{gently, trickle};
-use crate::{Error, Store};
+use crate::{Disk, Error, Store};
 
+const CHECKSUM_BYTES: usize = 8;
 /// Bounds how much has been downloaded but is not yet on the disk.
 const DOWNLOADS_MAX: usize = 2;
 
 /// Keeps objects near, so that a failover need not fetch them.
 ///
-/// A key must always name the same bytes. A copy is never used unchecked and never needed: a disk that is
-/// full, broken or wiped only makes the cache miss.
+/// A key must always name the same bytes. A copy is never used unchecked: a disk that is full, broken
+/// or wiped only makes the cache miss.
 #[derive(Clone)]
 pub struct Cache {
     store: Store,
@@ -36,8 +46,21 @@ pub enum Trust {
     Unknown,
 }
 
+/// A file's contents.
+struct Copy {
+    object: Bytes,
+    trust: Trust,
+    checksum: u64,
+}
+
+impl Copy {
+    fn intact(key: &str, copy: Self) -> Option<Bytes> {
+        (checksum(key, &copy.object) == copy.checksum).then_some(copy.object)
+    }
+}
+
 struct Local {
-    disk: Disk,
+    disk: Box<dyn Disk>,
     inventory: Mutex<Inventory>,
     /// Keys found on disk at the start, whose files a power cut may have spoiled.
     inherited: Mutex<BTreeSet<String>>,
@@ -51,9 +74,13 @@ struct Local {
 impl Cache {
     /// A cache of up to `budget_bytes` that has `dir` to itself, and starts with what is there.
     pub fn open(dir: impl AsRef<Path>, store: Store, budget_bytes: u64) -> Self {
-        let dir = dir.as_ref();
+        Self::new(Files::new(dir.as_ref()), store, budget_bytes)
+    }
+
+    /// The same on any disk.
+    pub fn new(disk: impl Disk, store: Store, budget_bytes: u64) -> Self {
         let local = Local {
-            disk: Disk::new(dir),
+            disk: Box::new(disk),
             inventory: Mutex::new(Inventory::new(budget_bytes)),
             inherited: Mutex::default(),
             bin: Mutex::default(),
@@ -61,7 +88,7 @@ impl Cache {
             downloads: Semaphore::new(DOWNLOADS_MAX),
         };
         let found = local.disk.survey().unwrap_or_else(|error| {
-            tracing::warn!(dir = %dir.display(), %error, "cannot read the checkpoint cache");
+            tracing::warn!(%error, "cannot read the checkpoint cache");
             Vec::new()
         });
         for (key, bytes) in found {
@@ -84,6 +111,16 @@ impl Cache {
         &self.store
     }
 
+    /// Whether it has any room.
+    pub fn keeps_copies(&self) -> bool {
+        self.local.is_some()
+    }
+
+    /// Every key that there is thought to be a copy of, in order.
+    pub fn keys(&self) -> Vec<String> {
+        self.local.as_ref().map_or_else(Vec::new, |local| local.inventory.lock().keys())
+    }
+
     /// Whether there is thought to be a copy of `key` on disk.
     pub fn contains(&self, key: &str) -> bool {
         self.local.as_ref().is_some_and(|local| local.inventory.lock().contains(key))
@@ -91,11 +128,21 @@ impl Cache {
 
     /// Reads an object from disk, or else from the store. It leaves no new copy.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
-        let intact = |key: &str, copy: Copy| copy.is_intact(key).then_some(copy.object);
-        match self.read(&[key.to_owned()], Trust::Unknown, intact).await.remove(0) {
+        match self.read(&[key.to_owned()], Trust::Unknown, Copy::intact).await.remove(0) {
             Some(object) => Ok(object),
             None => self.store.get(key).await,
         }
+    }
+
+    /// The local copy, if every byte of it is intact now. One that is not is discarded. This does
+    /// not count as a use, so a scrub does not change which copies make room for others.
+    pub async fn verify(&self, key: &str) -> Option<Bytes> {
+        let local = self.local.as_ref()?;
+        let _turn = local.turn(key).await;
+        if !self.contains(key) {
+            return None;
+        }
+        local.on_disk(key, |local, key| local.read(key, Trust::Unknown, Copy::intact)).await
     }
 
     /// The local copies of objects that have checksums of their own, which `open` checks in place of
@@ -111,20 +158,29 @@ impl Cache {
     /// Copies an object from the store to disk, unless it is there. Callers that ask at the same
     /// time share one download. It is unhurried, so that it delays nothing else on that disk.
     ///
-    /// If `is_sound` says so, the copy is [`Trust::Verified`].
-    pub async fn warm(&self, key: &str, is_sound: fn(Bytes) -> bool) -> Result<(), Error> {
+    /// The new copy is [`Trust::Verified`]. An object that `is_sound` refuses is [`Error::Corrupt`],
+    /// and is not copied.
+    pub async fn warm(
+        &self,
+        key: &str,
+        is_sound: impl FnOnce(Bytes) -> bool + Send + 'static,
+    ) -> Result<(), Error> {
         let Some(local) = &self.local else { return Ok(()) };
         // Before the turn, which readers wait for.
         let _download = local.downloads.acquire().await;
         let turn = local.turn(key).await;
-        if !local.on_disk(key, Local::holds).await {
-            let object = self.store.get(key).await?;
-            let write = move |local: &Local, key: &str| {
-                local.write(key, &object, is_sound(object.clone()), turn);
-            };
-            local.on_disk(key, write).await;
+        if local.on_disk(key, Local::holds).await {
+            return Ok(());
         }
-        Ok(())
+        let object = self.store.get(key).await?;
+        let write = move |local: &Local, key: &str| {
+            if !is_sound(object.clone()) {
+                return Err(Error::Corrupt(key.to_owned()));
+            }
+            local.write(key, &object, true, turn);
+            Ok(())
+        };
+        local.on_disk(key, write).await
     }
 
     /// Puts a copy on disk. It does not write to the store.
@@ -139,9 +195,9 @@ impl Cache {
         self.local.iter().for_each(|local| local.inventory.lock().distrust(prefix));
     }
 
-    /// Discards the copies whose keys start with `prefix`, except those in `keep`. Bytes already
+    /// Discards the copies whose keys start with `prefix`, except those to `keep`. Bytes already
     /// handed out stay valid, and the files stay until [`Cache::empty_bin`].
-    pub fn retain(&self, prefix: &str, keep: &[String]) {
+    pub fn retain(&self, prefix: &str, keep: impl Fn(&str) -> bool) {
         if let Some(local) = &self.local {
             let unwanted = local.inventory.lock().retain(prefix, keep);
             local.bin.lock().extend(unwanted);
@@ -151,15 +207,18 @@ impl Cache {
     /// Deletes discarded files, slowly: a disk that is told of every freed block is as busy
     /// deleting as writing.
     pub async fn empty_bin(&self) {
-        let Some(local) = self.local.clone() else { return };
+        let Some(local) = &self.local else { return };
         let bin = std::mem::take(&mut *local.bin.lock());
         if !bin.is_empty() {
-            let remove = move |key: String| {
-                if !local.inventory.lock().contains(&key) {
-                    local.disk.remove(&key);
+            let remove = |local: &Local, key: &str| {
+                if !local.inventory.lock().contains(key) {
+                    local.disk.remove(key);
                 }
             };
-            blocking(move || bin.into_iter().for_each(|key| gently(|| remove(key)))).await;
+            let remove_all = move |local: &Local| {
+                bin.iter().for_each(|key| local.disk.throttle(&|| remove(local, key)));
+            };
+            local.run(remove_all).await;
         }
     }
 
@@ -171,15 +230,17 @@ impl Cache {
         at_best: Trust,
         accept: impl Fn(&str, Copy) -> Option<T> + Send + 'static,
     ) -> Vec<Option<T>> {
-        let Some(local) = self.local.clone() else { return keys.iter().map(|_| None).collect() };
+        let Some(local) = &self.local else { return keys.iter().map(|_| None).collect() };
         let mut held = Vec::new();
         for key in keys {
             // A download that is under way will finish sooner than a new one.
             drop(local.turn(key).await);
             held.push(local.inventory.lock().touch(key).then(|| key.clone()));
         }
-        blocking(move || held.into_iter().map(|key| local.read(&key?, at_best, &accept)).collect())
-            .await
+        let read_all = move |local: &Local| {
+            held.into_iter().map(|key| local.read(&key?, at_best, &accept)).collect()
+        };
+        local.run(read_all).await
     }
 }
 
@@ -201,8 +262,22 @@ impl Local {
         key: &str,
         work: impl FnOnce(&Self, &str) -> T + Send + 'static,
     ) -> T {
-        let (local, key) = (self.clone(), key.to_owned());
-        blocking(move || work(&local, &key)).await
+        let key = key.to_owned();
+        self.run(move |local| work(local, &key)).await
+    }
+
+    async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (local, (done, result)) = (self.clone(), oneshot::channel());
+        let job = move || _ = done.send(catch_unwind(AssertUnwindSafe(|| work(&local))));
+        self.disk.run(Box::new(job));
+        match result.await {
+            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+            // The runtime is shutting down, and will drop the caller.
+            Err(_) => std::future::pending().await,
+        }
     }
 
     fn read<T>(
@@ -212,7 +287,10 @@ impl Local {
         accept: impl FnOnce(&str, Copy) -> Option<T>,
     ) -> Option<T> {
         let verified = self.inventory.lock().verified(key).filter(|_| at_best == Trust::Verified);
-        let accepted = self.disk.read(key, verified).ok().and_then(|copy| accept(key, copy));
+        let accepted = self.disk.read(key, verified).ok().and_then(|(mut object, trust)| {
+            let checksum = object.split_off(object.len().checked_sub(CHECKSUM_BYTES)?).get_u64_le();
+            accept(key, Copy { object, trust, checksum })
+        });
         if accepted.is_none() {
             tracing::warn!(key, "a cached copy is damaged or gone; using the store's");
             self.discard(key);
@@ -225,9 +303,7 @@ impl Local {
             return false;
         }
         if self.inherited.lock().remove(key) {
-            return self
-                .read(key, Trust::Unknown, |key, copy| copy.is_intact(key).then_some(()))
-                .is_some();
+            return self.read(key, Trust::Unknown, Copy::intact).is_some();
         }
         self.disk.exists(key)
     }
@@ -237,13 +313,13 @@ impl Local {
         if !self.make_room(key, (object.len() + CHECKSUM_BYTES) as u64) {
             return;
         }
-        match self.disk.write(key, object) {
+        match self.disk.write(key, &[object, &checksum(key, object).to_le_bytes()]) {
             // It was evicted meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),
-            Ok(file) => {
-                self.inventory.lock().vouch(key, Stamp::of(&file).filter(|_| is_sound));
+            Ok(stamp) => {
+                self.inventory.lock().vouch(key, stamp.filter(|_| is_sound));
                 drop(turn);
-                trickle(&file);
+                self.disk.write_back(key);
             }
             Err(error) => {
                 tracing::warn!(key, %error, "cannot write to the checkpoint cache");
@@ -264,11 +340,6 @@ impl Local {
     }
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and will drop the caller.
-        Err(Err(_)) => std::future::pending().await,
-    }
+fn checksum(key: &str, object: &[u8]) -> u64 {
+    xxh3_64_with_seed(object, xxh3_64(key.as_bytes()))
 }

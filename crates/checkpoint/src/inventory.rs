@@ -28,6 +28,10 @@ impl Inventory {
         self.entries.contains_key(key)
     }
 
+    pub fn keys(&self) -> Vec<String> {
+        self.entries.keys().cloned().collect()
+    }
+
     /// Notes that `key` is wanted, and says whether it is held.
     pub fn touch(&mut self, key: &str) -> bool {
         self.uses += 1;
@@ -72,10 +76,10 @@ impl Inventory {
         self.under(prefix).for_each(|(_, entry)| entry.verified = None);
     }
 
-    /// Removes and returns the keys that start with `prefix` and are not in `keep`.
-    pub fn retain(&mut self, prefix: &str, keep: &[String]) -> Vec<String> {
+    /// Removes and returns the keys that start with `prefix` and are not to be kept.
+    pub fn retain(&mut self, prefix: &str, keep: impl Fn(&str) -> bool) -> Vec<String> {
         let keys = self.under(prefix).map(|(key, _)| key);
-        let unwanted: Vec<String> = keys.filter(|key| !keep.contains(key)).cloned().collect();
+        let unwanted: Vec<String> = keys.filter(|key| !keep(key)).cloned().collect();
         unwanted.iter().for_each(|key| self.remove(key));
         unwanted
     }

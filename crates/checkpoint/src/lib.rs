@@ -8,10 +8,12 @@ mod cache;
 #[cfg(feature = "contract")]
 pub mod contract;
 mod disk;
+mod files;
 mod inventory;
 mod store;
 mod trickle;
 
 pub use cache::{Cache, Trust};
+pub use disk::{Disk, Stamp};
 pub use object_store;
 pub use store::{Error, Store};

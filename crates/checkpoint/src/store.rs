@@ -34,6 +34,9 @@ pub enum Error {
     /// The store answered that it has no object with this key.
     #[error("the checkpoint store has no object `{0}`")]
     NotFound(String),
+    /// The store's copy failed the check that was given to [`Cache::warm`](crate::Cache::warm).
+    #[error("the checkpoint store's copy of `{0}` is corrupt")]
+    Corrupt(String),
     /// Try again. A write may or may not have happened, and may yet.
     #[error("the checkpoint store is unavailable: {0}")]
     Unavailable(String),

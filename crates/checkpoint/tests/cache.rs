@@ -86,12 +86,22 @@ async fn a_download_is_trusted_until_its_file_is_touched_or_somebody_doubts_it()
 }
 
 #[tokio::test]
-async fn what_is_unsound_in_the_store_is_not_trusted_on_disk() {
+async fn what_is_unsound_in_the_store_is_refused_and_not_copied() {
     let (dir, store) = (tempdir().unwrap(), Store::memory());
     store.put(KEY, "spoiled there".into()).await.unwrap();
     let cache = Cache::open(dir.path(), store, 1000);
-    cache.warm(KEY, is_sound).await.unwrap();
-    assert_eq!(trust(&cache).await, Some(Trust::Unknown));
+    assert_eq!(cache.warm(KEY, is_sound).await, Err(Error::Corrupt(KEY.into())));
+    assert_eq!(trust(&cache).await, None);
+}
+
+#[tokio::test]
+async fn verifying_reads_every_byte_of_the_local_copy_and_never_the_store() {
+    let (dir, _, cache) = warmed().await;
+    assert_eq!(cache.verify(KEY).await, Some(OBJECT));
+    let file = files(dir.path()).remove(0);
+    fs::write(&file, vec![0; fs::read(&file).unwrap().len()]).unwrap();
+    assert_eq!(cache.verify(KEY).await, None);
+    assert!(cache.keys().is_empty());
 }
 
 #[tokio::test]
@@ -146,7 +156,7 @@ async fn retain_discards_only_under_its_prefix_and_spares_readers() {
         cache.insert(key, OBJECT).await;
     }
     let in_use = cache.get("p/1/old").await;
-    cache.retain("p/1/", &["p/1/new".to_owned()]);
+    cache.retain("p/1/", |key| key == "p/1/new");
     cache.empty_bin().await;
     assert_eq!(keys.map(|key| cache.contains(key)), [true, false, true]);
     assert_eq!(files(dir.path()).len(), 2);

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Executor;
+use crate::audit::Auditor;
 use crate::drafts::{Couriers, Tray};
 use crate::layers::STORE_CALLS_MAX;
 use crate::log::Log;
@@ -65,6 +66,11 @@ pub async fn run(
     let (reports, outgoing) = mpsc::unbounded_channel();
     let (news, incoming) = mpsc::unbounded_channel();
     let clock = Arc::new(Clock::new(executor.machine.clone()));
+    let auditor = Auditor {
+        cache: executor.cache.clone(),
+        machine: executor.machine.clone(),
+        reports: reports.clone(),
+    };
     let services = Arc::new(Services {
         machine: executor.machine.clone(),
         journal: executor.journal.clone(),
@@ -72,7 +78,8 @@ pub async fn run(
         clock,
         tails: Tails::new(executor.journal.clone(), executor.machine.clone()),
         cache: executor.cache.clone(),
-        shelf: Shelf::new(executor.cache.clone()),
+        shelf: Shelf::new(auditor.clone()),
+        auditor,
         tray: fixtures.tray.clone(),
         couriers: Couriers::new(executor.network.clone()),
         modules: fixtures.modules.clone(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_checkpoint::{Error, Trust};
 use driftwood_image::{Corrupt, Image};
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::{History, Layer, Lineage, ProgramId};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -32,6 +33,13 @@ pub enum Rot {
     Corrupt(#[from] Corrupt),
 }
 
+impl Rot {
+    /// Whether the bytes are at fault, rather than this build.
+    pub fn is_damage(&self) -> bool {
+        !matches!(self, Self::Corrupt(Corrupt::Unsupported(_)))
+    }
+}
+
 impl Services {
     /// Repeats a call to the store for as long as the store is unavailable.
     pub async fn insist<T, F>(&self, call: impl Fn() -> F) -> Result<T, Error>
@@ -56,15 +64,25 @@ impl Services {
         let missing = layers.iter().zip(&copies).filter(|(_, copy)| copy.is_none());
         let is_large = missing.map(|(layer, _)| layer.bytes).sum::<u64>() > LARGE_BYTES;
         let _turn = if is_large { self.fetches.acquire().await.ok() } else { None };
-        let layers = keys.iter().zip(copies).map(|(key, copy)| async move {
-            let Some(layer) = copy else {
-                let object = self.insist(|| self.cache.store().get(key)).await?;
-                let open = move || driftwood_image::Layer::open(object);
-                return Ok::<_, Rot>(self.machine.offload(Urgency::Stalling, open).await?);
-            };
-            Ok(layer)
+        let layers = layers.iter().zip(copies).map(|(layer, copy)| async move {
+            match copy {
+                Some(copy) => Ok(copy),
+                None => {
+                    let downloaded = self.download(&layer.key(program)).await;
+                    if downloaded.as_ref().is_err_and(Rot::is_damage) {
+                        self.auditor.report(Object::Layer(program, *layer));
+                    }
+                    downloaded
+                }
+            }
         });
         try_join_all(layers).await
+    }
+
+    async fn download(&self, key: &str) -> Result<driftwood_image::Layer, Rot> {
+        let object = self.insist(|| self.cache.store().get(key)).await?;
+        let open = move || driftwood_image::Layer::open(object);
+        Ok(self.machine.offload(Urgency::Stalling, open).await?)
     }
 
     /// Returns once the store is down, if the fallback can be had without it and the latest
@@ -94,7 +112,7 @@ impl Services {
         let objects = drafts.iter().map(|draft| draft.object.clone());
         let mut object = self.merge(Urgency::Bulk, objects.collect()).await?;
         if !layers.is_empty() {
-            self.audit(program, &layers).await?;
+            self.check_stored(program, &layers).await?;
         }
         let sizes = layers.iter().map(|layer| layer.bytes).chain([object.len() as u64]);
         if let Some(kept) = driftwood_image::compaction(&sizes.collect::<Vec<_>>(), memory_bytes) {
@@ -116,26 +134,37 @@ impl Services {
     }
 
     /// Makes sure that the store still has what a program is building on.
-    async fn audit(&self, program: ProgramId, layers: &[Layer]) -> Result<(), Rot> {
+    async fn check_stored(&self, program: ProgramId, layers: &[Layer]) -> Result<(), Rot> {
         let (prefix, _call) = (program.prefix(), self.store_calls.acquire().await);
         let stored = self.insist(|| self.cache.store().list(&prefix)).await?;
-        let mut keys = layers.iter().map(|layer| layer.key(program));
-        keys.find(|key| !stored.contains(key))
-            .map_or(Ok(()), |key| Err(Error::NotFound(key).into()))
+        let Some(lost) = layers.iter().find(|layer| !stored.contains(&layer.key(program))) else {
+            return Ok(());
+        };
+        self.auditor.report(Object::Layer(program, *lost));
+        Err(Error::NotFound(lost.key(program)).into())
     }
 
     async fn compact(&self, program: ProgramId, below: &[Layer], top: Bytes) -> Result<Bytes, Rot> {
         let _turn = self.compactions.acquire().await;
         let gets = below.iter().map(|layer| async {
-            let key = layer.key(program);
-            self.insist(|| self.cache.get(&key)).await
+            let (key, layer) = (layer.key(program), Object::Layer(program, *layer));
+            self.insist(|| self.cache.get(&key)).await.inspect_err(|_| self.auditor.report(layer))
         });
         let mut objects = try_join_all(gets).await?;
         objects.push(top);
         // Others wait for this turn while their drafts pile up. If programs leave no core free, it
         // must not be spent in a queue behind a job from each of them.
         let is_crowded = self.machine.backlog() > CROWDED;
-        self.merge(if is_crowded { Urgency::Stalling } else { Urgency::Bulk }, objects).await
+        let urgency = if is_crowded { Urgency::Stalling } else { Urgency::Bulk };
+        let merged = self.merge(urgency, objects.clone()).await;
+        // A merge verifies what it reads, but does not say which layer was bad.
+        for (layer, bytes) in below.iter().zip(objects).filter(|_| merged.is_err()) {
+            let layer = Object::Layer(program, *layer);
+            if self.auditor.sound(&layer, bytes).await.is_err() {
+                self.auditor.report(layer);
+            }
+        }
+        merged
     }
 
     async fn merge(&self, urgency: Urgency, mut objects: Vec<Bytes>) -> Result<Bytes, Rot> {
@@ -145,11 +174,6 @@ impl Services {
         let merge = move || driftwood_image::merge(&objects);
         Ok(self.machine.offload(urgency, merge).await?)
     }
-}
-
-/// Verifies a layer while nobody is waiting for it, so that a restore need not.
-pub fn is_sound(object: Bytes) -> bool {
-    driftwood_image::Layer::open(object).is_ok()
 }
 
 fn open(object: Bytes, trust: Trust) -> Option<driftwood_image::Layer> {

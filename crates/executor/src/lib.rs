@@ -13,6 +13,7 @@
 //! An executor does only what it is told. It must not know more of other executors than where to
 //! send drafts, nor decide where a program runs or what may be deleted.
 
+mod audit;
 mod boot;
 mod crew;
 mod drafts;

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
+use driftwood_checkpoint::Error;
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{CodeKey, Report};
 use driftwood_protocol::{ModuleHash, UnsupportedFormat};
-use driftwood_runtime::{Code, Engine, LoadError, module_hash};
+use driftwood_runtime::{Code, Engine, LoadError};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -151,16 +153,11 @@ impl Services {
             }
         }
 
-        let module_key = hash.key();
-        let module = self.insist(|| store.get(&module_key)).await;
+        let module = self.fetch_module(hash).await;
         let module = module.map_err(|error| CodeError::Unusable(error.to_string()))?;
         let compile = move |modules: &Modules, hash: &ModuleHash| {
-            if module_hash(&module) != *hash {
-                let why = "its copy in the store is corrupt; deploy it again";
-                return Err(CodeError::Unusable(why.into()));
-            }
             let artifact = modules.engine().compile(&module)?;
-            Ok((modules.load(hash, &artifact)?, Bytes::from(artifact)))
+            Ok::<_, CodeError>((modules.load(hash, &artifact)?, Bytes::from(artifact)))
         };
         let (code, artifact) = self.with_modules(hash, compile).await?;
         if let Err(error) = store.put(&key, artifact).await {
@@ -173,6 +170,14 @@ impl Services {
         let why = format!("the copy {place}: {why}");
         tracing::error!(%module, "refusing machine code: {why}");
         _ = self.reports.send(Report::RefusedCode(module.clone(), why));
+    }
+
+    async fn fetch_module(&self, hash: &ModuleHash) -> Result<Bytes, Error> {
+        let (key, object) = (hash.key(), Object::Module(hash.clone()));
+        let module = async {
+            self.auditor.sound(&object, self.insist(|| self.cache.get(&key)).await?).await
+        };
+        module.await.inspect_err(|_| self.auditor.report(object.clone()))
     }
 
     async fn with_modules<T: Send + 'static>(

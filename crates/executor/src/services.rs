@@ -8,6 +8,7 @@ use driftwood_protocol::control::{Incarnation, Report, Status};
 use driftwood_protocol::{Boot, Checkpoint, Epoch, Position, ProgramId, Spec};
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::audit::Auditor;
 use crate::drafts::{Couriers, Tray};
 use crate::incarnation::Pace;
 use crate::link::Link;
@@ -27,6 +28,7 @@ pub struct Services {
     pub log: Arc<Log>,
     pub tails: Tails,
     pub cache: Cache,
+    pub auditor: Auditor,
     pub shelf: Shelf,
     pub tray: Arc<Tray>,
     pub couriers: Couriers,

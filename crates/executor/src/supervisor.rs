@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::Network;
+use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{
     AnchorContact, Assignment, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals, millis,
 };
 use driftwood_protocol::link::{Retirement, ToAnchor};
-use driftwood_protocol::{Boot, ModuleHash, Offset, Page, Pages, ProgramId};
+use driftwood_protocol::{Boot, History, ModuleHash, Offset, Page, Pages, ProgramId};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
+use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -54,6 +56,8 @@ pub struct Supervisor {
     slots: BTreeMap<ProgramId, Slot>,
     preparations: BTreeMap<ProgramId, Preparation>,
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
+    /// The controller asks for a few at a time.
+    audits: JoinSet<()>,
     connections: BTreeMap<Boot, Connection>,
     anchors: Anchors,
     assignment_pages: Pages<Assignment>,
@@ -71,6 +75,7 @@ impl Supervisor {
             slots: BTreeMap::new(),
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
+            audits: JoinSet::new(),
             connections: BTreeMap::new(),
             anchors: Anchors::default(),
             assignment_pages: Pages::default(),
@@ -90,7 +95,10 @@ impl Supervisor {
             Order::Modules(page) => self.preload(page),
             Order::Relay(anchor, ended) => self.relay(anchor, ended),
             Order::Assign(assignment) => self.assign(assignment),
-            Order::Saved(id, history) => self.roster.handle_saved(self.now(), id, history),
+            Order::Saved(id, history) => {
+                self.keep_layers(id, &history);
+                self.roster.handle_saved(self.now(), id, history);
+            }
             Order::Release(id) => self.halt(id, Halt::Release),
             Order::Stop(id) => self.halt(id, Halt::Stop),
             Order::Forget(id) => self.forget(id),
@@ -98,6 +106,9 @@ impl Supervisor {
                 self.services.tray.handle_checkpoint(program, &layers);
                 self.services.shelf.fetch(program, layers);
             }
+            Order::Discard(program) => self.services.shelf.discard(program),
+            Order::Audit(subject, objects) => self.audit(subject, objects),
+            Order::Rebase(program, layer) => self.post(program, Mail::Rebase(layer)),
             Order::Standby(program, standby) => self.post(program, Mail::Standby(standby)),
             Order::Prepare(assignment) => self.prepare(assignment),
             Order::Abandon(program) => _ = self.preparations.remove(&program),
@@ -180,7 +191,9 @@ impl Supervisor {
         }
         assignments.into_iter().for_each(|assignment| self.assign(assignment));
         self.preparations.clear();
+        self.audits = JoinSet::new();
         self.services.shelf.stand_down();
+        self.services.shelf.report_leftovers();
     }
 
     fn assign(&mut self, assignment: Assignment) {
@@ -192,14 +205,12 @@ impl Supervisor {
         }
         let reports = self.roster.handle_assign(self.now(), id, assignment.history.clone());
         self.report(reports);
+        self.services.shelf.keep(id.program, assignment.history.layers().copied().collect());
         // An incarnation is started once: a second start would not know what the first has written.
         if self.slots.contains_key(&id.program) {
             return;
         }
 
-        self.services.shelf.keep(id.program, assignment.history.layers().copied().collect());
-        // An owner is no longer the program's standby, and nobody will say so.
-        self.services.shelf.fetch(id.program, Vec::new());
         let gauges = Arc::<Gauges>::default();
         let life = Life::new(
             self.services.clone(),
@@ -219,6 +230,21 @@ impl Supervisor {
         self.slots.insert(id.program, Slot { id, mailbox, gauges, _task: task });
     }
 
+    fn keep_layers(&self, id: Incarnation, history: &History) {
+        if self.slots.get(&id.program).is_some_and(|slot| slot.id == id) {
+            self.services.shelf.keep(id.program, history.layers().copied().collect());
+        }
+    }
+
+    fn audit(&mut self, subject: Subject, objects: Vec<Object>) {
+        while self.audits.try_join_next().is_some() {}
+        let auditor = self.services.auditor.clone();
+        self.audits.spawn(async move {
+            let findings = auditor.audit_all(objects).await;
+            _ = auditor.reports.send(Report::Audited(subject, findings));
+        });
+    }
+
     fn post(&self, program: ProgramId, mail: Mail) {
         if let Some(slot) = self.slots.get(&program) {
             slot.mailbox.post(mail);
@@ -236,7 +262,7 @@ impl Supervisor {
             self.slots.remove(&id.program);
             self.directory.write().remove(&id.program);
             self.roster.handle_forget(id);
-            self.services.shelf.keep(id.program, Vec::new());
+            self.services.shelf.disown(id.program);
         }
     }
 
@@ -300,6 +326,7 @@ impl Supervisor {
     fn preload(&mut self, page: Page<ModuleHash>) {
         let Some(modules) = self.module_pages.add(page) else { return };
         self.services.modules.retain(&modules);
+        self.services.shelf.keep_modules(&modules);
         self.preloads.retain(|hash, _| modules.contains(hash));
         for hash in modules {
             let services = self.services.clone();

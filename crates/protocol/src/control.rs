@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::audit::{Condition, Object, Subject};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::link::Retirement;
 pub use crate::secret::{CodeKey, Secret, UrlKey};
@@ -124,8 +125,17 @@ pub enum Order {
     Stop(Incarnation),
     /// Its span is closed in the metadata store, so it need not be remembered.
     Forget(Incarnation),
-    /// Keep these layers on disk, and no others of the program's: it may come here in a hurry.
+    /// Keep these layers on disk, as the program's standby: it may come here in a hurry. With none,
+    /// the executor is no longer its standby, but keeps what it has until `Discard`.
     Warm(ProgramId, Vec<Layer>),
+    /// Delete the layers of a program that it is neither the owner nor the standby of. The store's
+    /// copies have been verified, or are not needed.
+    Discard(ProgramId),
+    /// Read the store's copy of each object and the local one, and replace whichever is bad with
+    /// the other. Answered by `Audited`.
+    Audit(Subject, Vec<Object>),
+    /// No good copy of this layer has been found, so write a checkpoint that does not build on it.
+    Rebase(ProgramId, Layer),
     /// Where one of its programs has its standby. An executor that takes no drafts sends none, and
     /// is not told.
     Standby(ProgramId, Standby),
@@ -233,7 +243,8 @@ pub enum Report {
         /// No later record lies before this.
         from: Position,
     },
-    /// The program has been idle for long, so drop its fallback, which pins old logs. Answered by `Saved`.
+    /// The program has been idle for long, so drop its fallback, which pins old logs. Answered by
+    /// `Saved`, once the store's copy of the latest checkpoint has been verified.
     Settle(Incarnation),
     /// The program is deep in a computation, where it cannot be checkpointed, and its records so far
     /// lie before this durable position. [Split](History::split) its spans there. Answered by `Saved`.
@@ -242,6 +253,13 @@ pub enum Report {
     Prepared(Incarnation, Result<(), String>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
     Diverged(Incarnation, String),
+    /// The store's copy of this was found to be missing or corrupt.
+    Damaged(Object),
+    /// The answer to `Audit`.
+    Audited(Subject, Vec<(Object, Condition)>),
+    /// Programs whose layers it has on disk, without being their owner or standby. Sent after
+    /// `Sync`, and now and then. Answered by `Discard`.
+    Leftovers(Vec<ProgramId>),
     /// Every module that is loaded. Sent when that changes.
     Modules(Page<ModuleHash>),
     /// A copy of this module's machine code was not loaded, for this reason. The executor goes on
@@ -317,6 +335,9 @@ pub enum Status {
     /// The same, because part of the program is at a format level that this executor does not read.
     /// The text says which part. Nothing of it has been changed.
     Unreadable(Position, String),
+    /// Like `Released`, because a lineage that might have worked has a missing or corrupt layer.
+    /// The text says what went wrong with each. Another executor may have a good copy.
+    Unrestorable(Position, String),
     /// The program is over, and all its records lie before this durable position.
     Ended(Position, Outcome),
 }

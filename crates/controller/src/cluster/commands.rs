@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
 use driftwood_protocol::{Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 use rand::Rng;
@@ -143,6 +144,7 @@ impl Cluster {
             self.unsaved.urgently(Key::App(name.clone()));
             self.note(name.clone(), format!("was deployed as module {:.12}", module.0));
         }
+        self.audit.reconsider(Subject::Module(module), self.now);
         Ok(Goal::Deployed(name))
     }
 

@@ -105,7 +105,7 @@ impl Cluster {
             .retain(|id| self.programs.get(id).is_some_and(|it| !it.is_live() && !it.has_ended()));
         self.executor(boot).departed = departed;
 
-        if self.executors[&boot].departure == Departure::Leaving && self.is_empty(boot) {
+        if self.executors[&boot].departure == Departure::Leaving && self.is_dispensable(boot) {
             self.executor(boot).departure = Departure::Dismissed;
             self.order(boot, Order::Dismissed);
         }
@@ -117,6 +117,11 @@ impl Cluster {
         [&it.owned, &it.assigned, &it.departed, &it.replicas, &it.standing_by]
             .iter()
             .all(|programs| programs.is_empty())
+    }
+
+    /// Whether, besides, nothing would be lost with a retiring executor's disk.
+    pub(super) fn is_dispensable(&self, boot: Boot) -> bool {
+        self.is_empty(boot) && self.audit.can_do_without(boot)
     }
 
     /// Pairs the fullest executors with the emptiest, and moves one program within each pair.

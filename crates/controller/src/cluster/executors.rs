@@ -162,8 +162,7 @@ impl Cluster {
                 self.advance_history(incarnation.program);
             }
             Report::Settle(incarnation) if self.is_current(boot, incarnation) => {
-                self.program(incarnation.program).put_off.settle = true;
-                self.advance_history(incarnation.program);
+                self.handle_settle(incarnation);
             }
             Report::Absorbed(incarnation, at) if self.is_current(boot, incarnation) => {
                 let floors = self.executors[&boot].vitals.floors;
@@ -187,6 +186,9 @@ impl Cluster {
                 let text = format!("refused machine code for module {:.12}: {why}", module.0);
                 self.note(self.executors[&boot].name.clone(), text);
             }
+            Report::Damaged(object) => self.handle_damaged(&[object]),
+            Report::Audited(subject, findings) => self.handle_audited(boot, subject, findings),
+            Report::Leftovers(programs) => self.handle_leftovers(boot, programs),
             Report::Modules(page) => {
                 if let Some(modules) = self.executor(boot).module_pages.add(page) {
                     self.executor(boot).modules = modules.into_iter().collect();
@@ -209,6 +211,7 @@ impl Cluster {
 
     /// States all that a newly connected executor should be doing.
     fn sync(&mut self, boot: Boot) {
+        self.audit.handle_hang_up(boot, self.now);
         for id in self.executors[&boot].replicas.clone() {
             self.abandon_replica(id);
         }

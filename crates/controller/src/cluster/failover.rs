@@ -48,6 +48,7 @@ impl Cluster {
         // The seal does the fencing, so it need not wait for the verdict to be saved.
         self.outputs.push_back(Output::Seal(boot));
         self.end_boot(boot);
+        self.audit.handle_eviction(boot, self.now);
         let event = self.note_eviction(boot, cause);
         let executor = self.executor(boot);
         executor.eviction = Some((cause, event));

@@ -215,6 +215,9 @@ impl Cluster {
                 let why = setbacks.next().map(|it| format!("; {}", it.text)).unwrap_or_default();
                 format!("`{name}` still has {} programs{why}", executor.owned.len())
             })?;
+            require(self.is_dispensable(boot), || {
+                format!("`{name}` keeps copies until those in the checkpoint store are verified")
+            })?;
         }
         for anchor in self.anchors.values().filter(|anchor| anchor.name == name) {
             let count = anchor.connections;

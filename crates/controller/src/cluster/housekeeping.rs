@@ -82,7 +82,7 @@ impl Housekeeping {
         self.modules.insert(module.clone(), now);
     }
 
-    fn collect_soon(&mut self, id: ProgramId, now: Duration) {
+    pub fn collect_soon(&mut self, id: ProgramId, now: Duration) {
         if self.littering.insert(id) {
             self.untidy.insert((now + COLLECT_DELAY, id));
         }

@@ -11,6 +11,7 @@
 //! Whatever changes ownership is told to nodes from the *saved* copy of a record only.
 
 mod anchors;
+mod audit;
 mod chores;
 mod commands;
 mod compatibility;
@@ -42,14 +43,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report, Role};
 use driftwood_protocol::control::{Secret, UrlKey, millis};
 use driftwood_protocol::{Boot, FormatLevel, FormatRange, ModuleHash, Position, ProgramId, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 use self::anchors::Anchor;
+use self::audit::Audit;
 pub use self::chores::{Chore, Finding, Layers};
 pub use self::commands::{Answer, Command};
 use self::detection::Detector;
@@ -110,6 +114,8 @@ pub enum Input {
     Refused(Boot),
     /// Nothing is found by a chore that failed.
     ChoreDone(Chore, Option<Finding>),
+    /// The answer to `FindMissing`, in the same order, unless the store gave none.
+    Missing(Option<Vec<Object>>),
 }
 
 /// How a connection ended.
@@ -133,6 +139,8 @@ pub enum Output {
     /// Dial this anchor's link address.
     Probe(Boot, String),
     Chore(Chore),
+    /// List the checkpoint store, to see which of these it lacks.
+    FindMissing(Vec<Object>),
     /// Another controller may be better placed, so let it lead.
     Resign,
 }
@@ -202,6 +210,7 @@ pub struct Cluster {
     reviews: Reviews,
     rebalancer: Rebalancer,
     housekeeping: Housekeeping,
+    audit: Audit,
     retirements: Retirements,
     events: Events,
 }
@@ -214,6 +223,7 @@ impl Cluster {
             url_key: UrlKey(Secret(hex::encode(leader.rng.random::<[u8; 32]>()))),
             ..Secrets::default()
         });
+        let scrubbed = programs.choose(&mut leader.rng).map(|(spec, _)| Subject::Program(spec.id));
         let mut cluster = Self {
             saved_format: leader.format,
             leader,
@@ -246,6 +256,7 @@ impl Cluster {
             reviews: Reviews::default(),
             rebalancer: Rebalancer::new(now),
             housekeeping: Housekeeping::new(now),
+            audit: Audit::new(now, scrubbed),
             retirements: Retirements::default(),
             events: Events::default(),
         };
@@ -302,6 +313,7 @@ impl Cluster {
             Input::Sealed(boot, kept) => self.handle_sealed(boot, kept),
             Input::Refused(boot) => self.handle_refused(boot),
             Input::ChoreDone(chore, finding) => self.handle_chore_done(&chore, finding),
+            Input::Missing(objects) => self.handle_missing(objects),
         }
     }
 
@@ -325,6 +337,7 @@ impl Cluster {
         self.rebalance();
         self.review_standbys();
         self.keep_house();
+        self.audit_store();
         self.unsaved.tick();
         self.progressed = true;
     }

@@ -123,6 +123,11 @@ impl Cluster {
             return self.rehouse(id, Some(owner));
         }
 
+        // No executor is to blame for that, and the module may be restored or deployed again.
+        if self.audit.lacks_module(&self.programs[&id].spec.module) {
+            return self.rehouse_after(id, BACK_OFF);
+        }
+
         let now = self.now;
         let program = self.program(id);
         let given_up = program.setback.take().map_or(0, |last| last.given_up) + 1;

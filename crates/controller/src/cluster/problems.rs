@@ -21,6 +21,7 @@ impl Cluster {
             absent_nodes(nodes),
             self.executor_problems(),
             self.journal_problems(),
+            self.store_problems(),
             self.program_problems(),
         ]
         .concat()
@@ -158,13 +159,13 @@ pub(super) fn programs_wait(count: usize) -> String {
 
 /// The first few of any number of names.
 #[derive(Default)]
-struct Names<'a> {
+pub(super) struct Names<'a> {
     first: Vec<&'a str>,
     count: usize,
 }
 
 impl<'a> Names<'a> {
-    fn push(&mut self, name: &'a str) {
+    pub fn push(&mut self, name: &'a str) {
         self.count += 1;
         if self.first.len() < NAMES_MAX {
             self.first.push(name);
@@ -172,7 +173,7 @@ impl<'a> Names<'a> {
     }
 
     /// Such as "a, b and 7 more". Like the sentences below, it is `None` if there are no names.
-    fn list(&self) -> Option<String> {
+    pub fn list(&self) -> Option<String> {
         Some(match (self.first.split_last()?, self.count - self.first.len()) {
             ((only, []), _) => (*only).to_owned(),
             ((last, others), 0) => format!("{} and {last}", others.join(", ")),

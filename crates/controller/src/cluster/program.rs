@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use driftwood_protocol::control::{Assignment, Incarnation, Order, Outcome, Recovery, Status};
-use driftwood_protocol::{Boot, Checkpoint, History, ModuleHash, Position, ProgramId, Spec};
+use driftwood_protocol::{
+    Boot, Checkpoint, History, Lineage, ModuleHash, Position, ProgramId, Spec,
+};
 
 use super::compatibility::Refusals;
 use super::moves::{Replica, Setback};
@@ -245,6 +247,7 @@ impl Cluster {
             Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),
             Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
+            Status::Unrestorable(at, why) => self.handle_unrestorable(id, at, why),
             Status::Ended(at, outcome) => {
                 let ending = match outcome {
                     Outcome::Exited(_) | Outcome::Stopped => Ending::Exited,
@@ -273,13 +276,18 @@ impl Cluster {
         if checkpoint.is_none() && !settle {
             return;
         }
-        let history = &mut program.record.history;
+        let History { latest, fallback } = &self.programs[&id].record.history;
+        let is_damaged = |lineage: &Lineage| self.audit.is_damaged(id, &lineage.checkpoint);
+        // A damaged checkpoint must not take a good one's place as the fallback.
+        let spared = fallback.as_ref().filter(|it| is_damaged(latest) && !is_damaged(it)).cloned();
+        let may_settle = settle && !is_damaged(latest);
+        let history = &mut self.program(id).record.history;
         let is_news =
             checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
-        if settle {
-            history.fallback = None;
+        if may_settle || spared.is_some() {
+            history.fallback = spared;
         }
-        if let Some(setback) = program.setback.as_mut().filter(|_| is_news) {
+        if let Some(setback) = self.program(id).setback.as_mut().filter(|_| is_news) {
             setback.given_up = 0;
         }
         self.save_history(id, owner);

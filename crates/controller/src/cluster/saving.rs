@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use driftwood_metadata::MAX_COMMIT_BYTES;
+use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::link::Retirement;
 use driftwood_protocol::{Boot, Epoch, FormatLevel, ProgramId};
@@ -218,6 +219,7 @@ impl Cluster {
                 executor.assigned.remove(&id);
             }
             self.order(owner, Order::Forget(old.incarnation(id)));
+            self.leave_copies(owner, Subject::Program(id));
         }
         if let Some(owner) = new.owner() {
             if !is_same_life {
@@ -234,6 +236,7 @@ impl Cluster {
             }
         }
         self.collect_layers_soon(id, &old, &new);
+        self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended = new.outcome.is_some() && (old.outcome.is_none() || !is_same_life);
         has_just_ended.then_some(Retirement { program: id, epoch: new.epoch })
     }
@@ -245,6 +248,7 @@ impl Cluster {
             self.release_module(&program.spec.module);
         }
         self.purge_soon(id);
+        self.audit.reconsider(Subject::Program(id), self.now);
         self.note(program.spec.name.clone(), "was removed");
         Retirement { program: id, epoch: Epoch(u64::MAX) }
     }

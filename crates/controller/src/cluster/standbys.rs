@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
+use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Order, Standby};
 use driftwood_protocol::{Boot, ProgramId};
 
@@ -87,6 +88,7 @@ impl Cluster {
         let old = self.unlink_standby(id);
         if let Some(old) = old {
             self.order(old, Order::Warm(id, Vec::new()));
+            self.leave_copies(old, Subject::Program(id));
         }
         if let Some(standby) = standby {
             self.link_standby(id, standby);

@@ -186,7 +186,7 @@ impl Cluster {
         let (presence, is_retiring, is_empty) = if let Some(it) = self.executors.get(boot) {
             (node.programs, node.standby_for) = (it.owned.len(), it.standing_by.len());
             node.vitals = Some(it.vitals.clone());
-            (&it.presence, it.is_retiring(), self.is_empty(*boot))
+            (&it.presence, it.is_retiring(), self.is_dispensable(*boot))
         } else if let Some(it) = self.anchors.get(boot) {
             node.connections = it.connections;
             (&it.presence, self.settings.drained.contains_key(name), it.is_empty())

@@ -10,6 +10,7 @@ use std::time::Duration;
 use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
 use driftwood_net::{Encoding, Network, handshake};
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Greeting;
 use driftwood_protocol::{Boot, FormatRange, ModuleHash, Position, ProgramId, Term};
 use tokio::time::{sleep, timeout};
@@ -65,6 +66,16 @@ pub async fn attempt(stores: &Stores, chore: &Chore) -> Option<Finding> {
     let outcome = timeout(CHORE_TIMEOUT, perform(stores, chore)).await;
     let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
     outcome.inspect_err(|error| tracing::warn!(?chore, %error, "put off")).ok()
+}
+
+/// Takes one listing: of their subject if they have only one, and otherwise of the whole store.
+pub async fn find_missing(store: Store, mut objects: Vec<Object>) -> Option<Vec<Object>> {
+    let Some(subject) = objects.first().map(Object::subject) else { return Some(objects) };
+    let is_one = objects.iter().all(|object| object.subject() == subject);
+    let listed = store.list(&if is_one { subject.prefix() } else { String::new() }).await;
+    let keys = listed.inspect_err(|error| tracing::debug!(%error, "cannot list the store")).ok()?;
+    objects.retain(|object| keys.binary_search(&object.key()).is_err());
+    Some(objects)
 }
 
 async fn perform(

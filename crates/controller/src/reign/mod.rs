@@ -237,6 +237,10 @@ impl Reign {
                     Done::Input(Input::ChoreDone(chore, finding))
                 });
             }
+            Output::FindMissing(objects) => {
+                let job = jobs::find_missing(self.stores.store.clone(), objects);
+                self.background.spawn(async move { Done::Input(Input::Missing(job.await)) });
+            }
             Output::Resign => return Err(Deposed::Resigned),
         }
         Ok(())

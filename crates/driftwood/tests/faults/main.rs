@@ -5,6 +5,7 @@
 //! assertions here mostly make sure that the fault really struck where it was meant to.
 
 mod anchors;
+mod audits;
 mod crashes;
 mod disks;
 mod effects;
@@ -35,6 +36,11 @@ fn inspect(cluster: &Cluster, program: &str) -> anyhow::Result<Inspection> {
 /// checkpoints are both large and frequent.
 fn restless() -> Workload {
     Workload { heap_mb: Range(32, 32), churn_kb_per_turn: 8192, ..Workload::light(1) }
+}
+
+/// Its users say nothing until `finish`, which has to wake each harness to have its heap verified.
+fn silent(programs: usize) -> Workload {
+    Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(programs) }
 }
 
 /// The names in a directory that nodes are changing meanwhile.

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftwood_lab::{Cluster, Load, Range, Workload, wait};
 
+use crate::silent;
+
 /// Prints `tick`, waits ten seconds, and prints `tock`.
 const ALARM_CLOCK: &str = r#"(module
     (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
@@ -25,11 +27,6 @@ const ALARM_CLOCK: &str = r#"(module
 fn drowsy_cluster() -> Result<Cluster> {
     let cluster = crate::cluster().executors(3);
     cluster.set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200").set("DRIFTWOOD_SLEEP_AFTER_MS", "400").up()
-}
-
-/// Its users say nothing until `finish`, which has to wake each harness to have its heap verified.
-fn silent(programs: usize) -> Workload {
-    Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(programs) }
 }
 
 fn wait_until_asleep(cluster: &Cluster, name: &str, epoch: u64) -> Result<()> {

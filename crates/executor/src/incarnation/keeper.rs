@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Error;
 use driftwood_image::{Precopy, Snapshot};
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{Incarnation, Standby};
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Checkpoint, Layer};
@@ -25,7 +26,7 @@ use super::cadence::{Cadence, Chore, Successor};
 use super::pace::Cost;
 use super::{Life, Mail, Mailbox};
 use crate::drafts::{Draft, Label, Route};
-use crate::layers::{Rot, is_sound};
+use crate::layers::Rot;
 use crate::machine::Urgency;
 use crate::services::{News, Services};
 
@@ -40,7 +41,7 @@ pub enum Done {
     Drafted(Draft),
     /// The new checkpoint's layers, which hold this many of the drafts.
     Stored(Result<Vec<Layer>, Rot>, usize),
-    /// Whether the checkpoint could be put on local disk.
+    /// Whether a good copy of the whole checkpoint was found.
     Shelved(Result<bool, Rot>),
 }
 
@@ -127,14 +128,13 @@ impl Keeper {
             }
             Done::Stored(Ok(layers), drafts) => {
                 self.cadence.handle_stored();
-                self.services.shelf.keep(self.id.program, layers.clone());
                 self.layers = layers;
                 self.drafts = self.drafts.split_off(drafts);
                 self.offer_drafts();
             }
             Done::Shelved(Ok(is_shelved)) => {
                 self.cadence.stay_awake(self.services.clock.uptime());
-                return is_shelved;
+                return is_shelved && !self.is_rotten;
             }
             Done::Stored(Err(rot), _) | Done::Shelved(Err(rot)) => {
                 tracing::error!(%rot, "writing a whole new checkpoint");
@@ -144,14 +144,19 @@ impl Keeper {
         false
     }
 
+    /// Nobody has a good copy of `layer`. If the chain began after that, it has been replaced already.
+    pub fn handle_loss(&mut self, layer: Layer) {
+        self.is_rotten |= self.layers.first().is_some_and(|base| *base <= layer);
+    }
+
     /// Whether the guest must start a new chain now. Its memory is the only whole copy until then.
-    pub fn poll_rebase(&mut self) -> bool {
-        let is_due = self.is_rotten && self.errand.is_none();
-        if is_due {
-            (self.layers, self.drafts, self.precopied, self.is_rotten) = Default::default();
-            self.cadence.handle_rot(self.services.clock.uptime());
-        }
-        is_due
+    pub fn is_rebase_due(&self) -> bool {
+        self.is_rotten && self.errand.is_none() && self.upload.is_none()
+    }
+
+    pub fn handle_rebase(&mut self) {
+        (self.layers, self.drafts, self.precopied, self.is_rotten) = Default::default();
+        self.cadence.handle_rot(self.services.clock.uptime());
     }
 
     /// The next chore and its time, for a guest whose next timer is at `timer`.
@@ -221,16 +226,17 @@ impl Keeper {
         }));
     }
 
-    /// Puts the checkpoint on local disk, so that waking does not depend on the store.
+    /// Puts the checkpoint on local disk, so that waking does not depend on the store. Memory is about
+    /// to be given up for it, so every byte is checked, even of layers that are there already.
     pub fn shelve(&mut self) {
         let (services, program) = (self.services.clone(), self.id.program);
-        let keys: Vec<_> = self.layers.iter().map(|layer| layer.key(program)).collect();
+        let layers: Vec<_> = self.layers.iter().map(|it| Object::Layer(program, *it)).collect();
         let roused = CancellationToken::new();
         self.drowsiness = Some(roused.clone().drop_guard());
         self.errand = Some(self.spawn(async move {
-            let warm = try_join_all(keys.iter().map(|key| services.cache.warm(key, is_sound)));
+            let warm = try_join_all(layers.iter().map(|layer| services.auditor.secure(layer)));
             Done::Shelved(match roused.run_until_cancelled(warm).await {
-                Some(Err(lost @ Error::NotFound(_))) => Err(lost.into()),
+                Some(Err(lost @ (Error::NotFound(_) | Error::Corrupt(_)))) => Err(lost.into()),
                 warmed => Ok(matches!(warmed, Some(Ok(_)))),
             })
         }));

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Assignment, Incarnation, Outcome, Report, Standby, Status};
 use driftwood_protocol::link::{Retirement, Seen, ToAnchor};
-use driftwood_protocol::{Boot, Epoch, Frame, Lineage, Offset, StreamId};
+use driftwood_protocol::{Boot, Epoch, Frame, Layer, Lineage, Offset, StreamId};
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -58,6 +58,7 @@ pub enum Mail {
     ReadConsole { request: u64, from: Offset },
     ListStreams { request: u64 },
     Standby(Standby),
+    Rebase(Layer),
     Done(Box<Done>),
     Halt(Halt),
 }
@@ -75,6 +76,8 @@ enum End {
     Released,
     /// The same, but only with a build that can read it.
     Unreadable(String),
+    /// The same, if a good copy of its checkpoint can be found.
+    Unrestorable(String),
     Ended(Outcome),
 }
 
@@ -94,6 +97,7 @@ impl From<Setback> for End {
             Setback::Unfaithful(why) | Setback::Missing(why) | Setback::Corrupt(why) => {
                 Self::Ended(Outcome::Diverged(why))
             }
+            Setback::Unrestorable(why) => Self::Unrestorable(why),
             Setback::Trap(why) => Self::Ended(Outcome::Failed(why)),
             Setback::Unsupported(why) => Self::Unreadable(why),
             Setback::Host(_) => Self::Released,
@@ -158,6 +162,7 @@ impl Life {
         let status = match end {
             End::Released => Status::Released(self.services.log.sync().await),
             End::Unreadable(why) => Status::Unreadable(self.services.log.sync().await, why),
+            End::Unrestorable(why) => Status::Unrestorable(self.services.log.sync().await, why),
             End::Ended(outcome) => {
                 let Incarnation { program, epoch } = self.id;
                 let retire = ToAnchor::Retire(Retirement { program, epoch });
@@ -172,7 +177,7 @@ impl Life {
     }
 
     async fn live(&mut self, assignment: Assignment, mut preparation: Option<Preparation>) -> End {
-        let mut divergences = Vec::new();
+        let (mut divergences, mut awaits_repair) = (Vec::new(), false);
         let mut lineages: VecDeque<_> = assignment.history.lineages().collect();
         let mut may_give_way = true;
         while let Some(lineage) = lineages.pop_front() {
@@ -201,10 +206,16 @@ impl Life {
                         divergences.push(why);
                     }
                 }
+                Err(End::Unrestorable(why)) => {
+                    self.services.report_revocation(&assignment.spec, self.id.epoch, &why);
+                    divergences.push(why);
+                    awaits_repair = true;
+                }
                 Ok(end) | Err(end) => return end,
             }
         }
-        End::Ended(Outcome::Diverged(divergences.join("\nand from the checkpoint before: ")))
+        let why = divergences.join("\nand from the checkpoint before: ");
+        if awaits_repair { End::Unrestorable(why) } else { End::Ended(Outcome::Diverged(why)) }
     }
 
     async fn rebuild(
@@ -218,7 +229,7 @@ impl Life {
             let (spec, earlier) = (&assignment.spec, Preparation::finish(preparation).await);
             let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.recovery.total_us());
             let built = Replica::build(&services, spec, lineage, earlier).await;
-            if let Err(Setback::Missing(_)) = built {
+            if let Err(Setback::Missing(_) | Setback::Unrestorable(_)) = built {
                 // A zombie's lineage may have been deleted by right. It never gets past this.
                 services.log.sync().await;
             }

@@ -37,6 +37,9 @@ pub enum Setback {
     /// Something that the lineage names is gone, as it should be if the lineage is out of date.
     #[error("{0}")]
     Missing(String),
+    /// The store has lost or damaged one of its layers, and this machine has no good copy.
+    #[error("{0}")]
+    Unrestorable(String),
     /// It, or this machine's copy of it, turned out to be damaged once it was in use.
     #[error("{0}")]
     Corrupt(String),
@@ -76,8 +79,7 @@ impl From<Rot> for Setback {
     fn from(rot: Rot) -> Self {
         match rot {
             Rot::Corrupt(why @ Corrupt::Unsupported(_)) => Self::Unsupported(why.to_string()),
-            Rot::Corrupt(_) => Self::Unfaithful(rot.to_string()),
-            Rot::Missing(_) => Self::Missing(rot.to_string()),
+            _ => Self::Unrestorable(rot.to_string()),
         }
     }
 }

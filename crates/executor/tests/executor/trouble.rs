@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Status};
-use driftwood_protocol::{Epoch, History, Layer, Position, ProgramId, Span, Spec};
+use driftwood_protocol::{Epoch, History, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -107,25 +107,6 @@ async fn a_replay_that_loops_for_ever_is_reported_holds_up_no_neighbour_and_can_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_that_became_the_owner_keeps_no_layer_of_a_program_that_has_gone() {
-    let mut rig = Rig::new().await;
-    let (cache, layer) = (rig.cache.clone(), Layer { epoch: Epoch(1), serial: 1, bytes: 1 });
-    let key = layer.key(PROGRAM);
-    let until_cached_is = async |wanted| {
-        while cache.contains(&key) != wanted {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    cache.store().put(&key, "x".into()).await.unwrap();
-    rig.order(Order::Warm(PROGRAM, vec![layer]));
-    rig.during(until_cached_is(true)).await;
-
-    rig.assign();
-    rig.order(Order::Forget(rig.program.incarnation()));
-    rig.during(until_cached_is(false)).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said() {
     let (mut rig, mut user) = Rig::with_user().await;
     user.ask(b'f').await;
@@ -136,7 +117,7 @@ async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said
     let cache = rig.cache.clone();
     let replace = async |layer| {
         cache.store().put(&key, layer).await.unwrap();
-        cache.retain("", &[]);
+        cache.retain("", |_| false);
     };
     let sound = cache.store().get(&key).await.unwrap();
 
@@ -166,7 +147,7 @@ async fn a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_store
         let mut damaged = sound.to_vec();
         damaged[last_block(&sound).start] ^= 1;
         cache.store().put(&key, damaged.into()).await.unwrap();
-        cache.retain("", &[]);
+        cache.retain("", |_| false);
         cache.warm(&key, |_| true).await.unwrap();
         cache.store().put(&key, sound.clone()).await.unwrap();
     };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use driftwood_protocol::audit::{Condition, Object, Subject};
 use driftwood_protocol::control::*;
 use driftwood_protocol::{Boot, FormatRange, Layer, ModuleHash, Pages, Position, ProgramId};
 
@@ -26,6 +27,8 @@ pub struct Node {
     pub programs: BTreeMap<Incarnation, Status>,
     pub replicas: BTreeSet<ProgramId>,
     pub warm: BTreeMap<ProgramId, Vec<Layer>>,
+    /// What it has good copies of on disk.
+    pub copies: BTreeSet<Object>,
     pub surroundings: Surroundings,
     pub modules: Vec<ModuleHash>,
     module_pages: Pages<ModuleHash>,
@@ -57,6 +60,7 @@ impl Node {
             programs: BTreeMap::new(),
             replicas: BTreeSet::new(),
             warm: BTreeMap::new(),
+            copies: BTreeSet::new(),
             surroundings: Surroundings::default(),
             modules: Vec::new(),
             module_pages: Pages::default(),
@@ -74,7 +78,8 @@ impl Node {
         self.programs.iter().filter(|(_, it)| matches!(it, Status::Running(_))).map(|(&id, _)| id)
     }
 
-    pub fn obey(&mut self, order: Order) -> Vec<Report> {
+    /// `damaged` is what the store lacks, if it can be reached.
+    pub fn obey(&mut self, order: Order, damaged: Option<&mut BTreeSet<Object>>) -> Vec<Report> {
         self.heard.push(order.clone());
         let at = self.vitals.durable;
         match order {
@@ -84,7 +89,12 @@ impl Node {
                 self.programs.retain(|id, _| kept.contains(id));
                 self.replicas.clear();
                 self.warm.clear();
-                return kept.into_iter().map(|id| self.adopt(id)).collect();
+                let leftovers = self.copies.iter().filter_map(|object| match object {
+                    Object::Layer(id, _) => Some(*id),
+                    Object::Module(_) => None,
+                });
+                let leftovers = Report::Leftovers(leftovers.collect());
+                return kept.into_iter().map(|id| self.adopt(id)).chain([leftovers]).collect();
             }
             Order::Surroundings(surroundings) => self.surroundings = surroundings,
             Order::Modules(page) => {
@@ -113,8 +123,30 @@ impl Node {
             Order::Warm(id, layers) if layers.is_empty() => _ = self.warm.remove(&id),
             Order::Warm(id, layers) => _ = self.warm.insert(id, layers),
             Order::Abandon(id) => _ = self.replicas.remove(&id),
+            Order::Discard(id) if self.warm.contains_key(&id) => {}
+            Order::Discard(id) => self.copies.retain(|it| it.subject() != Subject::Program(id)),
+            Order::Audit(subject, objects) => {
+                let mut damaged = damaged;
+                let findings = objects.into_iter().map(|object| {
+                    let condition = match damaged.as_mut() {
+                        None => Condition::Unknown,
+                        Some(damaged) if !damaged.contains(&object) => Condition::Sound,
+                        Some(_) if !self.copies.contains(&object) => Condition::Damaged,
+                        Some(damaged) => {
+                            damaged.remove(&object);
+                            Condition::Restored
+                        }
+                    };
+                    (object, condition)
+                });
+                return vec![Report::Audited(subject, findings.collect())];
+            }
             Order::Evicted => self.is_evicted = true,
-            Order::Saved(..) | Order::Relay(..) | Order::Standby(..) | Order::Dismissed => {}
+            Order::Saved(..)
+            | Order::Relay(..)
+            | Order::Standby(..)
+            | Order::Rebase(..)
+            | Order::Dismissed => {}
         }
         Vec::new()
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_metadata::MAX_COMMIT_BYTES;
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::*;
 use driftwood_protocol::{
     Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Term,
@@ -39,6 +40,9 @@ pub struct World {
     pub is_store_down: bool,
     /// Collections of layers and deletions of machine code begin, and never end.
     pub is_store_stuck: bool,
+    /// What the store lacks a good copy of. Listings show it, unless it is corrupt.
+    pub damaged: BTreeSet<Object>,
+    pub is_damage_silent: bool,
     pub commits: Vec<Vec<Write>>,
     pub chores: Vec<Chore>,
     pub unlisted_logs: Vec<Boot>,
@@ -88,6 +92,8 @@ impl World {
             is_journal_down: false,
             is_store_down: false,
             is_store_stuck: false,
+            damaged: BTreeSet::new(),
+            is_damage_silent: false,
             commits: Vec::new(),
             chores: Vec::new(),
             unlisted_logs: Vec::new(),
@@ -237,7 +243,8 @@ impl World {
             return;
         };
         for order in std::mem::take(&mut node.unread) {
-            self.inputs.extend(node.obey(order).into_iter().map(|it| Input::Report(session, it)));
+            let reports = node.obey(order, (!self.is_store_down).then_some(&mut self.damaged));
+            self.inputs.extend(reports.into_iter().map(|it| Input::Report(session, it)));
         }
     }
 
@@ -337,6 +344,10 @@ impl World {
                 };
                 self.chores.push(chore.clone());
                 self.inputs.push_back(Input::ChoreDone(chore, Some(finding)));
+            }
+            Output::FindMissing(mut objects) => {
+                objects.retain(|object| self.damaged.contains(object) && !self.is_damage_silent);
+                self.inputs.push_back(Input::Missing((!self.is_store_down).then_some(objects)));
             }
             Output::Resign => self.has_resigned = true,
         }

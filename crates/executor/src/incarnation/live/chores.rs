@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Recovery, Status};
 use driftwood_protocol::{Frame, StreamId};
-use driftwood_runtime::{Input, Program};
+use driftwood_runtime::{Fault, Input, Program};
 
 use super::Live;
 use crate::incarnation::End;
@@ -32,7 +32,11 @@ impl Live<'_> {
 
     /// Begins whatever is due.
     pub(super) async fn do_chore(&mut self, now: Duration) -> Result<(), End> {
-        if self.keeper.poll_rebase() {
+        if self.keeper.is_rebase_due() {
+            if self.guest.is_asleep() {
+                Box::pin(self.wake()).await?;
+            }
+            self.keeper.handle_rebase();
             self.guest.rebase();
         }
         match self.next_chore().filter(|(at, _)| *at <= now) {
@@ -90,6 +94,16 @@ impl Live<'_> {
     }
 
     pub(super) async fn wake(&mut self) -> Result<(), End> {
+        if let Err(fault) = self.try_wake().await? {
+            tracing::warn!(%fault, "a local copy may have gone bad; verifying them afresh");
+            self.life.services.cache.distrust(&self.life.id.program.prefix());
+            self.try_wake().await?.map_err(|fault| Setback::Host(fault.to_string()))?;
+        }
+        Ok(())
+    }
+
+    /// A guest that fails to load sleeps on.
+    async fn try_wake(&mut self) -> Result<Result<(), Fault>, End> {
         let (services, mut lap) = (self.life.services.clone(), Lap::start());
         let fetch = services.fetch_image(self.life.id.program, self.keeper.layers());
         // If the checkpoint has rotted, the next incarnation will try the fallback or say so.
@@ -97,9 +111,7 @@ impl Live<'_> {
         let image = image.map_err(|rot| Setback::Host(rot.to_string()))?;
         let fetch_us = lap.take_us();
         let woken = self.guest.offload(Urgency::Stalling, |program| program.wake(image)).await;
-        woken.map_err(|fault| Setback::Host(fault.to_string()))?;
         let recovery = Recovery { fetch_us, load_us: lap.take_us(), ..Default::default() };
-        self.life.report(Status::Running(recovery));
-        Ok(())
+        Ok(woken.inspect(|()| self.life.report(Status::Running(recovery))))
     }
 }

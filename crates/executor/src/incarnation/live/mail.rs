@@ -36,6 +36,7 @@ impl Live<'_> {
                 self.life.answer(Report::Streams { request, streams: self.guest.streams() });
             }
             Mail::Standby(standby) => self.keeper.handle_standby(standby),
+            Mail::Rebase(layer) => self.keeper.handle_loss(layer),
             Mail::Done(done) => {
                 if self.keeper.handle_done(*done) && !self.runnable && self.guest.sleep() {
                     self.life.gauges.memory_bytes.set(0);

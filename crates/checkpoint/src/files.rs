@@ -1,0 +1,115 @@
+//! A cache's real disk: one file per object, named by its escaped key.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use memmap2::{Advice, Mmap};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::trickle::{gently, trickle};
+use crate::{Disk, Stamp, Trust};
+
+/// Dots are escaped, so only an unfinished file's name starts with one.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+/// Populating holds the lock on the address space, which every guest needs now and then.
+const POPULATE_BYTES: usize = 4 << 20;
+const UNFINISHED: &str = ".unfinished-";
+
+pub(crate) struct Files {
+    dir: PathBuf,
+}
+
+impl Files {
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.to_owned() }
+    }
+
+    fn path(&self, key: &str) -> PathBuf {
+        self.dir.join(utf8_percent_encode(key, ESCAPED).to_string())
+    }
+}
+
+impl Disk for Files {
+    fn run(&self, job: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(job);
+    }
+
+    /// Also clears away unfinished files.
+    fn survey(&self) -> io::Result<Vec<(String, u64)>> {
+        fs::create_dir_all(&self.dir)?;
+        let mut found = Vec::new();
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with(UNFINISHED) {
+                fs::remove_file(entry.path())?;
+            } else {
+                let key = percent_decode_str(&name).decode_utf8_lossy().into_owned();
+                found.push((key, entry.metadata()?.len()));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Maps a file, so that reading it copies nothing and its memory is the kernel's to reclaim.
+    fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Bytes, Trust)> {
+        let file = File::open(self.path(key))?;
+        // SAFETY: the directory is the cache's own, and a file in it is only ever unlinked or
+        // renamed over, neither of which changes a mapping.
+        let map = unsafe { Mmap::map(&file) }?;
+        let is_same = verified.is_some() && verified == stamp(&file);
+        let trust = if is_same { Trust::Verified } else { Trust::Unknown };
+        match trust {
+            // Otherwise each page that is used would bring megabytes of others with it.
+            Trust::Verified => map.advise(Advice::Random)?,
+            Trust::Unknown => populate(&map)?,
+        }
+        Ok((Bytes::from_owner(map), trust))
+    }
+
+    fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>> {
+        fs::create_dir_all(&self.dir)?;
+        let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(&self.dir)?;
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        Ok(stamp(&file.persist(self.path(key))?))
+    }
+
+    fn write_back(&self, key: &str) {
+        File::open(self.path(key)).iter().for_each(trickle);
+    }
+
+    fn exists(&self, key: &str) -> bool {
+        self.path(key).exists()
+    }
+
+    fn remove(&self, key: &str) {
+        // At worst the file stays, and is counted again by the next survey.
+        let _ = fs::remove_file(self.path(key));
+    }
+
+    fn throttle(&self, work: &dyn Fn()) {
+        gently(work);
+    }
+}
+
+fn stamp(file: &File) -> Option<Stamp> {
+    let it = file.metadata().ok()?;
+    let facts = [it.ino(), it.len(), it.ctime().cast_unsigned(), it.ctime_nsec().cast_unsigned()];
+    Some(Stamp(xxh3_128(facts.map(u64::to_le_bytes).as_flattened())))
+}
+
+/// A read error met through a mapping is a `SIGBUS`, so meet it here instead.
+fn populate(map: &Mmap) -> io::Result<()> {
+    (0..map.len()).step_by(POPULATE_BYTES).try_for_each(|offset| {
+        let bytes = POPULATE_BYTES.min(map.len() - offset);
+        match map.advise_range(Advice::PopulateRead, offset, bytes) {
+            // Kernels before 5.14 do not know this advice.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            result => result,
+        }
+    })
+}

@@ -1,0 +1,132 @@
+//! What is unknown or wrong about one subject's objects in the store, and whom to ask next.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_protocol::Boot;
+use driftwood_protocol::audit::{Condition, Object};
+
+/// Executors are asked in rounds: each once, and one at a time, until nothing is left to ask about.
+#[derive(Default)]
+pub struct Case {
+    /// Objects that are to be read.
+    unverified: BTreeSet<Object>,
+    /// Objects that are missing or corrupt, each with the executors that have no good copy either.
+    damaged: BTreeMap<Object, BTreeSet<Boot>>,
+    /// Executors that keep copies only until the store's are known to be good.
+    leavers: BTreeSet<Boot>,
+    /// Who has been asked in this round, and which of them has yet to answer.
+    asked: BTreeSet<Boot>,
+    awaited: Option<Boot>,
+}
+
+impl Case {
+    pub fn verify(&mut self, objects: impl IntoIterator<Item = Object>) {
+        self.unverified.extend(objects.into_iter().filter(|it| !self.damaged.contains_key(it)));
+    }
+
+    /// Returns whether this is news.
+    pub fn handle_damage(&mut self, object: Object) -> bool {
+        self.unverified.remove(&object);
+        let is_news = !self.damaged.contains_key(&object);
+        if is_news {
+            self.damaged.insert(object, BTreeSet::new());
+            self.asked.clear();
+        }
+        is_news
+    }
+
+    /// `executor` would like to drop its copies of `objects`.
+    pub fn handle_leaver(&mut self, executor: Boot, objects: Vec<Object>) {
+        self.leavers.insert(executor);
+        self.verify(objects);
+    }
+
+    /// Returns what to ask `executor` about.
+    pub fn ask(&mut self, executor: Boot) -> Vec<Object> {
+        self.asked.insert(executor);
+        self.awaited = Some(executor);
+        self.damaged.keys().chain(&self.unverified).cloned().collect()
+    }
+
+    /// Returns how many objects are good again.
+    pub fn handle_answer(&mut self, executor: Boot, findings: Vec<(Object, Condition)>) -> usize {
+        self.awaited.take_if(|awaited| *awaited == executor);
+        let mut repaired = 0;
+        for (object, condition) in findings {
+            match condition {
+                Condition::Sound | Condition::Restored => {
+                    self.unverified.remove(&object);
+                    let was_damaged = self.damaged.remove(&object).is_some();
+                    repaired += usize::from(was_damaged || condition == Condition::Restored);
+                }
+                Condition::Damaged => {
+                    self.unverified.remove(&object);
+                    self.damaged.entry(object).or_default().insert(executor);
+                }
+                Condition::Unknown => {}
+            }
+        }
+        repaired
+    }
+
+    /// `executor` will not answer what it has been asked.
+    pub fn handle_hang_up(&mut self, executor: Boot) {
+        if self.awaited.take_if(|awaited| *awaited == executor).is_some() {
+            self.asked.remove(&executor);
+        }
+    }
+
+    pub fn handle_eviction(&mut self, executor: Boot) {
+        self.leavers.remove(&executor);
+    }
+
+    /// Forgets all objects but `named`. Returns how many damaged ones have thus been replaced.
+    pub fn retain(&mut self, named: &BTreeSet<Object>) -> usize {
+        self.unverified.retain(|object| named.contains(object));
+        self.damaged.extract_if(.., |object, _| !named.contains(object)).count()
+    }
+
+    /// The leavers that have nothing which the store may lack.
+    pub fn poll_released(&mut self) -> Vec<Boot> {
+        let is_needless = |leaver: &Boot| {
+            self.unverified.is_empty() && self.damaged.values().all(|it| it.contains(leaver))
+        };
+        self.leavers.extract_if(.., is_needless).collect()
+    }
+
+    pub fn end_round(&mut self) {
+        self.asked.clear();
+    }
+
+    pub fn asked(&self) -> &BTreeSet<Boot> {
+        &self.asked
+    }
+
+    pub fn leavers(&self) -> &BTreeSet<Boot> {
+        &self.leavers
+    }
+
+    pub fn damaged(&self) -> impl DoubleEndedIterator<Item = &Object> {
+        self.damaged.keys()
+    }
+
+    pub fn is_awaiting(&self) -> bool {
+        self.awaited.is_some()
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.unverified.is_empty()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        !self.damaged.is_empty()
+    }
+
+    /// Whether objects are damaged, and all of `holders` have looked in vain for each.
+    pub fn is_lost(&self, holders: &[Boot]) -> bool {
+        let is_nowhere = |lacking: &BTreeSet<_>| {
+            !lacking.is_empty() && holders.iter().all(|holder| lacking.contains(holder))
+        };
+        self.is_verified() && self.is_damaged() && self.damaged.values().all(is_nowhere)
+    }
+}

@@ -1,0 +1,91 @@
+//! What operators are told of the store's damage, and of its repair.
+
+use std::collections::BTreeSet;
+
+use driftwood_protocol::ModuleHash;
+use driftwood_protocol::audit::Subject;
+
+use crate::cluster::Cluster;
+use crate::cluster::problems::Names;
+
+const STORE: &str = "the checkpoint store";
+
+impl Cluster {
+    /// One event tells of all damage until the store is whole again: there may be 40,000 cases.
+    pub(super) fn notice_damage(&mut self) {
+        self.audit.schedule.handle_damage();
+        if self.audit.repaired.is_none() {
+            self.audit.repaired = Some(0);
+            self.note(STORE.to_owned(), "has lost or corrupted objects");
+        }
+    }
+
+    pub(super) fn count_repairs(&mut self, count: usize) {
+        self.audit.repaired.iter_mut().for_each(|repaired| *repaired += count);
+    }
+
+    pub(super) fn notice_wholeness(&mut self) {
+        let is_whole = |_: &mut _| !self.audit.inquiries.values().any(|it| it.case.is_damaged());
+        if let Some(repaired) = self.audit.repaired.take_if(is_whole) {
+            let text =
+                format!("is whole again: {} restored or replaced", count(repaired, "object"));
+            self.note(STORE.to_owned(), text);
+        }
+    }
+
+    pub(in crate::cluster) fn store_problems(&self) -> Vec<String> {
+        let (mut lost_programs, mut lost_modules) = (Names::default(), BTreeSet::new());
+        let (mut programs, mut modules, mut objects) = (0, 0, 0);
+        for (subject, inquiry) in self.audit.inquiries.iter().filter(|it| it.1.case.is_damaged()) {
+            let is_lost = inquiry.case.is_lost(&self.holders(subject));
+            match subject {
+                Subject::Module(module) if is_lost => {
+                    lost_modules.insert(module);
+                    continue;
+                }
+                Subject::Module(_) => modules += 1,
+                Subject::Program(id) => match self.programs.get(id) {
+                    // One that has an owner may yet be saved from its memory or its fallback.
+                    Some(it) if is_lost && it.record.owner().is_none() => {
+                        lost_programs.push(&it.spec.name);
+                        continue;
+                    }
+                    _ => programs += 1,
+                },
+            }
+            objects += inquiry.case.damaged().count();
+        }
+        let repairs = (objects > 0).then(|| {
+            format!(
+                "{STORE} lacks a good copy of {}, of {} and {}, and {} have been restored so far: \
+                 keep the executors' disks until that is done",
+                count(objects, "object"),
+                count(programs, "program"),
+                count(modules, "module"),
+                self.audit.repaired.unwrap_or_default(),
+            )
+        });
+        let lost_programs = lost_programs.list().map(|names| {
+            format!(
+                "no good copy is left of a checkpoint of {names}: start any executor that is down, \
+                 with its disk, or put the objects back from a backup"
+            )
+        });
+        let lost_modules = Names::from_iter(self.apps_of(&lost_modules)).list().map(|names| {
+            format!("no good copy is left of a module of {names}: deploy that build again")
+        });
+        [repairs, lost_programs, lost_modules].into_iter().flatten().collect()
+    }
+
+    /// The apps that are deployed as one of `modules`, or have programs that run one.
+    fn apps_of(&self, modules: &BTreeSet<&ModuleHash>) -> BTreeSet<&String> {
+        let deployed = self.apps.iter().map(|(name, app)| (name, &app.module));
+        let running = self.programs.values().map(|it| (&it.spec.app, &it.spec.module));
+        let all = deployed.chain(running);
+        all.filter(|(_, module)| modules.contains(module)).map(|(app, _)| app).collect()
+    }
+}
+
+fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}

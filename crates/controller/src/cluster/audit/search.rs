@@ -1,0 +1,92 @@
+//! How damage comes to light: listings, the scrub, and executors that stumble on it.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use driftwood_protocol::audit::{Object, Subject};
+
+use super::schedule::Listing;
+use crate::cluster::{Cluster, Output};
+
+/// A module's size is not recorded. This is about that of an interpreter.
+const MODULE_BYTES: u64 = 16 << 20;
+const EXECUTORS_PER_SCRUB: usize = 16;
+
+impl Cluster {
+    /// Every subject after `cursor`, in order.
+    fn subjects_after(&self, cursor: Option<&Subject>) -> impl Iterator<Item = Subject> {
+        let (modules, programs) = match cursor {
+            None => (Some(Unbounded), Unbounded),
+            Some(Subject::Module(module)) => (Some(Excluded(module.clone())), Unbounded),
+            Some(Subject::Program(id)) => (None, Excluded(*id)),
+        };
+        let modules =
+            modules.into_iter().flat_map(|from| self.module_users.range((from, Unbounded)));
+        let programs = self.programs.range((programs, Unbounded));
+        let programs = programs.filter(|(_, it)| it.record.history.layers().next().is_some());
+        let modules = modules.map(|(module, _)| Subject::Module(module.clone()));
+        modules.chain(programs.map(|(&id, _)| Subject::Program(id)))
+    }
+
+    /// What to look for is fixed before the listing begins. It was all stored by then, so whatever
+    /// is missing, and still named afterwards, has been lost.
+    pub(super) fn list_store(&mut self) {
+        let subjects: Vec<_> = match self.audit.schedule.poll_listing(self.now) {
+            None => return,
+            Some(Listing::All) => self.subjects_after(None).collect(),
+            Some(Listing::Sample) => {
+                let rest = self.subjects_after(self.audit.schedule.sampled.as_ref());
+                let next = rest.chain(self.subjects_after(None)).next();
+                self.audit.schedule.sampled = next.clone();
+                next.into_iter().collect()
+            }
+        };
+        let objects = subjects.iter().flat_map(|subject| self.named(subject)).collect();
+        self.outputs.push_back(Output::FindMissing(objects));
+    }
+
+    pub(in crate::cluster) fn handle_missing(&mut self, missing: Option<Vec<Object>>) {
+        self.audit.schedule.handle_listed(missing.is_some());
+        for objects in missing.unwrap_or_default().chunk_by(|a, b| a.subject() == b.subject()) {
+            self.handle_damaged(objects);
+        }
+    }
+
+    /// `objects` belong to one subject. Some may have been deleted because nothing names them now.
+    pub(in crate::cluster) fn handle_damaged(&mut self, objects: &[Object]) {
+        let Some(subject) = objects.first().map(Object::subject) else { return };
+        let named = self.named(&subject);
+        for object in objects.iter().filter(|object| named.contains(object)) {
+            let inquiry = self.audit.inquiries.entry(subject.clone()).or_default();
+            if inquiry.case.handle_damage(object.clone()) {
+                self.audit.open(subject.clone(), self.now);
+                self.notice_damage();
+            }
+        }
+    }
+
+    pub(super) fn scrub_store(&mut self) {
+        let super::Audit { schedule, scrubbing, inquiries, .. } = &mut self.audit;
+        scrubbing.retain(|subject| inquiries.get(subject).is_some_and(|it| !it.case.is_verified()));
+        let is_behind = scrubbing.len() > self.executors.len() / EXECUTORS_PER_SCRUB;
+        if is_behind || !schedule.is_scrub_due(self.now) {
+            return;
+        }
+        let Some(subject) = self.subjects_after(self.audit.schedule.scrubbed.as_ref()).next()
+        else {
+            return self.audit.schedule.handle_end_of_pass(self.now);
+        };
+        let (named, holders) = (self.named(&subject), self.holders(&subject));
+        let sizes = named.iter().map(|object| match object {
+            Object::Layer(_, layer) => layer.bytes,
+            Object::Module(_) => MODULE_BYTES,
+        });
+        let bytes = sizes.fold(0, u64::saturating_add);
+        self.audit.schedule.handle_scrub(self.now, subject.clone(), bytes, self.executors.len());
+        self.audit.scrubbing.insert(subject.clone());
+        // Whoever reads the store's copy reads its own too, so the holders take turns.
+        let turn = self.audit.schedule.passes.checked_rem(holders.len());
+        let inquiry = self.audit.open(subject, self.now);
+        inquiry.first = turn.map(|turn| holders[turn]);
+        inquiry.case.verify(named);
+    }
+}

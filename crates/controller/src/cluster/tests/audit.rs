@@ -1,0 +1,171 @@
+use driftwood_protocol::audit::Object;
+use driftwood_protocol::control::{Order, Outcome, Report, Status};
+use driftwood_protocol::{Layer, ModuleHash};
+
+use super::world::*;
+use crate::cluster::Command;
+use crate::view::{Drain, ProgramState};
+
+const LACKS: &str = "lacks a good copy";
+const LOST: &str = "no good copy is left";
+
+/// Has the program report a checkpoint, and returns its top layer.
+fn checkpoint(world: &mut World, name: &str, serials: &[u64]) -> Object {
+    let top = *world.checkpoint(name, serials).last().unwrap();
+    world.pass(ms(100));
+    Object::Layer(world.incarnation(name).program, top)
+}
+
+fn standby(world: &World) -> String {
+    world.inspect("p0").standby.unwrap()
+}
+
+fn fallback(world: &World) -> Option<Vec<u64>> {
+    let serials = |layers: Vec<Layer>| layers.iter().map(|layer| layer.serial).collect();
+    world.inspect("p0").history.fallback.map(|it| serials(it.checkpoint.layers))
+}
+
+fn cannot_restore(world: &mut World) {
+    let (incarnation, owner) = (world.incarnation("p0"), world.owner("p0"));
+    let status = Status::Unrestorable(world.nodes[&owner].vitals.durable, "it is gone".into());
+    for report in world.node(&owner).conclude(incarnation, status) {
+        world.report(&owner, report);
+    }
+}
+
+#[test]
+fn an_emptied_store_is_noticed_by_sampling_and_refilled_from_standbys() {
+    let mut world = World::with_programs(4, 2, 200);
+    for name in (0..200).map(|index| format!("p{index}")) {
+        let layer = checkpoint(&mut world, &name, &[1]);
+        world.node(&world.inspect(&name).standby.unwrap()).copies.insert(layer);
+    }
+    world.damaged = world.nodes.values().flat_map(|node| node.copies.clone()).collect();
+    world.nodes.values_mut().for_each(|node| node.is_hesitant = true);
+    world.pass(secs(3));
+    assert!(world.has_problem("200 objects, of 200 programs"), "{:?}", world.cluster.status());
+    world.nudge("e0");
+    assert!(world.has_problem(LACKS));
+
+    world.nodes.values_mut().for_each(|node| node.is_hesitant = false);
+    world.pass(secs(5));
+    assert_eq!((world.damaged.len(), world.cluster.status().problems), (0, Vec::new()));
+}
+
+#[test]
+fn the_scrub_finds_corruption_that_no_listing_shows() {
+    let mut world = World::with_programs(2, 2, 1);
+    let layer = checkpoint(&mut world, "p0", &[1]);
+    world.node(&standby(&world)).copies.insert(layer.clone());
+    (world.damaged, world.is_damage_silent) = ([layer].into(), true);
+    world.pass(secs(70));
+    assert_eq!(world.damaged.len(), 0);
+}
+
+#[test]
+fn a_layer_that_nobody_has_is_replaced_from_memory_and_never_becomes_the_fallback() {
+    let mut world = World::with_programs(2, 2, 1);
+    checkpoint(&mut world, "p0", &[1]);
+    let layer = checkpoint(&mut world, "p0", &[1, 2]);
+    world.damaged.insert(layer.clone());
+    world.report(&standby(&world), Report::Damaged(layer));
+    world.pass(secs(1));
+    let heard = &world.nodes[&world.owner("p0")].heard;
+    assert!(heard.iter().any(|it| matches!(it, Order::Rebase(_, layer) if layer.serial == 2)));
+    assert!(world.has_problem(LACKS) && !world.has_problem(LOST));
+
+    checkpoint(&mut world, "p0", &[3]);
+    assert_eq!(fallback(&world), Some(vec![1]));
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+}
+
+#[test]
+fn the_fallback_stays_until_the_latest_checkpoint_has_been_read() {
+    let mut world = World::with_programs(2, 2, 1);
+    checkpoint(&mut world, "p0", &[1]);
+    let layer = checkpoint(&mut world, "p0", &[1, 2]);
+    (world.damaged, world.is_damage_silent) = ([layer].into(), true);
+    world.report(&world.owner("p0"), Report::Settle(world.incarnation("p0")));
+    world.pass(secs(3));
+    assert_eq!(fallback(&world), Some(vec![1]));
+
+    world.damaged.clear();
+    world.pass(secs(3));
+    assert_eq!(fallback(&world), None);
+}
+
+#[test]
+fn a_drain_waits_until_the_store_has_what_only_that_executor_had() {
+    for is_module in [false, true] {
+        let mut world = World::with_programs(3, 3, 1);
+        let layer = checkpoint(&mut world, "p0", &[1]);
+        let object = if is_module { Object::Module(ModuleHash("one".into())) } else { layer };
+        let holder = standby(&world);
+        world.node(&holder).copies.insert(object.clone());
+        (world.damaged, world.is_damage_silent) = ([object.clone()].into(), true);
+
+        world.is_store_down = true;
+        let drain = world.ask(Command::Drain(holder.clone(), Drain::default()));
+        world.pass(secs(3));
+        assert!(!world.replies.contains_key(&drain));
+        assert!(world.nodes[&holder].copies.contains(&object));
+        world.is_store_down = false;
+        world.wait(drain).unwrap();
+        assert_eq!(world.damaged.len(), 0);
+        assert_eq!(world.nodes[&holder].copies.contains(&object), is_module);
+    }
+}
+
+#[test]
+fn a_program_waits_for_the_executor_that_comes_back_with_its_last_copy() {
+    let mut world = World::with_programs(2, 2, 1);
+    checkpoint(&mut world, "p0", &[1]);
+    let layer = checkpoint(&mut world, "p0", &[2]);
+    let Object::Layer(id, top) = layer else { unreachable!() };
+    world.damaged = [layer.clone(), Object::Layer(id, Layer { serial: 1, ..top })].into();
+    let owner = world.owner("p0");
+    world.kill(&[&owner]);
+    cannot_restore(&mut world);
+    world.pass(secs(30));
+    assert_eq!(world.state("p0"), ProgramState::Recovering);
+    assert!(world.has_problem(LOST));
+
+    world.boot(&owner, "r0");
+    world.node(&owner).copies.insert(layer);
+    world.report(&owner, Report::Leftovers(vec![id]));
+    world.pass(secs(3));
+    assert_eq!(world.state("p0"), ProgramState::Running);
+    assert_eq!((fallback(&world), world.cluster.status().problems), (None, Vec::new()));
+}
+
+#[test]
+fn a_program_of_which_no_copy_is_left_ends_and_says_so() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.damaged = [checkpoint(&mut world, "p0", &[1]), checkpoint(&mut world, "p0", &[2])].into();
+    cannot_restore(&mut world);
+    world.pass(secs(3));
+    let outcome = world.inspect("p0").program.outcome;
+    assert!(matches!(outcome, Some(Outcome::Diverged(why)) if why.contains("no good copy")));
+    assert!(world.has_problem("no good copy is left of a checkpoint of p0"));
+
+    world.command(Command::Remove("p0".into())).unwrap();
+    world.pass(secs(1));
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+}
+
+#[test]
+fn a_lost_module_fails_no_program_and_is_a_problem_until_it_is_deployed_again() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.damaged.insert(Object::Module(ModuleHash("one".into())));
+    world.pass(secs(3));
+    assert!(world.has_problem("no good copy is left of a module of chat"));
+    world.node("e1").gives_programs_up = true;
+    world.kill(&["e0"]);
+    world.pass(secs(10));
+
+    world.damaged.clear();
+    world.node("e1").gives_programs_up = false;
+    world.deploy("one");
+    world.pass(secs(2));
+    assert_eq!((world.state("p0"), world.has_problem(LOST)), (ProgramState::Running, false));
+}

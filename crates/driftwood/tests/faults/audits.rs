@@ -1,0 +1,138 @@
+//! A checkpoint store that loses or corrupts what it holds, while executors still have good copies.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Result;
+use driftwood_controller::view::StatusView;
+use driftwood_lab::{Cluster, Load, Role, Workload, corrupt, wait};
+use driftwood_protocol::Layer;
+
+use crate::{cluster, inspect, silent};
+
+fn problems(cluster: &Cluster) -> Result<Vec<String>> {
+    Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
+}
+
+fn store(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join("embedded/store")
+}
+
+/// The store's files of the program's module, and of its latest checkpoint.
+fn files(cluster: &Cluster, name: &str) -> Result<(PathBuf, Vec<PathBuf>)> {
+    let it = inspect(cluster, name)?;
+    let path = |layer: &Layer| store(cluster).join(layer.key(it.program.id));
+    let layers = it.history.latest.checkpoint.layers.iter().map(path).collect();
+    Ok((store(cluster).join(it.module.key()), layers))
+}
+
+fn drowsy(executors: usize, programs: usize) -> Result<(Cluster, Load)> {
+    let cluster = cluster().executors(executors).set("DRIFTWOOD_SLEEP_AFTER_MS", "2000").up()?;
+    let load = Load::start(&cluster, silent(programs))?;
+    for name in load.programs() {
+        wait::until("a program to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
+    }
+    Ok((cluster, load))
+}
+
+/// After this, only the store and the journal are left of any program.
+fn replace_every_executor(cluster: &Cluster) -> Result<()> {
+    let executors = cluster.names(Role::Executor)?;
+    cluster.kill_all(&executors)?;
+    executors.iter().try_for_each(|it| cluster.wipe(it).and_then(|()| cluster.restart(it)))
+}
+
+#[test]
+fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_program_sleeps()
+-> Result<()> {
+    // With no standby, nobody reads the layer back until its program is about to sleep.
+    let cluster = cluster().executors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
+    let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "5000").up()?;
+    let load = Load::start(&cluster, silent(1))?;
+    let name = load.program(0);
+    let base = || Ok(files(&cluster, &name)?.1.into_iter().next());
+    let bad = wait::for_value("a checkpoint", wait::PATIENCE, base)?;
+    assert_eq!(corrupt(&bad)?, 1);
+
+    wait::until("it to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
+    wait::until("a new chain", || Ok(base()?.is_some_and(|base| base != bad)))?;
+    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
+    replace_every_executor(&cluster)?;
+    load.finish().map(drop)
+}
+
+#[test]
+fn an_emptied_store_gets_back_its_sleepers_and_modules() -> Result<()> {
+    let (cluster, load) = drowsy(3, 3)?;
+    for dir in ["programs", "modules"] {
+        fs::rename(store(&cluster).join(dir), cluster.dir().join(format!("lost-{dir}")))?;
+    }
+    for name in load.programs() {
+        wait::until("its objects to be back", || {
+            let (module, layers) = files(&cluster, &name)?;
+            Ok(layers.iter().chain([&module]).all(|file| file.exists()))
+        })?;
+    }
+    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
+    assert!(cluster.cli(&["events"])?.contains("the checkpoint store"));
+    replace_every_executor(&cluster)?;
+    load.finish().map(drop)
+}
+
+#[test]
+fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
+    let (cluster, load) = drowsy(2, 1)?;
+    let (name, owner) = (load.program(0), cluster.executor_of(&load.program(0))?);
+    let other = cluster.names(Role::Executor)?.into_iter().find(|it| *it != owner).expect("two");
+    cluster.kill(&other)?;
+    cluster.wipe(&other)?;
+    let (module, layers) = files(&cluster, &name)?;
+    let sound = fs::read(&module)?;
+    for file in layers.iter().chain([&module]) {
+        corrupt(file)?;
+    }
+    cluster.restart(&other)?;
+
+    cluster.drain(&owner)?;
+    assert!(fs::read(&module)? == sound, "the module is still corrupt");
+    replace_every_executor(&cluster)?;
+    load.finish().map(drop)
+}
+
+#[test]
+fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost() -> Result<()> {
+    let cluster = cluster().replicated(true).up()?;
+    let load = Load::start(&cluster, Workload::light(2))?;
+    let restored = || cluster.damage_store(true, Instant::now() + wait::PATIENCE);
+    wait::until("objects to be lost and restored", || Ok(restored()? > 0))?;
+
+    let standby = || Ok(inspect(&cluster, &load.program(0))?.standby);
+    let standby = wait::for_value("a standby", wait::PATIENCE, standby)?;
+    // The module is corrupted once, and then no longer matches the store's.
+    let mut corrupted = 0;
+    wait::until("a layer to be corrupted", || {
+        corrupted += cluster.damage_cache(&standby)?;
+        Ok(corrupted > 1)
+    })?;
+    cluster.kill(&cluster.executor_of(&load.program(0))?)?;
+    load.wait_until_served()?;
+    load.finish().map(drop)
+}
+
+#[test]
+fn a_module_that_nobody_has_is_a_problem_until_it_is_deployed_again() -> Result<()> {
+    let cluster = cluster().set("DRIFTWOOD_CACHE_GIB", "0").up()?;
+    let wasm = cluster.dir().join("empty.wasm");
+    let empty = r#"(module (memory (export "memory") 1) (func (export "_start")))"#;
+    fs::write(&wasm, wat::parse_str(empty)?)?;
+    let manifest = format!("name = \"empty\"\nmodule = {wasm:?}");
+    cluster.deploy(&manifest)?;
+    fs::remove_dir_all(store(&cluster).join("modules"))?;
+    wait::until("the loss to be reported", || {
+        Ok(problems(&cluster)?.iter().any(|it| it.contains("of empty: deploy that build again")))
+    })?;
+
+    cluster.deploy(&manifest)?;
+    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))
+}

@@ -1,0 +1,115 @@
+//! Checks the store's copy of an object against this disk's, and replaces whichever is bad.
+//!
+//! Nothing is decided or remembered here. The controller says what to check, and when.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use driftwood_checkpoint::{Cache, Error};
+use driftwood_image::Corrupt;
+use driftwood_protocol::audit::{Condition, Object};
+use driftwood_protocol::control::Report;
+use driftwood_runtime::module_hash;
+use tokio::sync::mpsc;
+
+use crate::machine::{Machine, Urgency};
+
+/// This executor's part in auditing the store.
+#[derive(Clone)]
+pub struct Auditor {
+    pub cache: Cache,
+    pub machine: Arc<dyn Machine>,
+    pub reports: mpsc::UnboundedSender<Report>,
+}
+
+impl Auditor {
+    /// Audits objects one at a time, which bounds the memory that it takes.
+    pub async fn audit_all(&self, objects: Vec<Object>) -> Vec<(Object, Condition)> {
+        let mut findings = Vec::new();
+        for object in objects {
+            // Each further try would keep the controller from asking an executor that is better placed.
+            let condition = match findings.last() {
+                Some((_, Condition::Unknown)) => Condition::Unknown,
+                _ => self.audit(&object).await.unwrap_or(Condition::Unknown),
+            };
+            findings.push((object, condition));
+        }
+        findings
+    }
+
+    async fn audit(&self, object: &Object) -> Result<Condition, Error> {
+        let key = object.key();
+        let was_cached = self.cache.contains(&key);
+        match (self.cache.verify(&key).await, self.download(object).await) {
+            (_, Err(outage @ Error::Unavailable(_))) => Err(outage),
+            (None, Ok(stored)) if was_cached => {
+                self.cache.insert(&key, stored).await;
+                Ok(Condition::Sound)
+            }
+            (_, Ok(_)) => Ok(Condition::Sound),
+            // A copy in memory cannot go bad between its check and its upload, as a mapped file can.
+            (Some(local), Err(_)) => match self.sound(object, local.to_vec().into()).await {
+                Ok(local) => {
+                    self.cache.store().put(&key, local).await.map(|()| Condition::Restored)
+                }
+                Err(_) => Ok(Condition::Damaged),
+            },
+            (None, Err(_)) => Ok(Condition::Damaged),
+        }
+    }
+
+    /// Copies an object to this disk, unless it is there. The new copy is a good one.
+    pub async fn warm(&self, object: &Object) -> Result<(), Error> {
+        let wanted = object.clone();
+        let warmed = self.cache.warm(&object.key(), move |bytes| is_sound(&wanted, bytes)).await;
+        warmed.inspect_err(|error| self.report_if_damaged(object, error))
+    }
+
+    /// Succeeds only once every byte of a copy has been checked: this disk's, or else the store's.
+    pub async fn secure(&self, object: &Object) -> Result<(), Error> {
+        if !self.cache.keeps_copies() {
+            let stored = self.download(object).await;
+            return stored.map(drop).inspect_err(|error| self.report_if_damaged(object, error));
+        }
+        match self.cache.verify(&object.key()).await {
+            Some(_) => Ok(()),
+            None => self.warm(object).await,
+        }
+    }
+
+    /// Tells the controller that the store's copy is missing or corrupt.
+    pub fn report(&self, object: Object) {
+        tracing::warn!(key = object.key(), "the store's copy is missing or corrupt");
+        _ = self.reports.send(Report::Damaged(object));
+    }
+
+    fn report_if_damaged(&self, object: &Object, error: &Error) {
+        if matches!(error, Error::NotFound(_) | Error::Corrupt(_)) {
+            self.report(object.clone());
+        }
+    }
+
+    async fn download(&self, object: &Object) -> Result<Bytes, Error> {
+        self.sound(object, self.cache.store().get(&object.key()).await?).await
+    }
+
+    /// Passes `bytes` on if they are a good copy of `object`.
+    pub async fn sound(&self, object: &Object, bytes: Bytes) -> Result<Bytes, Error> {
+        let object = object.clone();
+        let check = move || match is_sound(&object, bytes.clone()) {
+            true => Ok(bytes),
+            false => Err(Error::Corrupt(object.key())),
+        };
+        self.machine.offload(Urgency::Bulk, check).await
+    }
+}
+
+fn is_sound(object: &Object, bytes: Bytes) -> bool {
+    match object {
+        // One that only a newer build can read must be left as it is.
+        Object::Layer(..) => {
+            matches!(driftwood_image::Layer::open(bytes), Ok(_) | Err(Corrupt::Unsupported(_)))
+        }
+        Object::Module(hash) => module_hash(&bytes) == *hash,
+    }
+}

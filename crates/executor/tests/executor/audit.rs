@@ -1,0 +1,124 @@
+//! An executor gives up no copy of a program on the strength of a bad one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_protocol::audit::{Condition, Object};
+use driftwood_protocol::control::{Order, Report, Status};
+use tokio::time::sleep;
+
+use crate::rig::{MINUTE, PROGRAM, Rig};
+
+fn layers(rig: &Rig) -> Vec<Object> {
+    let layers = rig.program.history.latest.checkpoint.layers.iter();
+    layers.map(|layer| Object::Layer(PROGRAM, *layer)).collect()
+}
+
+/// Flips a bit of the store's copy, and returns what it was.
+async fn corrupt(rig: &Rig, object: &Object) -> Bytes {
+    let sound = rig.cache.store().get(&object.key()).await.unwrap();
+    let mut damaged = sound.to_vec();
+    damaged[sound.len() / 2] ^= 1;
+    rig.cache.store().put(&object.key(), damaged.into()).await.unwrap();
+    sound
+}
+
+async fn audit(rig: &mut Rig, object: &Object) -> Condition {
+    rig.order(Order::Audit(object.subject(), vec![object.clone()]));
+    let answer = rig.until(|report| matches!(report, Report::Audited(..))).await;
+    let Report::Audited(_, findings) = answer else { unreachable!() };
+    findings[0].1
+}
+
+async fn until_cached_is(rig: &mut Rig, object: &Object, wanted: bool) {
+    let cache = rig.cache.clone();
+    let wait = async {
+        while cache.contains(&object.key()) != wanted {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    rig.during(wait).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_does_not_sleep_on_a_corrupt_layer_but_reports_it_and_writes_another() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'f').await;
+    rig.until(|report| matches!(report, Report::Checkpointed { .. })).await;
+    let bad = layers(&rig).remove(0);
+    corrupt(&rig, &bad).await;
+
+    let is_news =
+        |it: &Report| matches!(it, Report::Damaged(_) | Report::Status(_, Status::Sleeping));
+    assert_eq!(rig.until(is_news).await, Report::Damaged(bad.clone()));
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    assert!(!layers(&rig).contains(&bad));
+    assert_eq!(rig.during(user.ask(b'r')).await, b'f');
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_restores_a_corrupt_layer_and_a_missing_module_from_a_sleepers_disk() {
+    let (mut rig, _user) = Rig::with_user().await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let (layer, module) = (layers(&rig).remove(0), Object::Module(rig.program.spec.module.clone()));
+    let sound = corrupt(&rig, &layer).await;
+    rig.cache.store().delete(&module.key()).await.unwrap();
+
+    for object in [&layer, &module] {
+        assert_eq!(audit(&mut rig, object).await, Condition::Restored);
+        assert_eq!(audit(&mut rig, object).await, Condition::Sound);
+    }
+    assert_eq!(rig.cache.store().get(&layer.key()).await, Ok(sound));
+
+    corrupt(&rig, &layer).await;
+    rig.cache.retain(&PROGRAM.prefix(), |_| false);
+    assert_eq!(audit(&mut rig, &layer).await, Condition::Damaged);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_is_told_of_a_lost_layer_writes_a_chain_without_it() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'f').await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let lost = rig.program.history.latest.checkpoint.layers[0];
+    rig.order(Order::Rebase(PROGRAM, lost));
+    rig.until(|report| matches!(report, Report::Checkpointed { .. })).await;
+    assert!(rig.program.history.latest.checkpoint.layers.iter().all(|layer| *layer > lost));
+    assert_eq!(rig.during(user.ask(b'r')).await, b'f');
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_keeps_its_layers_when_the_store_lacks_those_that_replace_them() {
+    let (mut rig, _user) = Rig::with_user().await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    rig.release().await;
+    rig.order(Order::Forget(rig.program.incarnation()));
+    let mut next = rig.program.history.latest.checkpoint.layers[0];
+    next.serial += 100;
+    rig.order(Order::Warm(PROGRAM, vec![next]));
+    rig.until(|report| *report == Report::Damaged(Object::Layer(PROGRAM, next))).await;
+    rig.during(sleep(MINUTE)).await;
+    assert!(layers(&rig).iter().all(|layer| rig.cache.contains(&layer.key())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_became_the_owner_keeps_a_departed_programs_layers_until_told_to_discard_them()
+ {
+    let (mut rig, _user) = Rig::with_user().await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    rig.release().await;
+    rig.order(Order::Forget(rig.program.incarnation()));
+    rig.order(Order::Discard(PROGRAM));
+    let layer = layers(&rig).remove(0);
+    until_cached_is(&mut rig, &layer, false).await;
+    rig.order(Order::Warm(PROGRAM, rig.program.history.latest.checkpoint.layers.clone()));
+    until_cached_is(&mut rig, &layer, true).await;
+
+    rig.assign();
+    rig.order(Order::Forget(rig.program.incarnation()));
+    for _ in 0..2 {
+        rig.until(|report| *report == Report::Leftovers(vec![PROGRAM])).await;
+    }
+    rig.order(Order::Discard(PROGRAM));
+    until_cached_is(&mut rig, &layer, false).await;
+}
