@@ -43,8 +43,17 @@ pub enum Fault {
     Outage,
     /// One of them fails calls, some of which it carries out.
     Flakiness,
-    /// A bit flips in a checkpoint.
+    /// An executor's, a bookie's or the object store's disk takes up to seconds for each request.
+    SlowDisk,
+    /// The store corrupts or loses an object, of which an executor has a good copy.
     Rot,
+    /// It loses all such objects at once.
+    StoreLoss,
+    /// An executor's files are corrupted or lost, of which the store has good copies.
+    CacheRot,
+    /// The store corrupts or loses new layers, which leaves a program's memory as its only good
+    /// copy. No other fault may strike meanwhile.
+    BadWrites,
 }
 
 use Fault::*;
@@ -54,7 +63,7 @@ pub const SUDDEN: [Fault; 6] = [Strand, Kill, PowerCut, Pause, Isolate, Partitio
 /// Those that the cluster must ride out, however long they last.
 pub const BEARABLE: [Fault; 9] =
     [Maroon, Starve, Strand, Kill, PowerCut, Pause, Isolate, Partition, RackLoss];
-pub const ALL: [Fault; 21] = [
+pub const ALL: [Fault; 24] = [
     Maroon,
     Starve,
     Outrun,
@@ -75,7 +84,10 @@ pub const ALL: [Fault; 21] = [
     DiskLoss,
     Outage,
     Flakiness,
+    SlowDisk,
     Rot,
+    StoreLoss,
+    CacheRot,
 ];
 
 impl Fault {
@@ -102,7 +114,11 @@ impl Fault {
             DiskFull => "fault: full disk",
             Outage => "fault: store outage",
             Flakiness => "fault: flaky store",
-            Rot => "fault: rotten layer",
+            SlowDisk => "fault: slow disk",
+            Rot => "fault: corrupt or lost object",
+            StoreLoss => "fault: emptied store",
+            CacheRot => "fault: corrupt or lost cached files",
+            BadWrites => "fault: bad writes to the store",
         }
     }
 }

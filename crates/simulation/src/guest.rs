@@ -94,6 +94,7 @@ impl Record {
 /// The guest, as `deploy` would leave it in the store.
 pub struct Build {
     pub hash: ModuleHash,
+    pub module: Bytes,
     pub artifact_key: String,
     pub artifact: Bytes,
     /// Machine code that is properly signed and multiplies wrongly, as on a faulty processor.
@@ -108,6 +109,7 @@ pub static BUILD: LazyLock<Build> = LazyLock::new(|| {
     Build {
         artifact_key: hash.artifact_key(&engine.fingerprint()),
         hash,
+        module: module.into(),
         flawed_artifact: miscompile(&artifact).into(),
         artifact: artifact.into(),
     }

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::ProgramId;
-
 use crate::cluster::{Cluster, rack};
 use crate::faults::Fault::{self, *};
 use crate::faults::{ALL, SUDDEN};
@@ -49,10 +47,13 @@ impl Nemesis {
         self.has_lost_disk
     }
 
-    /// Takes a disk from the journal, and makes every program depend on what is left.
+    /// Takes a disk from the journal and often every executor's, and makes every program depend on what is left.
     pub async fn aftershock(mut self) {
         self.strike(DiskLoss, Host::Outside, chance::millis(0..500));
         self.strike(Blackout, Host::Outside, chance::millis(0..500));
+        if chance::one_in(2) {
+            self.cluster.all(Host::Executor).into_iter().for_each(|it| self.cluster.wipe_cache(it));
+        }
         sleep(self.healed_at - now()).await;
     }
 
@@ -122,7 +123,14 @@ impl Nemesis {
                 self.note(service.host, Impairment::Unreliable, until);
                 service.make_flaky(until);
             }
-            Rot => self.rot(),
+            SlowDisk => self.slow_disk(until),
+            Rot => cluster.damage_object(),
+            StoreLoss => cluster.empty_store(),
+            CacheRot => cluster.damage_cache(self.any(Host::Executor)),
+            BadWrites => {
+                cluster.history().has_bad_writes = true;
+                cluster.objects.spoil_writes(until);
+            }
         }
     }
 
@@ -187,16 +195,15 @@ impl Nemesis {
         }
     }
 
-    fn rot(&self) {
-        let mut layers = self.cluster.objects.keys("programs");
-        layers.retain(|key| key.contains("layer"));
-        if !layers.is_empty() && chance::one_in(3) {
-            let key = chance::pick(&layers);
-            let program = key.split('/').nth(1).and_then(|id| id.parse().ok()).map(ProgramId);
-            self.cluster.history().subject(program.expect("a layer has a program")).is_damaged =
-                true;
-            self.cluster.objects.rot(&key);
-        }
+    fn slow_disk(&self, until: Duration) {
+        let host = chance::pick(&[self.any(Host::Executor), self.any(Host::Bookie), Host::Store]);
+        let slowness = match host {
+            Host::Executor(_) => self.cluster.cache_disk(host).slowness,
+            Host::Bookie(_) => self.cluster.disk(host).slowness,
+            _ => self.cluster.store_service.slowness.clone(),
+        };
+        self.note(host, Impairment::Unreliable, until);
+        slowness.begin(until);
     }
 
     fn note(&self, host: Host, impairment: Impairment, until: Duration) {

@@ -8,6 +8,7 @@ use futures::future::{join, join_all};
 
 use crate::cluster::Cluster;
 use crate::faults::{self, Fault};
+use crate::guest::BUILD;
 use crate::history::STALL_MAX;
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
@@ -19,6 +20,8 @@ const SIEGE_LASTS: Duration = Duration::from_secs(40);
 const STORMY_SIEGE_LASTS: Duration = Duration::from_secs(55);
 /// Two rounds of the controller's housekeeping.
 const REPAIRED_WITHIN: Duration = Duration::from_secs(11);
+/// A pass of the scrub, and time to repair what it finds.
+const SCRUBBED_WITHIN: Duration = Duration::from_secs(90);
 /// Outlasts the controller's slowest round of housekeeping.
 const RECLAIMED_WITHIN: Duration = Duration::from_secs(400);
 /// The one being written, a spare, and those that are too recent for the floors to have passed.
@@ -47,6 +50,7 @@ impl Plot {
             4..6 => Self::Siege(Fault::Partition),
             6..10 => Self::Siege(chance::pick(&faults::BEARABLE)),
             10..13 => Self::StormInSiege(chance::pick(&faults::BEARABLE)),
+            13 => Self::Siege(Fault::BadWrites),
             _ => Self::Storm,
         }
     }
@@ -130,9 +134,12 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
         // In a long lull, programs give up their fallbacks and logs are trimmed behind them.
         sleep(REPAIRED_WITHIN + chance::millis(0..if has_lost_disk { 1 } else { 35_000 })).await;
         await_health(operator).await;
+        await_whole_store(operator).await;
         tally("aftershocks");
         Nemesis::new(operator.cluster.clone()).aftershock().await;
         visit_all(operator).await;
+    } else if operator.cluster.objects.has_damage() && chance::one_in(2) {
+        await_whole_store(operator).await;
     }
     let programs = operator.programs();
     join_all(programs.iter().map(|(name, user)| operator.remove(name, user.program))).await;
@@ -151,6 +158,26 @@ async fn await_health(operator: &Operator) {
         status => Err(RefusalKind::Pending.because(format!("{status:?}"))),
     };
     operator.insist("see a healthy cluster", check).await;
+}
+
+/// The store must come to have a good copy of all that is named, even if no program reads it.
+async fn await_whole_store(operator: &Operator) {
+    let began = now();
+    loop {
+        let mut named = vec![BUILD.hash.key()];
+        for (name, user) in operator.programs() {
+            let history = async |leader: Handle| Ok(leader.inspect(&name).await?.history);
+            let history = operator.insist("inspect a program", history).await;
+            named.extend(history.layers().map(|layer| layer.key(user.program)));
+        }
+        let Some(key) = named.iter().find(|key| !operator.cluster.objects.is_sound(key)) else {
+            return tally("stores found whole");
+        };
+        if now() > began + SCRUBBED_WITHIN {
+            violate(format!("lost redundancy: the store has no good copy of `{key}`"));
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
 }
 
 async fn open(operator: Operator) {

@@ -46,13 +46,15 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 21, "some kind of fault never struck: {tally:#?}");
+    assert_eq!(faults, 25, "some kind of fault never struck: {tally:#?}");
     for rarity in [
         "effects sent again",
+        "objects restored",
         "programs diverged",
         "programs last restored from drafts",
         "sieges",
         "storage reclaimed",
+        "stores found whole",
     ] {
         assert!(tally.contains_key(rarity), "no seed got as far as {rarity}");
     }
@@ -89,6 +91,18 @@ fn effects_leave_an_anchor_that_only_the_controller_reaches() {
 #[test]
 fn programs_leave_an_executor_that_reaches_all_but_the_store() {
     assert_ridden_out(Plot::Siege(Fault::Starve), 0..20);
+}
+
+#[test]
+fn programs_outlive_a_store_that_corrupts_and_loses_what_they_write() {
+    assert_ridden_out(Plot::Siege(Fault::BadWrites), 0..20);
+}
+
+#[test]
+fn no_program_is_lost_while_a_good_copy_of_it_is_left() {
+    for fault in [Fault::Rot, Fault::StoreLoss, Fault::CacheRot] {
+        assert_ridden_out(Plot::StormOf(fault), 0..20);
+    }
 }
 
 #[test]

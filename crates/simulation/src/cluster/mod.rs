@@ -1,11 +1,13 @@
 //! The machines, which are started, killed and started again.
 
+mod copies;
 mod nodes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_checkpoint::Cache;
 use driftwood_controller::{Handle, Leadership};
 use driftwood_executor::{Limit, Monitor, Pace};
 use driftwood_journal::Rolling;
@@ -14,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::guest::BUILD;
 use crate::history::{History, Impairment};
-use crate::stores::{Catalog, Disk, Metadata, Objects, Service};
+use crate::stores::{CacheDisk, Catalog, Disk, Metadata, Objects, Service};
 use crate::world::{self, Host, Pid, chance, net, now};
 
 const RACKS: u8 = 3;
@@ -47,6 +49,8 @@ struct Computer {
     terminate: CancellationToken,
     wall_at_start: Duration,
     disk: Disk,
+    cache_disk: CacheDisk,
+    cache: Option<Cache>,
     controller: Option<Handle>,
     executor: Option<Monitor>,
 }
@@ -82,6 +86,7 @@ impl Cluster {
             hosts,
         });
         tracing::info!(hosts = ?cluster.hosts, pace = ?cluster.pace, flawed = ?cluster.flawed);
+        cluster.objects.insert(&BUILD.hash.key(), BUILD.module.clone());
         cluster.objects.insert(&BUILD.artifact_key, BUILD.artifact.clone());
         cluster.objects.insert(FLAWED_ARTIFACT_KEY, BUILD.flawed_artifact.clone());
         for &host in &cluster.hosts {

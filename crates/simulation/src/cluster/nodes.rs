@@ -56,11 +56,21 @@ impl Cluster {
             pace: self.pace,
             engine: guest::engine(),
             journal: self.journal(),
-            cache: Cache::none(Store::new(Arc::new(objects))),
+            cache: self.open_cache(host, Store::new(Arc::new(objects))),
             network: Arc::new(Tcp),
             machine: Arc::new(Hardware { cluster: self.clone(), host }),
             monitor,
         }
+    }
+
+    /// Some executors keep nothing on disk. One that has done so goes on, as it may have last copies.
+    fn open_cache(&self, host: Host, store: Store) -> Cache {
+        let disk = self.cache_disk(host);
+        let keeps_copies = !disk.keys().is_empty() || !chance::one_in(5);
+        let cache =
+            if keeps_copies { Cache::new(disk, store, u64::MAX) } else { Cache::none(store) };
+        self.on(host, |computer| computer.cache = Some(cache.clone()));
+        cache
     }
 
     async fn run_anchor(&self, host: Host, terminate: CancellationToken) {

@@ -155,7 +155,7 @@ impl Impairments {
         sound.any(|executor| !self.is_separated(anchor, executor, time))
     }
 
-    fn is_sound(&self, host: Host, time: Duration) -> bool {
+    pub fn is_sound(&self, host: Host, time: Duration) -> bool {
         !self.in_force(time).any(|it| it.host == host)
     }
 

@@ -30,6 +30,8 @@ pub struct History {
     pub impairments: Impairments,
     /// Whether a storm is going on, in which servers are at their worst too.
     pub is_stormy: bool,
+    /// Whether any program's memory may be its only good copy, which a trap would destroy.
+    pub has_bad_writes: bool,
     has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, Subject>,
     /// Each program's records, by its identity and their serial.
@@ -44,6 +46,7 @@ impl History {
         Self {
             impairments: Impairments::new(hosts),
             is_stormy: false,
+            has_bad_writes: false,
             has_faulty_processor,
             programs: BTreeMap::new(),
             records: BTreeMap::new(),

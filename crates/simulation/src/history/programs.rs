@@ -25,6 +25,7 @@ pub struct Subject {
     /// Some of what is stored of it has been damaged or deleted.
     pub is_damaged: bool,
     pub was_retried: bool,
+    /// When its replays diverged.
     revoked_at: Vec<Duration>,
     /// When a user first lost a connection that only the program's end could explain.
     presumed_ended_at: Option<Duration>,
@@ -44,15 +45,17 @@ impl History {
 
     /// Damaged state must be noticed before it is run, so only a faulty processor explains a
     /// divergence. Nothing explains a hole in the journal, which never loses a second copy here.
+    ///
+    /// Damage always leaves a good copy, so it explains the revocation and nothing that follows.
     pub fn handle_revocation(&mut self, Incarnation { program, epoch }: Incarnation, why: &str) {
-        let has_faulty_processor = self.has_faulty_processor;
+        let Self { has_faulty_processor, has_bad_writes, .. } = *self;
         let subject = self.subject(program);
-        subject.revoked_at.push(now());
         let cause = if why.contains(DIVERGED) {
+            subject.revoked_at.push(now());
             has_faulty_processor.then_some(Cause::FaultyProcessor)
         } else {
             let is_damage = DAMAGED.iter().any(|word| why.contains(word));
-            (is_damage && subject.is_damaged).then_some(Cause::Damage)
+            (is_damage && (subject.is_damaged || has_bad_writes)).then_some(Cause::Damage)
         };
         match cause {
             Some(cause) => cause.tally(),

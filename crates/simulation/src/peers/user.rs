@@ -131,6 +131,7 @@ impl Visit<'_> {
 
     fn take_turn(&mut self) {
         let mut history = self.user.cluster.history();
+        let may_trap = !history.has_bad_writes;
         let subject = history.subject(self.user.program);
         if !self.user.may_block && now() < FLOODS_UNTIL && chance::one_in(10) {
             return self.flood();
@@ -146,7 +147,7 @@ impl Visit<'_> {
                 subject.may_exit = true;
                 self.transcript.order(Command::Exit);
             }
-            774..776 => {
+            774..776 if may_trap => {
                 subject.may_trap = true;
                 self.transcript.order(Command::Trap);
             }

@@ -10,6 +10,7 @@ use driftwood_protocol::sabotage::Safeguard;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::Slowness;
 use crate::world::moments::{self, Moment};
 use crate::world::net::{self, Stream};
 use crate::world::{Host, chance, now, sleep};
@@ -22,6 +23,7 @@ const WRITE_BACK: Duration = Duration::from_secs(5);
 pub struct Disk {
     ledgers: Arc<Mutex<simulated::Disk<Duration>>>,
     full_until: Arc<Mutex<Duration>>,
+    pub slowness: Slowness,
 }
 
 impl Disk {
@@ -55,6 +57,7 @@ impl Disk {
         let (mut received, mut responses) = (BytesMut::with_capacity(1024), Vec::new());
         while stream.read_buf(&mut received).await? > 0 {
             let sync = chance::millis(0..if chance::one_in(50) { 60 } else { 3 });
+            let sync = sync + self.slowness.delay();
             let synced = now() + if Safeguard::Fsync.is_disabled() { WRITE_BACK } else { sync };
             while let Some(mut request) = Request::take(&mut received) {
                 intercept(&mut request.operation, stream.peer().host);

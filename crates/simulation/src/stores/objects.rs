@@ -1,7 +1,9 @@
 //! The object store.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,24 +15,36 @@ use driftwood_checkpoint::object_store::{
 };
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
-use super::Service;
 use super::service::at_once;
+use super::{Service, with_bit_flipped};
 use crate::world::moments::{self, Moment};
-use crate::world::{chance, current};
+use crate::world::{chance, current, now, tally};
 
 #[derive(Clone, Debug)]
 pub struct Objects {
     service: Service,
     bucket: Arc<InMemory>,
+    truth: Arc<Mutex<Truth>>,
     /// A key, and another whose object this client gets instead.
     mix_up: Option<(Path, Path)>,
+}
+
+/// What the store's clients can only find out.
+#[derive(Debug, Default)]
+struct Truth {
+    /// What each object that is missing or corrupt ought to be.
+    damaged: BTreeMap<String, Bytes>,
+    /// When each object was last written, or read while it was sound.
+    seen_sound_at: BTreeMap<String, Duration>,
+    bad_writes_until: Duration,
 }
 
 /// What these do takes no call.
 impl Objects {
     pub fn new(service: Service) -> Self {
-        Self { service, bucket: Arc::default(), mix_up: None }
+        Self { service, bucket: Arc::default(), truth: Arc::default(), mix_up: None }
     }
 
     /// A client that gets the object at `given` when it asks for `asked`.
@@ -47,13 +61,61 @@ impl Objects {
         at_once(keys.try_collect()).expect("memory can be listed")
     }
 
-    /// Flips one bit of an object that exists.
-    pub fn rot(&self, key: &str) {
+    /// Deletes an object, or flips one of its bits, if it exists and is sound.
+    pub fn damage(&self, key: &str, is_lost: bool) {
         let object = at_once(async { self.bucket.get(&key.into()).await?.bytes().await });
-        let mut object = Vec::from(object.expect("it exists"));
-        let index = chance::within(0..object.len());
-        object[index] ^= 1 << chance::within(0..8);
-        self.insert(key, object.into());
+        let Some(sound) = object.ok().filter(|_| !self.is_damaged(key)) else { return };
+        tracing::warn!(key, is_lost, "DAMAGE");
+        tally(if is_lost { "objects lost" } else { "objects corrupted" });
+        match is_lost {
+            true => at_once(self.bucket.delete(&key.into())).expect("memory forgets"),
+            false => self.insert(key, with_bit_flipped(&sound)),
+        }
+        self.truth.lock().damaged.insert(key.to_owned(), sound);
+    }
+
+    pub fn undo_damage(&self, key: &str) {
+        self.truth.lock().damaged.remove(key).into_iter().for_each(|sound| self.insert(key, sound));
+    }
+
+    pub fn is_damaged(&self, key: &str) -> bool {
+        self.truth.lock().damaged.contains_key(key)
+    }
+
+    pub fn has_damage(&self) -> bool {
+        !self.truth.lock().damaged.is_empty()
+    }
+
+    pub fn is_sound(&self, key: &str) -> bool {
+        !self.is_damaged(key) && at_once(self.bucket.head(&key.into())).is_ok()
+    }
+
+    pub fn seen_sound_at(&self, key: &str) -> Duration {
+        self.truth.lock().seen_sound_at.get(key).copied().unwrap_or_default()
+    }
+
+    /// Damages many new layers as they arrive, though it says that they are stored.
+    pub fn spoil_writes(&self, until: Duration) {
+        self.truth.lock().bad_writes_until = until;
+    }
+
+    fn handle_written(&self, key: &str) {
+        let mut truth = self.truth.lock();
+        if truth.damaged.remove(key).is_some() {
+            tally("objects restored");
+        }
+        let is_new = truth.seen_sound_at.insert(key.to_owned(), now()).is_none();
+        let is_at_risk = is_new && key.contains("layer") && now() < truth.bad_writes_until;
+        drop(truth);
+        if is_at_risk && chance::one_in(3) {
+            self.damage(key, chance::one_in(2));
+        }
+    }
+
+    fn handle_read(&self, key: &str) {
+        if self.is_sound(key) {
+            self.truth.lock().seen_sound_at.insert(key.to_owned(), now());
+        }
     }
 
     async fn call<T: Send + 'static>(
@@ -81,15 +143,24 @@ impl ObjectStore for Objects {
         how: PutOptions,
     ) -> Result<PutResult> {
         announce(Moment::StoresLayer, path);
-        let path = path.clone();
-        self.call(move |bucket| at_once(bucket.put_opts(&path, object, how))).await
+        let (this, path) = (self.clone(), path.clone());
+        let put = move |bucket: &InMemory| {
+            at_once(bucket.put_opts(&path, object, how))
+                .inspect(|_| this.handle_written(path.as_ref()))
+        };
+        self.call(put).await
     }
 
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
         announce(Moment::FetchesLayer, path);
         let mix_up = self.mix_up.as_ref().filter(|(asked, _)| asked == path);
         let path = mix_up.map_or(path, |(_, given)| given).clone();
-        self.call(move |bucket| at_once(bucket.get_opts(&path, how))).await
+        let this = self.clone();
+        let get = move |bucket: &InMemory| {
+            this.handle_read(path.as_ref());
+            at_once(bucket.get_opts(&path, how))
+        };
+        self.call(get).await
     }
 
     fn delete_stream(

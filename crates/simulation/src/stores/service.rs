@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::Slowness;
 use crate::world::{self, Host, chance, net, now, tally};
 
 const CLIENT_PATIENCE: Duration = Duration::from_secs(3);
@@ -16,11 +17,12 @@ const LATENESS_MAX: Duration = Duration::from_secs(8);
 pub struct Service {
     pub host: Host,
     flaky_until: Arc<Mutex<Duration>>,
+    pub slowness: Slowness,
 }
 
 impl Service {
     pub fn new(host: Host) -> Self {
-        Self { host, flaky_until: Arc::default() }
+        Self { host, flaky_until: Arc::default(), slowness: Slowness::default() }
     }
 
     /// Makes many calls fail at once. They may have been carried out, or may yet be.
@@ -33,6 +35,7 @@ impl Service {
         let (caller, host) = (world::current(), self.host);
         let (mut arrival, mut deadline) =
             (net::arrival(caller.host, host), now() + CLIENT_PATIENCE);
+        arrival += self.slowness.delay();
         if *self.flaky_until.lock() > now() && chance::one_in(3) {
             deadline = now() + chance::millis(0..20);
             arrival += chance::pick(&[Duration::ZERO, chance::millis(0..500), LATENESS_MAX]);
