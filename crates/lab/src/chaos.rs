@@ -64,8 +64,8 @@ fn tolerance(role: Role, workload: &Workload, replicated: bool) -> usize {
 
 const MIGRATE: (Role, Action) = (Role::Executor, Action::Migrate);
 
-/// The local cluster's S3 server has the only copy of its objects, so it keeps its disk.
-const MENU: [(Role, Action); 28] = [
+/// The store may have the only copy of an object, so it keeps its disk and loses only the others.
+const MENU: [(Role, Action); 33] = [
     MIGRATE,
     (Role::Executor, Action::Kill),
     (Role::Executor, Action::Pause),
@@ -73,6 +73,7 @@ const MENU: [(Role, Action); 28] = [
     (Role::Executor, Action::Drain),
     (Role::Executor, Action::Corrupt),
     (Role::Executor, Action::Fill),
+    (Role::Executor, Action::Rot),
     (Role::Anchor, Action::Kill),
     (Role::Anchor, Action::Fill),
     (Role::Anchor, Action::Pause),
@@ -85,6 +86,7 @@ const MENU: [(Role, Action); 28] = [
     (Role::Journal, Action::Rewind),
     (Role::Journal, Action::Corrupt),
     (Role::Journal, Action::Fill),
+    (Role::Journal, Action::Slow),
     (Role::Metadata, Action::Kill),
     (Role::Metadata, Action::Pause),
     (Role::Metadata, Action::Wipe),
@@ -94,6 +96,9 @@ const MENU: [(Role, Action); 28] = [
     (Role::Store, Action::Kill),
     (Role::Store, Action::Fill),
     (Role::Store, Action::Pause),
+    (Role::Store, Action::Slow),
+    (Role::Store, Action::Rot),
+    (Role::Store, Action::Lose),
 ];
 
 #[cfg(test)]

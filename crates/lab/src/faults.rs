@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 
 use crate::client::{Client, Program};
@@ -25,6 +25,9 @@ const BRIEF_PAUSE_S: f64 = 15.0;
 const ANCHOR_VERDICT: Duration = Duration::from_secs(3);
 /// How much of its work a rewound node forgets.
 const REWOUND: Duration = Duration::from_secs(2);
+/// Without root a disk cannot be slowed down, so its server is: stopped for long, run for short.
+const SLOW_STOPPED: Duration = Duration::from_millis(200);
+const SLOW_RUNNING: Duration = Duration::from_millis(20);
 
 pub struct Saboteur<'a> {
     client: &'a Client,
@@ -35,6 +38,8 @@ pub struct Saboteur<'a> {
     /// Nodes under a fault that has not been undone.
     harmed: Mutex<BTreeSet<String>>,
     last_placement: Mutex<Vec<Program>>,
+    /// Shared by faults that harm executors' files, and held alone by one that harms the store's.
+    good_copies: RwLock<()>,
 }
 
 /// A fault that has been played, whose harm is not known until the run ends.
@@ -67,8 +72,8 @@ impl<'a> Saboteur<'a> {
         load: &'a Load,
         began: Instant,
     ) -> Self {
-        let (harmed, last_placement) = Default::default();
-        Self { client, cluster, load, began, harmed, last_placement }
+        let (harmed, last_placement, good_copies) = Default::default();
+        Self { client, cluster, load, began, harmed, last_placement, good_copies }
     }
 
     pub fn can_play(&self, fault: &Fault) -> bool {
@@ -85,6 +90,11 @@ impl<'a> Saboteur<'a> {
     pub fn play(&self, fault: &Fault) -> Result<Option<Played>> {
         let at = self.began + Duration::from_secs_f64(fault.at_s);
         wait::sleep_until(at - LEAD)?;
+        let hits = |role| fault.role == Victim::Node(role);
+        let harms_files = matches!(fault.action, Action::Wipe | Action::Corrupt | Action::Rot);
+        let _of_store = (matches!(fault.action, Action::Rot | Action::Lose) && hits(Role::Store))
+            .then(|| self.good_copies.write());
+        let _of_executor = (harms_files && hits(Role::Executor)).then(|| self.good_copies.read());
         let programs = self.placement();
         let Some(targets) = self.choose(fault, &programs)? else { return Ok(None) };
         let victims = self.victims(fault, &targets, &programs);
@@ -183,6 +193,7 @@ impl<'a> Saboteur<'a> {
         let each = |act: &(dyn Fn(&str) -> Result<()> + Sync)| {
             wait::for_all(targets, usize::MAX, |target| act(target)).map(drop)
         };
+        let until = Instant::now() + Duration::from_secs_f64(fault.for_s.unwrap_or(0.0));
         match fault.action {
             Action::Kill => self.local()?.kill_all(targets),
             Action::Wipe => {
@@ -195,10 +206,27 @@ impl<'a> Saboteur<'a> {
                 each(&|node| self.local()?.corrupt(node).map(drop))
             }
             Action::Fill => each(&|node| self.local()?.fill_disk(node)),
+            Action::Rot if fault.role == Victim::Node(Role::Executor) => {
+                each(&|node| self.local()?.damage_cache(node).map(drop))
+            }
+            Action::Rot | Action::Lose => {
+                self.local()?.damage_store(fault.action == Action::Lose, until).map(drop)
+            }
+            Action::Slow => each(&|node| self.slow_down(node, until)),
             Action::Pause => each(&|node| self.local()?.pause(node)),
             Action::Drain => each(&|node| self.client.drain(node)),
             Action::Migrate => each(&|program| self.client.migrate(program, None)),
         }
+    }
+
+    fn slow_down(&self, node: &str, until: Instant) -> Result<()> {
+        while Instant::now() < until {
+            self.local()?.pause(node)?;
+            wait::sleep_until(Instant::now() + SLOW_STOPPED)?;
+            self.local()?.resume(node)?;
+            wait::sleep_until(Instant::now() + SLOW_RUNNING)?;
+        }
+        Ok(())
     }
 
     fn rewind(&self, node: &str) -> Result<()> {
@@ -219,7 +247,7 @@ impl<'a> Saboteur<'a> {
             Action::Pause => self.local()?.resume(target)?,
             // Another fault may have taken the controller away.
             Action::Drain => wait::until("`undrain`", || Ok(self.client.undrain(target).is_ok()))?,
-            Action::Migrate => {}
+            Action::Migrate | Action::Rot | Action::Lose | Action::Slow => {}
         }
         if fault.action == Action::Drain && may_end_anchor(fault) {
             // This replaces the long time that the drain was allowed.

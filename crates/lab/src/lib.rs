@@ -29,6 +29,7 @@ mod chaos;
 mod check;
 mod client;
 mod cluster;
+mod copies;
 mod cpus;
 mod demo;
 mod disk;

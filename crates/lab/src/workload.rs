@@ -110,6 +110,12 @@ pub enum Action {
     Corrupt,
     /// Have the disk refuse every write.
     Fill,
+    /// Change some bytes of the store's objects, or of an executor's copies of them, while it runs.
+    Rot,
+    /// Delete the store's objects while it runs.
+    Lose,
+    /// Have a node that does little but wait for its disk do so for most of the time.
+    Slow,
     Drain,
     Migrate,
 }

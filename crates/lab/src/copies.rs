@@ -1,0 +1,107 @@
+//! Silent damage to the copies of checkpoints and modules, in the store or on an executor's disk.
+//!
+//! An object is harmed only while the other place has the same bytes. So there is always a good
+//! copy, and the checker excuses nothing.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use crate::cluster::{Cluster, Role};
+use crate::revocations::Damage;
+use crate::{disk, wait};
+
+const WATCH_EVERY: Duration = Duration::from_millis(20);
+/// A cached file is its object and then a checksum.
+const CHECKSUM_BYTES: usize = 8;
+
+/// An object, and the executors' files that match it.
+struct Copies {
+    stored: PathBuf,
+    cached: Vec<PathBuf>,
+    sound: Vec<u8>,
+}
+
+impl Copies {
+    fn is_stored(&self) -> bool {
+        fs::read(&self.stored).is_ok_and(|stored| stored == self.sound)
+    }
+
+    /// Like the store itself, this never shows half a file.
+    fn put_back(&self, scratch: &Path) -> Result<()> {
+        let file = tempfile::NamedTempFile::new_in(scratch)?;
+        fs::write(&file, &self.sound)?;
+        self.stored.parent().map_or(Ok(()), fs::create_dir_all)?;
+        Ok(file.persist(&self.stored).map(drop)?)
+    }
+}
+
+impl Cluster {
+    /// Deletes, or else corrupts, every object in the store that an executor has a copy of.
+    ///
+    /// An executor may be about to drop a copy, having just had the store's verified, and no cluster
+    /// survives damage in between. So an object is put back if its last copy goes, and at `until`
+    /// if the cluster has not done so. Returns how many the cluster restored.
+    pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<usize> {
+        self.expect_damage(Damage::Store);
+        let mut damaged = self.copies()?;
+        for Copies { stored, .. } in &damaged {
+            // It may have been collected since.
+            _ = if is_lost {
+                fs::remove_file(stored).is_ok()
+            } else {
+                disk::corrupt(stored).is_ok()
+            };
+        }
+        let mut restored = 0;
+        while !damaged.is_empty() {
+            let is_over =
+                wait::sleep_until(Instant::now() + WATCH_EVERY).is_err() || Instant::now() > until;
+            let is_due = |it: &mut Copies| {
+                let is_back = is_lost && it.stored.exists();
+                is_over || is_back || !it.cached.iter().any(|file| file.exists())
+            };
+            for copies in damaged.extract_if(.., is_due) {
+                match copies.is_stored() {
+                    true => restored += 1,
+                    false => copies.put_back(self.dir())?,
+                }
+            }
+        }
+        Ok(restored)
+    }
+
+    /// Corrupts, under a running executor, each of its files that the store has a copy of.
+    /// Returns how many.
+    pub fn damage_cache(&self, executor: &str) -> Result<usize> {
+        self.expect_damage(Damage::DiskOf(executor.to_owned()));
+        let dir = self.node(executor)?.dir;
+        let files = self.copies()?.into_iter().flat_map(|copies| copies.cached);
+        Ok(files.filter(|file| file.starts_with(&dir)).flat_map(|file| disk::corrupt(&file)).sum())
+    }
+
+    fn copies(&self) -> Result<Vec<Copies>> {
+        let nodes = self.nodes()?;
+        let bucket = match nodes.iter().find(|node| node.role == Role::Store) {
+            Some(store) => store.dir.join("buckets/driftwood"),
+            None => self.dir().join("embedded/store"),
+        };
+        let caches = nodes.iter().flat_map(|node| fs::read_dir(node.dir.join("cache")));
+        let mut all = Vec::<Copies>::new();
+        for file in caches.flatten().flatten() {
+            let stored = bucket.join(file.file_name().to_string_lossy().replace("%2F", "/"));
+            let (Ok(sound), Ok(cached)) = (fs::read(&stored), fs::read(file.path())) else {
+                continue;
+            };
+            if cached.len() == sound.len() + CHECKSUM_BYTES && cached.starts_with(&sound) {
+                match all.iter_mut().find(|copies| copies.stored == stored) {
+                    Some(copies) => copies.cached.push(file.path()),
+                    None => all.push(Copies { stored, cached: vec![file.path()], sound }),
+                }
+            }
+        }
+        Ok(all)
+    }
+}
