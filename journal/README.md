@@ -45,6 +45,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [When to checkpoint](checkpoint-cadence.md)
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
 - [Sleep](sleep.md)
+- [Auditing the store](auditing-the-store.md)
 - [A guest that makes no host call for hours](long-computations.md)
 
 **Failover and moves**

@@ -171,6 +171,21 @@ The first three were found by an independent review, and the last by looking for
 | A user's bytes were acknowledged, and after a failover the page's old contents came back. | A page counted as changed only if its [unkeyed hash](hashing-pages.md) had. | Pages were filled with random or numbered bytes, never with chosen ones. | `bytes_chosen_to_collide_with_what_a_page_held_are_captured` |
 | A deep recursion worked, and overflowed when it was replayed. | [The native stack was the limit](stack-depth.md), and each capture emptied it. | Tests asked whether an endless recursion overflows, and not at which call. The fuzzer kept away from the limit on purpose. | `a_stack_overflows_at_the_same_call_however_often_it_is_saved_or_moved` |
 | A program that no executor could run was `failed` if they gave up quickly, and retried for ever if slowly. | Give-ups were forgotten after a minute. | The count had no test. | `a_program_fails_after_five_executors_give_it_up_without_a_checkpoint_however_long_each_takes` |
+## Found by damaging the checkpoint store
+
+An independent review found the first two, and [fixing them](auditing-the-store.md) the rest. The checks missed
+them all for one reason: the simulation excused any program whose layer it had corrupted, its executors had no
+disks, and chaos never touched the store's.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| One flipped bit in the store destroyed a healthy program. | Before it slept, its owner downloaded the layer and saw that it was bad. That only marked the file as unverified, and the download counted as a success. | `a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_program_sleeps` |
+| After the store was emptied, `status` was green, and the next failure killed sleepers. | Only a program that wrote a checkpoint looked for its earlier ones. Executors kept machine code, but not the modules. | `an_emptied_store_gets_back_its_sleepers_and_modules` |
+| A standby deleted a good checkpoint when the store lacked the one that replaced it. | It stopped short only if the store was unavailable. | `a_standby_keeps_its_layers_when_the_store_lacks_those_that_replace_them` |
+| An idle program's fallback, and the journal behind it, were deleted for a checkpoint that was corrupt. | Nobody had read that back. | `the_fallback_stays_until_the_latest_checkpoint_has_been_read` |
+| A move, a drain or a restart deleted an executor's files, though they might be the last. | The store was assumed to have them. | `drain_puts_back_what_only_that_executor_had_a_good_copy_of` |
+| A program was `diverged` while another executor had a good copy. | The executor that could not restore it gave the verdict alone. | `a_program_waits_for_the_executor_that_comes_back_with_its_last_copy` |
+| A program whose module was lost became `failed`. | Executors that lacked the code gave it up five times. | `a_lost_module_fails_no_program_and_is_a_problem_until_it_is_deployed_again` |
 
 ## Found once the checks excused less
 

@@ -1,0 +1,88 @@
+# Auditing the store
+
+2027-01-01
+
+## The problem
+
+We treated the checkpoint store as the truth and everything else as a cache of it. An independent review
+showed what that costs. It flipped one bit of a stored layer and did nothing else: the owner downloaded the
+layer, saw that it was bad, and dropped the program's memory to sleep. Then it emptied the store. Executors'
+disks still held every sleeper, but nothing uploaded them, `status` was green, and two failures later 4 of 18
+sleepers were `diverged`.
+
+A program has up to five copies: its memory, its owner's files, its standby's files, the stored checkpoint,
+and the checkpoint before with the journal since. We listed each place where one is given up. All of them
+trusted a successful `put`, however long ago.
+
+| Given up | Now waits for |
+|---|---|
+| Memory, to sleep | Every byte of every layer to be checked, on local disk or else in the store. |
+| Memory, to move | Nothing new: the destination has restored the program by then. |
+| An owner's files, when layers are merged | The metadata store to stop naming them. |
+| A standby's files, when layers are merged | Good copies of all the new ones. |
+| Either's files, when the program leaves or the executor restarts | Some executor to read the store's copies. |
+| A draining executor | The same, and for the modules too. |
+| The fallback and its journal, when a program is idle | The layers that replace them to be read. |
+| The fallback, at the next checkpoint | Nothing, as memory is a copy. But one that is known to be damaged does not displace a good one. |
+
+## Who decides
+
+**Each executor audits what it holds.** This needs no messages. It fails on deletion: an
+executor cannot tell a lost object from one that the controller has just collected, so it would upload the
+layers of removed programs. Nobody would look after failed programs or say that no copy is left. And an
+executor that cannot reach the store could never be drained, which is when one most wants to.
+
+**The controller reads everything.** It knows what is named, but 2 TB would pass through one machine, and it has
+no copies to repair from.
+
+**The controller decides, and executors read.** We chose this. One order, `Audit`, has an executor read the
+store's copy and its own, and replace whichever is bad. The scrub, repair and the check before a copy is
+dropped are all that order. The executor's part has no state. The controller's is a state machine that saves
+nothing, and asks of the store only `get`, `put` and `list`, so another store can take its place.
+
+## Finding damage, and what that costs
+
+These figures are arithmetic, not measurements, for 40,000 programs on 300 executors, each of 50 MB in ten layers.
+
+| Way | Finds | Within | Costs |
+|---|---|---|---|
+| A request for each object every five minutes (rejected) | loss | 5 min | 1,300 requests a second |
+| A listing of everything | loss | 5 min | 400 pages: 1.3 requests a second, and 400,000 keys in the leader's memory for a moment |
+| A listing of one program | mass loss | seconds | 1 request a second |
+| The scrub | corruption | 7 h | 79 MB/s from the store, or 256 KiB/s for each executor |
+
+Any damage brings on a listing of everything, at most every 10 s. What a listing looks for is fixed before it
+begins, and only what is still named afterwards counts. Otherwise a layer that was stored or collected meanwhile
+would turn a healthy cluster's `status` red.
+
+Whoever scrubs the store's copy reads its own as well, and holders take turns. So a cached layer is read every
+second pass. An executor's copy of a module is read once in as many passes as there are executors.
+
+Checking before a drop costs one more download of the checkpoint for each move or change of standby, and of the
+newest layer for each program that stays idle. After a power cut, executors report all their files at once, so
+an executor runs two audits at most, and a program that is being restored is left alone.
+
+## When nobody has a copy
+
+An executor that cannot restore a program no longer ends it. It says so, and the program waits with no owner
+while the controller asks every holder. If an executor is down, its disk may have the last copy. Waiting for ever
+would leave users hanging on a machine that was retired, so the wait ends a minute after the last loss of an
+executor. That clock only decides when users are told: nothing is deleted, and a copy that returns later is put
+back for `retry`.
+
+## Checking it
+
+The simulation used to corrupt a layer and then excuse whatever became of that program, so it could not have found
+any of this. Its executors now have disks, and it corrupts and deletes objects and files, empties the store, and
+damages layers as they are written. It never takes the last good copy, and excuses no loss.
+
+One race cannot be closed: the store's copy is verified, then damaged, and then the other is dropped. The
+simulation undoes damage in just that order of events, and chaos puts an object back if its last cached copy goes.
+
+## What is left
+
+- A full cache evicts its oldest file without asking the store.
+- A new leader forgets corruption that has not been repaired, until somebody reads that object again.
+- A program that traps loses its memory. If its last two checkpoints were both bad, and were not replaced yet, the
+  evidence is gone. The simulation found this with checkpoints 70 ms apart and one layer in three damaged.
+- Chaos cannot slow a real disk without root. It stops and continues the server in front of one instead.
