@@ -32,10 +32,10 @@ mod switchboard;
 mod trust;
 
 pub use linger::LINGER_DEFAULT;
-pub use monitor::{Monitor, Reading};
+pub use monitor::{AnchorStatus, Monitor};
 pub use node::{Anchor, Config, Error, Membership, Options};
 pub use outside::OutsideTcp;
-pub use reserved::{Avoiding, Reserved};
+pub use reserved::{FilteredTcp, Reserved};
 pub use scheduler::paced_runtime;
 pub use site::Domain;
 pub use trust::Trust;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
-use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, lobby};
+use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pre_auth};
 use driftwood_protocol::FormatRange;
 use driftwood_protocol::link::{KEEPALIVE, ToAnchor};
 use driftwood_tls::Role;
@@ -31,7 +31,7 @@ const BACKLOG_MAX: usize = 1 << 20;
 
 pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
     let mut accepted = 0;
-    lobby::host(listener, |socket| {
+    pre_auth::serve(listener, |socket| {
         accepted += 1;
         greet(hub.clone(), LinkId(accepted), socket)
     })

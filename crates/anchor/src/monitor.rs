@@ -11,7 +11,7 @@ pub struct Monitor(pub(crate) Arc<Hub>);
 
 /// How an anchor is at one moment.
 #[derive(Clone, Copy, Debug)]
-pub struct Reading {
+pub struct AnchorStatus {
     /// Whether a controller has told it enough to let users in.
     pub has_joined: bool,
     /// Whether it turns new users away.
@@ -26,9 +26,9 @@ pub struct Reading {
 
 impl Monitor {
     /// Looks at the anchor now.
-    pub fn read(&self) -> Reading {
+    pub fn read(&self) -> AnchorStatus {
         let switchboard = self.0.switchboard();
-        Reading {
+        AnchorStatus {
             has_joined: self.0.has_settings(),
             is_draining: switchboard.phase() != Phase::Serving,
             connections: switchboard.connections(),

@@ -21,7 +21,7 @@ use crate::egress::Upstreams;
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
 use crate::switchboard::Phase;
-use crate::{Avoiding, Domain, LINGER_DEFAULT, Monitor, Trust, ingress, link};
+use crate::{Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Trust, ingress, link};
 
 /// How often to ask after programs that peers wait for.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(500);
@@ -100,7 +100,7 @@ pub struct Anchor {
     url: String,
     link_address: String,
     drain_deadline: Option<Instant>,
-    avoiding: Option<Arc<Avoiding>>,
+    avoiding: Option<Arc<FilteredTcp>>,
 }
 
 impl Anchor {
@@ -154,7 +154,7 @@ impl Anchor {
     }
 
     /// Has it pass on to `outside` the ports that the controller says are the cluster's own.
-    pub fn teach(&mut self, outside: Arc<Avoiding>) {
+    pub fn set_egress_filter(&mut self, outside: Arc<FilteredTcp>) {
         self.avoiding = Some(outside);
     }
 
@@ -197,7 +197,7 @@ impl Anchor {
     }
 
     /// Serves with fixed settings and no controller, until `shutdown` and a short drain.
-    pub async fn serve_alone(
+    pub async fn serve_standalone(
         mut self,
         settings: AnchorSettings,
         shutdown: impl Future<Output = ()>,

@@ -57,12 +57,12 @@ fn is_here(ip: IpAddr) -> bool {
 
 /// [`OutsideTcp`], except that it will not dial the cluster's own ports.
 #[derive(Debug)]
-pub struct Avoiding {
+pub struct FilteredTcp {
     given: Vec<Reserved>,
     learnt: Mutex<Arc<[Reserved]>>,
 }
 
-impl Avoiding {
+impl FilteredTcp {
     /// Avoids these for good, and whatever else the controller names later.
     pub fn new(given: Vec<Reserved>) -> Self {
         Self { given, learnt: Mutex::default() }
@@ -74,7 +74,7 @@ impl Avoiding {
 }
 
 #[async_trait]
-impl Network for Avoiding {
+impl Network for FilteredTcp {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
         let found: Vec<_> = lookup_host(address).await?.collect();
         let learnt = self.learnt.lock().clone();
@@ -106,7 +106,7 @@ mod tests {
         let names =
             "127.0.0.1 localhost 127.0.0.2 0.0.0.0 2130706433 0x7f.1 [::ffff:127.0.0.1] [::]";
         for reserved in ["127.0.0.1", "localhost", "0.0.0.0", "*"] {
-            let network = Avoiding::new(vec![format!("{reserved}:{port}").parse().unwrap()]);
+            let network = FilteredTcp::new(vec![format!("{reserved}:{port}").parse().unwrap()]);
             for name in names.split(' ') {
                 let refusal = network.connect(&format!("{name}:{port}")).await.err();
                 let kind = refusal.map(|error| error.kind());
@@ -114,7 +114,7 @@ mod tests {
             }
             assert!(network.connect(&format!("localhost:{other_port}")).await.is_ok());
         }
-        let elsewhere = Avoiding::new(vec![format!("192.0.2.1:{port}").parse().unwrap()]);
+        let elsewhere = FilteredTcp::new(vec![format!("192.0.2.1:{port}").parse().unwrap()]);
         assert!(elsewhere.connect(&format!("127.0.0.1:{port}")).await.is_ok());
     }
 }

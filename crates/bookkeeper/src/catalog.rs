@@ -27,16 +27,16 @@ pub struct Bookie {
     /// Which life it is in.
     pub boot: BootCount,
     /// What it last said of itself. This lags by seconds, so it guides and never decides.
-    pub standing: Standing,
+    pub state: BookieState,
 }
 
 /// Whether a bookie is registered, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
+pub enum BookieState {
     /// It takes entries.
     Writable,
     /// Its session with the catalog has ended, or not yet begun.
-    Gone,
+    Unregistered,
     /// It serves what it has, but its disk is full.
     ReadOnly,
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::connection::Connection;
 use crate::proto::ledger::{Ledger, Witness};
 use crate::proto::{ACKS, COPIES, placement};
-use crate::{Address, Client, Error, LedgerId, Standing, Version, Writer};
+use crate::{Address, BookieState, Client, Error, LedgerId, Version, Writer};
 
 /// How many bookies are greeted at once, so that a dead one needs no second round.
 const CANDIDATES: usize = 2 * COPIES;
@@ -57,7 +57,7 @@ impl Client {
     pub(crate) async fn assemble(&self, id: LedgerId) -> Result<Ensemble, Error> {
         let roster = self.roster().await?;
         let candidates: Vec<_> = placement::rank(id, &[], &*roster).take(CANDIDATES).collect();
-        let willing = candidates.iter().filter(|bookie| bookie.standing != Standing::ReadOnly);
+        let willing = candidates.iter().filter(|bookie| bookie.state != BookieState::ReadOnly);
         let mut answered = self.greet(id, willing.map(|bookie| &bookie.address).collect()).await;
         if answered.len() < ACKS || candidates.len() < COPIES {
             return Err(Error::Unavailable(format!(

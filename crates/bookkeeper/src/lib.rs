@@ -27,16 +27,16 @@ mod proto;
 mod read;
 mod recent;
 mod recover;
-mod rehearsal;
 mod repair;
 #[cfg(feature = "simulated")]
 pub mod simulated;
 mod start_tls;
+mod warm_up;
 mod writer;
 mod zookeeper;
 
 pub use bookies::serves;
-pub use catalog::{Address, Bookie, BootCount, Catalog, Standing, Version};
+pub use catalog::{Address, Bookie, BookieState, BootCount, Catalog, Version};
 pub use client::Client;
 pub use connection::{Stream, Tcp, Transport};
 pub use error::Error;

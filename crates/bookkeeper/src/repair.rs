@@ -16,7 +16,7 @@ use crate::proto::ledger::{Ledger, Witness};
 use crate::proto::placement;
 use crate::proto::recovery::Reading;
 use crate::proto::wire::Lane;
-use crate::{Address, Bookie, Client, Error, LedgerId, Standing};
+use crate::{Address, Bookie, BookieState, Client, Error, LedgerId};
 
 const LOOKUPS_IN_FLIGHT: usize = 32;
 
@@ -123,7 +123,7 @@ impl<'a> Round<'a> {
     fn target(&self, id: LedgerId, ledger: &Ledger, member: usize) -> Option<&'a Bookie> {
         let (_, members) = ledger.last_ensemble();
         let is_usable = |bookie: &&Bookie| {
-            bookie.standing == Standing::Writable && !self.failed.contains(&bookie.address)
+            bookie.state == BookieState::Writable && !self.failed.contains(&bookie.address)
         };
         let is_peer = |b: &&Bookie| members.contains(&b.address) && b.address != members[member];
         let peers: Vec<_> = self.roster.iter().filter(is_peer).collect();
@@ -170,7 +170,7 @@ fn doubtful(ledger: &Ledger, roster: &[Bookie]) -> Vec<usize> {
     let witnesses = ledger.witnesses().unwrap_or_default();
     let vouches = |bookie: &Bookie, member: usize| {
         bookie.address == members[member]
-            && bookie.standing != Standing::Gone
+            && bookie.state != BookieState::Unregistered
             && witnesses[member] == Witness::During(bookie.boot)
     };
     (0..witnesses.len()).filter(|&member| !roster.iter().any(|b| vouches(b, member))).collect()

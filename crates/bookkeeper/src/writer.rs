@@ -112,13 +112,13 @@ impl Writer {
         }
         match self.quorum.poll_event() {
             Some(event) => Poll::Ready(event),
-            None => self.poll_wear(age, cx).map(|()| Event::Worn),
+            None => self.poll_wear(age, cx).map(|()| Event::NeedsRollover),
         }
     }
 
     /// Whether new entries get fewer than three copies.
-    pub fn is_short(&self) -> bool {
-        self.quorum.is_short()
+    pub fn is_under_replicated(&self) -> bool {
+        self.quorum.is_under_replicated()
     }
 
     /// Ends the ledger at what is confirmed, and notes which bookies have all of that.
@@ -189,7 +189,7 @@ impl Writer {
     }
 
     fn poll_wear(&mut self, age: Duration, cx: &mut Context<'_>) -> Poll<()> {
-        if matches!(self.wear, Wear::None) && self.quorum.is_short() {
+        if matches!(self.wear, Wear::None) && self.quorum.is_under_replicated() {
             self.wear = Wear::Searching(full_ensemble(self.client.clone(), self.id).boxed());
         }
         let is_worn = match &mut self.wear {

@@ -25,7 +25,7 @@ use zookeeper_client::{
     Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiWriteError, MultiWriteResult,
 };
 
-use crate::{Address, Bookie, BootCount, Catalog, Error, LedgerId, Standing, Version};
+use crate::{Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Version};
 
 const ROOT: &str = "/ledgers";
 const INSTANCE: &str = "/ledgers/INSTANCEID";
@@ -80,7 +80,12 @@ impl ZooKeeper {
     ///
     /// It raises the boot count, stores the `cookie` that the bookie will find on its disk, and
     /// removes the dead process's registration, which the new one would otherwise wait out.
-    pub async fn enrol(&self, address: &str, rack: &str, cookie: &str) -> Result<(), Error> {
+    pub async fn register_boot(
+        &self,
+        address: &str,
+        rack: &str,
+        cookie: &str,
+    ) -> Result<(), Error> {
         self.repeat(|zk| async move {
             for (dir, value) in [(BOOTS, rack), (COOKIES, cookie)] {
                 let (path, value) = (format!("{dir}/{address}"), value.as_bytes());
@@ -130,13 +135,13 @@ impl Catalog for ZooKeeper {
             let nodes = try_join_all(nodes).await?;
             let mut bookies = Vec::new();
             for (address, (rack, stat)) in enrolled.into_iter().zip(nodes) {
-                let standing = match (read_only.contains(&address), writable.contains(&address)) {
-                    (true, _) => Standing::ReadOnly,
-                    (false, true) => Standing::Writable,
-                    (false, false) => Standing::Gone,
+                let state = match (read_only.contains(&address), writable.contains(&address)) {
+                    (true, _) => BookieState::ReadOnly,
+                    (false, true) => BookieState::Writable,
+                    (false, false) => BookieState::Unregistered,
                 };
                 let rack = String::from_utf8_lossy(&rack).into_owned();
-                bookies.push(Bookie { address, rack, boot: BootCount(stat.version), standing });
+                bookies.push(Bookie { address, rack, boot: BootCount(stat.version), state });
             }
             Ok(bookies)
         })

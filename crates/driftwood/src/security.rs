@@ -65,7 +65,7 @@ impl Security {
     /// Asks callers for no certificate, since one would open the stores to operators and scrapers.
     pub fn for_visitors(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
         match self.tls() {
-            Some(credentials) => with_tls(listener, credentials.for_visitors().clone()),
+            Some(credentials) => with_tls(listener, credentials.for_anyone().clone()),
             None => listener,
         }
     }

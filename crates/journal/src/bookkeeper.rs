@@ -62,8 +62,8 @@ impl Ledgers for BookKeeper {
         Ok(self.0.missing_copies(&numbers).await?)
     }
 
-    async fn rehearse(&self, nonce: u64) {
-        match self.0.rehearse(nonce).await {}
+    async fn warm_up(&self, nonce: u64) {
+        match self.0.warm_up(nonce).await {}
     }
 }
 
@@ -75,7 +75,7 @@ impl LedgerWriter for Writer {
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<LedgerEvent> {
         Writer::poll_event(self, cx).map(|event| match event {
             Event::Confirmed(entries) => LedgerEvent::Durable(entries),
-            Event::Worn => LedgerEvent::Worn,
+            Event::NeedsRollover => LedgerEvent::NeedsRollover,
             Event::Broken => LedgerEvent::Broken,
             Event::Fenced => LedgerEvent::Fenced,
         })

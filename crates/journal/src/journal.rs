@@ -163,8 +163,8 @@ impl Journal {
 
     /// Makes the first seal and the first reads as quick as later ones, for as long as it runs.
     /// `nonce` must differ between calls.
-    pub async fn rehearse(self, nonce: u64) {
-        self.ledgers.rehearse(nonce).await;
+    pub async fn warm_up(self, nonce: u64) {
+        self.ledgers.warm_up(nonce).await;
     }
 
     async fn delete_ledgers(&self, log: Boot, indexes: Vec<u64>) -> Result<(), Error> {

@@ -75,7 +75,7 @@ pub trait Ledgers: Send + Sync + 'static {
     }
 
     /// Keeps the servers ready for a seal, if they need that. It may never return.
-    async fn rehearse(&self, _nonce: u64) {}
+    async fn warm_up(&self, _nonce: u64) {}
 }
 
 /// The writing end of a ledger. Dropping it is like a crash: the ledger stays open.
@@ -97,7 +97,7 @@ pub enum LedgerEvent {
     /// This many entries, counted from the first, are durable.
     Durable(u64),
     /// The ledger still works, but a new one would be safer.
-    Worn,
+    NeedsRollover,
     /// Nothing more will become durable here. Another ledger may work.
     Broken,
     /// Someone fenced the ledger.

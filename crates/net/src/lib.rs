@@ -6,10 +6,10 @@
 
 mod channel;
 mod handshake;
-pub mod lobby;
 mod network;
 #[cfg(feature = "pipes")]
 mod pipes;
+pub mod pre_auth;
 mod shared_key;
 mod tls;
 mod uplink;

@@ -21,7 +21,7 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::lobby::Lobby;
+use crate::pre_auth::PreAuthQueue;
 use crate::{Listener, Network, Socket, Tcp};
 
 const PROOF_BYTES: usize = 32;
@@ -59,7 +59,7 @@ impl Network for SharedKey {
             let key = key.clone();
             async move { key.admit(socket, port).await.ok() }
         };
-        Ok(Box::new(Lobby::new(listener, greet)))
+        Ok(Box::new(PreAuthQueue::new(listener, greet)))
     }
 }
 

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use driftwood_tls::{Acceptor, Credentials};
 use tokio::io::{BufReader, join};
 
-use crate::lobby::Lobby;
+use crate::pre_auth::PreAuthQueue;
 use crate::{Listener, Network, Socket, Tcp};
 
 /// rustls asks for 4 KiB at a time, which must not be a system call each on a busy link.
@@ -26,13 +26,13 @@ impl Network for MutualTls {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let acceptor = self.0.for_members().clone();
         let greet = move |socket| shake_hands(acceptor.clone(), buffered(socket));
-        Ok(Box::new(Lobby::new(Tcp.listen(address).await?, greet)))
+        Ok(Box::new(PreAuthQueue::new(Tcp.listen(address).await?, greet)))
     }
 }
 
 /// Yields only those connections that complete a handshake.
 pub fn with_tls(listener: Box<dyn Listener>, acceptor: Acceptor) -> Box<dyn Listener> {
-    Box::new(Lobby::new(listener, move |socket| shake_hands(acceptor.clone(), socket)))
+    Box::new(PreAuthQueue::new(listener, move |socket| shake_hands(acceptor.clone(), socket)))
 }
 
 async fn shake_hands(acceptor: Acceptor, socket: Socket) -> Option<Socket> {

@@ -66,7 +66,7 @@ impl Authority {
     }
 
     /// Hands over to a new authority, and has every machine's folder trust it beside the old ones.
-    pub fn succeed(self) -> Result<Self, Error> {
+    pub fn rotate(self) -> Result<Self, Error> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let next = Self::generate(&self.dir, format!("{FIRST_NAME} {}", now.as_millis()))?;
         self.trust(&(self.trusted()? + &next.certificate()?))?;
@@ -76,7 +76,7 @@ impl Authority {
     }
 
     /// Has every machine's folder trust this authority alone. Returns those that are then shut out.
-    pub fn disown_predecessors(&self) -> Result<Vec<PathBuf>, Error> {
+    pub fn revoke_predecessors(&self) -> Result<Vec<PathBuf>, Error> {
         self.trust(&self.certificate()?)?;
         let roots = read_roots(&self.dir.join(AUTHORITY_FILE))?;
         let is_shut_out = |machine: &PathBuf| {

@@ -58,7 +58,7 @@ impl Credentials {
     }
 
     /// Also admits those who show no certificate, and must prove themselves in some other way.
-    pub fn for_visitors(&self) -> &Acceptor {
+    pub fn for_anyone(&self) -> &Acceptor {
         &self.visitors
     }
 
@@ -125,15 +125,15 @@ mod tests {
         assert!(!meet(b.connector(), "c:1", a.for_members()).await);
 
         let foreigner = member(theirs.path(), "a");
-        assert!(!meet(b.connector(), "a:1", foreigner.for_visitors()).await);
+        assert!(!meet(b.connector(), "a:1", foreigner.for_anyone()).await);
         fs::copy(a.authority_file(), foreigner.authority_file()).unwrap();
         let impostor = Credentials::load(&theirs.path().join("a")).unwrap();
         assert!(!meet(impostor.connector(), "a:1", a.for_members()).await);
-        assert!(!meet(impostor.connector(), "a:1", a.for_visitors()).await);
+        assert!(!meet(impostor.connector(), "a:1", a.for_anyone()).await);
 
         let operator = Connector::trusting(ours.path()).unwrap();
         assert!(!meet(&operator, "a:1", a.for_members()).await);
-        assert!(meet(&operator, "a:1", a.for_visitors()).await);
+        assert!(meet(&operator, "a:1", a.for_anyone()).await);
     }
 
     #[tokio::test]

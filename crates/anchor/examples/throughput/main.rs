@@ -106,7 +106,7 @@ async fn serve(args: Args) -> Result<()> {
     println!("{} {}", anchor.url().trim_start_matches("ws://"), anchor.link_address());
     let executors = (0..args.executors).map(Boot).collect();
     let settings = AnchorSettings { executors, ..AnchorSettings::default() };
-    Ok(anchor.serve_alone(settings, async { _ = tokio::io::stdin().read_u8().await }).await?)
+    Ok(anchor.serve_standalone(settings, async { _ = tokio::io::stdin().read_u8().await }).await?)
 }
 
 /// Runs a peer on a thread of its own. If it fails, the figures mean nothing.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_http::{Notice, Request, StatusCode};
-use driftwood_net::{Listener, Socket, lobby};
+use driftwood_net::{Listener, Socket, pre_auth};
 use route::Route;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
@@ -22,7 +22,7 @@ const PARTING_TIMEOUT: Duration = Duration::from_secs(1);
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
-    lobby::host(listener, |socket| {
+    pre_auth::serve(listener, |socket| {
         let hub = hub.clone();
         async move { _ = greet(hub, socket).await }
     })

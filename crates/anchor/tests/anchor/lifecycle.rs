@@ -97,7 +97,7 @@ fn config(listen: &str) -> Config {
 async fn an_embedded_anchor_needs_no_controller() {
     let anchor = Anchor::bind(config("127.0.0.1:0")).await.unwrap();
     let socket = Tcp.connect(anchor.link_address()).await.unwrap();
-    tokio::spawn(anchor.serve_alone(settings(), std::future::pending()));
+    tokio::spawn(anchor.serve_standalone(settings(), std::future::pending()));
     let hello = ToAnchor::Hello { executor: EXECUTOR, anchor: ANCHOR };
     assert!(Link::over(socket, hello).await.is_welcome().await);
 }

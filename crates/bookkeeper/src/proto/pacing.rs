@@ -55,7 +55,8 @@ impl Pacing {
         while self.unconfirmed.len() as u64 > self.sent - quorum.confirmed().0 {
             self.unconfirmed.pop_front();
         }
-        let is_urgent = quorum.is_short() || self.overdue_at().is_some_and(|at| at <= now);
+        let is_urgent =
+            quorum.is_under_replicated() || self.overdue_at().is_some_and(|at| at <= now);
         match &mut self.mode {
             &mut Mode::Trailing { trailer, .. } if is_urgent => {
                 self.mode = Mode::Hurrying { until: now + HURRY, entries: self.sent };

@@ -19,7 +19,7 @@ pub fn rank<'a, I: IntoIterator<Item = &'a Bookie>>(
     rest.sort_by_key(|bookie| xxh3_64_with_seed(bookie.address.as_bytes(), ledger.0));
     std::iter::from_fn(move || {
         let crowding = |bookie: &Bookie| chosen.iter().filter(|c| c.rack == bookie.rack).count();
-        let best = (0..rest.len()).min_by_key(|&i| (rest[i].standing, crowding(rest[i])))?;
+        let best = (0..rest.len()).min_by_key(|&i| (rest[i].state, crowding(rest[i])))?;
         chosen.push(rest.remove(best));
         chosen.last().copied()
     })
@@ -30,14 +30,14 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::{BootCount, Standing};
+    use crate::{BookieState, BootCount};
 
     fn bookies(racks: &str) -> Vec<Bookie> {
         let bookie = |(n, rack)| Bookie {
             address: format!("host-{n}:3181"),
             rack: String::from(rack),
             boot: BootCount(0),
-            standing: Standing::Writable,
+            state: BookieState::Writable,
         };
         racks.chars().enumerate().map(bookie).collect()
     }
@@ -59,7 +59,7 @@ mod tests {
     #[test]
     fn a_living_bookie_in_a_used_rack_beats_a_dead_one_in_a_fresh_rack() {
         let mut bookies = bookies("abbc");
-        bookies[3].standing = Standing::Gone;
+        bookies[3].state = BookieState::Unregistered;
         let ranked: Vec<_> =
             rank(LedgerId::new(1), &[&bookies[0], &bookies[1]], &bookies).collect();
         assert_eq!(ranked, [&bookies[2], &bookies[3]]);

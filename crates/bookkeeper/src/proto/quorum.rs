@@ -28,7 +28,7 @@ pub enum Event {
     /// This many entries, counted from the first, are synced on a quorum.
     Confirmed(u64),
     /// The ledger still works, but a new one would be safer. Reported at most once.
-    Worn,
+    NeedsRollover,
     /// Too few bookies are left. This is the last event.
     Broken,
     /// Another client is recovering the ledger, or has. This is the last event.
@@ -116,7 +116,7 @@ impl Quorum {
     }
 
     /// Whether new entries get fewer copies than they should.
-    pub fn is_short(&self) -> bool {
+    pub fn is_under_replicated(&self) -> bool {
         self.live().count() < self.members.len()
     }
 

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Disk, Luck, Request};
-use crate::{Bookie, BootCount, Standing, Stream};
+use crate::{Bookie, BookieState, BootCount, Stream};
 
 const SOCKET_BYTES: usize = 64 << 10;
 
@@ -91,7 +91,11 @@ impl SimulatedBookie {
             address: format!("bookie-{}:3181", self.number),
             rack: format!("rack-{}", self.number % 3),
             boot: BootCount(machine.boot),
-            standing: if machine.process.is_some() { Standing::Writable } else { Standing::Gone },
+            state: if machine.process.is_some() {
+                BookieState::Writable
+            } else {
+                BookieState::Unregistered
+            },
         }
     }
 

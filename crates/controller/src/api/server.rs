@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use driftwood_net::lobby::Lobby;
+use driftwood_net::pre_auth::PreAuthQueue;
 use driftwood_net::{Listener, Socket};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -20,9 +20,9 @@ const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Longer than clients keep an idle connection, so that none is closed as it is being reused.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 
-/// Serves `router`. A connection stays in the [`Lobby`] until `access` admits one of its requests.
+/// Serves `router`. A connection stays in the [`PreAuthQueue`] until `access` admits one of its requests.
 pub async fn serve(listener: Box<dyn Listener>, router: Router, access: Access) -> Infallible {
-    let mut lobby = Lobby::new(listener, |socket| {
+    let mut lobby = PreAuthQueue::new(listener, |socket| {
         let admitted = Arc::new(Notify::new());
         let mut talk = Box::pin(converse(socket, router.clone(), access.clone(), admitted.clone()));
         async move {

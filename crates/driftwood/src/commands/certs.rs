@@ -36,13 +36,13 @@ impl Args {
         }
         let authority = Authority::open(&self.out)?;
         if self.new_authority {
-            authority.succeed()?;
+            authority.rotate()?;
             eprintln!(
                 "Every folder now trusts both authorities. Copy them out, and restart each node.\n\
                  Only then issue new certificates, and once those are in use, run --revoke-old."
             );
         } else if self.revoke_old {
-            for machine in authority.disown_predecessors()? {
+            for machine in authority.revoke_predecessors()? {
                 println!("{} is revoked", machine.display());
             }
             eprintln!(

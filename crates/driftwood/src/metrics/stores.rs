@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{Catalog, Standing, ZooKeeper, serves, transport};
+use driftwood_bookkeeper::{BookieState, Catalog, ZooKeeper, serves, transport};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
@@ -118,23 +118,23 @@ impl Examiner {
 
     async fn examine_bookie(&self, address: &str, page: &mut Page) -> Option<&'static str> {
         let answers = timeout(PATIENCE, serves(transport(self.security.tls()), address));
-        let (answers, standing) = tokio::join!(answers, self.standing(address));
-        if let Some(standing) = standing {
-            let is_writable = standing == Standing::Writable;
+        let (answers, state) = tokio::join!(answers, self.state(address));
+        if let Some(state) = state {
+            let is_writable = state == BookieState::Writable;
             page.flag("journal_writable", "Whether it is listed as taking entries.", is_writable);
         }
-        match standing {
+        match state {
             _ if answers != Ok(true) => Some(SILENT),
-            Some(Standing::ReadOnly) => Some("it is read-only until its disk has more room"),
-            Some(Standing::Gone) => Some("it is not registered with the metadata nodes"),
+            Some(BookieState::ReadOnly) => Some("it is read-only until its disk has more room"),
+            Some(BookieState::Unregistered) => Some("it is not registered with the metadata nodes"),
             // A bookie serves on while the metadata nodes are down.
-            Some(Standing::Writable) | None => None,
+            Some(BookieState::Writable) | None => None,
         }
     }
 
-    async fn standing(&self, address: &str) -> Option<Standing> {
+    async fn state(&self, address: &str) -> Option<BookieState> {
         let bookies = timeout(PATIENCE, self.catalog.as_ref()?.bookies()).await.ok()?.ok()?;
-        bookies.into_iter().find(|bookie| bookie.address == address).map(|bookie| bookie.standing)
+        bookies.into_iter().find(|bookie| bookie.address == address).map(|bookie| bookie.state)
     }
 
     async fn examine_zookeeper(&self, address: &str, page: &mut Page) -> Option<&'static str> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_anchor::{
-    Anchor, Avoiding, Config, Domain, LINGER_DEFAULT, Membership, Options, Reserved, Trust,
+    Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, Membership, Options, Reserved, Trust,
     paced_runtime,
 };
 use driftwood_protocol::Boot;
@@ -86,7 +86,7 @@ impl Args {
         for address in self.controllers.controllers.iter().chain([&self.link_listen]) {
             reserved.push(address.parse().map_err(anyhow::Error::msg)?);
         }
-        let outside = Arc::new(Avoiding::new(reserved));
+        let outside = Arc::new(FilteredTcp::new(reserved));
         let advertise = self.advertise.as_deref();
         let own = [ports::spellings(&self.link_listen, advertise), self.metrics.ports(advertise)];
         ports::announce(security.network(), self.controllers.controllers.clone(), own.concat());
@@ -107,7 +107,7 @@ impl Args {
             linger: Duration::from_secs(self.linger_s),
         };
         let mut anchor = Anchor::bind_with(config, options).await?;
-        anchor.teach(outside);
+        anchor.set_egress_filter(outside);
         anchor.spread_over(self.threads.min(std::thread::available_parallelism()?))?;
         self.metrics.serve(security, anchor.monitor()).await?;
         let Identity { name, rack, .. } = self.identity;

@@ -96,7 +96,7 @@ impl Args {
         let config = self.config(api_url.clone(), security)?;
         let compiler = Arc::new(Compiler(config.vault.code_key().clone()));
         let stores = driftwood_controller::Stores { metadata, journal, store };
-        tokio::spawn(stores.journal.clone().rehearse(rand::random()));
+        tokio::spawn(stores.journal.clone().warm_up(rand::random()));
         let controller = Controller::bind(config, stores.clone()).await;
         let controller =
             controller.with_context(|| format!("cannot listen on {}", self.control_listen))?;

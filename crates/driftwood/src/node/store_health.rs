@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{Bookie, COPIES, Catalog, Standing, ZooKeeper, serves, transport};
+use driftwood_bookkeeper::{Bookie, BookieState, COPIES, Catalog, ZooKeeper, serves, transport};
 use driftwood_checkpoint::{Error, Store};
 use driftwood_controller::api::StoreHealth;
 use driftwood_journal::Journal;
@@ -107,11 +107,11 @@ impl StoreNodes {
             ];
         };
         let is_fit =
-            |(answers, it): &&(bool, Bookie)| *answers && it.standing == Standing::Writable;
+            |(answers, it): &&(bool, Bookie)| *answers && it.state == BookieState::Writable;
         let fit = bookies.iter().filter(is_fit).count();
         let judge = |(answers, bookie): &(bool, Bookie)| {
             let missing = missing.get(&bookie.address).copied();
-            let ailment = judge_bookie(*answers, bookie.standing, missing, fit)?;
+            let ailment = judge_bookie(*answers, bookie.state, missing, fit)?;
             Some(format!("{} {ailment}", self.name("journal", &bookie.address)))
         };
         let too_few = (bookies.len() < COPIES).then(|| {
@@ -158,17 +158,19 @@ fn judge_metadata(reports: &[(String, Option<String>)]) -> Vec<String> {
 /// `missing` counts the ledgers whose copy on it is in doubt, and `fit` the bookies that take entries.
 fn judge_bookie(
     answers: bool,
-    standing: Standing,
+    state: BookieState,
     missing: Option<usize>,
     fit: usize,
 ) -> Option<String> {
-    Some(match (answers, standing, missing) {
+    Some(match (answers, state, missing) {
         // It has been replaced: others hold all that it did.
-        (false, Standing::Gone, None) if fit >= COPIES => return None,
+        (false, BookieState::Unregistered, None) if fit >= COPIES => return None,
         (false, ..) => "is down: start it again, with an empty disk if its own is lost".into(),
-        (true, Standing::ReadOnly, _) => "is read-only: make room on its disk".into(),
-        (true, Standing::Gone, _) => "has not registered with the metadata nodes yet".into(),
-        (true, Standing::Writable, missing) => format!(
+        (true, BookieState::ReadOnly, _) => "is read-only: make room on its disk".into(),
+        (true, BookieState::Unregistered, _) => {
+            "has not registered with the metadata nodes yet".into()
+        }
+        (true, BookieState::Writable, missing) => format!(
             "is catching up, with ledgers left to check: {}; leave the other journal nodes up",
             missing?
         ),
@@ -200,7 +202,8 @@ mod tests {
 
     #[test]
     fn a_dead_bookie_stops_being_a_problem_once_three_others_hold_all_that_it_did() {
-        let is_problem = |missing, fit| judge_bookie(false, Standing::Gone, missing, fit).is_some();
+        let is_problem =
+            |missing, fit| judge_bookie(false, BookieState::Unregistered, missing, fit).is_some();
         assert!(is_problem(None, 2) && is_problem(Some(1), 3) && !is_problem(None, 3));
     }
 }

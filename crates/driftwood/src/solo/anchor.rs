@@ -71,7 +71,7 @@ impl OwnAnchor {
         };
         let monitor = anchor.monitor();
         let (stop, stopped) = oneshot::channel();
-        let served = tokio::spawn(anchor.serve_alone(settings, async { _ = stopped.await }));
+        let served = tokio::spawn(anchor.serve_standalone(settings, async { _ = stopped.await }));
         // It refuses every link until it has adopted its settings.
         tokio::task::yield_now().await;
 

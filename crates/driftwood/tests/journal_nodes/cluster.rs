@@ -8,7 +8,9 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use driftwood_bookkeeper::{Catalog, Client, Standing, Stream, Tcp, Transport, ZooKeeper, serves};
+use driftwood_bookkeeper::{
+    BookieState, Catalog, Client, Stream, Tcp, Transport, ZooKeeper, serves,
+};
 use driftwood_journal::Journal;
 use driftwood_journal::contract::eventually;
 use rustix::process::{Pid, Signal, kill_process};
@@ -62,17 +64,17 @@ impl Cluster {
     pub async fn start(&mut self, nodes: &[Node]) {
         nodes.iter().for_each(|&node| self.spawn(node));
         for &node in nodes.iter().filter(|node| matches!(node, Node::Bookie(_))) {
-            self.wait_until(node, Standing::Writable).await;
+            self.wait_until(node, BookieState::Writable).await;
             let address = self.address(node);
             eventually("a bookie to serve", || serves(Arc::new(Tcp), &address)).await;
         }
     }
 
-    pub async fn wait_until(&self, node: Node, standing: Standing) {
+    pub async fn wait_until(&self, node: Node, state: BookieState) {
         let (catalog, address) = (self.catalog(), self.address(node));
-        eventually(&format!("{node:?} to be {standing:?}"), || async {
+        eventually(&format!("{node:?} to be {state:?}"), || async {
             let bookies = catalog.bookies().await.unwrap_or_default();
-            bookies.iter().any(|bookie| bookie.address == address && bookie.standing == standing)
+            bookies.iter().any(|bookie| bookie.address == address && bookie.state == state)
         })
         .await;
     }

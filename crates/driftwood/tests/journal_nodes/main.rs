@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{Event, LedgerId, Standing, Writer};
+use driftwood_bookkeeper::{BookieState, Event, LedgerId, Writer};
 use driftwood_journal::contract::{
     self, append, assert_holds, commit, entry, eventually, in_time, positions,
 };
@@ -42,7 +42,7 @@ async fn repair(journal: &Journal) {
 async fn outcome(writer: &mut Writer) -> Event {
     loop {
         match in_time("a ledger's event", poll_fn(|cx| writer.poll_event(cx))).await {
-            Event::Worn => {}
+            Event::NeedsRollover => {}
             event => return event,
         }
     }
@@ -63,7 +63,7 @@ async fn full_ledger(cluster: &Cluster) -> Writer {
     let client = cluster.client(&[]);
     loop {
         let writer = client.create(LEDGER, "test").await.unwrap();
-        if !writer.is_short() {
+        if !writer.is_under_replicated() {
             return writer;
         }
     }
@@ -89,7 +89,7 @@ async fn everything_works_while_a_bookie_is_paused_and_it_catches_up_afterwards(
     assert_holds(&journal, LOG, 0..150).await;
     commit(&mut journal.create(Boot(2)).await.unwrap(), 0..5).await;
     assert_eq!(journal.seal(LOG).await, Ok(positions(0..150)));
-    cluster.wait_until(A, Standing::Gone).await;
+    cluster.wait_until(A, BookieState::Unregistered).await;
     assert!(journal.repair().await.unwrap().degraded > 0);
 
     cluster.resume(A);
@@ -140,7 +140,7 @@ async fn the_copies_on_a_bookie_that_is_gone_are_made_again_on_another() {
     journal.seal(LOG).await.unwrap();
     cluster.kill(&[A]);
     cluster.start(&[D]).await;
-    cluster.wait_until(A, Standing::Gone).await;
+    cluster.wait_until(A, BookieState::Unregistered).await;
     repair(&journal).await;
     cluster.kill(&[B, C]);
     assert_holds(&journal, LOG, 0..100).await;

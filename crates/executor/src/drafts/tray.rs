@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_net::lobby::Lobby;
+use driftwood_net::pre_auth::PreAuthQueue;
 use driftwood_net::{Encoding, Inbound, Listener, Socket, handshake};
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{Epoch, FormatRange, Layer, Lineage, ProgramId};
@@ -94,7 +94,7 @@ pub async fn receive(listener: Box<dyn Listener>, tray: Arc<Tray>) -> Infallible
         outbound.send(&()).await.ok()?;
         Some((inbound, outbound))
     };
-    let (mut lobby, mut owners) = (Lobby::new(listener, greet), JoinSet::new());
+    let (mut lobby, mut owners) = (PreAuthQueue::new(listener, greet), JoinSet::new());
     loop {
         let ((inbound, outbound), tray) = (lobby.next().await, tray.clone());
         while owners.try_join_next().is_some() {}

@@ -116,7 +116,7 @@ impl Rig {
         let (address, link_address) =
             (anchor.url()["ws://".len()..].into(), anchor.link_address().into());
         let settings = AnchorSettings { executors: vec![self.boot], ..Default::default() };
-        let serve = async { anchor.serve_alone(settings, pending()).await.unwrap() };
+        let serve = async { anchor.serve_standalone(settings, pending()).await.unwrap() };
         self.anchors.push(AbortOnDropHandle::new(tokio::spawn(serve)));
         self.surroundings.anchors.insert(boot, AnchorContact { link_address, draining: false });
         self.order(Order::Surroundings(self.surroundings.clone()));

@@ -181,7 +181,7 @@ pub async fn a_ledger_reads_up_to_its_end_and_keeps_its_fenced_length(rig: Rig) 
     writer.append(entry(3));
     let mut event = poll_fn(|cx| writer.poll_event(cx)).await;
     // A ledger may say this at any time, as it does if a node was slow to answer at its creation.
-    if event == LedgerEvent::Worn {
+    if event == LedgerEvent::NeedsRollover {
         event = poll_fn(|cx| writer.poll_event(cx)).await;
     }
     assert_eq!(event, LedgerEvent::Fenced);

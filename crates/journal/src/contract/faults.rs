@@ -147,7 +147,7 @@ impl LedgerWriter for Faulty<(u64, Box<dyn LedgerWriter>)> {
         }
         match writer.poll_event(cx) {
             // The cases count on knowing which ledger is which, even if a node was slow to answer.
-            Poll::Ready(LedgerEvent::Worn) => writer.poll_event(cx),
+            Poll::Ready(LedgerEvent::NeedsRollover) => writer.poll_event(cx),
             event => event,
         }
     }

@@ -130,7 +130,7 @@ impl Pipeline {
                 run.durable = header::end(run.start, entries);
                 assert!(run.durable <= run.end, "ledger {index} acknowledged what it never got");
             }
-            (LedgerEvent::Worn, Some(run)) => run.worn = true,
+            (LedgerEvent::NeedsRollover, Some(run)) => run.worn = true,
             (LedgerEvent::Broken, Some(_)) => self.abandon_runs(),
             (_, None) => {
                 assert_eq!(self.spare.take(), Some(index), "an event came from a retired ledger");
@@ -254,7 +254,9 @@ mod tests {
                     self.pipeline.handle_spare(index, now);
                 }
                 (6, _) => self.chain.advance(&std::mem::take(&mut self.unrecorded), None).unwrap(),
-                (7, Some(i)) => self.pipeline.handle_event(i, LedgerEvent::Worn, now).unwrap(),
+                (7, Some(i)) => {
+                    self.pipeline.handle_event(i, LedgerEvent::NeedsRollover, now).unwrap()
+                }
                 (8, Some(i)) => self.pipeline.handle_event(i, LedgerEvent::Broken, now).unwrap(),
                 (_, Some(index)) => {
                     let (entries, durable) = self.ledgers.get_mut(&index).unwrap();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use driftwood_bookkeeper::{Address, Bookie, BootCount, Error, LedgerId, Standing, Version};
+use driftwood_bookkeeper::{Address, Bookie, BookieState, BootCount, Error, LedgerId, Version};
 use parking_lot::Mutex;
 
 use super::Service;
@@ -44,7 +44,7 @@ impl Catalog {
     pub fn register(&self, address: Address, rack: String) {
         let mut lists = self.lists.lock();
         let boot = BootCount(lists.boot(&address).map_or(0, |last| last.0 + 1));
-        let bookie = Bookie { address: address.clone(), rack, boot, standing: Standing::Writable };
+        let bookie = Bookie { address: address.clone(), rack, boot, state: BookieState::Writable };
         lists.bookies.insert(address, (bookie, None));
     }
 
@@ -73,7 +73,7 @@ impl driftwood_bookkeeper::Catalog for Catalog {
     async fn bookies(&self) -> Result<Vec<Bookie>, Error> {
         let describe = |(bookie, death): &(Bookie, Option<Duration>)| match death {
             Some(at) if *at + SESSION < now() => {
-                Bookie { standing: Standing::Gone, ..bookie.clone() }
+                Bookie { state: BookieState::Unregistered, ..bookie.clone() }
             }
             _ => bookie.clone(),
         };

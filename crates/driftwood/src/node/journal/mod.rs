@@ -106,7 +106,8 @@ impl Args {
         let proposal = format!("{:032x}", rand::random::<u128>());
         let cluster = patiently(async || catalog.initialise(&proposal).await).await;
         let cookie = Disk::new(dir).claim(address, &cluster)?;
-        patiently(async || catalog.enrol(address, &self.identity.rack, &cookie).await).await;
+        patiently(async || catalog.register_boot(address, &self.identity.rack, &cookie).await)
+            .await;
         info!(address, cluster, "starting BookKeeper");
         Ok(())
     }

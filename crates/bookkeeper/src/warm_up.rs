@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::bookies::BATCH_ENTRIES;
 use crate::proto::entry::Entry;
 use crate::proto::wire::Lane;
-use crate::{Bookie, Client, LedgerId, Standing};
+use crate::{Bookie, BookieState, Client, LedgerId};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// A JVM compiles what has run some hundreds of times.
@@ -27,25 +27,25 @@ const FLUSHED_AFTER: Duration = Duration::from_millis(1_500);
 
 impl Client {
     /// Rehearses with every bookie, once for each of its boots. `nonce` must differ between calls.
-    pub async fn rehearse(&self, nonce: u64) -> Infallible {
+    pub async fn warm_up(&self, nonce: u64) -> Infallible {
         let mut done = BTreeSet::new();
         loop {
             let bookies = self.catalog.bookies().await.unwrap_or_default().into_iter();
-            let new = bookies.filter(|it| it.standing == Standing::Writable);
+            let new = bookies.filter(|it| it.state == BookieState::Writable);
             let new = new.filter(|it| !done.contains(&(it.address.clone(), it.boot.0)));
-            let rehearsals = new.map(|Bookie { address, boot, .. }| async move {
+            let warm_ups = new.map(|Bookie { address, boot, .. }| async move {
                 // No catalog knows this ledger, so the bookie's garbage collector takes it.
                 let ledger = xxh3_64(format!("rehearsal {nonce} {}", boot.0).as_bytes());
-                let outcome = self.rehearse_with(&address, LedgerId::new(ledger)).await;
+                let outcome = self.warm_up_bookie(&address, LedgerId::new(ledger)).await;
                 outcome.is_ok().then_some((address, boot.0))
             });
-            let rehearsed: Vec<_> = join_all(rehearsals).await;
-            done.extend(rehearsed.into_iter().flatten());
+            let warmed: Vec<_> = join_all(warm_ups).await;
+            done.extend(warmed.into_iter().flatten());
             sleep(LOOK_EVERY).await;
         }
     }
 
-    async fn rehearse_with(&self, bookie: &str, ledger: LedgerId) -> io::Result<()> {
+    async fn warm_up_bookie(&self, bookie: &str, ledger: LedgerId) -> io::Result<()> {
         let payload = Bytes::from_static(&[0; 200]);
         let entry = |id| Entry { id, confirmed: id, length: 0, payload: payload.clone() };
         let entries: Vec<_> = (0..ENTRIES).map(entry).collect();

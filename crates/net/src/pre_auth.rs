@@ -14,26 +14,26 @@ const STRANGERS_MAX: usize = 1024;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
-/// Keeps a [`Lobby`] for ever, for a `greet` that itself sees to the peers that it admits.
-pub async fn host<F>(listener: Box<dyn Listener>, mut greet: impl FnMut(Socket) -> F)
+/// Keeps a [`PreAuthQueue`] for ever, for a `greet` that itself sees to the peers that it admits.
+pub async fn serve<F>(listener: Box<dyn Listener>, mut greet: impl FnMut(Socket) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    Lobby::new(listener, |socket| greet(socket).map(|()| None)).next().await
+    PreAuthQueue::new(listener, |socket| greet(socket).map(|()| None)).next().await
 }
 
 /// Greets a bounded number of strangers at once, each for a bounded time.
 ///
 /// A full lobby evicts whoever has dawdled longest. Refusing newcomers instead would let anyone
 /// lock the door by holding a thousand sockets open.
-pub struct Lobby<G, T> {
+pub struct PreAuthQueue<G, T> {
     listener: Box<dyn Listener>,
     greet: G,
     greetings: JoinSet<Option<T>>,
     by_age: VecDeque<AbortHandle>,
 }
 
-impl<G, F, T> Lobby<G, T>
+impl<G, F, T> PreAuthQueue<G, T>
 where
     G: FnMut(Socket) -> F,
     F: Future<Output = Option<T>> + Send + 'static,
@@ -83,7 +83,7 @@ where
 
 /// A lobby whose guests are still sockets is a listener that strangers never get past.
 #[async_trait]
-impl<G, F> Listener for Lobby<G, Socket>
+impl<G, F> Listener for PreAuthQueue<G, Socket>
 where
     G: FnMut(Socket) -> F + Send + 'static,
     F: Future<Output = Option<Socket>> + Send + 'static,
