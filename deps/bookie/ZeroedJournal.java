@@ -31,7 +31,7 @@ public final class ZeroedJournal implements FileChannelProvider {
     private static final String SPARE = "spare";
     private static final int STRIDE_BYTES = 256 << 10;
     /** After each stride the disk is left to the real log for this many times as long. */
-    private static final int REST = 4;
+    private static final int PAUSE_FACTOR = 4;
 
     /** Completes once the spare is whole and synced. There is none before the first log. */
     private CompletableFuture<Void> filling;
@@ -66,14 +66,15 @@ public final class ZeroedJournal implements FileChannelProvider {
                 directory.force(true);
             }
         }
-        filling = fillInBackground(spare, bytes, REST);
+        filling = fillInBackground(spare, bytes, PAUSE_FACTOR);
     }
 
-    private static CompletableFuture<Void> fillInBackground(Path spare, long bytes, int rest) {
+    private static CompletableFuture<Void> fillInBackground(
+            Path spare, long bytes, int pauseFactor) {
         CompletableFuture<Void> filled = new CompletableFuture<>();
         Thread filler = new Thread(() -> {
             try {
-                fill(spare, bytes, rest);
+                fill(spare, bytes, pauseFactor);
                 filled.complete(null);
             } catch (IOException failure) {
                 // Most likely the disk is full, and the real log needs the room.
@@ -86,15 +87,15 @@ public final class ZeroedJournal implements FileChannelProvider {
         return filled;
     }
 
-    private static void fill(Path spare, long bytes, int rest) throws IOException {
+    private static void fill(Path spare, long bytes, int pauseFactor) throws IOException {
         ByteBuffer zeros = ByteBuffer.allocate(STRIDE_BYTES);
         try (FileChannel file = FileChannel.open(spare, CREATE, TRUNCATE_EXISTING, WRITE)) {
             while (file.position() < bytes) {
                 long began = System.nanoTime();
                 file.write(zeros.clear());
-                if (rest > 0) {
+                if (pauseFactor > 0) {
                     file.force(false);
-                    LockSupport.parkNanos((System.nanoTime() - began) * rest);
+                    LockSupport.parkNanos((System.nanoTime() - began) * pauseFactor);
                 }
             }
             file.force(true);

@@ -17,12 +17,12 @@ import (
 const gatewaySocket = "../gateway.sock"
 
 const (
-	handshakeLimit = 10 * time.Second
-	maxStrangers   = 1024
-	retryPause     = 20 * time.Millisecond
+	handshakeTimeout = 10 * time.Second
+	maxHandshakes    = 1024
+	retryPause       = 20 * time.Millisecond
 )
 
-// membersOnly admits the clients that the authority vouches for.
+// membersOnly admits the clients whose certificates the authority signed.
 func membersOnly(authorityFile, identityFile string) (*tls.Config, error) {
 	identity, err := tls.LoadX509KeyPair(identityFile, identityFile)
 	if err != nil {
@@ -58,25 +58,25 @@ func serveTLS(address string, config *tls.Config) {
 		log.Fatal(err)
 	}
 	// A handshake is cut short once this many later ones have begun.
-	var seats [maxStrangers]context.CancelFunc
-	for seat := 0; ; seat = (seat + 1) % maxStrangers {
-		stranger, err := listener.Accept()
+	var pending [maxHandshakes]context.CancelFunc
+	for slot := 0; ; slot = (slot + 1) % maxHandshakes {
+		conn, err := listener.Accept()
 		if err != nil {
 			time.Sleep(retryPause)
 			continue
 		}
-		if evict := seats[seat]; evict != nil {
+		if evict := pending[slot]; evict != nil {
 			evict()
 		}
-		var greeting context.Context
-		greeting, seats[seat] = context.WithTimeout(context.Background(), handshakeLimit)
-		go carry(greeting, tls.Server(stranger, config))
+		var handshake context.Context
+		handshake, pending[slot] = context.WithTimeout(context.Background(), handshakeTimeout)
+		go proxy(handshake, tls.Server(conn, config))
 	}
 }
 
-func carry(greeting context.Context, client *tls.Conn) {
+func proxy(handshake context.Context, client *tls.Conn) {
 	defer client.Close()
-	if client.HandshakeContext(greeting) != nil {
+	if client.HandshakeContext(handshake) != nil {
 		return
 	}
 	gateway, err := net.Dial("unix", gatewaySocket)

@@ -25,7 +25,7 @@ pub struct Hub {
     pub domain: Option<Domain>,
     pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
-    /// The controller's last word, which holds while it is down.
+    /// The latest settings from the controller. They stay in force while it is down.
     settings: Mutex<Arc<AnchorSettings>>,
     /// Not a `watch`, which wakes its waiters in a random order that no simulation could repeat.
     has_settings: SetOnce<()>,
@@ -71,7 +71,7 @@ impl Hub {
     }
 }
 
-/// A task's hold on its stream. Dropping it breaks whatever has not ended.
+/// A task's handle on its stream. Dropping it fails any direction that has not ended.
 pub struct Port {
     pub hub: Arc<Hub>,
     slot: Slot,

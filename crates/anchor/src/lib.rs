@@ -6,14 +6,13 @@
 //!   http(s) ── egress ── effect ─┘
 //! ```
 //!
-//! The `switchboard` decides who may speak for a program and what must be said again. A `session`
-//! decides what a peer's bytes mean, and a `site` what a browser may be told. None does I/O: one
-//! task per socket moves their bytes, run by the `scheduler`,
-//! and every socket comes from a [`Network`](driftwood_net::Network) that a simulation
-//! can replace.
+//! The `switchboard` decides which executor may act for a program and what must be retransmitted. A
+//! `session` decides what a peer's bytes mean, and a `site` what a browser may be told. None does
+//! I/O: one task per socket moves their bytes, run by the `scheduler`, and every socket comes from
+//! a [`Network`](driftwood_net::Network) that a simulation can replace.
 //!
 //! This crate must not know about WebAssembly, journals or where programs run. It keeps nothing on
-//! disk: a restarted anchor is a stranger, and its streams are gone.
+//! disk: a restarted anchor is a new boot, and its streams are gone.
 
 mod egress;
 mod hub;

@@ -14,67 +14,68 @@ use tokio::time::sleep;
 
 use crate::egress;
 use crate::hub::{Hub, Port};
-use crate::scheduler::give_way;
+use crate::scheduler::yield_turn;
 use crate::switchboard::LinkId;
 
 /// How many keep-alive periods may pass in silence. Counting them, rather than reading the clock,
-/// keeps an anchor that was itself paused from hanging up on everyone. An executor that still hears us
-/// learns only from this that we do not hear it, so it is as short as the executor's own limit.
-const SILENT_BEATS_MAX: u32 = 3;
+/// keeps an anchor that was itself paused from closing every link. If only the executor-to-anchor
+/// direction fails, the executor finds out only when we close the link, so this is as short as its
+/// own timeout.
+const SILENT_PERIODS_MAX: u32 = 3;
 /// Frames stay in their streams until the socket has room, so a token waits behind this at most.
 const BATCH_BYTES: usize = 64 << 10;
-/// A link carries as much as hundreds of sockets. With one read and one write for each of theirs,
-/// it would fall behind just when the anchor is busiest.
+/// A link carries as much as hundreds of sockets. If it got only one read and one write per turn,
+/// as each of them does, it would fall behind just when the anchor is busiest.
 const CALLS_PER_TURN: usize = 16;
-/// An executor that asks without reading the answers is hung up on.
+/// The link is closed if this many notices queue up because the executor is not reading them.
 const BACKLOG_MAX: usize = 1 << 20;
 
 pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
     let mut accepted = 0;
     pre_auth::serve(listener, |socket| {
         accepted += 1;
-        greet(hub.clone(), LinkId(accepted), socket)
+        handle_connection(hub.clone(), LinkId(accepted), socket)
     })
     .await;
 }
 
-async fn greet(hub: Arc<Hub>, link: LinkId, socket: Socket) {
+async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
     let roles = socket.roles;
-    let greeted = handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await;
-    let Ok((mut inbound, outbound)) = greeted else { return };
+    let handshaken = handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await;
+    let Ok((mut inbound, outbound)) = handshaken else { return };
     let Ok(ToAnchor::Hello { executor, anchor }) = inbound.recv().await else { return };
     if !roles.contains(Role::Executor) {
         tracing::warn!("refusing a caller that acts as executor: its certificate is for {roles}");
     } else if anchor == hub.boot && hub.switchboard().open_link(link, executor) {
-        let carrier = hub.clone();
+        let task_hub = hub.clone();
         hub.scheduler.spawn(async move {
-            let error = carry(&carrier, link, inbound, outbound).await;
+            let error = run_link(&task_hub, link, inbound, outbound).await;
             tracing::info!(%executor, %error, "a link closed");
-            carrier.switchboard().close_link(link);
+            task_hub.switchboard().close_link(link);
         });
     }
 }
 
-async fn carry(hub: &Arc<Hub>, link: LinkId, inbound: Inbound, outbound: Outbound) -> io::Error {
-    let heard = AtomicBool::new(true);
+async fn run_link(hub: &Arc<Hub>, link: LinkId, inbound: Inbound, outbound: Outbound) -> io::Error {
+    let has_received = AtomicBool::new(true);
     tokio::select! {
         biased;
-        Err(error) = hear(hub, link, inbound, &heard) => error,
-        Err(error) = speak(hub, link, outbound) => error,
-        () = silence(&heard) => io::ErrorKind::TimedOut.into(),
+        Err(error) = read_loop(hub, link, inbound, &has_received) => error,
+        Err(error) = write_loop(hub, link, outbound) => error,
+        () = idle_timeout(&has_received) => io::ErrorKind::TimedOut.into(),
     }
 }
 
-async fn hear(
+async fn read_loop(
     hub: &Arc<Hub>,
     link: LinkId,
     mut inbound: Inbound,
-    heard: &AtomicBool,
+    has_received: &AtomicBool,
 ) -> io::Result<()> {
     loop {
         for _ in 0..CALLS_PER_TURN {
             let mut next = Some(inbound.recv::<ToAnchor>().await?);
-            heard.store(true, Ordering::Relaxed);
+            has_received.store(true, Ordering::Relaxed);
             while let Some(message) = next {
                 let dial = hub.switchboard().handle_message(link, message);
                 if let Some(dial) = dial {
@@ -83,20 +84,20 @@ async fn hear(
                 next = inbound.try_recv()?;
             }
             if hub.switchboard().backlog(link).is_none_or(|notices| notices > BACKLOG_MAX) {
-                return Err(dismissed());
+                return Err(link_closed());
             }
         }
         // Users get what has arrived before the next piece of someone's prompt is read.
-        give_way().await;
+        yield_turn().await;
     }
 }
 
-async fn speak(hub: &Hub, link: LinkId, mut outbound: Outbound) -> io::Result<()> {
+async fn write_loop(hub: &Hub, link: LinkId, mut outbound: Outbound) -> io::Result<()> {
     loop {
         poll_fn(|cx| {
             let mut switchboard = hub.switchboard();
             if switchboard.backlog(link).is_none() {
-                return Poll::Ready(Err(dismissed()));
+                return Poll::Ready(Err(link_closed()));
             }
             switchboard.watch_link(link, cx.waker());
             let first = switchboard.poll_message(link);
@@ -106,7 +107,7 @@ async fn speak(hub: &Hub, link: LinkId, mut outbound: Outbound) -> io::Result<()
         .map(|first| outbound.push(&first))?;
 
         // Every socket that is ready now adds its event to this write.
-        give_way().await;
+        yield_turn().await;
         for _ in 0..CALLS_PER_TURN {
             fill(hub, link, &mut outbound);
             let is_all = outbound.queued_bytes() < BATCH_BYTES;
@@ -127,14 +128,15 @@ fn fill(hub: &Hub, link: LinkId, outbound: &mut Outbound) {
     }
 }
 
-async fn silence(heard: &AtomicBool) {
-    let mut silent_beats = 0;
-    while silent_beats < SILENT_BEATS_MAX {
+async fn idle_timeout(has_received: &AtomicBool) {
+    let mut silent_periods = 0;
+    while silent_periods < SILENT_PERIODS_MAX {
         sleep(KEEPALIVE).await;
-        silent_beats = if heard.swap(false, Ordering::Relaxed) { 0 } else { silent_beats + 1 };
+        silent_periods =
+            if has_received.swap(false, Ordering::Relaxed) { 0 } else { silent_periods + 1 };
     }
 }
 
-fn dismissed() -> io::Error {
+fn link_closed() -> io::Error {
     io::Error::other("the executor is sealed, has dialled again, or does not read")
 }

@@ -1,4 +1,4 @@
-//! An anchor's state, for whoever asks from outside. It costs nothing until somebody does.
+//! An anchor's state, for metrics and health checks. It is computed only on request.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use crate::switchboard::Phase;
 #[derive(Clone)]
 pub struct Monitor(pub(crate) Arc<Hub>);
 
-/// How an anchor is at one moment.
+/// An anchor's state at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct AnchorStatus {
     /// Whether a controller has told it enough to let users in.
@@ -20,7 +20,7 @@ pub struct AnchorStatus {
     pub connections: usize,
     /// Those of them whose peer may still be owed output.
     pub undelivered: usize,
-    /// Programs that have any here, while no executor speaks for them.
+    /// Programs that have any here, but are not attached by any executor.
     pub awaited_programs: usize,
 }
 
@@ -33,7 +33,10 @@ impl Monitor {
             is_draining: switchboard.phase() != Phase::Serving,
             connections: switchboard.connections(),
             undelivered: switchboard.undelivered(),
-            awaited_programs: switchboard.tenants().filter(|(_, is_awaited)| *is_awaited).count(),
+            awaited_programs: switchboard
+                .known_programs()
+                .filter(|(_, is_awaited)| *is_awaited)
+                .count(),
         }
     }
 }

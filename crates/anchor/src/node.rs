@@ -1,4 +1,4 @@
-//! An anchor's life: listening, obeying the controller, draining and dying.
+//! An anchor's lifecycle: listening, following the controller's orders, draining and shutting down.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -23,15 +23,15 @@ use crate::scheduler::Scheduler;
 use crate::switchboard::Phase;
 use crate::{Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Trust, ingress, link};
 
-/// How often to ask after programs that peers wait for.
+/// How often to ask the controller whether programs that peers are waiting for have ended.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(500);
 /// How long connections may last once the process was told to end.
 const SHUTDOWN_DEADLINE: Duration = Duration::from_secs(2);
 const SHUTDOWN_POLL: Duration = Duration::from_millis(10);
 
-/// Where an anchor lives.
+/// An anchor's identity, addresses and networks.
 pub struct Config {
-    /// This life of the anchor. Draw it at random, and never use it twice.
+    /// Identifies this run of the process. Draw it at random, and never use it twice.
     pub boot: Boot,
     /// The `host:port` for users.
     pub listen: String,
@@ -100,7 +100,7 @@ pub struct Anchor {
     url: String,
     link_address: String,
     drain_deadline: Option<Instant>,
-    avoiding: Option<Arc<FilteredTcp>>,
+    egress_filter: Option<Arc<FilteredTcp>>,
 }
 
 impl Anchor {
@@ -132,7 +132,7 @@ impl Anchor {
             options,
         );
         let mut tasks = JoinSet::new();
-        tasks.spawn(scheduler.be_foreman());
+        tasks.spawn(scheduler.run_primary());
         tasks.spawn(ingress::listen(hub.clone(), users));
         tasks.spawn(link::listen(hub.clone(), links));
         tracing::info!(boot = %config.boot, url, link_address, "listening");
@@ -143,22 +143,22 @@ impl Anchor {
             url,
             link_address,
             drain_deadline: None,
-            avoiding: None,
+            egress_filter: None,
         })
     }
 
     /// Lets it spread over this many cores when one is not enough. Otherwise it starts no thread,
     /// and on a single-threaded runtime it is deterministic.
     pub fn spread_over(&self, cores: NonZeroUsize) -> Result<(), Error> {
-        self.hub.scheduler.hire_helpers(cores.get() - 1).map_err(Error::Thread)
+        self.hub.scheduler.spawn_helpers(cores.get() - 1).map_err(Error::Thread)
     }
 
-    /// Has it pass on to `outside` the ports that the controller says are the cluster's own.
+    /// Keeps `outside` up to date with the cluster's own ports, as the controller lists them.
     pub fn set_egress_filter(&mut self, outside: Arc<FilteredTcp>) {
-        self.avoiding = Some(outside);
+        self.egress_filter = Some(outside);
     }
 
-    /// Lets others see how it is.
+    /// A handle for reading its status.
     pub fn monitor(&self) -> Monitor {
         Monitor(self.hub.clone())
     }
@@ -193,7 +193,7 @@ impl Anchor {
         let (reports, reported) = mpsc::unbounded_channel();
         let (ordered, orders) = mpsc::channel(16);
         self.tasks.spawn(uplink.run(vitals, reported, ordered));
-        self.obey(orders, |report| _ = reports.send(report), shutdown).await
+        self.follow_orders(orders, |report| _ = reports.send(report), shutdown).await
     }
 
     /// Serves with fixed settings and no controller, until `shutdown` and a short drain.
@@ -203,18 +203,18 @@ impl Anchor {
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         self.adopt(settings);
-        self.obey(mpsc::channel(1).1, drop, shutdown).await
+        self.follow_orders(mpsc::channel(1).1, drop, shutdown).await
     }
 
-    async fn obey(
+    async fn follow_orders(
         mut self,
         mut orders: mpsc::Receiver<UplinkEvent<AnchorOrder>>,
         report: impl Fn(AnchorReport),
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let mut shutdown = pin!(shutdown);
-        let mut chores = interval(INQUIRY_PERIOD);
-        chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = interval(INQUIRY_PERIOD);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let deadline = self.drain_deadline;
             tokio::select! {
@@ -222,7 +222,7 @@ impl Anchor {
                 () = &mut shutdown => break,
                 Some(event) = orders.recv() => match event {
                     UplinkEvent::Connected => self.inquire(|_is_awaited| true, &report),
-                    UplinkEvent::Disconnected => self.hub.switchboard().allow_newcomers(),
+                    UplinkEvent::Disconnected => self.hub.switchboard().allow_unlisted(),
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
                     UplinkEvent::Message(AnchorOrder::Retire(ended)) => {
                         ended.into_iter().for_each(|ended| self.hub.switchboard().retire(ended));
@@ -234,13 +234,13 @@ impl Anchor {
                     self.drain_deadline = None;
                     self.hub.switchboard().set_phase(Phase::Closed);
                 }
-                _ = chores.tick() => {
+                _ = ticks.tick() => {
                     self.inquire(|is_awaited| is_awaited, &report);
                     self.hub.upstreams.close_idle();
                 }
             }
         }
-        self.wind_down().await;
+        self.shut_down().await;
         Ok(())
     }
 
@@ -248,8 +248,8 @@ impl Anchor {
         let within = settings.drain_within_ms.map(Duration::from_millis);
         self.drain_deadline = within.and_then(|within| Instant::now().checked_add(within));
         // Before any executor is allowed in, so that no program dials unguarded.
-        if let Some(outside) = &self.avoiding {
-            outside.learn(&settings.reserved);
+        if let Some(outside) = &self.egress_filter {
+            outside.set_cluster_ports(&settings.reserved);
         }
         let executors = settings.executors.clone();
         self.hub.adopt(settings);
@@ -263,18 +263,20 @@ impl Anchor {
         });
     }
 
-    fn inquire(&self, doubtful: impl Fn(bool) -> bool, report: impl Fn(AnchorReport)) {
+    fn inquire(&self, should_ask: impl Fn(bool) -> bool, report: impl Fn(AnchorReport)) {
         let switchboard = self.hub.switchboard();
-        let tenants = switchboard.tenants().filter(|(_, is_awaited)| doubtful(*is_awaited));
-        let programs: Vec<_> = tenants.map(|(program, _)| program).collect();
+        let known_programs =
+            switchboard.known_programs().filter(|(_, is_awaited)| should_ask(*is_awaited));
+        let programs: Vec<_> = known_programs.map(|(program, _)| program).collect();
         for programs in programs.chunks(LIST_ITEMS_MAX) {
             report(AnchorReport::Inquire(programs.to_vec()));
         }
     }
 
-    /// Gives answers in flight a moment to finish, and the rest a moment to hear why they cannot.
-    async fn wind_down(&self) {
-        tracing::info!("told to end: draining");
+    /// Drains briefly so that answers in flight can finish, then closes the remaining connections
+    /// and waits briefly for their errors to be delivered.
+    async fn shut_down(&self) {
+        tracing::info!("shutting down: draining connections");
         for phase in [Phase::Draining, Phase::Closed] {
             self.hub.switchboard().set_phase(phase);
             let deadline = Instant::now() + SHUTDOWN_DEADLINE;
@@ -287,7 +289,7 @@ impl Anchor {
 
 impl Drop for Anchor {
     fn drop(&mut self) {
-        self.hub.scheduler.dismiss();
+        self.hub.scheduler.stop();
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
 const READ_BYTES: usize = 16 << 10;
-/// After an anchor's death, all its users knock on the others' doors at once.
+/// When an anchor dies, all its users reconnect to the others at once.
 const BACKLOG: i32 = 4096;
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
@@ -48,14 +48,14 @@ impl Network for OutsideTcp {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let listener = TcpListener::bind(address).await?;
         SockRef::from(&listener).listen(BACKLOG)?;
-        Ok(Box::new(Door(listener)))
+        Ok(Box::new(ResettingListener(listener)))
     }
 }
 
-struct Door(TcpListener);
+struct ResettingListener(TcpListener);
 
 #[async_trait]
-impl Listener for Door {
+impl Listener for ResettingListener {
     async fn accept(&mut self) -> io::Result<Socket> {
         Resetting::socket(self.0.accept().await?.0)
     }
@@ -149,7 +149,7 @@ pub async fn read_more(
 }
 
 /// Closes cleanly, and waits for the peer to: unread input would turn the close into a reset.
-pub async fn part(mut socket: Socket) -> io::Result<()> {
+pub async fn close_gracefully(mut socket: Socket) -> io::Result<()> {
     socket.writer.shutdown().await?;
     tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.map(drop)
 }

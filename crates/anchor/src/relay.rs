@@ -13,14 +13,14 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use crate::hub::Port;
 use crate::linger::Linger;
 use crate::outside;
-use crate::session::{Farewell, Session};
+use crate::session::{Session, Shutdown};
 use crate::switchboard::Stream;
 
-/// How long a user waits for a program that has not attached. Once it has heard of the user, no
-/// stall is too long.
-const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a peer has to take in a farewell and close its side, if the stream was broken off.
-const PARTING_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a user waits for a program that has not attached. Once the connection has been
+/// announced to the program, there is no timeout.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a peer has to read the final error and close its side, if the stream was broken off.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(port: Port, socket: Socket, session: Session) -> impl Future<Output = ()> {
     let mut relay =
@@ -42,8 +42,8 @@ enum Writing {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Limit {
     None,
-    Arrival,
-    Parting,
+    Attach,
+    Close,
     Linger,
 }
 
@@ -76,17 +76,17 @@ impl Relay {
 
         let (mut again, had_output) = (false, !self.session.outbox().is_empty());
         if self.writing == Writing::Open {
-            match (self.poll_write(cx), self.session.farewell()) {
+            match (self.poll_write(cx), self.session.shutdown()) {
                 (Poll::Pending, _) => {}
                 (Poll::Ready(Ok(())), None) => again = more_output || had_output && !wants_input,
-                (Poll::Ready(Ok(())), Some(Farewell::Reset)) => {
+                (Poll::Ready(Ok(())), Some(Shutdown::Reset)) => {
                     (self.writing, again) = (Writing::ResetDue, true);
                 }
-                (Poll::Ready(Ok(())), Some(Farewell::Close)) => {
+                (Poll::Ready(Ok(())), Some(Shutdown::Close)) => {
                     (self.writing, again) = (Writing::Closed, true);
                 }
                 (Poll::Ready(Err(_)), _) => {
-                    // The peer's last words may still wait to be read.
+                    // Keep reading: the peer may have sent data before it closed.
                     self.port.with(Stream::refuse_output);
                     (self.writing, again) = (Writing::Failed, true);
                 }
@@ -113,7 +113,7 @@ impl Relay {
             self.port.with(Stream::handle_delivered);
         }
         if is_out_of_time {
-            if limit != Limit::Arrival {
+            if limit != Limit::Attach {
                 return Poll::Ready(());
             }
             self.port.with(|stream| stream.cut(Failure::Unreachable));
@@ -138,9 +138,9 @@ impl Relay {
                 linger.handle_write(Instant::now());
             }
         }
-        match self.session.farewell() {
-            Some(Farewell::Close) => writer.poll_shutdown(cx),
-            Some(Farewell::Reset) | None => writer.poll_flush(cx),
+        match self.session.shutdown() {
+            Some(Shutdown::Close) => writer.poll_shutdown(cx),
+            Some(Shutdown::Reset) | None => writer.poll_flush(cx),
         }
     }
 
@@ -148,7 +148,8 @@ impl Relay {
         outside::poll_read(&mut self.socket.reader, cx, |bytes| {
             self.reading = !bytes.is_empty();
             self.port.with(|stream| match (bytes, self.writing) {
-                // The failed write has used up the reset, so this only looks like a clean end.
+                // The kernel reports a reset once, and the failed write got it. So this EOF is not
+                // a clean end.
                 ([], Writing::Failed) => {
                     self.session.handle_input_end(Ending::Broken(Failure::PeerLost), stream);
                 }
@@ -175,8 +176,8 @@ impl Relay {
                     continue;
                 }
                 (_, Limit::None) => Timer::Off,
-                (_, Limit::Arrival) => Timer::Fixed(limit, Box::pin(sleep(ARRIVAL_TIMEOUT))),
-                (_, Limit::Parting) => Timer::Fixed(limit, Box::pin(sleep(PARTING_TIMEOUT))),
+                (_, Limit::Attach) => Timer::Fixed(limit, Box::pin(sleep(ATTACH_TIMEOUT))),
+                (_, Limit::Close) => Timer::Fixed(limit, Box::pin(sleep(CLOSE_TIMEOUT))),
                 (_, Limit::Linger) => {
                     let now = Instant::now();
                     let linger = Linger::new(self.port.hub.linger, now);
@@ -192,11 +193,11 @@ fn queued_bytes(socket: &Socket) -> usize {
 }
 
 fn limit(stream: &Stream, writing: Writing, reading: bool) -> Limit {
-    match (writing, stream.is_deserted() || !reading && writing != Writing::Open) {
-        _ if stream.is_cut() => Limit::Parting,
-        (Writing::Failed, true) => Limit::Parting,
+    match (writing, stream.is_closed_by_program() || !reading && writing != Writing::Open) {
+        _ if stream.is_cut() => Limit::Close,
+        (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue, _) | (_, true) => Limit::Linger,
-        _ if !stream.is_announced() => Limit::Arrival,
+        _ if !stream.is_announced() => Limit::Attach,
         _ => Limit::None,
     }
 }

@@ -59,17 +59,17 @@ fn is_here(ip: IpAddr) -> bool {
 #[derive(Debug)]
 pub struct FilteredTcp {
     given: Vec<Reserved>,
-    learnt: Mutex<Arc<[Reserved]>>,
+    from_controller: Mutex<Arc<[Reserved]>>,
 }
 
 impl FilteredTcp {
     /// Avoids these for good, and whatever else the controller names later.
     pub fn new(given: Vec<Reserved>) -> Self {
-        Self { given, learnt: Mutex::default() }
+        Self { given, from_controller: Mutex::default() }
     }
 
-    pub(crate) fn learn(&self, ports: &[String]) {
-        *self.learnt.lock() = ports.iter().filter_map(|port| port.parse().ok()).collect();
+    pub(crate) fn set_cluster_ports(&self, ports: &[String]) {
+        *self.from_controller.lock() = ports.iter().filter_map(|port| port.parse().ok()).collect();
     }
 }
 
@@ -77,9 +77,9 @@ impl FilteredTcp {
 impl Network for FilteredTcp {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
         let found: Vec<_> = lookup_host(address).await?.collect();
-        let learnt = self.learnt.lock().clone();
+        let from_controller = self.from_controller.lock().clone();
         for &to in &found {
-            for reserved in self.given.iter().chain(&*learnt) {
+            for reserved in self.given.iter().chain(&*from_controller) {
                 if reserved.covers(to).await {
                     tracing::warn!("refusing to dial {address}: {to} is the cluster's own");
                     return Err(io::ErrorKind::PermissionDenied.into());

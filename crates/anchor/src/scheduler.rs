@@ -1,10 +1,10 @@
 //! Runs the tasks that carry events on as few threads, woken as seldom, as the load allows.
 //!
-//! Waking a thread costs more than handling an event. So one thread, the foreman, watches every
-//! socket and runs every task, and calls a helper only when it has fallen behind. Tokio's own pool
-//! calls one whenever two tasks are ready.
+//! Waking a thread costs more than handling an event. So one thread, the primary, watches every
+//! socket and runs every task, and wakes a helper thread only when it has fallen behind. Tokio's
+//! own pool wakes one whenever two tasks are ready.
 //!
-//! These tasks have no Tokio budget: one that could go on for long must [`give_way`].
+//! These tasks have no Tokio budget: one that could go on for long must [`yield_turn`].
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -20,23 +20,23 @@ use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
 /// A thread that runs this many tasks in a row, about a third of a millisecond's work, is behind.
-const STINT_TASKS: usize = 64;
+const BATCH_TASKS: usize = 64;
 
 type Tasks = Executor<'static>;
 
 pub struct Scheduler {
-    /// Nothing once dismissed.
+    /// `None` once stopped.
     tasks: Mutex<Option<Arc<Tasks>>>,
-    call: Condvar,
+    help_needed: Condvar,
 }
 
 impl Scheduler {
-    /// Nothing runs until it has a foreman.
+    /// Nothing runs until [`Self::run_primary`] is polled.
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { tasks: Mutex::new(Some(Arc::default())), call: Condvar::new() })
+        Arc::new(Self { tasks: Mutex::new(Some(Arc::default())), help_needed: Condvar::new() })
     }
 
-    pub fn hire_helpers(self: &Arc<Self>, count: usize) -> io::Result<()> {
+    pub fn spawn_helpers(self: &Arc<Self>, count: usize) -> io::Result<()> {
         for _ in 0..count {
             let (scheduler, runtime) = (self.clone(), Handle::current());
             let thread = std::thread::Builder::new().name("anchor-helper".into());
@@ -51,14 +51,14 @@ impl Scheduler {
         }
     }
 
-    /// Ends the helpers. Every task is dropped once the foreman is too.
-    pub fn dismiss(&self) {
+    /// Ends the helper threads. All tasks are dropped once the `run_primary` future is dropped too.
+    pub fn stop(&self) {
         let tasks = self.tasks.lock().take();
-        self.call.notify_all();
+        self.help_needed.notify_all();
         drop(tasks);
     }
 
-    pub async fn be_foreman(self: Arc<Self>) {
+    pub async fn run_primary(self: Arc<Self>) {
         let Some(tasks) = self.tasks.lock().clone() else { return };
         unconstrained(async {
             loop {
@@ -74,23 +74,23 @@ impl Scheduler {
 
     fn help(&self, runtime: &Handle) {
         let _timers_and_sockets = runtime.enter();
-        while let Some(tasks) = self.await_call() {
+        while let Some(tasks) = self.wait_until_needed() {
             while self.work(&tasks) && self.tasks.lock().is_some() {}
         }
     }
 
-    fn await_call(&self) -> Option<Arc<Tasks>> {
+    fn wait_until_needed(&self) -> Option<Arc<Tasks>> {
         let mut tasks = self.tasks.lock();
         tasks.as_ref()?;
-        self.call.wait(&mut tasks);
+        self.help_needed.wait(&mut tasks);
         tasks.clone()
     }
 
-    /// Works one stint. If that was not enough, calls a helper and says so.
+    /// Runs one batch of tasks. If the batch was full, wakes a helper and returns true.
     fn work(&self, tasks: &Tasks) -> bool {
-        let behind = (0..STINT_TASKS).all(|_| tasks.try_tick());
+        let behind = (0..BATCH_TASKS).all(|_| tasks.try_tick());
         if behind {
-            self.call.notify_one();
+            self.help_needed.notify_one();
         }
         behind
     }
@@ -98,22 +98,22 @@ impl Scheduler {
 
 /// The runtime on which an anchor is cheapest. It is correct on any.
 ///
-/// Its one thread waits on its sockets at most once per `pace`, and otherwise rests, where nothing
-/// can wake it. Events gather meanwhile, and then share one poll and one write per link. An event
-/// that follows a lull finds the thread waiting on the sockets, and is not held up at all.
+/// Its one thread waits on its sockets at most once per `pace`, and otherwise sleeps, so that
+/// nothing can wake it. Events gather meanwhile, and then share one poll and one write per link. An
+/// event that follows a lull finds the thread waiting on the sockets, and is not held up at all.
 pub fn paced_runtime(pace: Duration) -> io::Result<Runtime> {
-    thread_local!(static RESTED: Cell<Option<Instant>> = const { Cell::new(None) });
+    thread_local!(static LAST_PARKED: Cell<Option<Instant>> = const { Cell::new(None) });
     let rest = move || {
-        if let Some(rest) = RESTED.get().and_then(|last| pace.checked_sub(last.elapsed())) {
+        if let Some(rest) = LAST_PARKED.get().and_then(|last| pace.checked_sub(last.elapsed())) {
             std::thread::sleep(rest);
         }
-        RESTED.set(Some(Instant::now()));
+        LAST_PARKED.set(Some(Instant::now()));
     };
     Builder::new_current_thread().enable_all().on_thread_park(rest).build()
 }
 
 /// Goes to the back of the run queue.
-pub async fn give_way() {
+pub async fn yield_turn() {
     let mut waited = false;
     poll_fn(|cx| {
         if std::mem::replace(&mut waited, true) {
@@ -135,7 +135,7 @@ mod tests {
 
     fn scheduler() -> Arc<Scheduler> {
         let scheduler = Scheduler::new();
-        scheduler.hire_helpers(3).unwrap();
+        scheduler.spawn_helpers(3).unwrap();
         scheduler
     }
 
@@ -144,44 +144,44 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn helpers_come_only_once_the_foreman_is_behind() {
+    async fn helpers_run_only_once_the_primary_thread_is_behind() {
         let scheduler = scheduler();
-        tokio::spawn(scheduler.clone().be_foreman());
+        tokio::spawn(scheduler.clone().run_primary());
         let (report, mut reports) = mpsc::unbounded_channel();
-        for _ in 0..10 * STINT_TASKS {
+        for _ in 0..10 * BATCH_TASKS {
             let report = report.clone();
             scheduler.spawn(async move { _ = report.send(is_helper()) });
             assert_eq!(reports.recv().await, Some(false));
         }
         let helped = Arc::new(AtomicBool::new(false));
-        for _ in 0..STINT_TASKS {
+        for _ in 0..BATCH_TASKS {
             let (report, helped) = (report.clone(), helped.clone());
             scheduler.spawn(async move {
                 while !helped.fetch_or(is_helper(), Ordering::Relaxed) {
-                    give_way().await;
+                    yield_turn().await;
                 }
                 _ = report.send(true);
             });
         }
         assert_eq!(reports.recv().await, Some(true));
-        scheduler.dismiss();
+        scheduler.stop();
     }
 
     #[tokio::test]
-    async fn dismissal_drops_even_a_task_that_never_rests() {
+    async fn stopping_drops_even_a_task_that_is_always_ready() {
         let scheduler = scheduler();
-        let foreman = tokio::spawn(scheduler.clone().be_foreman());
+        let primary = tokio::spawn(scheduler.clone().run_primary());
         let (started, has_started) = oneshot::channel();
         let (alive, dropped) = oneshot::channel::<()>();
         scheduler.spawn(async move {
             let (_alive, _) = (alive, started.send(()));
             loop {
-                give_way().await;
+                yield_turn().await;
             }
         });
         has_started.await.unwrap();
-        scheduler.dismiss();
-        foreman.abort();
+        scheduler.stop();
+        primary.abort();
         assert!(dropped.await.is_err());
     }
 }

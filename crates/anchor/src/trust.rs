@@ -1,4 +1,4 @@
-//! Whose certificates an anchor believes.
+//! Which certificate authorities an anchor trusts.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ use crate::Error;
 const SYSTEM_BUNDLES: [&str; 2] =
     ["/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt"];
 
-/// The certificate authorities that may vouch for upstream servers.
+/// The certificate authorities that may sign upstream servers' certificates.
 #[derive(Clone)]
 pub struct Trust(TlsConnector);
 

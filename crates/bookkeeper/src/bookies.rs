@@ -16,19 +16,19 @@ use tokio::time::timeout;
 
 use crate::connection::Connection;
 use crate::proto::entry::Entry;
-use crate::proto::recovery::Reading;
-use crate::proto::wire::{Lane, Request, Response, Status};
+use crate::proto::recovery::ReadOutcome;
+use crate::proto::wire::{Priority, Request, Response, Status};
 use crate::{Address, LedgerId, Transport};
 
 /// The most entries that one read asks for.
 pub const BATCH_ENTRIES: u32 = 256;
 /// How long connecting may take, and then each answer.
-const ANSWER_LIMIT: Duration = Duration::from_secs(4);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const IDLE_CONNECTIONS_PER_BOOKIE: usize = 8;
 
 /// Whether the bookie at `address` answers. Its port opens some time before it does.
 pub async fn serves(transport: Arc<dyn Transport>, address: &str) -> bool {
-    Bookies::new(transport).greet(address, LedgerId::new(0)).await.is_ok()
+    Bookies::new(transport).probe(address, LedgerId::new(0)).await.is_ok()
 }
 
 pub struct Bookies {
@@ -41,10 +41,11 @@ impl Bookies {
         Self { transport, idle: Mutex::default() }
     }
 
-    /// A new connection on which the bookie has answered. The kernel accepts for a stopped process.
-    pub async fn greet(&self, bookie: &str, ledger: LedgerId) -> io::Result<Connection> {
+    /// A new connection on which the bookie has answered. Connecting alone proves nothing, since
+    /// the kernel accepts connections for a stopped process.
+    pub async fn probe(&self, bookie: &str, ledger: LedgerId) -> io::Result<Connection> {
         let mut connection = self.connect(bookie).await?;
-        let request = Request::Read { first: 0, most: 1, lane: Lane::Express };
+        let request = Request::Read { first: 0, most: 1, priority: Priority::High };
         exchange(&mut connection, &[request.encode(ledger)]).await?;
         Ok(connection)
     }
@@ -65,17 +66,17 @@ impl Bookies {
         bookie: &str,
         ledger: LedgerId,
         wanted: Range<u64>,
-        lane: Lane,
-    ) -> io::Result<Reading> {
+        priority: Priority,
+    ) -> io::Result<ReadOutcome> {
         let most = u32::try_from(wanted.end - wanted.start).unwrap_or(u32::MAX).min(BATCH_ENTRIES);
-        let request = Request::Read { first: wanted.start, most, lane }.encode(ledger);
+        let request = Request::Read { first: wanted.start, most, priority }.encode(ledger);
         let response = self.call(bookie, &[request]).await?;
         let check = |(stored, id)| Entry::decode(ledger, stored).filter(|entry| entry.id == id);
         let intact: Vec<_> = response.entries.into_iter().zip(wanted).map_while(check).collect();
         match response.status {
-            Status::Ok if intact.is_empty() => Ok(Reading::Damaged),
-            Status::Ok => Ok(Reading::Found(intact)),
-            Status::Missing => Ok(Reading::Missing),
+            Status::Ok if intact.is_empty() => Ok(ReadOutcome::Damaged),
+            Status::Ok => Ok(ReadOutcome::Found(intact)),
+            Status::Missing => Ok(ReadOutcome::Missing),
             status => Err(refusal(status)),
         }
     }
@@ -116,7 +117,7 @@ impl Bookies {
         let mut idle = self.idle.lock();
         let idle = idle.entry(bookie.to_owned()).or_default();
         if outcome.is_err() {
-            // Whatever befell this connection has probably befallen the others.
+            // The other idle connections to this bookie have probably failed too.
             idle.clear();
         } else if idle.len() < IDLE_CONNECTIONS_PER_BOOKIE {
             idle.push(connection);
@@ -125,7 +126,7 @@ impl Bookies {
     }
 
     async fn connect(&self, bookie: &str) -> io::Result<Connection> {
-        Ok(Connection::new(timeout(ANSWER_LIMIT, self.transport.connect(bookie)).await??))
+        Ok(Connection::new(timeout(REQUEST_TIMEOUT, self.transport.connect(bookie)).await??))
     }
 }
 
@@ -134,7 +135,8 @@ async fn exchange(connection: &mut Connection, requests: &[Bytes]) -> io::Result
     requests.iter().for_each(|request| connection.queue(request.clone()));
     let mut verdict: Option<Response> = None;
     for _ in requests {
-        let response = timeout(ANSWER_LIMIT, poll_fn(|cx| connection.poll_response(cx))).await??;
+        let response =
+            timeout(REQUEST_TIMEOUT, poll_fn(|cx| connection.poll_response(cx))).await??;
         verdict = verdict.filter(|earlier| earlier.status != Status::Ok).or(Some(response));
     }
     Ok(verdict.expect("there was a request"))

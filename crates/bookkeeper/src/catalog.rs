@@ -24,9 +24,9 @@ pub struct Bookie {
     pub address: Address,
     /// The group of machines that may fail together with it.
     pub rack: String,
-    /// Which life it is in.
+    /// How often it has been started.
     pub boot: BootCount,
-    /// What it last said of itself. This lags by seconds, so it guides and never decides.
+    /// Its registration. This lags by seconds, so use it as a hint and never for safety.
     pub state: BookieState,
 }
 

@@ -11,7 +11,7 @@ use crate::proto::ledger::Ledger;
 use crate::read::{Hedging, Source};
 use crate::{Bookie, Catalog, Error, LedgerId, Recent, Transport, Version};
 
-const ROSTER_LIFETIME: Duration = Duration::from_millis(500);
+const BOOKIE_LIST_TTL: Duration = Duration::from_millis(500);
 
 /// A client of one BookKeeper cluster. Cheap to clone. No call waits for ever.
 #[derive(Clone)]
@@ -20,10 +20,10 @@ pub struct Client {
     pub(crate) bookies: Arc<Bookies>,
     pub(crate) hedging: Arc<Mutex<Hedging>>,
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
-    roster: Arc<Mutex<Option<Roster>>>,
+    bookie_list: Arc<Mutex<Option<BookieList>>>,
 }
 
-struct Roster {
+struct BookieList {
     bookies: Arc<[Bookie]>,
     fetched: Instant,
 }
@@ -32,8 +32,8 @@ impl Client {
     /// A client that connects when it first needs to.
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
-        let (hedging, sources, roster) = Default::default();
-        Self { catalog, bookies, hedging, sources, roster }
+        let (hedging, sources, bookie_list) = Default::default();
+        Self { catalog, bookies, hedging, sources, bookie_list }
     }
 
     /// Deletes a ledger if it exists. Bookies free its space at their next collection.
@@ -50,14 +50,15 @@ impl Client {
     }
 
     /// All bookies, as of a moment ago.
-    pub(crate) async fn roster(&self) -> Result<Arc<[Bookie]>, Error> {
-        if let Some(roster) = &*self.roster.lock()
-            && roster.fetched.elapsed() < ROSTER_LIFETIME
+    pub(crate) async fn bookie_list(&self) -> Result<Arc<[Bookie]>, Error> {
+        if let Some(bookie_list) = &*self.bookie_list.lock()
+            && bookie_list.fetched.elapsed() < BOOKIE_LIST_TTL
         {
-            return Ok(roster.bookies.clone());
+            return Ok(bookie_list.bookies.clone());
         }
         let bookies: Arc<[Bookie]> = self.catalog.bookies().await?.into();
-        *self.roster.lock() = Some(Roster { bookies: bookies.clone(), fetched: Instant::now() });
+        *self.bookie_list.lock() =
+            Some(BookieList { bookies: bookies.clone(), fetched: Instant::now() });
         Ok(bookies)
     }
 }

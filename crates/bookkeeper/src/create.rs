@@ -8,11 +8,11 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use crate::connection::Connection;
-use crate::proto::ledger::{Ledger, Witness};
+use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::{ACKS, COPIES, placement};
 use crate::{Address, BookieState, Client, Error, LedgerId, Version, Writer};
 
-/// How many bookies are greeted at once, so that a dead one needs no second round.
+/// How many bookies are probed at once, so that a dead one needs no second round.
 const CANDIDATES: usize = 2 * COPIES;
 /// Once enough bookies have answered to go on, how long the better ones may still take.
 const GRACE: Duration = Duration::from_millis(200);
@@ -29,16 +29,18 @@ impl Client {
         let (members, mut connections): (Vec<_>, Vec<_>) =
             self.assemble(id).await?.into_iter().unzip();
         // Read after connecting. If a bookie restarts in between, the connection is dead and will
-        // acknowledge nothing, so the new boot is still a truthful witness.
+        // acknowledge nothing, so it remains true that the new boot has every entry that it
+        // acknowledged.
         let boots = self.catalog.boots(&members).await?;
-        let mut witnesses = Vec::new();
+        let mut copy_states = Vec::new();
         for (connection, boot) in connections.iter_mut().zip(boots) {
             connection.take_if(|_| boot.is_none());
-            witnesses.push(
-                boot.filter(|_| connection.is_some()).map_or(Witness::Absent, Witness::During),
+            copy_states.push(
+                boot.filter(|_| connection.is_some())
+                    .map_or(CopyState::Absent, CopyState::IntactDuring),
             );
         }
-        let ledger = Ledger::new(label, members, &witnesses);
+        let ledger = Ledger::new(label, members, &copy_states);
         let version = self.publish(id, &ledger).await?;
         Ok(Writer::new(self.clone(), id, ledger, version, connections))
     }
@@ -55,15 +57,15 @@ impl Client {
     }
 
     pub(crate) async fn assemble(&self, id: LedgerId) -> Result<Ensemble, Error> {
-        let roster = self.roster().await?;
-        let candidates: Vec<_> = placement::rank(id, &[], &*roster).take(CANDIDATES).collect();
+        let bookie_list = self.bookie_list().await?;
+        let candidates: Vec<_> = placement::rank(id, &[], &*bookie_list).take(CANDIDATES).collect();
         let willing = candidates.iter().filter(|bookie| bookie.state != BookieState::ReadOnly);
-        let mut answered = self.greet(id, willing.map(|bookie| &bookie.address).collect()).await;
+        let mut answered = self.probe(id, willing.map(|bookie| &bookie.address).collect()).await;
         if answered.len() < ACKS || candidates.len() < COPIES {
             return Err(Error::Unavailable(format!(
                 "a ledger needs {COPIES} bookies, {ACKS} of them taking writes, but there are {} \
                  and {} do; start more journal nodes, or free their disks",
-                roster.len(),
+                bookie_list.len(),
                 answered.len(),
             )));
         }
@@ -75,19 +77,19 @@ impl Client {
     }
 
     /// Connects to `bookies`, which are best first, waiting only briefly for the best.
-    async fn greet(&self, id: LedgerId, bookies: Vec<&Address>) -> BTreeMap<Address, Connection> {
-        let mut greetings = FuturesUnordered::new();
+    async fn probe(&self, id: LedgerId, bookies: Vec<&Address>) -> BTreeMap<Address, Connection> {
+        let mut probes = FuturesUnordered::new();
         for &bookie in &bookies {
-            greetings.push(async move { (bookie, self.bookies.greet(bookie, id).await) });
+            probes.push(async move { (bookie, self.bookies.probe(bookie, id).await) });
         }
         let (mut answered, mut deadline) = (BTreeMap::new(), None);
         while !bookies.iter().take(COPIES).all(|&bookie| answered.contains_key(bookie)) {
             let next = match deadline {
-                Some(deadline) => timeout_at(deadline, greetings.next()).await.ok().flatten(),
-                None => greetings.next().await,
+                Some(deadline) => timeout_at(deadline, probes.next()).await.ok().flatten(),
+                None => probes.next().await,
             };
-            let Some((bookie, greeting)) = next else { break };
-            answered.extend(greeting.ok().map(|connection| (bookie.clone(), connection)));
+            let Some((bookie, probe)) = next else { break };
+            answered.extend(probe.ok().map(|connection| (bookie.clone(), connection)));
             if answered.len() >= ACKS {
                 deadline.get_or_insert_with(|| Instant::now() + GRACE);
             }

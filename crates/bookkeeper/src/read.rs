@@ -13,12 +13,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::bookies::BATCH_ENTRIES;
 use crate::proto::entry::Entry;
-use crate::proto::ledger::{Ledger, Witness};
-use crate::proto::recovery::Reading;
-use crate::proto::wire::Lane;
+use crate::proto::ledger::{CopyState, Ledger};
+use crate::proto::recovery::ReadOutcome;
+use crate::proto::wire::Priority;
 use crate::{Address, Client, Error, LedgerId};
 
-/// For each ledger, whoever asks. More would only queue at the bookies, and look like silence.
+/// Per ledger, across all readers. More would only queue at the bookies and trigger hedged reads.
 const BATCHES_IN_FLIGHT: usize = 6;
 const MAX_EXPRESS_ENTRIES: u64 = 32;
 const SHORTEST_HEDGE: Duration = Duration::from_millis(10);
@@ -27,9 +27,9 @@ const SHORTEST_BULK_HEDGE: Duration = Duration::from_millis(80);
 const LONGEST_HEDGE: Duration = Duration::from_millis(500);
 /// How long the last bookie is awaited once the others say that an open ledger ends. It can know
 /// better only if one of them lost its disk.
-const LAST_CHANCE: Duration = Duration::from_millis(40);
+const LAST_BOOKIE_TIMEOUT: Duration = Duration::from_millis(40);
 /// How long a bookie that failed or was overtaken is asked last.
-const SUSPICION: Duration = Duration::from_secs(10);
+const SUSPECT_PERIOD: Duration = Duration::from_secs(10);
 
 /// A ledger that is being read.
 pub struct Source {
@@ -47,29 +47,30 @@ pub struct Hedging {
 }
 
 impl Hedging {
-    fn delay(&self, lane: Lane) -> Duration {
-        let shortest = if lane == Lane::Bulk { SHORTEST_BULK_HEDGE } else { SHORTEST_HEDGE };
-        (self.usual_latency[lane as usize] * 3).clamp(shortest, LONGEST_HEDGE)
+    fn delay(&self, priority: Priority) -> Duration {
+        let shortest =
+            if priority == Priority::Bulk { SHORTEST_BULK_HEDGE } else { SHORTEST_HEDGE };
+        (self.usual_latency[priority as usize] * 3).clamp(shortest, LONGEST_HEDGE)
     }
 
     /// The bookies that hold `entry`, in the order to ask them. Successive batches take turns.
     fn order<'a>(&mut self, ledger: &'a Ledger, entry: u64) -> Vec<&'a Address> {
-        self.suspected.retain(|_, since| since.elapsed() < SUSPICION);
+        self.suspected.retain(|_, since| since.elapsed() < SUSPECT_PERIOD);
         let (members, _) = ledger.members_at(entry);
-        let witnesses = ledger.witnesses().unwrap_or_default();
+        let copy_states = ledger.copy_states().unwrap_or_default();
         let turn = entry / u64::from(BATCH_ENTRIES);
         let mut order: Vec<_> = members.iter().enumerate().collect();
         order.sort_by_key(|&(member, bookie)| {
-            let is_absent = witnesses.get(member) == Some(&Witness::Absent);
+            let is_absent = copy_states.get(member) == Some(&CopyState::Absent);
             let turn = (member as u64 + turn) % members.len() as u64;
             (self.suspected.contains_key(bookie), is_absent, turn)
         });
         order.into_iter().map(|(_, bookie)| bookie).collect()
     }
 
-    fn handle_win(&mut self, bookie: &str, lane: Lane, latency: Duration) {
+    fn handle_win(&mut self, bookie: &str, priority: Priority, latency: Duration) {
         self.suspected.remove(bookie);
-        let usual = &mut self.usual_latency[lane as usize];
+        let usual = &mut self.usual_latency[priority as usize];
         *usual = (*usual * 7 + latency) / 8;
     }
 
@@ -78,8 +79,8 @@ impl Hedging {
     }
 }
 
-fn lane(wanted: &Range<u64>) -> Lane {
-    if wanted.end - wanted.start <= MAX_EXPRESS_ENTRIES { Lane::Express } else { Lane::Bulk }
+fn priority(wanted: &Range<u64>) -> Priority {
+    if wanted.end - wanted.start <= MAX_EXPRESS_ENTRIES { Priority::High } else { Priority::Bulk }
 }
 
 impl Client {
@@ -125,7 +126,8 @@ impl Client {
         Source { ledger, turns }: &Source,
         mut wanted: Range<u64>,
     ) -> Result<Vec<Entry>, Error> {
-        let _turn = if lane(&wanted) == Lane::Bulk { turns.acquire().await.ok() } else { None };
+        let _turn =
+            if priority(&wanted) == Priority::Bulk { turns.acquire().await.ok() } else { None };
         let mut found = Vec::new();
         while !wanted.is_empty() {
             let batch = self.read_batch(id, ledger, wanted.clone()).await?;
@@ -147,14 +149,14 @@ impl Client {
     ) -> Result<Vec<Entry>, Error> {
         let first = wanted.start;
         let end = wanted.end.min(ledger.members_at(first).1);
-        let lane = lane(&wanted);
+        let priority = priority(&wanted);
         let (order, delay) = {
             let mut hedging = self.hedging.lock();
-            (hedging.order(ledger, first), hedging.delay(lane))
+            (hedging.order(ledger, first), hedging.delay(priority))
         };
         let ask = |bookie| async move {
             let (asked_at, bookie): (_, &Address) = (Instant::now(), bookie);
-            (bookie, self.bookies.read(bookie, id, first..end, lane).await, asked_at.elapsed())
+            (bookie, self.bookies.read(bookie, id, first..end, priority).await, asked_at.elapsed())
         };
         let (mut unasked, mut asked) = (order.iter().copied(), FuturesUnordered::new());
         let (mut silent, mut misses, mut failures) = (Vec::new(), 0, Vec::new());
@@ -169,23 +171,23 @@ impl Client {
                 biased;
                 answer = asked.next() => answer,
                 () = sleep(delay), if unasked.len() > 0 => continue,
-                () = sleep(LAST_CHANCE), if seems_to_end(misses) => None,
+                () = sleep(LAST_BOOKIE_TIMEOUT), if seems_to_end(misses) => None,
             };
-            let Some((bookie, reading, latency)) = answer else { break };
+            let Some((bookie, outcome, latency)) = answer else { break };
             let place = silent.iter().position(|&other| other == bookie).expect("it was asked");
             silent.remove(place);
             let mut hedging = self.hedging.lock();
-            match reading {
-                Ok(Reading::Found(entries)) => {
+            match outcome {
+                Ok(ReadOutcome::Found(entries)) => {
                     silent[..place].iter().for_each(|overtaken| hedging.suspect(overtaken));
-                    hedging.handle_win(bookie, lane, latency);
+                    hedging.handle_win(bookie, priority, latency);
                     return Ok(entries);
                 }
-                Ok(Reading::Missing) => {
+                Ok(ReadOutcome::Missing) => {
                     misses += 1;
                     failures.push(format!("{bookie} lacks it"));
                 }
-                Ok(Reading::Damaged) => failures.push(format!("it is damaged on {bookie}")),
+                Ok(ReadOutcome::Damaged) => failures.push(format!("it is damaged on {bookie}")),
                 Err(error) => {
                     hedging.suspect(bookie);
                     failures.push(format!("{bookie}: {error}"));

@@ -1,4 +1,4 @@
-//! Answers of the last few seconds, for work that can tell when one has gone stale.
+//! A cache of the last few seconds' lookups, for work that can detect a stale value.
 //!
 //! When a rack dies, hundreds of readers each want a dozen pieces of a few logs. If every piece
 //! began with a question to ZooKeeper, the seals would queue behind thousands of them.
@@ -26,8 +26,8 @@ impl<K, V> Default for Recent<K, V> {
 }
 
 impl<K: Copy + Ord, V> Recent<K, V> {
-    /// Does `work` with a recent answer for `key`. Any outcome but a complete one comes from an
-    /// answer that was asked for during this call.
+    /// Does `work` with a recent answer for `key`. If the work fails or is incomplete with a cached
+    /// answer, it is repeated with a fresh one.
     pub async fn with<T, E, Asking, Working>(
         &self,
         key: K,
@@ -76,12 +76,12 @@ mod tests {
 
     /// Its answer is how often it has been asked.
     #[derive(Default)]
-    struct Oracle {
+    struct Counter {
         recent: Recent<(), u32>,
         asked: Cell<u32>,
     }
 
-    impl Oracle {
+    impl Counter {
         async fn at_least(&self, wanted: u32) -> Result<u32, ()> {
             let ask = || async {
                 sleep(Duration::from_millis(1)).await;
@@ -94,17 +94,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn callers_share_one_answer_until_it_is_old() {
-        let oracle = Oracle::default();
-        assert_eq!(join_all([1; 10].map(|wanted| oracle.at_least(wanted))).await, [Ok(1); 10]);
+        let counter = Counter::default();
+        assert_eq!(join_all([1; 10].map(|wanted| counter.at_least(wanted))).await, [Ok(1); 10]);
         sleep(LIFETIME).await;
-        assert_eq!(oracle.at_least(1).await, Ok(2));
+        assert_eq!(counter.at_least(1).await, Ok(2));
     }
 
     #[tokio::test(start_paused = true)]
     async fn work_falls_short_only_on_an_answer_of_its_own() {
-        let oracle = Oracle::default();
-        assert_eq!(oracle.at_least(9).await, Ok(1));
-        assert_eq!(oracle.at_least(9).await, Ok(2));
-        assert_eq!(oracle.at_least(2).await, Ok(2));
+        let counter = Counter::default();
+        assert_eq!(counter.at_least(9).await, Ok(1));
+        assert_eq!(counter.at_least(9).await, Ok(2));
+        assert_eq!(counter.at_least(2).await, Ok(2));
     }
 }

@@ -6,9 +6,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use crate::proto::entry::Entry;
-use crate::proto::ledger::{Ledger, Witness};
-use crate::proto::recovery::{Outcome, Reading, Recovery};
-use crate::proto::wire::Lane;
+use crate::proto::ledger::{CopyState, Ledger};
+use crate::proto::recovery::{Outcome, ReadOutcome, Recovery};
+use crate::proto::wire::Priority;
 use crate::{Address, BootCount, Client, Error, LedgerId};
 
 /// Each attempt after the first means that a bookie restarted or the metadata changed meanwhile.
@@ -16,7 +16,7 @@ const ATTEMPTS: usize = 4;
 
 enum Answer {
     Fenced(Option<Entry>),
-    Read(u64, Reading),
+    Read(u64, ReadOutcome),
 }
 
 impl Client {
@@ -29,14 +29,14 @@ impl Client {
             if let Some(entries) = ledger.closed_at() {
                 return Ok(entries);
             }
-            let (reliable, boots) = self.witnesses(&ledger).await?;
+            let (reliable, boots) = self.reliable_members(&ledger).await?;
             let (entries, tail) = self.find_end(id, &ledger, reliable).await?;
             self.write_back(id, &ledger, &tail).await?;
             let length = self.length(id, &ledger, entries, &tail).await?;
             ledger.close(entries, length, |_| false);
-            // One transaction checks all that the end rests on: that no witness restarted before it
-            // answered, and that no writer has changed the ensemble. That is why the ledger need not
-            // be marked as in recovery first.
+            // One transaction checks all that the end rests on: that no bookie that was relied on
+            // restarted before it answered, and that no writer has changed the ensemble. That is
+            // why the ledger need not be marked as in recovery first.
             if self.catalog.put(id, ledger.encode(), Some(version), &boots).await?.is_some() {
                 return Ok(entries);
             }
@@ -45,19 +45,19 @@ impl Client {
     }
 
     /// Which members are reliable, and the boots that must still be current for that to be so.
-    async fn witnesses(
+    async fn reliable_members(
         &self,
         ledger: &Ledger,
     ) -> Result<(Vec<bool>, Vec<(Address, BootCount)>), Error> {
         let (_, members) = ledger.last_ensemble();
-        let Some(witnesses) = ledger.witnesses() else {
+        let Some(copy_states) = ledger.copy_states() else {
             return Ok((vec![true; members.len()], Vec::new()));
         };
         let (mut reliable, mut relied_on) = (Vec::new(), Vec::new());
         let boots = self.catalog.boots(members).await?;
-        for ((member, witness), now) in members.iter().zip(witnesses).zip(boots) {
-            let unchanged = now.filter(|&now| witness == Witness::During(now));
-            reliable.push(witness == Witness::Absent || unchanged.is_some());
+        for ((member, copy_state), now) in members.iter().zip(copy_states).zip(boots) {
+            let unchanged = now.filter(|&now| copy_state == CopyState::IntactDuring(now));
+            reliable.push(copy_state == CopyState::Absent || unchanged.is_some());
             relied_on.extend(unchanged.map(|boot| (member.clone(), boot)));
         }
         Ok((reliable, relied_on))
@@ -78,7 +78,7 @@ impl Client {
         while let Some((member, answer)) = asked.next().await {
             match answer {
                 Ok(Answer::Fenced(last)) => recovery.handle_fenced(member, last.as_ref()),
-                Ok(Answer::Read(first, reading)) => recovery.handle_reading(member, first, reading),
+                Ok(Answer::Read(first, outcome)) => recovery.handle_read(member, first, outcome),
                 Err(error) => {
                     failures.push(format!("{}: {error}", members[member]));
                     recovery.handle_failure(member);
@@ -111,8 +111,8 @@ impl Client {
         let answer = match read {
             None => self.bookies.fence(bookie, id).await.map(Answer::Fenced),
             Some(first) => {
-                let reading = self.bookies.read(bookie, id, first..u64::MAX, Lane::Express).await;
-                reading.map(|reading| Answer::Read(first, reading))
+                let outcome = self.bookies.read(bookie, id, first..u64::MAX, Priority::High).await;
+                outcome.map(|outcome| Answer::Read(first, outcome))
             }
         };
         (member, answer)

@@ -12,10 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{Stream, StreamExt, stream};
 use tracing::warn;
 
-use crate::proto::ledger::{Ledger, Witness};
+use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::placement;
-use crate::proto::recovery::Reading;
-use crate::proto::wire::Lane;
+use crate::proto::recovery::ReadOutcome;
+use crate::proto::wire::Priority;
 use crate::{Address, Bookie, BookieState, Client, Error, LedgerId};
 
 const LOOKUPS_IN_FLIGHT: usize = 32;
@@ -35,26 +35,26 @@ impl Client {
     ///
     /// It copies one batch at a time, so as to leave the bookies to those who are waiting for them.
     pub async fn repair(&self, ids: &[LedgerId]) -> Result<Repairs, Error> {
-        let roster = self.catalog.bookies().await?;
+        let bookie_list = self.catalog.bookies().await?;
         let mut in_doubt = Vec::new();
         let mut lookups = self.look_up(ids);
         while let Some((id, lookup)) = lookups.next().await {
             match lookup {
-                Ok(ledger) if is_sound(&ledger, &roster) => {}
+                Ok(ledger) if is_fully_replicated(&ledger, &bookie_list) => {}
                 Err(Error::NoLedger(_)) => {}
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 _ => in_doubt.push(id),
             }
         }
 
-        let mut round = Round { client: self, roster: &roster, failed: BTreeSet::new() };
+        let mut round = Round { client: self, bookie_list: &bookie_list, failed: BTreeSet::new() };
         let mut repairs = Repairs::default();
         for id in in_doubt {
             match round.repair(id).await {
                 Ok(true) => repairs.repaired += 1,
                 Ok(false) => repairs.degraded += 1,
                 Err(Error::NoLedger(_)) => {}
-                // Being deleted half way is a common fate, and shows as missing entries.
+                // A ledger is often deleted during its repair, which shows as missing entries.
                 Err(_) if self.catalog.get(id).await?.is_none() => {}
                 Err(error) => {
                     warn!(ledger = %id, %error, "cannot repair a ledger");
@@ -70,7 +70,7 @@ impl Client {
         &self,
         ids: &[LedgerId],
     ) -> Result<BTreeMap<Address, usize>, Error> {
-        let (roster, mut missing) = (self.catalog.bookies().await?, BTreeMap::new());
+        let (bookie_list, mut missing) = (self.catalog.bookies().await?, BTreeMap::new());
         let mut lookups = self.look_up(ids);
         while let Some((_, lookup)) = lookups.next().await {
             let ledger = match lookup {
@@ -78,7 +78,7 @@ impl Client {
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 Err(_) => continue,
             };
-            for member in doubtful(&ledger, &roster) {
+            for member in members_in_doubt(&ledger, &bookie_list) {
                 *missing.entry(ledger.last_ensemble().1[member].clone()).or_default() += 1;
             }
         }
@@ -94,29 +94,29 @@ impl Client {
 
 struct Round<'a> {
     client: &'a Client,
-    roster: &'a [Bookie],
+    bookie_list: &'a [Bookie],
     /// Bookies that are not tried again in this round, as each try could cost a time limit.
     failed: BTreeSet<&'a Address>,
 }
 
 impl<'a> Round<'a> {
-    /// Whether the ledger is now sound.
+    /// Whether the ledger now has all its copies.
     async fn repair(&mut self, id: LedgerId) -> Result<bool, Error> {
         let entries = self.client.recover(id).await?;
         let (before, version) = self.client.ledger(id).await?;
         let mut ledger = before.clone();
-        for member in doubtful(&before, self.roster) {
+        for member in members_in_doubt(&before, self.bookie_list) {
             let Some(target) = self.target(id, &ledger, member) else { continue };
             // The boot was read before the copy is made, so a restart meanwhile voids the claim.
             if self.fill(id, &before, entries, &target.address).await? {
-                ledger.vouch(member, target.address.clone(), target.boot);
+                ledger.record_complete_copy(member, target.address.clone(), target.boot);
             } else {
                 self.failed.insert(&target.address);
             }
         }
         let is_recorded = ledger == before
             || self.client.catalog.put(id, ledger.encode(), Some(version), &[]).await?.is_some();
-        Ok(is_recorded && is_sound(&ledger, self.roster))
+        Ok(is_recorded && is_fully_replicated(&ledger, self.bookie_list))
     }
 
     /// The member itself if it takes writes, or else the best bookie outside the ensemble.
@@ -126,8 +126,8 @@ impl<'a> Round<'a> {
             bookie.state == BookieState::Writable && !self.failed.contains(&bookie.address)
         };
         let is_peer = |b: &&Bookie| members.contains(&b.address) && b.address != members[member];
-        let peers: Vec<_> = self.roster.iter().filter(is_peer).collect();
-        let usable = self.roster.iter().filter(is_usable);
+        let peers: Vec<_> = self.bookie_list.iter().filter(is_peer).collect();
+        let usable = self.bookie_list.iter().filter(is_usable);
         let itself = usable.clone().find(|bookie| bookie.address == members[member]);
         itself.or_else(|| placement::rank(id, &peers, usable).next())
     }
@@ -143,8 +143,8 @@ impl<'a> Round<'a> {
         let Client { bookies, .. } = self.client;
         let mut next = 0;
         while next < entries {
-            let batch = match bookies.read(target, id, next..entries, Lane::Bulk).await {
-                Ok(Reading::Found(present)) => present,
+            let batch = match bookies.read(target, id, next..entries, Priority::Bulk).await {
+                Ok(ReadOutcome::Found(present)) => present,
                 _ => {
                     let batch = self.client.read_batch(id, ledger, next..entries).await?;
                     if batch.is_empty() || bookies.restore(target, id, &batch).await.is_err() {
@@ -159,19 +159,21 @@ impl<'a> Round<'a> {
     }
 }
 
-fn is_sound(ledger: &Ledger, roster: &[Bookie]) -> bool {
-    ledger.witnesses().is_none()
-        || (ledger.closed_at().is_some() && doubtful(ledger, roster).is_empty())
+fn is_fully_replicated(ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
+    ledger.copy_states().is_none()
+        || (ledger.closed_at().is_some() && members_in_doubt(ledger, bookie_list).is_empty())
 }
 
 /// The members of a ledger that cannot be counted on to serve all of it.
-fn doubtful(ledger: &Ledger, roster: &[Bookie]) -> Vec<usize> {
+fn members_in_doubt(ledger: &Ledger, bookie_list: &[Bookie]) -> Vec<usize> {
     let (_, members) = ledger.last_ensemble();
-    let witnesses = ledger.witnesses().unwrap_or_default();
-    let vouches = |bookie: &Bookie, member: usize| {
+    let copy_states = ledger.copy_states().unwrap_or_default();
+    let has_intact_copy = |bookie: &Bookie, member: usize| {
         bookie.address == members[member]
             && bookie.state != BookieState::Unregistered
-            && witnesses[member] == Witness::During(bookie.boot)
+            && copy_states[member] == CopyState::IntactDuring(bookie.boot)
     };
-    (0..witnesses.len()).filter(|&member| !roster.iter().any(|b| vouches(b, member))).collect()
+    (0..copy_states.len())
+        .filter(|&member| !bookie_list.iter().any(|b| has_intact_copy(b, member)))
+        .collect()
 }

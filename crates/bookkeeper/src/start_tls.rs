@@ -27,7 +27,7 @@ pub fn transport(tls: Option<&Credentials>) -> Arc<dyn Transport> {
     }
 }
 
-/// TCP that turns to TLS before anything else is said.
+/// TCP that turns to TLS before anything else is sent.
 #[derive(Clone, Debug)]
 struct StartTls(Connector);
 

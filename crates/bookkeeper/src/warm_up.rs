@@ -1,7 +1,7 @@
-//! Puts each new bookie through a failover's motions before a real one comes.
+//! Warms up each new bookie's JVM with fences and reads, before a failover needs them.
 //!
-//! In calm times a bookie only appends. The first fence and the first reads make its JVM load and
-//! compile their code, which takes longer than all the rest of a seal.
+//! In normal operation a bookie only appends. The first fence and the first reads make its JVM load
+//! and compile their code, which takes longer than all the rest of a seal.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -15,10 +15,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bookies::BATCH_ENTRIES;
 use crate::proto::entry::Entry;
-use crate::proto::wire::Lane;
+use crate::proto::wire::Priority;
 use crate::{Bookie, BookieState, Client, LedgerId};
 
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+const POLL_PERIOD: Duration = Duration::from_secs(2);
 /// A JVM compiles what has run some hundreds of times.
 const ROUNDS: u64 = 300;
 const ENTRIES: u64 = 600;
@@ -26,7 +26,7 @@ const ENTRIES: u64 = 600;
 const FLUSHED_AFTER: Duration = Duration::from_millis(1_500);
 
 impl Client {
-    /// Rehearses with every bookie, once for each of its boots. `nonce` must differ between calls.
+    /// Warms up every bookie, once for each of its boots. `nonce` must differ between calls.
     pub async fn warm_up(&self, nonce: u64) -> Infallible {
         let mut done = BTreeSet::new();
         loop {
@@ -41,7 +41,7 @@ impl Client {
             });
             let warmed: Vec<_> = join_all(warm_ups).await;
             done.extend(warmed.into_iter().flatten());
-            sleep(LOOK_EVERY).await;
+            sleep(POLL_PERIOD).await;
         }
     }
 
@@ -55,10 +55,10 @@ impl Client {
                 self.bookies.fence(bookie, ledger).await?;
                 // The end of a ledger is found by reading past it.
                 self.bookies
-                    .read(bookie, ledger, ENTRIES - round % 4..u64::MAX, Lane::Express)
+                    .read(bookie, ledger, ENTRIES - round % 4..u64::MAX, Priority::High)
                     .await?;
                 let batch = round..round + u64::from(BATCH_ENTRIES) / 16;
-                self.bookies.read(bookie, ledger, batch, Lane::Bulk).await?;
+                self.bookies.read(bookie, ledger, batch, Priority::Bulk).await?;
             }
             sleep(pause).await;
         }

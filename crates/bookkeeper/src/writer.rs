@@ -21,13 +21,13 @@ use crate::proto::wire::{MAX_PAYLOAD_BYTES, Request};
 use crate::{Client, Error, LedgerId, Version};
 
 /// A bookie remembers for seven days that a deleted ledger was fenced, and would then take its
-/// entries again. So no writer believes its bookies for that long.
+/// entries again. So a writer gives up its ledger before it is that old.
 const MAX_AGE: Duration = Duration::from_hours(6 * 24);
-const WORN_AGE: Duration = Duration::from_hours(24);
+const ROLLOVER_AGE: Duration = Duration::from_hours(24);
 /// How often a ledger that is short of a bookie checks whether a new one would not be.
-const LOOK_AROUND: Duration = Duration::from_secs(1);
+const ENSEMBLE_CHECK_PERIOD: Duration = Duration::from_secs(1);
 /// How long closing waits for the slowest bookie.
-const DRAIN_LIMIT: Duration = Duration::from_secs(1);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Appends to one ledger. It has no task: nothing moves unless [`poll_event`](Self::poll_event)
 /// is called. Dropping it leaves the ledger open, for [`Client::recover`] to close.
@@ -39,15 +39,15 @@ pub struct Writer {
     quorum: Quorum,
     connections: Vec<Option<Connection>>,
     pacing: Pacing,
-    /// Frames that are being kept from the trailer.
+    /// Frames that are being kept from the lazy replica.
     held: Vec<Bytes>,
     release_timer: Pin<Box<Sleep>>,
     ticks: Interval,
     created: Instant,
-    wear: Wear,
+    rollover: Rollover,
 }
 
-enum Wear {
+enum Rollover {
     None,
     /// Resolves once a full ensemble is to be had.
     Searching(BoxFuture<'static, ()>),
@@ -65,15 +65,16 @@ impl Writer {
         let created = Instant::now();
         let mut ticks = interval_at(created + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        // Writers that share bookies should agree on who trails, or each would sync as often as ever.
+        // Writers that share bookies should agree on the lazy replica, or each would sync as often
+        // as ever.
         let members = ledger.last_ensemble().1;
-        let trailer = (0..members.len()).max_by_key(|&member| &members[member]).unwrap_or(0);
+        let lazy_replica = (0..members.len()).max_by_key(|&member| &members[member]).unwrap_or(0);
         Self {
             quorum: Quorum::new(connections.iter().map(Option::is_some)),
-            pacing: Pacing::new(trailer),
+            pacing: Pacing::new(lazy_replica),
             held: Vec::new(),
             release_timer: Box::pin(sleep_until(created)),
-            wear: Wear::None,
+            rollover: Rollover::None,
             client,
             id,
             ledger,
@@ -92,10 +93,10 @@ impl Writer {
     pub fn append(&mut self, payload: Bytes) {
         assert!(payload.len() <= MAX_PAYLOAD_BYTES, "{} bytes are too many", payload.len());
         let frame = Request::Add(&self.quorum.append(payload)).encode(self.id);
-        let trailer = self.pacing.handle_append(frame.len(), Instant::now());
+        let lazy_replica = self.pacing.handle_append(frame.len(), Instant::now());
         for (member, connection) in self.connections.iter_mut().enumerate() {
             match connection {
-                Some(_) if trailer == Some(member) => self.held.push(frame.clone()),
+                Some(_) if lazy_replica == Some(member) => self.held.push(frame.clone()),
                 Some(connection) => connection.queue(frame.clone()),
                 None => {}
             }
@@ -112,7 +113,7 @@ impl Writer {
         }
         match self.quorum.poll_event() {
             Some(event) => Poll::Ready(event),
-            None => self.poll_wear(age, cx).map(|()| Event::NeedsRollover),
+            None => self.poll_rollover(age, cx).map(|()| Event::NeedsRollover),
         }
     }
 
@@ -127,7 +128,7 @@ impl Writer {
             self.exchange(cx);
             if self.quorum.is_drained() { Poll::Ready(()) } else { Poll::Pending }
         });
-        timeout(DRAIN_LIMIT, drained).await.ok();
+        timeout(DRAIN_TIMEOUT, drained).await.ok();
         if self.quorum.is_fenced() {
             return Ok(());
         }
@@ -150,11 +151,11 @@ impl Writer {
         }
     }
 
-    /// Queues what the trailer is due. Returns whether there may be more to do at once.
+    /// Queues what the lazy replica is due. Returns whether there may be more to do at once.
     fn release(&mut self, cx: &mut Context<'_>) -> bool {
-        if let Some(trailer) = self.pacing.poll_release(&self.quorum, Instant::now()) {
+        if let Some(lazy_replica) = self.pacing.poll_release(&self.quorum, Instant::now()) {
             let held = self.held.drain(..);
-            if let Some(connection) = &mut self.connections[trailer] {
+            if let Some(connection) = &mut self.connections[lazy_replica] {
                 held.for_each(|frame| connection.queue(frame));
             }
             return true;
@@ -188,27 +189,28 @@ impl Writer {
         }
     }
 
-    fn poll_wear(&mut self, age: Duration, cx: &mut Context<'_>) -> Poll<()> {
-        if matches!(self.wear, Wear::None) && self.quorum.is_under_replicated() {
-            self.wear = Wear::Searching(full_ensemble(self.client.clone(), self.id).boxed());
+    fn poll_rollover(&mut self, age: Duration, cx: &mut Context<'_>) -> Poll<()> {
+        if matches!(self.rollover, Rollover::None) && self.quorum.is_under_replicated() {
+            self.rollover =
+                Rollover::Searching(full_ensemble(self.client.clone(), self.id).boxed());
         }
-        let is_worn = match &mut self.wear {
-            Wear::None => age > WORN_AGE,
-            Wear::Searching(search) => age > WORN_AGE || search.poll_unpin(cx).is_ready(),
-            Wear::Reported => false,
+        let needs_rollover = match &mut self.rollover {
+            Rollover::None => age > ROLLOVER_AGE,
+            Rollover::Searching(search) => age > ROLLOVER_AGE || search.poll_unpin(cx).is_ready(),
+            Rollover::Reported => false,
         };
-        if !is_worn {
+        if !needs_rollover {
             return Poll::Pending;
         }
-        self.wear = Wear::Reported;
+        self.rollover = Rollover::Reported;
         Poll::Ready(())
     }
 }
 
 async fn full_ensemble(client: Client, id: LedgerId) {
     loop {
-        // Waiting first keeps a bookie that answers greetings but not entries from causing a spin.
-        sleep(LOOK_AROUND).await;
+        // Waiting first keeps a bookie that answers probes but not entries from causing a spin.
+        sleep(ENSEMBLE_CHECK_PERIOD).await;
         let ensemble = client.assemble(id).await;
         if ensemble.is_ok_and(|members| members.iter().all(|(_, answered)| answered.is_some())) {
             return;

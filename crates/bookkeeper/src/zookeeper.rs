@@ -36,7 +36,7 @@ const BOOTS: &str = "/bookie-boots";
 const LAYOUT: &str = "2\norg.apache.bookkeeper.meta.FlatLedgerManagerFactory:1";
 const PERSISTENT: CreateOptions<'static> = CreateMode::Persistent.with_acls(Acls::anyone_all());
 /// How long a call waits for a quorum: long enough to sit out an election.
-const PATIENCE: Duration = Duration::from_secs(5);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A cluster's catalog on a ZooKeeper ensemble.
 #[derive(Debug)]
@@ -61,7 +61,8 @@ impl ZooKeeper {
         format!("zk+null://{}{ROOT}", self.session.servers().join(";"))
     }
 
-    /// Sets up a new cluster called `instance` unless there is one, and returns the name that stands.
+    /// Sets up a new cluster called `instance` unless there is one, and returns the cluster's
+    /// actual name.
     pub async fn initialise(&self, instance: &str) -> Result<String, Error> {
         self.repeat(|zk| async move {
             let mut multi = zk.new_multi_writer();
@@ -101,12 +102,12 @@ impl ZooKeeper {
         .await
     }
 
-    /// Runs `request`, again and again until it succeeds or patience runs out.
+    /// Runs `request`, again and again until it succeeds or the timeout passes.
     async fn repeat<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, ZkError>>,
     {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + QUORUM_TIMEOUT;
         loop {
             let zk = timeout_at(deadline, self.session.client()).await.map_err(|_| {
                 let servers = self.session.servers().join(", ");

@@ -1,5 +1,5 @@
 //! Measures a journal: appends at a fixed rate, reads of a live log, and then a rack's failover, in
-//! which every log is sealed while twelve heirs read all of it.
+//! which every log is sealed while twelve failover targets read all of it.
 //!
 //! ```text
 //! cargo run --release -p driftwood-journal --example measure -- \
@@ -21,10 +21,10 @@ use futures::future::try_join_all;
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 const LIVE_READS: usize = 100;
-const HEIRS: usize = 12;
+const READERS: usize = 12;
 /// An executor asks for this many entries at a time.
 const SEGMENT_ENTRIES: u64 = 1024;
-/// From the suspicion, on which heirs start to read, to the verdict.
+/// From the suspicion, on which failover targets start to read, to the verdict.
 const SEAL_AFTER: Duration = Duration::from_millis(20);
 
 #[tokio::main]
@@ -57,19 +57,20 @@ async fn main() -> Result<()> {
     }
     report("live read", latencies);
 
-    let heirs = logs.iter().flat_map(|&log| [log; HEIRS]).map(|log| Ok((open()?, log)));
-    let heirs: Vec<_> = heirs.collect::<Result<_>>()?;
-    try_join_all(heirs.iter().map(|(heir, _)| heir.logs())).await?;
-    let reads = heirs.into_iter().map(|(heir, log)| tokio::spawn(inherit(heir, log, end)));
+    let readers = logs.iter().flat_map(|&log| [log; READERS]).map(|log| Ok((open()?, log)));
+    let readers: Vec<_> = readers.collect::<Result<_>>()?;
+    try_join_all(readers.iter().map(|(reader, _)| reader.logs())).await?;
+    let reads =
+        readers.into_iter().map(|(reader, log)| tokio::spawn(read_whole_log(reader, log, end)));
     let reads: Vec<_> = reads.collect();
     tokio::time::sleep(SEAL_AFTER).await;
     report("seal", try_join_all(logs.iter().map(|&log| timed(journal.seal(log)))).await?);
-    report("heirs' read", try_join_all(reads).await?.into_iter().collect::<Result<_>>()?);
+    report("bulk read", try_join_all(reads).await?.into_iter().collect::<Result<_>>()?);
     try_join_all(logs.iter().map(|&log| journal.delete(log))).await?;
     Ok(())
 }
 
-async fn inherit(journal: Journal, log: Boot, end: u64) -> Result<Duration> {
+async fn read_whole_log(journal: Journal, log: Boot, end: u64) -> Result<Duration> {
     let segments = (0..end.div_ceil(SEGMENT_ENTRIES)).map(|segment| {
         let start = segment * SEGMENT_ENTRIES;
         journal.read(log, Position(start)..Position(end.min(start + SEGMENT_ENTRIES)))

@@ -71,8 +71,8 @@ impl Chain {
             || (position >= self.frontier && !self.open.is_empty())
     }
 
-    /// Takes in the writer's news: ledgers that it has finished, and perhaps a new one. Hearing the
-    /// same news twice changes nothing.
+    /// Applies an update from the writer: ledgers that it has finished, and perhaps a new one. It
+    /// is idempotent.
     pub fn advance(&mut self, retired: &[Segment], new: Option<u64>) -> Result<(), Sealed> {
         if self.frozen {
             return Err(Sealed);
@@ -90,7 +90,7 @@ impl Chain {
     }
 
     /// Ends a frozen chain, given all that each open ledger held when it was fenced, oldest first.
-    pub fn settle(&mut self, fenced: &[Segment]) {
+    pub fn finish_fenced(&mut self, fenced: &[Segment]) {
         assert!(self.frozen, "only a frozen chain can be settled");
         for segment in fenced {
             // Entries beyond a hole were never acknowledged, however durable they are.
@@ -169,7 +169,7 @@ mod tests {
         }
         chain.freeze();
         assert_eq!(chain.sealed_range(), None);
-        chain.settle(fenced);
+        chain.finish_fenced(fenced);
         chain
     }
 
@@ -189,7 +189,7 @@ mod tests {
     #[test]
     fn a_second_sealer_cannot_move_the_end() {
         let mut chain = settled(&[segment(0, 0..7)]);
-        chain.settle(&[segment(0, 0..9)]);
+        chain.finish_fenced(&[segment(0, 0..9)]);
         assert_eq!(chain.sealed_range(), Some(Position(0)..Position(7)));
     }
 
@@ -203,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn news_heard_twice_does_not_bring_back_a_trimmed_ledger() {
+    fn a_repeated_update_does_not_bring_back_a_trimmed_ledger() {
         let mut chain = Chain::default();
         chain.advance(&[], Some(0)).unwrap();
         chain.advance(&[segment(0, 0..3)], Some(1)).unwrap();

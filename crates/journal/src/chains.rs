@@ -5,8 +5,8 @@
 //!   deleted-logs/<boot>   the same, with no ledgers left
 //! ```
 //!
-//! The second key is a few bytes that stay for ever. Without it, a process that slept through its
-//! own eviction could wake, find no chain, and create its log afresh.
+//! The second key is a few bytes that stay for ever. Without it, a process that was paused through
+//! its own eviction could resume, find no chain, and create its log afresh.
 
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ impl Chains {
     }
 
     /// Puts a log on the list, unless it has ever been there, and returns its chain.
-    pub async fn enlist(&self, log: Boot) -> Result<Chain, Error> {
+    pub async fn register(&self, log: Boot) -> Result<Chain, Error> {
         let chain = Chain::default();
         let ops = vec![
             Op::Put { key: key(LIVE, log), value: self.encode(&chain), expect: Expect::Absent },
@@ -77,7 +77,7 @@ impl Chains {
     }
 
     /// Takes a sealed log, whose ledgers have been deleted, off the list.
-    pub async fn bury(&self, log: Boot) -> Result<(), Error> {
+    pub async fn mark_deleted(&self, log: Boot) -> Result<(), Error> {
         while let (mut chain, Some(version)) = self.load(log).await? {
             chain.forget(&chain.unneeded(&[]));
             let ops = vec![
@@ -101,16 +101,16 @@ impl Chains {
         if let Some(stored) = self.metadata.get(&live).await? {
             return Ok((decode(&live, &stored.value)?, Some(stored.version)));
         }
-        let buried =
+        let tombstone =
             self.metadata.get(&deleted).await?.map(|stored| decode(&deleted, &stored.value));
-        Ok((buried.transpose()?.unwrap_or_default(), None))
+        Ok((tombstone.transpose()?.unwrap_or_default(), None))
     }
 
     fn encode(&self, chain: &Chain) -> Bytes {
         format::encode_chain(*self.format_level.borrow(), chain)
     }
 
-    /// Whether `ops` were applied, rather than beaten to it.
+    /// Whether `ops` were applied, rather than conflicting with another write.
     async fn swap(&self, ops: Vec<Op>) -> Result<bool, Error> {
         match self.metadata.commit(ops).await {
             Ok(_) => Ok(true),

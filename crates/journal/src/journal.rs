@@ -96,14 +96,15 @@ impl Journal {
 
     /// Deletes the ledgers that the writer is done with and that overlap none of `keep`.
     ///
-    /// A live log grows while the caller makes up its mind, so `keep` should then include a range
-    /// from the last position that the caller has heard of to `Position(u64::MAX)`.
+    /// A live log grows while the caller decides what to keep, so `keep` should then include a
+    /// range from the last position that the caller knows of to `Position(u64::MAX)`.
     pub async fn trim(&self, log: Boot, keep: &[Range<Position>]) -> Result<(), Error> {
         let unneeded = self.chains.get(log).await?.unneeded(keep);
         if unneeded.is_empty() {
             return Ok(());
         }
-        // Ledgers go first. A crash then leaves a name for the next trim, not a nameless ledger.
+        // Delete the ledgers before their chain entries. A crash in between then leaves entries for
+        // the next trim to remove, rather than ledgers that nothing refers to.
         self.delete_ledgers(log, unneeded.clone()).await?;
         let forgotten = self.chains.update(log, |chain| {
             chain.forget(&unneeded);
@@ -120,7 +121,7 @@ impl Journal {
         // The writer may have died between creating a ledger and linking it.
         ledgers.push(chain.next_index());
         self.delete_ledgers(log, ledgers).await?;
-        self.chains.bury(log).await
+        self.chains.mark_deleted(log).await
     }
 
     /// Deletes the ledger that a sealed log's writer may have created too late for [`Self::delete`].

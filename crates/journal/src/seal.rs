@@ -24,12 +24,12 @@ pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error
         chain.open().iter().map(|&index| fence(&*journal.ledgers, LedgerId { log, index }));
     let fenced = match try_join_all(fences).await {
         Ok(fenced) => fenced,
-        // A faster sealer may have finished, and the ledgers been trimmed, under our feet.
+        // A faster sealer may have finished, and the ledgers been trimmed, in the meantime.
         Err(error) => return journal.chains.get(log).await?.sealed_range().ok_or(error),
     };
 
     let settled = journal.chains.update(log, |chain| {
-        chain.settle(&fenced);
+        chain.finish_fenced(&fenced);
         Ok(())
     });
     let changed = || Error::Corrupt(format!("log {log} gained a ledger after it was frozen"));

@@ -23,7 +23,7 @@ const LOG: Boot = Boot(1);
 const MAX_IN_FLIGHT: u64 = 40;
 
 #[test]
-fn no_committed_entry_is_lost_whatever_befalls_the_bookies() {
+fn no_committed_entry_is_lost_whatever_happens_to_the_bookies() {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..1000".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {

@@ -13,7 +13,7 @@ pub async fn check(connect: impl Fn() -> Arc<dyn Metadata>) {
     a_write_is_seen_at_once_by_another_client(one, other).await;
     a_wrong_expectation_fails_the_whole_commit(one).await;
     checks_change_nothing(one).await;
-    a_recreated_key_refuses_versions_from_its_former_life(one).await;
+    a_recreated_key_refuses_versions_from_before_its_deletion(one).await;
     list_gives_direct_children_in_order(one, other).await;
     the_largest_commits_go_through(one, other).await;
     bad_requests_are_refused(one).await;
@@ -85,7 +85,7 @@ async fn checks_change_nothing(store: &dyn Metadata) {
     assert_eq!(store.list("check/new").await, Ok(Vec::new()));
 }
 
-async fn a_recreated_key_refuses_versions_from_its_former_life(store: &dyn Metadata) {
+async fn a_recreated_key_refuses_versions_from_before_its_deletion(store: &dyn Metadata) {
     let former = write(store, "reborn", "same", Expect::Absent).await;
     store.commit(vec![delete("reborn", former)]).await.unwrap();
     assert_ne!(write(store, "reborn", "same", Expect::Absent).await, former);

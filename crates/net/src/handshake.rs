@@ -30,9 +30,9 @@ pub async fn handshake(
     socket.writer.write_all(&[&MAGIC[..], &[ours.oldest.0, ours.newest.0]].concat()).await?;
     socket.writer.flush().await?;
 
-    let mut said = [0; MAGIC.len() + 2];
-    socket.reader.read_exact(&mut said).await?;
-    let [magic @ .., oldest, newest] = said;
+    let mut received = [0; MAGIC.len() + 2];
+    socket.reader.read_exact(&mut received).await?;
+    let [magic @ .., oldest, newest] = received;
     if magic != MAGIC {
         let problem = "the other end is not a node of Driftwood 0.3.0 or later";
         return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
@@ -80,8 +80,8 @@ mod tests {
         let refusal = handshake(Socket::new(near), Encoding::Json, range(1, 2)).await.err();
         assert!(refusal.unwrap().to_string().contains("0.3.0"));
 
-        let mut said = Vec::new();
-        far.read_to_end(&mut said).await.unwrap();
-        assert_eq!(said, b"DRFT\x01\x02");
+        let mut received = Vec::new();
+        far.read_to_end(&mut received).await.unwrap();
+        assert_eq!(received, b"DRFT\x01\x02");
     }
 }

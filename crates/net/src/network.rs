@@ -1,4 +1,4 @@
-//! The seam between nodes and the wire.
+//! The traits through which nodes reach the network, and their TCP implementation.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,8 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
-/// A caller who finds the queue full waits a second to try again, and a crowd fills a short one.
+/// A client that finds the accept queue full waits a second to retry, and a burst of connections
+/// fills a short queue.
 const BACKLOG: i32 = 4096;
 
 /// Makes ordered, reliable byte connections between nodes.
@@ -40,9 +41,9 @@ pub trait SendQueue: Send + Sync {
 
 /// A connection, which closes once all of its parts are dropped.
 pub struct Socket {
-    /// What the peer says.
+    /// Bytes from the peer.
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
-    /// What we say.
+    /// Bytes to the peer.
     pub writer: Box<dyn AsyncWrite + Send + Unpin>,
     /// What the peer may act as. Only a listener under TLS narrows this down.
     pub roles: Roles,

@@ -13,7 +13,7 @@ use crate::{Listener, Network, Socket};
 #[derive(Default)]
 pub struct Pipes(Mutex<BTreeMap<String, mpsc::UnboundedSender<Socket>>>);
 
-struct Door(u16, mpsc::UnboundedReceiver<Socket>);
+struct PipeListener(u16, mpsc::UnboundedReceiver<Socket>);
 
 #[async_trait]
 impl Network for Pipes {
@@ -24,15 +24,15 @@ impl Network for Pipes {
     }
 
     async fn listen(&self, _: &str) -> io::Result<Box<dyn Listener>> {
-        let (mut doors, (knock, knocks)) = (self.0.lock(), mpsc::unbounded_channel());
-        let port = u16::try_from(doors.len() + 1).map_err(io::Error::other)?;
-        doors.insert(format!("127.0.0.1:{port}"), knock);
-        Ok(Box::new(Door(port, knocks)))
+        let (mut listeners, (sender, incoming)) = (self.0.lock(), mpsc::unbounded_channel());
+        let port = u16::try_from(listeners.len() + 1).map_err(io::Error::other)?;
+        listeners.insert(format!("127.0.0.1:{port}"), sender);
+        Ok(Box::new(PipeListener(port, incoming)))
     }
 }
 
 #[async_trait]
-impl Listener for Door {
+impl Listener for PipeListener {
     async fn accept(&mut self) -> io::Result<Socket> {
         self.1.recv().await.ok_or(io::ErrorKind::NotConnected.into())
     }

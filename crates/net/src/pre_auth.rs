@@ -1,4 +1,4 @@
-//! Where peers wait until they have shown who they are.
+//! The queue of connections that have been accepted but have not yet authenticated.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,26 +10,27 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Listener, Socket};
 
-const STRANGERS_MAX: usize = 1024;
-const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+const PENDING_MAX: usize = 1024;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
-/// Keeps a [`PreAuthQueue`] for ever, for a `greet` that itself sees to the peers that it admits.
-pub async fn serve<F>(listener: Box<dyn Listener>, mut greet: impl FnMut(Socket) -> F)
+/// Runs a [`PreAuthQueue`] for ever, for an `authenticate` that itself hands off the peers that it
+/// admits.
+pub async fn serve<F>(listener: Box<dyn Listener>, mut authenticate: impl FnMut(Socket) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    PreAuthQueue::new(listener, |socket| greet(socket).map(|()| None)).next().await
+    PreAuthQueue::new(listener, |socket| authenticate(socket).map(|()| None)).next().await
 }
 
-/// Greets a bounded number of strangers at once, each for a bounded time.
+/// Authenticates a bounded number of connections at once, each for a bounded time.
 ///
-/// A full lobby evicts whoever has dawdled longest. Refusing newcomers instead would let anyone
-/// lock the door by holding a thousand sockets open.
+/// A full queue evicts its oldest connection. Refusing new ones instead would let anyone block the
+/// listener by holding a thousand sockets open.
 pub struct PreAuthQueue<G, T> {
     listener: Box<dyn Listener>,
-    greet: G,
-    greetings: JoinSet<Option<T>>,
+    authenticate: G,
+    handshakes: JoinSet<Option<T>>,
     by_age: VecDeque<AbortHandle>,
 }
 
@@ -39,25 +40,26 @@ where
     F: Future<Output = Option<T>> + Send + 'static,
     T: Send + 'static,
 {
-    /// `greet` returns what a stranger has become, or `None` if it is done with them.
-    pub fn new(listener: Box<dyn Listener>, greet: G) -> Self {
-        Self { listener, greet, greetings: JoinSet::new(), by_age: VecDeque::new() }
+    /// `authenticate` returns the authenticated peer, or `None` if there is nothing more to do with
+    /// the connection.
+    pub fn new(listener: Box<dyn Listener>, authenticate: G) -> Self {
+        Self { listener, authenticate, handshakes: JoinSet::new(), by_age: VecDeque::new() }
     }
 
-    /// Accepts until some greeting has succeeded. Cancel safe.
+    /// Accepts until some connection has authenticated. Cancel safe.
     pub async fn next(&mut self) -> T {
         loop {
-            // One that was evicted keeps its socket until its task has run again.
-            let has_room = self.greetings.len() <= STRANGERS_MAX;
+            // An evicted connection keeps its socket until its task has run again.
+            let has_room = self.handshakes.len() <= PENDING_MAX;
             tokio::select! {
                 biased;
-                Some(greeted) = self.greetings.join_next() => {
-                    if let Ok(Some(guest)) = greeted {
-                        return guest;
+                Some(finished) = self.handshakes.join_next() => {
+                    if let Ok(Some(peer)) = finished {
+                        return peer;
                     }
                 }
                 accepted = self.listener.accept(), if has_room => match accepted {
-                    Ok(socket) => self.seat(socket),
+                    Ok(socket) => self.enqueue(socket),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
                         sleep(ACCEPT_RETRY).await;
@@ -67,21 +69,21 @@ where
         }
     }
 
-    fn seat(&mut self, socket: Socket) {
-        if self.by_age.len() >= STRANGERS_MAX || self.by_age.len() > 2 * self.greetings.len() {
-            self.by_age.retain(|greeting| !greeting.is_finished());
+    fn enqueue(&mut self, socket: Socket) {
+        if self.by_age.len() >= PENDING_MAX || self.by_age.len() > 2 * self.handshakes.len() {
+            self.by_age.retain(|handshake| !handshake.is_finished());
         }
-        if self.by_age.len() >= STRANGERS_MAX
+        if self.by_age.len() >= PENDING_MAX
             && let Some(oldest) = self.by_age.pop_front()
         {
             oldest.abort();
         }
-        let greeting = timeout(GREETING_TIMEOUT, (self.greet)(socket));
-        self.by_age.push_back(self.greetings.spawn(async { greeting.await.ok().flatten() }));
+        let handshake = timeout(HANDSHAKE_TIMEOUT, (self.authenticate)(socket));
+        self.by_age.push_back(self.handshakes.spawn(async { handshake.await.ok().flatten() }));
     }
 }
 
-/// A lobby whose guests are still sockets is a listener that strangers never get past.
+/// A queue that yields sockets is itself a listener, of authenticated connections only.
 #[async_trait]
 impl<G, F> Listener for PreAuthQueue<G, Socket>
 where

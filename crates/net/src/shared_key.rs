@@ -55,11 +55,11 @@ impl Network for SharedKey {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let listener = Tcp.listen(address).await?;
         let (key, port) = (self.clone(), listener.port());
-        let greet = move |socket| {
+        let authenticate = move |socket| {
             let key = key.clone();
             async move { key.admit(socket, port).await.ok() }
         };
-        Ok(Box::new(PreAuthQueue::new(listener, greet)))
+        Ok(Box::new(PreAuthQueue::new(listener, authenticate)))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The network on which only members of the cluster are heard.
+//! Mutual TLS, on which only members of the cluster can connect.
 
 use std::io;
 
@@ -25,19 +25,19 @@ impl Network for MutualTls {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let acceptor = self.0.for_members().clone();
-        let greet = move |socket| shake_hands(acceptor.clone(), buffered(socket));
-        Ok(Box::new(PreAuthQueue::new(Tcp.listen(address).await?, greet)))
+        let authenticate = move |socket| accept_tls(acceptor.clone(), buffered(socket));
+        Ok(Box::new(PreAuthQueue::new(Tcp.listen(address).await?, authenticate)))
     }
 }
 
 /// Yields only those connections that complete a handshake.
 pub fn with_tls(listener: Box<dyn Listener>, acceptor: Acceptor) -> Box<dyn Listener> {
-    Box::new(PreAuthQueue::new(listener, move |socket| shake_hands(acceptor.clone(), socket)))
+    Box::new(PreAuthQueue::new(listener, move |socket| accept_tls(acceptor.clone(), socket)))
 }
 
-async fn shake_hands(acceptor: Acceptor, socket: Socket) -> Option<Socket> {
+async fn accept_tls(acceptor: Acceptor, socket: Socket) -> Option<Socket> {
     let secured = acceptor.secure(join(socket.reader, socket.writer)).await;
-    // Not a warning, or strangers could fill the disk with them.
+    // Not a warning, or unauthenticated clients could fill the disk with them.
     let (stream, roles) =
         secured.inspect_err(|error| tracing::debug!(%error, "a handshake failed")).ok()?;
     Some(Socket { roles, send_queue: socket.send_queue, ..Socket::new(stream) })

@@ -16,8 +16,8 @@ use crate::{Encoding, Inbound, Network, Outbound, format_mismatch, handshake};
 
 /// How long the leader may be silent before we look for another. Counting it in our own heartbeats,
 /// rather than reading the clock, keeps a node that was itself paused from hanging up.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
-const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(50);
 /// Reports wait their turn, so only heartbeats that the leader does not read can add up to this.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
@@ -29,13 +29,13 @@ pub enum UplinkEvent<M> {
     Connected,
     /// It has lost that leader, and is looking for one.
     Disconnected,
-    /// The leader said this.
+    /// A message from the leader.
     Message(M),
     /// The cluster is at a level that this build cannot read. Nothing follows.
     Refused(UnsupportedFormat),
 }
 
-/// Keeps a node connected to the leading controller, and its heart beating.
+/// Keeps a node connected to the leading controller, and sends its heartbeats.
 pub struct Uplink {
     /// How to reach controllers.
     pub network: Arc<dyn Network>,
@@ -77,7 +77,7 @@ impl Uplink {
             if events.send(UplinkEvent::Connected).await.is_err() {
                 return;
             }
-            let session = converse(
+            let session = run_session(
                 (&mut inbound, &mut outbound),
                 self.heartbeat,
                 &mut vitals,
@@ -101,7 +101,7 @@ impl Uplink {
         let calls = self.controllers.iter().map(|address| {
             Box::pin(async move {
                 loop {
-                    match timeout(GREETING_TIMEOUT, self.greet::<M>(address)).await {
+                    match timeout(HANDSHAKE_TIMEOUT, self.connect::<M>(address)).await {
                         Ok(Ok(leader)) if leader.0 >= at_least => return Ok(leader),
                         Ok(Err(error)) if let Some(it) = format_mismatch(&error) => return Err(it),
                         _ => sleep(REDIAL).await,
@@ -112,7 +112,7 @@ impl Uplink {
         futures::future::select_all(calls).await.0
     }
 
-    async fn greet<M: DeserializeOwned>(
+    async fn connect<M: DeserializeOwned>(
         &self,
         address: &str,
     ) -> io::Result<(Term, Inbound, Outbound)> {
@@ -128,24 +128,24 @@ impl Uplink {
 }
 
 /// Returns an error when the connection is lost, and `Ok` when the node is done with it.
-async fn converse<R: Serialize, M: DeserializeOwned>(
+async fn run_session<R: Serialize, M: DeserializeOwned>(
     (inbound, outbound): (&mut Inbound, &mut Outbound),
     heartbeat: Duration,
     vitals: &mut impl FnMut() -> R,
     reports: &mut mpsc::UnboundedReceiver<R>,
     events: &mpsc::Sender<UplinkEvent<M>>,
 ) -> io::Result<()> {
-    let mut beats = interval(heartbeat);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut silent_beats = 0;
-    // A message that the node has no room for yet. Our heart must beat while it waits.
+    let mut heartbeats = interval(heartbeat);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut silent_heartbeats = 0;
+    // A message that the node has no room for yet. Heartbeats must go on while it waits.
     let mut undelivered = None;
     loop {
         tokio::select! {
             biased;
-            _ = beats.tick() => {
-                silent_beats += u32::from(undelivered.is_none());
-                if heartbeat * silent_beats > SILENCE_MAX || outbound.queued_bytes() > QUEUED_BYTES_MAX {
+            _ = heartbeats.tick() => {
+                silent_heartbeats += u32::from(undelivered.is_none());
+                if heartbeat * silent_heartbeats > LEADER_TIMEOUT || outbound.queued_bytes() > QUEUED_BYTES_MAX {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 outbound.push(&Up::Message(vitals()));
@@ -157,7 +157,7 @@ async fn converse<R: Serialize, M: DeserializeOwned>(
                 room.send(UplinkEvent::Message(message));
             }
             down = inbound.recv::<Down<M>>(), if undelivered.is_none() => {
-                silent_beats = 0;
+                silent_heartbeats = 0;
                 if let Down::Message(message) = down? {
                     undelivered = Some(message);
                 }

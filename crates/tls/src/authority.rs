@@ -1,4 +1,4 @@
-//! Makes certificates, and takes them back by replacing the authority that signed them.
+//! Makes certificates, and revokes them by replacing the authority that signed them.
 //!
 //! That is the one kind of revocation that all the stores' TLS libraries honour.
 
@@ -17,7 +17,7 @@ use rustls::pki_types::UnixTime;
 
 use crate::handshake::{read_certificates, read_roots};
 use crate::members::verify;
-use crate::{AUTHORITY_FILE, Error, IDENTITY_FILE, Role, Roles, blame};
+use crate::{AUTHORITY_FILE, Error, IDENTITY_FILE, Role, Roles, file_error};
 
 /// What BookKeeper looks for in a client's certificate.
 pub const MEMBER_ROLE: &str = "driftwood-node";
@@ -30,7 +30,7 @@ const LIFETIME_DAYS: u32 = 3650;
 /// each have another, which is the first line of the key's file.
 const FIRST_NAME: &str = "Driftwood cluster authority";
 
-/// The power to admit machines to a cluster.
+/// A cluster's certificate authority, with the key that signs machines' certificates.
 pub struct Authority {
     dir: PathBuf,
     name: String,
@@ -41,15 +41,15 @@ impl Authority {
     /// The authority in `dir`, which is made if there is none.
     pub fn open(dir: &Path) -> Result<Self, Error> {
         let key_file = dir.join(KEY_FILE);
-        // The certificate is written last, so it stands for both.
+        // The certificate is written last, so if it exists, the key does too.
         if !dir.join(AUTHORITY_FILE).exists() {
             let first = Self::generate(dir, FIRST_NAME.to_owned())?;
             write(&key_file, &first.key.serialize_pem(), 0o600)?;
             write(&dir.join(AUTHORITY_FILE), &first.certificate()?, 0o644)?;
         }
-        let text = fs::read_to_string(&key_file).map_err(blame(&key_file))?;
+        let text = fs::read_to_string(&key_file).map_err(file_error(&key_file))?;
         let name = text.lines().next().filter(|line| line.starts_with(FIRST_NAME));
-        let key = KeyPair::from_pem(&text).map_err(blame(&key_file))?;
+        let key = KeyPair::from_pem(&text).map_err(file_error(&key_file))?;
         Ok(Self { dir: dir.to_owned(), name: name.unwrap_or(FIRST_NAME).to_owned(), key })
     }
 
@@ -62,7 +62,7 @@ impl Authority {
             Ok(key.serialize_pem() + &member(names, roles)?.signed_by(&key, &issuer)?.pem())
         };
         write(&dir.join(AUTHORITY_FILE), &self.trusted()?, 0o644)?;
-        write(&file, &make().map_err(blame(&file))?, 0o600)
+        write(&file, &make().map_err(file_error(&file))?, 0o600)
     }
 
     /// Hands over to a new authority, and has every machine's folder trust it beside the old ones.
@@ -75,19 +75,20 @@ impl Authority {
         Ok(next)
     }
 
-    /// Has every machine's folder trust this authority alone. Returns those that are then shut out.
+    /// Has every machine's folder trust this authority alone. Returns the folders whose
+    /// certificates are no longer valid.
     pub fn revoke_predecessors(&self) -> Result<Vec<PathBuf>, Error> {
         self.trust(&self.certificate()?)?;
         let roots = read_roots(&self.dir.join(AUTHORITY_FILE))?;
-        let is_shut_out = |machine: &PathBuf| {
+        let is_revoked = |machine: &PathBuf| {
             !read_certificates(&machine.join(IDENTITY_FILE))
                 .is_ok_and(|chain| verify(&chain[0], &roots, UnixTime::now()).is_ok())
         };
-        Ok(self.machines()?.into_iter().filter(is_shut_out).collect())
+        Ok(self.machines()?.into_iter().filter(is_revoked).collect())
     }
 
     fn generate(dir: &Path, name: String) -> Result<Self, Error> {
-        let key = KeyPair::generate().map_err(blame(&dir.join(KEY_FILE)))?;
+        let key = KeyPair::generate().map_err(file_error(&dir.join(KEY_FILE)))?;
         Ok(Self { dir: dir.to_owned(), name, key })
     }
 
@@ -100,12 +101,12 @@ impl Authority {
 
     fn certificate(&self) -> Result<String, Error> {
         let certificate = self.params().and_then(|params| params.self_signed(&self.key));
-        Ok(certificate.map_err(blame(&self.dir.join(AUTHORITY_FILE)))?.pem())
+        Ok(certificate.map_err(file_error(&self.dir.join(AUTHORITY_FILE)))?.pem())
     }
 
     fn trusted(&self) -> Result<String, Error> {
         let file = self.dir.join(AUTHORITY_FILE);
-        fs::read_to_string(&file).map_err(blame(&file))
+        fs::read_to_string(&file).map_err(file_error(&file))
     }
 
     fn trust(&self, certificates: &str) -> Result<(), Error> {
@@ -114,7 +115,7 @@ impl Authority {
     }
 
     fn machines(&self) -> Result<Vec<PathBuf>, Error> {
-        let entries = fs::read_dir(&self.dir).map_err(blame(&self.dir))?.flatten();
+        let entries = fs::read_dir(&self.dir).map_err(file_error(&self.dir))?.flatten();
         let mut machines: Vec<_> = entries.map(|entry| entry.path()).collect();
         machines.retain(|machine| machine.join(IDENTITY_FILE).exists());
         machines.sort();
@@ -129,7 +130,7 @@ fn member(hosts: &[&str], roles: Roles) -> Result<CertificateParams, rcgen::Erro
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![ServerAuth];
     params.use_authority_key_identifier_extension = true;
-    // These two open the stores, which an anchor must not.
+    // These two attributes give access to the stores, which an anchor must not have.
     if roles != Role::Anchor.into() {
         params.extended_key_usages.push(ClientAuth);
         // BookKeeper finds its own kind of role in the organisational unit, under the number 0.
@@ -159,5 +160,5 @@ fn write(file: &Path, text: &str, mode: u32) -> Result<(), Error> {
         fs::rename(&staged, file)?;
         File::open(&dir)?.sync_all()
     };
-    replace().map_err(blame(file))
+    replace().map_err(file_error(file))
 }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::handshake::{Identity, read_certificates, read_roots};
-use crate::members::Members;
-use crate::{AUTHORITY_FILE, Acceptor, Connector, Error, IDENTITY_FILE, Roles, blame};
+use crate::members::MemberVerifier;
+use crate::{AUTHORITY_FILE, Acceptor, Connector, Error, IDENTITY_FILE, Roles, file_error};
 
 /// A key, a certificate for it, and the authority by which to judge others. Cheap to clone.
 #[derive(Clone)]
@@ -17,26 +17,26 @@ pub struct Credentials {
     roles: Roles,
     connector: Connector,
     members: Acceptor,
-    visitors: Acceptor,
+    anyone: Acceptor,
 }
 
 impl Credentials {
     /// Reads what [`Authority::issue`](crate::Authority::issue) wrote.
     pub fn load(dir: &Path) -> Result<Self, Error> {
-        let dir = std::path::absolute(dir).map_err(blame(dir))?;
+        let dir = std::path::absolute(dir).map_err(file_error(dir))?;
         let (authority_file, file) = (dir.join(AUTHORITY_FILE), dir.join(IDENTITY_FILE));
         let roots = read_roots(&authority_file)?;
         let identity = Identity::read(&file, &file)?;
-        let acceptor = |admits_visitors| {
-            let verifier = Members::new(roots.clone(), admits_visitors);
-            verifier.map(|it| Acceptor::new(it, &identity)).map_err(blame(&authority_file))
+        let acceptor = |admits_anonymous| {
+            let verifier = MemberVerifier::new(roots.clone(), admits_anonymous);
+            verifier.map(|it| Acceptor::new(it, &identity)).map_err(file_error(&authority_file))
         };
-        let read = |file: &Path| fs::read(file).map_err(blame(file));
+        let read = |file: &Path| fs::read(file).map_err(file_error(file));
         Ok(Self {
             pem: Arc::new([read(&authority_file)?, read(&file)?]),
             roles: Roles::of(&read_certificates(&file)?[0]),
             members: acceptor(false)?,
-            visitors: acceptor(true)?,
+            anyone: acceptor(true)?,
             connector: Connector::new(roots, Some(&identity)),
             dir,
         })
@@ -59,7 +59,7 @@ impl Credentials {
 
     /// Also admits those who show no certificate, and must prove themselves in some other way.
     pub fn for_anyone(&self) -> &Acceptor {
-        &self.visitors
+        &self.anyone
     }
 
     /// The folder that they were read from.
@@ -110,34 +110,34 @@ mod tests {
         Credentials::load(&authority.join(name)).unwrap()
     }
 
-    async fn meet(client: &Connector, address: &str, server: &Acceptor) -> bool {
+    async fn can_connect(client: &Connector, address: &str, server: &Acceptor) -> bool {
         let (near, far) = tokio::io::duplex(1 << 16);
         let (client, server) = tokio::join!(client.secure(address, near), server.secure(far));
         client.is_ok() && server.is_ok()
     }
 
     #[tokio::test]
-    async fn members_meet_only_members_and_only_under_their_own_names() {
+    async fn members_connect_only_to_members_and_only_under_their_own_names() {
         let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (a, b) = (member(ours.path(), "a"), member(ours.path(), "::1"));
-        assert!(meet(a.connector(), "[::1]:1", b.for_members()).await);
-        assert!(meet(b.connector(), "a:1", a.for_members()).await);
-        assert!(!meet(b.connector(), "c:1", a.for_members()).await);
+        assert!(can_connect(a.connector(), "[::1]:1", b.for_members()).await);
+        assert!(can_connect(b.connector(), "a:1", a.for_members()).await);
+        assert!(!can_connect(b.connector(), "c:1", a.for_members()).await);
 
-        let foreigner = member(theirs.path(), "a");
-        assert!(!meet(b.connector(), "a:1", foreigner.for_anyone()).await);
-        fs::copy(a.authority_file(), foreigner.authority_file()).unwrap();
+        let outsider = member(theirs.path(), "a");
+        assert!(!can_connect(b.connector(), "a:1", outsider.for_anyone()).await);
+        fs::copy(a.authority_file(), outsider.authority_file()).unwrap();
         let impostor = Credentials::load(&theirs.path().join("a")).unwrap();
-        assert!(!meet(impostor.connector(), "a:1", a.for_members()).await);
-        assert!(!meet(impostor.connector(), "a:1", a.for_anyone()).await);
+        assert!(!can_connect(impostor.connector(), "a:1", a.for_members()).await);
+        assert!(!can_connect(impostor.connector(), "a:1", a.for_anyone()).await);
 
         let operator = Connector::trusting(ours.path()).unwrap();
-        assert!(!meet(&operator, "a:1", a.for_members()).await);
-        assert!(meet(&operator, "a:1", a.for_anyone()).await);
+        assert!(!can_connect(&operator, "a:1", a.for_members()).await);
+        assert!(can_connect(&operator, "a:1", a.for_anyone()).await);
     }
 
     #[tokio::test]
-    async fn a_server_learns_its_callers_roles_and_no_foreigner_passes_for_an_anchor() {
+    async fn a_server_learns_its_callers_roles_and_no_outsider_passes_for_an_anchor() {
         let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let server = member(ours.path(), "s");
         let roles_seen = async |authority: &Path, roles| {

@@ -14,7 +14,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use crate::{AUTHORITY_FILE, Error, Roles, blame};
+use crate::{AUTHORITY_FILE, Error, Roles, file_error};
 
 /// The end that dials. The default trusts nobody.
 #[derive(Clone, Debug)]
@@ -90,30 +90,31 @@ impl Acceptor {
     }
 }
 
-/// A key, and the certificates that vouch for it.
+/// A key, and the certificates of its chain.
 pub(crate) struct Identity(Arc<SingleCertAndKey>);
 
 impl Identity {
     pub fn read(chain_file: &Path, key_file: &Path) -> Result<Self, Error> {
-        let key = PrivateKeyDer::from_pem_file(key_file).map_err(blame(key_file))?;
+        let key = PrivateKeyDer::from_pem_file(key_file).map_err(file_error(key_file))?;
         let identity = CertifiedKey::from_der(read_certificates(chain_file)?, key, &provider());
-        Ok(Self(Arc::new(identity.map_err(blame(key_file))?.into())))
+        Ok(Self(Arc::new(identity.map_err(file_error(key_file))?.into())))
     }
 }
 
 pub(crate) fn read_roots(file: &Path) -> Result<Arc<RootCertStore>, Error> {
     let mut roots = RootCertStore::empty();
     for certificate in read_certificates(file)? {
-        roots.add(certificate).map_err(blame(file))?;
+        roots.add(certificate).map_err(file_error(file))?;
     }
     Ok(Arc::new(roots))
 }
 
 pub(crate) fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let found: Vec<_> =
-        CertificateDer::pem_file_iter(file).and_then(Iterator::collect).map_err(blame(file))?;
+    let found: Vec<_> = CertificateDer::pem_file_iter(file)
+        .and_then(Iterator::collect)
+        .map_err(file_error(file))?;
     if found.is_empty() {
-        return Err(blame(file)("it holds no certificate in PEM format"));
+        return Err(file_error(file)("it holds no certificate in PEM format"));
     }
     Ok(found)
 }

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Whoever holds a certificate from the authority is a member of the cluster. This crate must not
-//! know what members say to each other.
+//! know what members send to each other.
 
 mod authority;
 mod credentials;
@@ -34,6 +34,6 @@ pub struct Error {
     problem: String,
 }
 
-fn blame<E: ToString>(file: &Path) -> impl Fn(E) -> Error {
+fn file_error<E: ToString>(file: &Path) -> impl Fn(E) -> Error {
     move |problem| Error { file: file.to_owned(), problem: problem.to_string() }
 }

@@ -1,7 +1,7 @@
-//! Judges callers' certificates.
+//! Verifies clients' certificates.
 //!
-//! The stores cannot be taught our roles, but they all refuse a caller whose certificate is marked
-//! for servers only. An anchor's is marked so, as it needs no store. Our own ports make an exception.
+//! The stores cannot check our roles, but they all refuse a caller whose certificate is marked for
+//! servers only. An anchor's is marked so, as it needs no store. Our own ports make an exception.
 
 use std::sync::Arc;
 
@@ -16,25 +16,25 @@ use crate::handshake::provider;
 use crate::{Role, Roles};
 
 #[derive(Debug)]
-pub(crate) struct Members {
+pub(crate) struct MemberVerifier {
     usual: Arc<dyn ClientCertVerifier>,
     roots: Arc<RootCertStore>,
     /// Whether a caller may also show no certificate at all.
-    admits_visitors: bool,
+    admits_anonymous: bool,
 }
 
-impl Members {
+impl MemberVerifier {
     pub fn new(
         roots: Arc<RootCertStore>,
-        admits_visitors: bool,
+        admits_anonymous: bool,
     ) -> Result<Arc<Self>, VerifierBuilderError> {
         let usual =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
-        Ok(Arc::new(Self { usual, roots, admits_visitors }))
+        Ok(Arc::new(Self { usual, roots, admits_anonymous }))
     }
 }
 
-/// Whether one of `roots` vouches for a member's certificate, which is always good for serving.
+/// Whether one of `roots` signed a member's certificate, which is always good for serving.
 pub(crate) fn verify(
     certificate: &CertificateDer<'_>,
     roots: &RootCertStore,
@@ -45,7 +45,7 @@ pub(crate) fn verify(
     verify_server_cert_signed_by_trust_anchor(&certificate, roots, &[], now, algorithms)
 }
 
-impl ClientCertVerifier for Members {
+impl ClientCertVerifier for MemberVerifier {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -59,7 +59,7 @@ impl ClientCertVerifier for Members {
     }
 
     fn client_auth_mandatory(&self) -> bool {
-        !self.admits_visitors
+        !self.admits_anonymous
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {

@@ -1,7 +1,8 @@
 //! Keeps one working session with whichever ZooKeeper server answers first.
 //!
-//! Nothing of ours lives in a session, so one that has faltered is dropped, not nursed: the client
-//! library would try the servers one by one, wait out a frozen one, and back off for seconds.
+//! We keep no ephemeral nodes or watches, so a failing session is replaced rather than resumed: the
+//! client library would try the servers one by one, wait out a frozen one, and back off for
+//! seconds.
 //!
 //! This crate must not know what is stored there.
 
@@ -16,15 +17,15 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 use zookeeper_client::{Client, Error, SessionState};
 
-/// A server that says nothing for this long, not even to a ping, is given up.
-const SILENCE_LIMIT: Duration = Duration::from_secs(1);
+/// A server that answers nothing for this long, not even a ping, is given up.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server that answers pings but not requests is given up after this long.
-const REQUEST_LIMIT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const SESSION_TIMEOUT: Duration = Duration::from_secs(6);
 /// Redial often while the outage may be an election, and seldom once it is plainly more.
 const ELECTION: Duration = Duration::from_secs(3);
-const EAGER_PAUSE: Duration = Duration::from_millis(30);
-const PATIENT_PAUSE: Duration = Duration::from_millis(300);
+const FAST_REDIAL: Duration = Duration::from_millis(30);
+const SLOW_REDIAL: Duration = Duration::from_millis(300);
 
 /// A way to reach an ensemble. It connects when first used, and again whenever it must.
 #[derive(Debug)]
@@ -66,7 +67,7 @@ impl Session {
         current.insert(client).clone()
     }
 
-    /// Awaits `request`, made through `client`, for as long as there is hope of an answer.
+    /// Awaits `request`, made through `client`, until it times out or the client is disconnected.
     pub async fn supervise<T>(
         &self,
         client: &Client,
@@ -80,7 +81,7 @@ impl Session {
         };
         let outcome = tokio::select! {
             biased;
-            outcome = timeout(REQUEST_LIMIT, request) => outcome.unwrap_or(Err(Error::Timeout)),
+            outcome = timeout(REQUEST_TIMEOUT, request) => outcome.unwrap_or(Err(Error::Timeout)),
             () = disconnected => Err(Error::ConnectionLoss),
         };
         // The lock is held for long only by one who is replacing the client anyway.
@@ -103,7 +104,7 @@ async fn dial(server: &str, tls: Option<&Connector>) -> Client {
     loop {
         let connector = Client::connector()
             .with_session_timeout(SESSION_TIMEOUT)
-            .with_connection_timeout(SILENCE_LIMIT)
+            .with_connection_timeout(SILENCE_TIMEOUT)
             .with_fail_eagerly();
         let address = match tls {
             Some(tls) => tunnel::open(tls, server).await.map(|near| near.to_string()),
@@ -114,6 +115,6 @@ async fn dial(server: &str, tls: Option<&Connector>) -> Client {
         {
             return client;
         }
-        sleep(if began.elapsed() < ELECTION { EAGER_PAUSE } else { PATIENT_PAUSE }).await;
+        sleep(if began.elapsed() < ELECTION { FAST_REDIAL } else { SLOW_REDIAL }).await;
     }
 }

@@ -14,8 +14,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 /// A JVM's first handshake loads and interprets all of its cryptography.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
-const ENTRY_LIMIT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Connects to `server`, and returns the address that leads there.
 pub(crate) async fn open(connector: &Connector, server: &str) -> io::Result<SocketAddr> {
@@ -24,15 +24,15 @@ pub(crate) async fn open(connector: &Connector, server: &str) -> io::Result<Sock
         stream.set_nodelay(true)?;
         connector.secure(server, stream).await
     };
-    let mut far = timeout(HANDSHAKE_LIMIT, dial).await??;
-    let door = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-    let address = door.local_addr()?;
+    let mut far = timeout(HANDSHAKE_TIMEOUT, dial).await??;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let address = listener.local_addr()?;
     tokio::spawn(async move {
-        let mut near = timeout(ENTRY_LIMIT, admit(door)).await??;
+        let mut near = timeout(ACCEPT_TIMEOUT, admit(listener)).await??;
         near.set_nodelay(true)?;
         let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
             (near.split(), tokio::io::split(&mut far));
-        // Either end's leaving ends it: a frozen server would never close its half.
+        // Stop when either side closes: a frozen server would never close its half.
         tokio::select! {
             sent = tokio::io::copy(&mut from_near, &mut to_far) => sent,
             received = tokio::io::copy(&mut from_far, &mut to_near) => received,
@@ -41,10 +41,10 @@ pub(crate) async fn open(connector: &Connector, server: &str) -> io::Result<Sock
     Ok(address)
 }
 
-async fn admit(door: TcpListener) -> io::Result<TcpStream> {
+async fn admit(listener: TcpListener) -> io::Result<TcpStream> {
     loop {
-        let (stream, peer) = door.accept().await?;
-        if has_socket(peer, door.local_addr()?)? {
+        let (stream, peer) = listener.accept().await?;
+        if has_socket(peer, listener.local_addr()?)? {
             return Ok(stream);
         }
     }
@@ -69,12 +69,12 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn another_process_that_gets_to_the_door_first_is_not_let_in() {
-        let door = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let address = door.local_addr().unwrap();
-        let knock = format!("echo > /dev/tcp/127.0.0.1/{}", address.port());
-        assert!(Command::new("bash").args(["-c", &knock]).status().unwrap().success());
+    async fn another_process_that_connects_first_is_refused() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let connect = format!("echo > /dev/tcp/127.0.0.1/{}", address.port());
+        assert!(Command::new("bash").args(["-c", &connect]).status().unwrap().success());
         let own = TcpStream::connect(address).await.unwrap();
-        assert_eq!(admit(door).await.unwrap().peer_addr().unwrap(), own.local_addr().unwrap());
+        assert_eq!(admit(listener).await.unwrap().peer_addr().unwrap(), own.local_addr().unwrap());
     }
 }

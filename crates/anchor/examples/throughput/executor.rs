@@ -104,7 +104,7 @@ impl Executor {
             }
             other => bail!("{key:?} got {other:?}"),
         }
-        self.speak(key);
+        self.send_frames(key);
         Ok(())
     }
 
@@ -114,7 +114,7 @@ impl Executor {
         let (sender, _) = self.streams.entry(key).or_default();
         sender.write(request);
         sender.end(Ending::Clean);
-        self.speak(key);
+        self.send_frames(key);
     }
 
     fn commit(&mut self) {
@@ -123,11 +123,11 @@ impl Executor {
             frame[0] = 0x82;
             frame[2..10].copy_from_slice(&(now_us() - crossing_us).to_be_bytes());
             self.streams.entry((program, USER)).or_default().0.write(&frame);
-            self.speak((program, USER));
+            self.send_frames((program, USER));
         }
     }
 
-    fn speak(&mut self, key: Key) {
+    fn send_frames(&mut self, key: Key) {
         let Some((sender, receiver)) = self.streams.get_mut(&key) else { return };
         while let Some(frame) = sender.poll_frame().or_else(|| receiver.poll_frame()) {
             self.link.push(&ToAnchor::Frame(key.0, key.1, frame));

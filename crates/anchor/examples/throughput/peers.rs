@@ -36,17 +36,17 @@ pub fn model(args: Args) -> Result<SocketAddr> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     socket2::SockRef::from(&listener).listen(4096)?;
     let address = listener.local_addr()?;
-    let speakers: Vec<_> = (0..threads(args)).map(|_| start_speaker(args.rate)).collect();
+    let streamers: Vec<_> = (0..threads(args)).map(|_| start_streamer(args.rate)).collect();
     std::thread::spawn(move || -> Result<()> {
-        for (socket, speaker) in listener.incoming().zip(speakers.iter().cycle()) {
+        for (socket, streamer) in listener.incoming().zip(streamers.iter().cycle()) {
             let (mut socket, mut method) = (socket?, [0; 3]);
             socket.set_nodelay(true)?;
             socket.read_exact(&mut method)?;
             if &method == b"GET" {
                 socket.write_all(ANSWER_HEAD)?;
-                speaker.send(socket)?;
+                streamer.send(socket)?;
             } else {
-                std::thread::spawn(|| swallow_prompts(socket));
+                std::thread::spawn(|| discard_prompts(socket));
             }
         }
         Ok(())
@@ -54,7 +54,7 @@ pub fn model(args: Args) -> Result<SocketAddr> {
     Ok(address)
 }
 
-fn start_speaker(rate: u32) -> mpsc::Sender<TcpStream> {
+fn start_streamer(rate: u32) -> mpsc::Sender<TcpStream> {
     let (hand_over, handed) = mpsc::channel::<TcpStream>();
     std::thread::spawn(move || -> Result<()> {
         let mut event = [&b"c8\r\n"[..], &[b'x'; 200], b"\r\n"].concat();
@@ -76,7 +76,7 @@ fn start_speaker(rate: u32) -> mpsc::Sender<TcpStream> {
     hand_over
 }
 
-fn swallow_prompts(mut socket: TcpStream) -> Result<()> {
+fn discard_prompts(mut socket: TcpStream) -> Result<()> {
     let mut buffer = vec![0; PROMPT_BYTES];
     while let count @ 1.. = socket.read(&mut buffer)? {
         if buffer[count - 1] == b'.' {

@@ -1,12 +1,12 @@
-//! Turns a server's response into one that says by itself where it ends.
+//! Rewrites a server's response so that its own framing marks its end.
 //!
-//! The guest's connection is local and kept alive, so a close can mean nothing there.
+//! The guest's connection is local and kept alive, so closing it cannot mark the end of a body.
 
 use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response};
 
 /// What must be known of a request to read its answer.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Asked {
+pub struct RequestInfo {
     /// The method is `HEAD`, so the answer has no body, whatever its headers say.
     pub for_head: bool,
     pub with_body: bool,
@@ -24,7 +24,7 @@ impl Answer {
     /// Takes the final head off `received` once it is there, and returns it as the guest sees it.
     pub fn begin(
         received: &mut Vec<u8>,
-        asked: Asked,
+        info: RequestInfo,
         earlier_attempts: Outcome,
     ) -> Result<Option<(Self, Vec<u8>)>, Malformed> {
         while let Some((mut head, length)) = Response::parse(received)? {
@@ -35,10 +35,10 @@ impl Answer {
             if head.is_interim() {
                 continue;
             }
-            let body = head.body(asked.for_head)?;
-            let reusable = may_reuse(&head, asked);
-            // The error is this attempt's alone. "Busy, try again" may even mean that an earlier
-            // one is still being carried out.
+            let body = head.body(info.for_head)?;
+            let reusable = may_reuse(&head, info);
+            // This error describes only this attempt, so mark the outcome as unknown. "Busy, try
+            // again" may even mean that an earlier attempt is still being carried out.
             if head.status >= 400 && earlier_attempts == Outcome::Unknown {
                 earlier_attempts.mark(&mut head);
             }
@@ -50,7 +50,8 @@ impl Answer {
             if !matches!(body, Body::Sized(_)) {
                 head.headers.remove("content-length");
             }
-            // It may have grown, and the runtime reads it with the same limit.
+            // Rewriting may have made the head longer, and the runtime reads it with the same
+            // limit.
             let head = Some(head.encode()).filter(|head| head.len() <= HEAD_BYTES_MAX);
             return Ok(Some((Self { body, reusable }, head.ok_or(Malformed::LONG_HEAD)?)));
         }
@@ -91,11 +92,11 @@ impl Answer {
 }
 
 /// Whether the server will take the next bytes for a new request, and answer that next.
-fn may_reuse(head: &Response, asked: Asked) -> bool {
+fn may_reuse(head: &Response, info: RequestInfo) -> bool {
     let stays_open = head.minor_version > 0 && !head.headers.lists("connection", "close");
     let has_two_lengths =
         head.headers.contains("transfer-encoding") && head.headers.contains("content-length");
     // Servers often turn a request down before they have read its body.
-    let may_have_left_body = asked.with_body && head.status >= 300;
-    stays_open && !has_two_lengths && !may_have_left_body && !asked.in_isolation
+    let may_have_left_body = info.with_body && head.status >= 300;
+    stays_open && !has_two_lengths && !may_have_left_body && !info.in_isolation
 }

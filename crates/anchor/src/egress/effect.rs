@@ -1,7 +1,7 @@
 //! One effect, from the first byte of its request to the last of its answer.
 //!
-//! The line that matters is the answer's head. Before it, the same bytes may be sent again. After
-//! it, never: the guest would read the start of one answer and the end of another.
+//! A request may be sent again only until the answer's head has been passed on. After that, the
+//! guest would read the start of one answer and the end of another.
 //!
 //! A stream reaches the server at most once. If that fails, the stream is ended as in doubt, and the
 //! program opens another. So attempts are counted in its journal, where no anchor's death loses them,
@@ -21,13 +21,13 @@ use driftwood_protocol::{EgressRule, ProgramId, Retry};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use super::answer::{Answer, Asked};
+use super::answer::{Answer, RequestInfo};
 use super::request::Outgoing;
 use super::secrets::Secrets;
 use super::upstreams;
 use crate::hub::Port;
 use crate::outside;
-use crate::scheduler::give_way;
+use crate::scheduler::yield_turn;
 use crate::switchboard::{Demand, Output, Stream};
 
 /// A dial that fails reaches no server, so the anchor repeats it without telling the program.
@@ -35,9 +35,9 @@ const DIALS_MAX: u8 = 8;
 /// Doubles each time, so that all the dials, or all the attempts, outlast a server's restart.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// How long a server has to read a request whose answer nobody waits for any more.
-const DESERTED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
-const DESERTED_GRACE: Duration = Duration::from_secs(1);
+const ABANDONED_GRACE: Duration = Duration::from_secs(1);
 /// How much of a prompt is copied or written before other tasks get a turn.
 const SLICE_BYTES: usize = 64 << 10;
 const READS_PER_TURN: usize = 4;
@@ -63,8 +63,8 @@ pub async fn perform(port: Port, rule: EgressRule, key: String, attempt: u8) {
         read_ahead_bytes: port.read_ahead_bytes(),
     };
     let start = async {
-        let (request, asked) = request.map_err(Unanswered::Unsent)?;
-        effect.start(request, asked).await
+        let (request, info) = request.map_err(NoAnswer::Unsent)?;
+        effect.start(request, info).await
     };
     let started = tokio::select! {
         biased;
@@ -74,9 +74,9 @@ pub async fn perform(port: Port, rule: EgressRule, key: String, attempt: u8) {
     port.charge(0);
     let (notice, outcome) = match started {
         Ok(exchange) => return effect.finish(exchange).await,
-        Err(Unanswered::SoFar) => return port.with(|stream| stream.cut(Failure::Unknown)),
-        Err(Unanswered::Unsent(notice)) => (notice, effect.earlier_attempts()),
-        Err(Unanswered::Finally(notice)) => (notice, Outcome::Unknown),
+        Err(NoAnswer::Retryable) => return port.with(|stream| stream.cut(Failure::Unknown)),
+        Err(NoAnswer::Unsent(notice)) => (notice, effect.earlier_attempts()),
+        Err(NoAnswer::InDoubt(notice)) => (notice, Outcome::Unknown),
     };
     port.with(|stream| {
         stream.write(&notice.to_guest(outcome, !asks_for_head));
@@ -100,12 +100,13 @@ async fn receive(port: &Port, outgoing: &mut Outgoing<'_>) -> Ending {
         if let Some(ending) = step.await {
             return ending;
         }
-        // Waiting for room could deadlock, with every request half there.
+        // Refuse rather than wait for memory: if half-received requests held all of it, none could
+        // finish.
         if !port.charge(outgoing.held_bytes()) {
             let message = "the anchor holds too many large requests";
             outgoing.refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
         }
-        give_way().await;
+        yield_turn().await;
     }
 }
 
@@ -126,62 +127,62 @@ struct Exchange {
     after_head: Vec<u8>,
 }
 
-enum Unanswered {
+enum NoAnswer {
     /// The program should send the effect again.
-    SoFar,
-    /// This stream reached no server, which says nothing of those before it.
+    Retryable,
+    /// This attempt reached no server. Earlier attempts may have.
     Unsent(Notice),
     /// It may have reached the server, and is not to be sent again.
-    Finally(Notice),
+    InDoubt(Notice),
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
-enum Mishap {
+enum AttemptError {
     Lost(io::Error),
     /// The server did answer, so asking again would only repeat the effect.
     Unreadable(Malformed),
 }
 
 impl Effect<'_> {
-    /// All that is known here of the streams before this one, which other anchors may have had.
+    /// The outcome to assume for earlier attempts, which may have gone through other anchors.
     fn earlier_attempts(&self) -> Outcome {
         if self.attempt > 1 { Outcome::Unknown } else { Outcome::NotSent }
     }
 
     /// A server may close an idle connection just as we write. Only a request that can be repeated
     /// takes that risk, and only once.
-    fn idle_connection(&self, asked: Asked) -> Option<Socket> {
+    fn idle_connection(&self, info: RequestInfo) -> Option<Socket> {
         let may_risk = self.rule.retry == Retry::Idempotent && self.attempt == 1;
         let reuse = || self.port.hub.upstreams.reuse(self.program, &self.rule.to);
-        (may_risk && !asked.in_isolation).then(reuse).flatten()
+        (may_risk && !info.in_isolation).then(reuse).flatten()
     }
 
-    async fn start(&self, request: Bytes, asked: Asked) -> Result<Exchange, Unanswered> {
+    async fn start(&self, request: Bytes, info: RequestInfo) -> Result<Exchange, NoAnswer> {
         let (to, attempt) = (&self.rule.to, self.attempt);
         let notice = |message| Notice::new(StatusCode::BAD_GATEWAY, message);
-        let socket = match self.idle_connection(asked) {
+        let socket = match self.idle_connection(info) {
             Some(socket) => socket,
             None => self.dial().await.map_err(|error| {
-                Unanswered::Unsent(notice(format!("cannot connect to {to}: {error}")))
+                NoAnswer::Unsent(notice(format!("cannot connect to {to}: {error}")))
             })?,
         };
-        let error = match self.send(socket, request, asked).await {
+        let error = match self.send(socket, request, info).await {
             Ok(exchange) => return Ok(exchange),
-            Err(Mishap::Lost(error)) => error,
-            Err(Mishap::Unreadable(problem)) => {
+            Err(AttemptError::Lost(error)) => error,
+            Err(AttemptError::Unreadable(problem)) => {
                 let message = format!("{to} gave an answer that cannot be passed on: {problem}");
-                return Err(Unanswered::Finally(notice(message)));
+                return Err(NoAnswer::InDoubt(notice(message)));
             }
         };
         tracing::debug!(%to, attempt, %error, "an attempt failed");
         // The program would give up by itself, but could not say what went wrong.
         let is_last = attempt >= self.rule.retry.attempts_max();
-        if is_last || self.port.with(|stream| stream.is_deserted()) {
+        if is_last || self.port.with(|stream| stream.is_closed_by_program()) {
             let message = format!("{to} gave no answer to attempt {attempt}: {error}");
-            return Err(Unanswered::Finally(notice(message)));
+            return Err(NoAnswer::InDoubt(notice(message)));
         }
         back_off(attempt).await;
-        Err(Unanswered::SoFar)
+        Err(NoAnswer::Retryable)
     }
 
     async fn dial(&self) -> io::Result<Socket> {
@@ -200,35 +201,37 @@ impl Effect<'_> {
 
     /// Reads while it writes, because a server may refuse a long request without reading it all.
     ///
-    /// It waits for as long as the guest does: a tool may work for hours before it says anything, and
+    /// It waits for as long as the guest does: a tool may work for hours before it responds, and
     /// giving up would run it again. TCP keepalive ends the wait if the server's machine is gone.
     async fn send(
         &self,
         mut socket: Socket,
         request: Bytes,
-        asked: Asked,
-    ) -> Result<Exchange, Mishap> {
+        info: RequestInfo,
+    ) -> Result<Exchange, AttemptError> {
         let mut upload = Upload { unsent: request, done: false };
         let mut received = Vec::new();
-        let deserted = async {
+        let abandoned = async {
             tokio::select! {
                 biased;
                 never = upload.run_and_wait(&mut socket.writer) => match never {},
-                () = self.port.until(|stream| stream.is_deserted().then_some(())) => {}
+                () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
             }
-            _ = timeout(DESERTED_UPLOAD_TIMEOUT, upload.run(&mut socket.writer)).await;
-            sleep(DESERTED_GRACE).await;
+            _ = timeout(ABANDONED_UPLOAD_TIMEOUT, upload.run(&mut socket.writer)).await;
+            sleep(ABANDONED_GRACE).await;
         };
         let begun = tokio::select! {
             biased;
-            () = deserted => None,
-            begun = self.read_head(&mut socket.reader, &mut received, asked) => Some(begun?),
+            () = abandoned => None,
+            begun = self.read_head(&mut socket.reader, &mut received, info) => Some(begun?),
         };
         let Some((answer, head)) = begun else {
             if upload.done {
                 upstreams::close(socket);
             }
-            return Err(Mishap::Lost(io::Error::other("the program has closed the connection")));
+            return Err(AttemptError::Lost(io::Error::other(
+                "the program has closed the connection",
+            )));
         };
         Ok(Exchange { socket, upload, answer, head, after_head: received })
     }
@@ -237,15 +240,15 @@ impl Effect<'_> {
         &self,
         reader: &mut Reader,
         received: &mut Vec<u8>,
-        asked: Asked,
-    ) -> Result<(Answer, Vec<u8>), Mishap> {
+        info: RequestInfo,
+    ) -> Result<(Answer, Vec<u8>), AttemptError> {
         loop {
-            outside::read_more(reader, received).await.map_err(Mishap::Lost)?;
-            let begun = Answer::begin(received, asked, self.earlier_attempts());
-            if let Some(begun) = begun.map_err(Mishap::Unreadable)? {
+            outside::read_more(reader, received).await.map_err(AttemptError::Lost)?;
+            let begun = Answer::begin(received, info, self.earlier_attempts());
+            if let Some(begun) = begun.map_err(AttemptError::Unreadable)? {
                 return Ok(begun);
             }
-            give_way().await;
+            yield_turn().await;
         }
     }
 
@@ -263,7 +266,7 @@ impl Effect<'_> {
                 _ = poll_fn(|cx| self.poll_body(&mut answer, &mut socket.reader, cx)) => {}
             }
         }
-        // An answer that has not ended by now is broken by the dropping of the port.
+        // If the answer is incomplete, dropping the port ends its stream with an error.
         let repeatable = self.rule.retry == Retry::Idempotent;
         if answer.leaves_connection_reusable() && upload.done && repeatable {
             self.port.hub.upstreams.keep(self.program, &self.rule.to, socket);
@@ -298,7 +301,7 @@ impl Effect<'_> {
         Poll::Pending
     }
 
-    /// Hands the program the next bytes of the body, or the news that the server has closed.
+    /// Hands the program the next bytes of the body, or `None` once the server has closed.
     fn pass_on(
         &self,
         answer: &mut Answer,
@@ -329,7 +332,7 @@ impl Upload {
             let Ok(count @ 1..) = writer.write(slice).await else { return };
             self.unsent.advance(count);
             if !self.unsent.is_empty() {
-                give_way().await;
+                yield_turn().await;
             }
         }
         // An empty view would keep the whole prompt alive for as long as the answer streams.
@@ -337,7 +340,8 @@ impl Upload {
         self.done = writer.flush().await.is_ok();
     }
 
-    /// For running beside something else, whose end is the one that counts.
+    /// Uploads and then never returns, so that the other branch of a `select!` decides when to
+    /// stop.
     async fn run_and_wait(&mut self, writer: &mut Writer) -> Infallible {
         self.run(writer).await;
         pending().await

@@ -1,4 +1,4 @@
-//! Reaches out for programs, to the targets that their rules name and nowhere else.
+//! Makes outbound connections for programs, to the targets that their rules name and nowhere else.
 
 mod answer;
 mod effect;

@@ -16,31 +16,31 @@ const IDLE_PER_PROGRAM_MAX: usize = 16;
 const IDLE_TOTAL_MAX: usize = 8192;
 
 /// Rises with each connection that is kept.
-type Ticket = u64;
+type Sequence = u64;
 
 pub struct Pool<C> {
-    idle: BTreeMap<(ProgramId, Ticket), (Target, C)>,
-    by_age: BTreeMap<Ticket, (ProgramId, Instant)>,
-    last_ticket: Ticket,
+    idle: BTreeMap<(ProgramId, Sequence), (Target, C)>,
+    by_age: BTreeMap<Sequence, (ProgramId, Instant)>,
+    last_sequence: Sequence,
 }
 
 impl<C> Pool<C> {
     pub fn new() -> Self {
-        Self { idle: BTreeMap::new(), by_age: BTreeMap::new(), last_ticket: 0 }
+        Self { idle: BTreeMap::new(), by_age: BTreeMap::new(), last_sequence: 0 }
     }
 
     /// The newest, which the server is least likely to have closed.
     pub fn take(&mut self, program: ProgramId, to: &Target) -> Option<C> {
-        let (ticket, _) = self.of(program).rfind(|(_, target)| *target == to)?;
-        self.remove(ticket)
+        let (sequence, _) = self.of(program).rfind(|(_, target)| *target == to)?;
+        self.remove(sequence)
     }
 
     /// Returns the connection that had to make room, if any.
     pub fn keep(&mut self, program: ProgramId, to: Target, idle: C, now: Instant) -> Option<C> {
-        self.last_ticket += 1;
-        self.idle.insert((program, self.last_ticket), (to, idle));
-        self.by_age.insert(self.last_ticket, (program, now));
-        let own = self.of(program).nth_back(IDLE_PER_PROGRAM_MAX).map(|(ticket, _)| ticket);
+        self.last_sequence += 1;
+        self.idle.insert((program, self.last_sequence), (to, idle));
+        self.by_age.insert(self.last_sequence, (program, now));
+        let own = self.of(program).nth_back(IDLE_PER_PROGRAM_MAX).map(|(sequence, _)| sequence);
         let anyones = self.by_age.keys().next().filter(|_| self.by_age.len() > IDLE_TOTAL_MAX);
         self.remove(own.or(anyones.copied())?)
     }
@@ -48,18 +48,18 @@ impl<C> Pool<C> {
     /// A connection that has been idle for too long.
     pub fn poll_expired(&mut self, now: Instant) -> Option<C> {
         let oldest = self.by_age.first_key_value();
-        let (&ticket, _) = oldest.filter(|(_, (_, since))| now >= *since + IDLE_TIMEOUT)?;
-        self.remove(ticket)
+        let (&sequence, _) = oldest.filter(|(_, (_, since))| now >= *since + IDLE_TIMEOUT)?;
+        self.remove(sequence)
     }
 
-    fn of(&self, program: ProgramId) -> impl DoubleEndedIterator<Item = (Ticket, &Target)> {
-        let own = self.idle.range((program, 0)..=(program, Ticket::MAX));
-        own.map(|((_, ticket), (to, _))| (*ticket, to))
+    fn of(&self, program: ProgramId) -> impl DoubleEndedIterator<Item = (Sequence, &Target)> {
+        let own = self.idle.range((program, 0)..=(program, Sequence::MAX));
+        own.map(|((_, sequence), (to, _))| (*sequence, to))
     }
 
-    fn remove(&mut self, ticket: Ticket) -> Option<C> {
-        let (program, _) = self.by_age.remove(&ticket)?;
-        self.idle.remove(&(program, ticket)).map(|(_, connection)| connection)
+    fn remove(&mut self, sequence: Sequence) -> Option<C> {
+        let (program, _) = self.by_age.remove(&sequence)?;
+        self.idle.remove(&(program, sequence)).map(|(_, connection)| connection)
     }
 }
 

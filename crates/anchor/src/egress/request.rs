@@ -5,7 +5,7 @@ use driftwood_http::{Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Reques
 use driftwood_protocol::EgressRule;
 use http::{HeaderName, HeaderValue};
 
-use super::answer::Asked;
+use super::answer::RequestInfo;
 use super::secrets::Secrets;
 use super::smuggling::{self, BodyScan};
 
@@ -60,15 +60,18 @@ impl<'a> Outgoing<'a> {
         self.asks_for_head
     }
 
-    pub fn finish(self) -> Result<(Bytes, Asked), Notice> {
+    pub fn finish(self) -> Result<(Bytes, RequestInfo), Notice> {
         let (mut head, mut bytes) = match self.stage {
             Stage::Body(head, body) if body.is_complete() => (head, self.bytes),
             Stage::Refused(notice) => return Err(notice),
             _ => return Err(Malformed("the request is incomplete").into()),
         };
         let in_isolation = self.scan.needs_isolation(&head.method, &bytes);
-        let asked =
-            Asked { for_head: self.asks_for_head, with_body: !bytes.is_empty(), in_isolation };
+        let info = RequestInfo {
+            for_head: self.asks_for_head,
+            with_body: !bytes.is_empty(),
+            in_isolation,
+        };
         // One plain length is the only framing that all servers read alike. Trailers are dropped.
         let headers = &mut head.headers;
         if headers.contains("content-length") || headers.contains("transfer-encoding") {
@@ -79,7 +82,7 @@ impl<'a> Outgoing<'a> {
             headers.set("Connection", "close");
         }
         bytes.splice(..0, head.encode());
-        Ok((bytes.into(), asked))
+        Ok((bytes.into(), info))
     }
 
     fn try_push(&mut self, bytes: &[u8]) -> Result<(), Notice> {

@@ -16,7 +16,8 @@ pub struct Secrets<'a> {
 }
 
 impl Secrets<'_> {
-    /// The value of a header for a request to `to`. An error goes on from "the rule for `to`".
+    /// The value of a header for a request to `to`. An error completes the sentence "the egress
+    /// rule for `to` ...".
     pub fn expand(&self, mut template: &str, to: &Target) -> Result<String, String> {
         let mut value = String::new();
         while let Some((before, rest)) = template.split_once("${secret.") {

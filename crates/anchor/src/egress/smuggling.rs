@@ -1,7 +1,7 @@
 //! The ways in which a well-framed request can still make a server do what the rule does not allow.
 //!
-//! The guest writes everything but the `Host` and the credentials. It must not get the one replaced,
-//! nor the other sent back to it.
+//! The guest writes everything but the `Host` and the credentials. It must not be able to override
+//! the `Host`, or to make the server echo the credentials.
 
 use driftwood_http::{Headers, Request};
 
@@ -20,7 +20,8 @@ const HOST_OVERRIDES: [&str; 6] = [
     "x-original-host",
 ];
 
-/// The method that the request may not have, if it has one under any guise.
+/// The method that the request may not have, if it appears in the request line or in an override
+/// header.
 pub fn forbidden_method(request: &Request) -> Option<&'static str> {
     let overrides = request.headers.iter().filter(|(name, _)| is_among(name, METHOD_OVERRIDES));
     let named = overrides.flat_map(|(_, list)| list.split(|byte| *byte == b','));
@@ -75,7 +76,8 @@ impl BodyScan {
             }
             // Few handlers of these read a body at all.
             "GET" | "HEAD" | "DELETE" | "OPTIONS" => !body.is_empty(),
-            // An unread `TRAC` would make a method named `E` into another.
+            // An unknown method could join with the unread body of the previous request: `TRAC`
+            // followed by the method `E` reads as `TRACE`.
             _ => true,
         }
     }

@@ -7,7 +7,7 @@ use driftwood_protocol::control::{Binding, BoundSecret, Secret};
 use driftwood_protocol::{EgressRule, Retry};
 use proptest::prelude::*;
 
-use super::answer::{Answer, Asked};
+use super::answer::{Answer, RequestInfo};
 use super::request::Outgoing;
 use super::secrets::Secrets;
 
@@ -118,16 +118,18 @@ fn a_request_is_isolated_if_its_unread_body_could_pass_for_another_and_a_prompt_
 
 #[test]
 fn a_head_that_outgrows_the_limit_on_its_way_is_not_passed_on() {
-    let mut said = format!("HTTP/1.1 204 OK\n{}\n", "a:\n".repeat(HEAD_BYTES_MAX / 4)).into_bytes();
-    let begun = Answer::begin(&mut said, Asked::default(), Outcome::NotSent);
+    let mut upstream =
+        format!("HTTP/1.1 204 OK\n{}\n", "a:\n".repeat(HEAD_BYTES_MAX / 4)).into_bytes();
+    let begun = Answer::begin(&mut upstream, RequestInfo::default(), Outcome::NotSent);
     assert_eq!(begun.err(), Some(Malformed::LONG_HEAD));
 }
 
-/// What the guest reads if the server says this and closes, and whether the connection was reusable.
+/// What the guest reads if the server sends this and closes, and whether the connection was
+/// reusable.
 fn relay(response: &str, answers_head: bool, cut: usize) -> Option<(String, bool)> {
     let mut received = response.as_bytes().to_vec();
-    let asked = Asked { for_head: answers_head, ..Asked::default() };
-    let (mut answer, mut read) = Answer::begin(&mut received, asked, Outcome::NotSent).ok()??;
+    let info = RequestInfo { for_head: answers_head, ..RequestInfo::default() };
+    let (mut answer, mut read) = Answer::begin(&mut received, info, Outcome::NotSent).ok()??;
     for piece in received.chunks(cut) {
         answer.push(piece, |bytes| read.extend(bytes)).ok()?;
     }
@@ -142,7 +144,7 @@ fn relay(response: &str, answers_head: bool, cut: usize) -> Option<(String, bool
 fn an_answer_reaches_the_guest_final_self_delimited_and_kept_alive() {
     let sized = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi";
     let chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n";
-    for (said, read, reusable) in [
+    for (upstream, read, reusable) in [
         (sized, sized, true),
         (chunked, chunked, true),
         (&format!("HTTP/1.1 103 Early Hints\r\n\r\n{sized}"), sized, true),
@@ -151,7 +153,7 @@ fn an_answer_reaches_the_guest_final_self_delimited_and_kept_alive() {
         (&chunked.replace("OK", "OK\r\nContent-Length: 2"), chunked, false),
         ("HTTP/1.0 200 OK\r\n\r\nhi", chunked, false),
     ] {
-        assert_eq!(relay(said, false, 100), Some((read.into(), reusable)), "{said}");
+        assert_eq!(relay(upstream, false, 100), Some((read.into(), reusable)), "{upstream}");
     }
     let bodiless = sized.strip_suffix("hi").unwrap();
     assert_eq!(relay(bodiless, true, 100), Some((bodiless.into(), true)));
@@ -177,12 +179,12 @@ proptest! {
 
     #[test]
     fn whatever_the_guest_reads_whole_says_where_it_ends(
-        said in "HTTP/1\\.[01] (100|200|204|500) X\r\n\
+        upstream in "HTTP/1\\.[01] (100|200|204|500) X\r\n\
             ((Connection|Content-Length|Transfer-Encoding): (0|2|chunked|close|gzip)\r\n){0,3}\r\n\
             (|ab|0\r\n\r\n|[ -~]{0,9})",
         cut in 1..9usize,
     ) {
-        if let Some((read, _)) = relay(&said, false, cut) {
+        if let Some((read, _)) = relay(&upstream, false, cut) {
             let (response, length) = Response::parse(read.as_bytes()).unwrap().unwrap();
             let mut body = response.body(false).unwrap();
             prop_assert_eq!(body.advance(&read.as_bytes()[length..]), Ok(read.len() - length));

@@ -38,7 +38,8 @@ impl Upstreams {
         timeout(CONNECT_TIMEOUT, dial).await?
     }
 
-    /// An idle connection of this program's, on which the server has neither spoken nor closed.
+    /// An idle connection of this program's, on which the server has neither sent anything nor
+    /// closed.
     pub fn reuse(&self, program: ProgramId, to: &Target) -> Option<Socket> {
         loop {
             let mut socket = self.idle.lock().take(program, to)?;

@@ -1,4 +1,4 @@
-//! Lets users in.
+//! Accepts users' connections and routes each to its program.
 
 mod route;
 
@@ -17,19 +17,19 @@ use crate::session::Session;
 use crate::switchboard::Refusal;
 use crate::{outside, relay};
 
-const PARTING_TIMEOUT: Duration = Duration::from_secs(1);
-/// Shorter than the lobby's patience, which would end in a reset with no explanation.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Shorter than the pre-auth queue's timeout, which would end in a reset with no explanation.
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
     pre_auth::serve(listener, |socket| {
         let hub = hub.clone();
-        async move { _ = greet(hub, socket).await }
+        async move { _ = handle_connection(hub, socket).await }
     })
     .await;
 }
 
-async fn greet(hub: Arc<Hub>, mut socket: Socket) -> io::Result<()> {
+async fn handle_connection(hub: Arc<Hub>, mut socket: Socket) -> io::Result<()> {
     let mut bytes = Vec::new();
     let head = loop {
         outside::read_more(&mut socket.reader, &mut bytes).await?;
@@ -49,7 +49,7 @@ async fn greet(hub: Arc<Hub>, mut socket: Socket) -> io::Result<()> {
         Err(problem) => Notice::from(problem).to_user(),
     };
     socket.writer.write_all(&answer).await?;
-    timeout(PARTING_TIMEOUT, outside::part(socket)).await?
+    timeout(CLOSE_TIMEOUT, outside::close_gracefully(socket)).await?
 }
 
 enum Admission {
@@ -83,7 +83,9 @@ fn explain(refusal: Refusal) -> Notice {
     let unavailable = |message| Notice::new(StatusCode::SERVICE_UNAVAILABLE, message);
     match refusal {
         Refusal::Draining => unavailable("this anchor is restarting; use another of the URLs"),
-        Refusal::Crowded => unavailable("the program has too many connections; try again later"),
+        Refusal::TooManyConnections => {
+            unavailable("the program has too many connections; try again later")
+        }
         Refusal::Ended => Notice::new(StatusCode::GONE, "the program has ended"),
     }
 }

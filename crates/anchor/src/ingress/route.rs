@@ -29,7 +29,7 @@ impl Route {
 
         let site = Site::of(&request, program, key, domain)?;
         let headers = &mut request.headers;
-        site.screen_request(headers);
+        site.sanitize_request(headers);
         let wants_websocket = headers.lists("upgrade", "websocket") && body.is_complete();
         if !wants_websocket {
             // A second request would need a route of its own, so it needs a connection of its own.

@@ -1,8 +1,9 @@
-//! Lets a program's WebSocket frames out whole, so that the anchor can always get a word in.
+//! Forwards a program's WebSocket frames whole, so that the anchor can insert a Pong or a Close
+//! between them.
 
 use super::frame::{self, CLOSE, HEADER_BYTES_MAX, Header, PONG};
 
-/// A longer frame goes out in pieces, and the anchor is silent until its end.
+/// A longer frame goes out in pieces, and the anchor can insert nothing until its end.
 pub const WHOLE_FRAME_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Debug, Default)]
@@ -36,7 +37,8 @@ impl Framer {
         }
     }
 
-    /// Says a Close, unless the program has. Returns whether the client will have heard one.
+    /// Queues a Close, unless the program has sent one. Returns false if a partly sent frame
+    /// prevents it.
     pub fn close(&mut self, code: u16, reason: &str, outbox: &mut Vec<u8>) -> bool {
         if self.passing_bytes > 0 {
             return false;

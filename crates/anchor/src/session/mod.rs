@@ -6,8 +6,8 @@
 //!                    └── any other answer ───▶ Answering
 //! ```
 //!
-//! Clients forgive much that is not HTTP, and each in its own way. So a user is sent only heads that
-//! were parsed, [screened](Site) and written anew, and nothing beyond the one answer's body.
+//! Clients accept malformed HTTP, each in its own way. So a user is sent only heads that were
+//! parsed, [sanitized](Site) and written anew, and nothing beyond the one answer's body.
 
 mod frame;
 mod framer;
@@ -35,8 +35,8 @@ const SERVICE_RESTART: u16 = 1012;
 
 /// How the peer is to learn that no more is coming, once the outbox is empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Farewell {
-    /// All was said, or the outbox ends with an explicit error.
+pub enum Shutdown {
+    /// All output was sent, or the outbox ends with an explicit error.
     Close,
     /// Only a reset can tell it that something is missing.
     Reset,
@@ -66,12 +66,12 @@ pub struct Session {
     outbox: Vec<u8>,
     written: usize,
     pong_bytes: usize,
-    farewell: Option<Farewell>,
+    shutdown: Option<Shutdown>,
 }
 
 impl Session {
     pub fn raw() -> Self {
-        Self { stage: Stage::Raw, outbox: Vec::new(), written: 0, pong_bytes: 0, farewell: None }
+        Self { stage: Stage::Raw, outbox: Vec::new(), written: 0, pong_bytes: 0, shutdown: None }
     }
 
     /// A user whose request's head has been passed on.
@@ -122,10 +122,10 @@ impl Session {
 
     /// Fills an empty outbox from the stream. Returns whether the stream may hold more.
     pub fn pull(&mut self, stream: &mut Stream) -> bool {
-        while self.farewell.is_none() {
+        while self.shutdown.is_none() {
             match stream.output() {
                 Output::Pending => return false,
-                Output::Ended(ending) => self.farewell = Some(self.finish(ending, stream)),
+                Output::Ended(ending) => self.shutdown = Some(self.finish(ending, stream)),
                 Output::Bytes(_) if !self.outbox.is_empty() => return true,
                 Output::Bytes(bytes) => {
                     let count = bytes.len().min(PULL_BYTES);
@@ -136,7 +136,7 @@ impl Session {
                         Ok(early_frames) => self.handle_input(&early_frames, stream),
                         Err(problem) => {
                             stream.refuse_output();
-                            self.farewell = Some(self.refuse_answer(problem));
+                            self.shutdown = Some(self.refuse_answer(problem));
                         }
                     }
                 }
@@ -159,11 +159,11 @@ impl Session {
         }
     }
 
-    pub fn farewell(&self) -> Option<Farewell> {
-        self.farewell
+    pub fn shutdown(&self) -> Option<Shutdown> {
+        self.shutdown
     }
 
-    /// Returns input that was waiting for this output to say what it means.
+    /// Returns the frames that the client sent early, once this output has accepted its upgrade.
     fn handle_output(&mut self, bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
         match &mut self.stage {
             Stage::Raw => self.outbox.extend_from_slice(bytes),
@@ -195,13 +195,13 @@ impl Session {
                 101 => {
                     let early_frames =
                         early_frames.take().ok_or(Malformed("nobody asked to switch protocols"))?;
-                    site.screen_upgrade(&mut head.headers);
+                    site.sanitize_upgrade(&mut head.headers);
                     let filter = PingFilter::new(head.headers.contains("sec-websocket-extensions"));
                     (Stage::WebSocket(filter, Framer::default()), early_frames)
                 }
                 200.. => {
                     let body = head.body(*asks_for_head)?;
-                    site.screen_answer(&mut head);
+                    site.sanitize_answer(&mut head);
                     (Stage::Answering { request: *request, answer: body }, Vec::new())
                 }
                 _ => return Err(Malformed("its status is below 100")),
@@ -215,16 +215,16 @@ impl Session {
         Ok(Vec::new())
     }
 
-    fn refuse_answer(&mut self, problem: Malformed) -> Farewell {
+    fn refuse_answer(&mut self, problem: Malformed) -> Shutdown {
         if !matches!(self.stage, Stage::Asking { .. }) {
-            return Farewell::Reset;
+            return Shutdown::Reset;
         }
         let message = format!("the program's answer cannot be passed on: {problem}");
         self.outbox.extend(Notice::new(StatusCode::BAD_GATEWAY, message).to_user());
-        Farewell::Close
+        Shutdown::Close
     }
 
-    fn finish(&mut self, ending: Ending, stream: &Stream) -> Farewell {
+    fn finish(&mut self, ending: Ending, stream: &Stream) -> Shutdown {
         let Ending::Broken(failure) = ending else {
             match &mut self.stage {
                 Stage::Asking { answer, .. } if !answer.is_empty() => {
@@ -233,7 +233,7 @@ impl Session {
                 Stage::WebSocket(_, framer) => framer.flush(&mut self.outbox),
                 Stage::Raw | Stage::Asking { .. } | Stage::Answering { .. } => {}
             }
-            return Farewell::Close;
+            return Shutdown::Close;
         };
         let (code, status, reason) = match failure {
             Failure::AnchorLost => {
@@ -255,7 +255,7 @@ impl Session {
                 true
             }
         };
-        if explained { Farewell::Close } else { Farewell::Reset }
+        if explained { Shutdown::Close } else { Shutdown::Reset }
     }
 }
 

@@ -76,7 +76,7 @@ fn a_frame_too_long_to_hold_streams_out_and_is_never_interrupted() {
 }
 
 #[test]
-fn the_anchor_says_nothing_after_the_programs_own_close() {
+fn the_anchor_sends_nothing_after_the_programs_own_close() {
     let close = unmasked(FIN | CLOSE, &1000u16.to_be_bytes());
     let (mut framer, mut outbox) = (Framer::default(), Vec::new());
     framer.push(&close, &mut outbox);

@@ -2,7 +2,8 @@
 //!
 //! Taking `Domain` out of `Set-Cookie` is not enough. A page's script can also set a cookie for the
 //! whole domain, and a request does not say who set each of its cookies. So every cookie from the
-//! program gets a companion that signs it, and only cookies that come back with theirs are passed on.
+//! program gets a second cookie that holds its signature, and only cookies that come back with
+//! theirs are passed on.
 
 use std::collections::BTreeSet;
 
@@ -10,10 +11,10 @@ use driftwood_http::Headers;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::UrlKey;
 
-/// A suffix, so that prefixes with a meaning, such as `__Host-`, hold for the companion too.
-const COMPANION: &str = ".driftwood";
+/// A suffix, so that prefixes with a meaning, such as `__Host-`, hold for the signature cookie too.
+const SIGNATURE_SUFFIX: &str = ".driftwood";
 
-pub fn screen_answer(headers: &mut Headers, key: &UrlKey, program: ProgramId) {
+pub fn sanitize_answer(headers: &mut Headers, key: &UrlKey, program: ProgramId) {
     let written = take(headers, "set-cookie");
     for mut parts in written.iter().map(|line| pairs(line)) {
         let Some((name, Some(value))) = parts.next().filter(|(name, _)| !name.is_empty()) else {
@@ -22,17 +23,17 @@ pub fn screen_answer(headers: &mut Headers, key: &UrlKey, program: ProgramId) {
         let attributes: String = parts.filter_map(|it| attribute(it, key, program)).collect();
         headers.add("Set-Cookie", format!("{name}={value}{attributes}"));
         let tag = tag(name, value, key, program);
-        headers.add("Set-Cookie", format!("{name}{COMPANION}={tag}{attributes}; HttpOnly"));
+        headers.add("Set-Cookie", format!("{name}{SIGNATURE_SUFFIX}={tag}{attributes}; HttpOnly"));
     }
 }
 
-pub fn screen_request(headers: &mut Headers, key: &UrlKey, program: ProgramId) {
+pub fn sanitize_request(headers: &mut Headers, key: &UrlKey, program: ProgramId) {
     let lines = take(headers, "cookie");
     let cookies = lines.iter().flat_map(|line| pairs(line));
     let cookies: Vec<_> = cookies.filter_map(|(name, value)| Some((name, value?))).collect();
     let tags: BTreeSet<_> = cookies
         .iter()
-        .filter_map(|(name, tag)| Some((name.strip_suffix(COMPANION)?, *tag)))
+        .filter_map(|(name, tag)| Some((name.strip_suffix(SIGNATURE_SUFFIX)?, *tag)))
         .collect();
     let own = cookies
         .iter()

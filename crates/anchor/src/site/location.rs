@@ -15,15 +15,17 @@ pub fn requested(request: &Request) -> Url {
 pub fn rewrite(headers: &mut Headers, base: &Url, key: &UrlKey, program: ProgramId) {
     for name in ["Location", "Content-Location"] {
         let written = headers.values(name).next().and_then(|value| str::from_utf8(value).ok());
-        if let Some(fitted) = written.and_then(|written| fit(written, base, key, program)) {
-            headers.set(name, fitted);
+        if let Some(rewritten) =
+            written.and_then(|written| with_credential(written, base, key, program))
+        {
+            headers.set(name, rewritten);
         }
     }
 }
 
-/// Nothing if it leads elsewhere. It is resolved as a browser would, so that no spelling, such as
-/// `/\host`, carries the credential to another host.
-fn fit(written: &str, base: &Url, key: &UrlKey, program: ProgramId) -> Option<String> {
+/// The URL with the credential put in, or `None` if it leads elsewhere. It is resolved as a browser
+/// would, so that no spelling, such as `/\host`, carries the credential to another host.
+fn with_credential(written: &str, base: &Url, key: &UrlKey, program: ProgramId) -> Option<String> {
     let url = base.join(written).ok()?;
     let is_here = ["http", "https"].contains(&url.scheme())
         && (url.host(), url.port()) == (base.host(), base.port());

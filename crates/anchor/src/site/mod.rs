@@ -98,12 +98,12 @@ impl Site {
         }
         let reason = "No Content".into();
         let mut head = Response { minor_version: 1, status: 204, reason, headers };
-        self.screen_answer(&mut head);
+        self.sanitize_answer(&mut head);
         Some(head.encode())
     }
 
     /// Takes out what belongs to other programs, and whatever would tell this one its URL.
-    pub fn screen_request(&self, headers: &mut Headers) {
+    pub fn sanitize_request(&self, headers: &mut Headers) {
         // It may hold this program's URL, or that of another whose page links here.
         headers.remove("referer");
         // Proxies repeat the path, under many names.
@@ -112,7 +112,7 @@ impl Site {
         headers.retain(|_, value| !String::from_utf8_lossy(value).to_lowercase().contains(tag));
 
         match self.origin {
-            Origin::Own => cookies::screen_request(headers, &self.key, self.program),
+            Origin::Own => cookies::sanitize_request(headers, &self.key, self.program),
             Origin::Opaque { is_from_page } => {
                 headers.remove("cookie");
                 // Servers refuse other origins because the browser adds its cookies to their
@@ -126,10 +126,10 @@ impl Site {
     }
 
     /// For the answer that accepts a WebSocket, which no browser shows.
-    pub fn screen_upgrade(&self, headers: &mut Headers) {
+    pub fn sanitize_upgrade(&self, headers: &mut Headers) {
         HOST_WIDE.into_iter().for_each(|name| headers.remove(name));
         match self.origin {
-            Origin::Own => cookies::screen_answer(headers, &self.key, self.program),
+            Origin::Own => cookies::sanitize_answer(headers, &self.key, self.program),
             Origin::Opaque { .. } => {
                 headers.remove("set-cookie");
                 // A browser repeats a password to whoever at that origin names the same realm.
@@ -141,8 +141,8 @@ impl Site {
     }
 
     /// For any other final answer.
-    pub fn screen_answer(&self, Response { headers, .. }: &mut Response) {
-        self.screen_upgrade(headers);
+    pub fn sanitize_answer(&self, Response { headers, .. }: &mut Response) {
+        self.sanitize_upgrade(headers);
         location::rewrite(headers, &self.url, &self.key, self.program);
         match self.origin {
             Origin::Own => {

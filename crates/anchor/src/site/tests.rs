@@ -27,14 +27,14 @@ fn own_host(program: ProgramId) -> String {
 fn answered(site: &Site, headers: &str, name: &str) -> Vec<String> {
     let text = format!("HTTP/1.1 200 OK\r\n{headers}\r\n\r\n");
     let (mut head, _) = Response::parse(text.as_bytes()).unwrap().unwrap();
-    site.screen_answer(&mut head);
+    site.sanitize_answer(&mut head);
     head.headers.values(name).map(|value| String::from_utf8_lossy(value).into()).collect()
 }
 
 /// The headers that the program gets for a request with `headers`, apart from `Host`.
 fn asked(program: ProgramId, host: &str, headers: &str) -> String {
     let mut request = request(host, headers);
-    site(program, host, headers).unwrap().screen_request(&mut request.headers);
+    site(program, host, headers).unwrap().sanitize_request(&mut request.headers);
     String::from_utf8(request.encode()).unwrap().lines().skip(2).collect()
 }
 
@@ -102,7 +102,7 @@ fn a_cookie_comes_back_only_to_the_program_that_set_it() {
 fn a_redirect_within_the_program_gets_its_credential() {
     let (site, [own, other]) =
         (site(PROGRAM, "h:7", "").unwrap(), [PROGRAM, OTHER].map(|it| key().credential(it)));
-    for (written, fitted) in [
+    for (written, rewritten) in [
         ("/hi?x=/y#z", "/OWN/hi?x=/y#z"),
         ("hi", "/OWN/a/hi"),
         ("../../../hi", "/OWN/hi"),
@@ -112,9 +112,9 @@ fn a_redirect_within_the_program_gets_its_credential() {
         ("//elsewhere/hi", "//elsewhere/hi"),
         ("http://h:7/OTHER/", "http://h:7/OTHER/"),
     ] {
-        let [written, fitted] =
-            [written, fitted].map(|it| it.replace("OWN", &own).replace("OTHER", &other));
-        assert_eq!(answered(&site, &format!("Location: {written}"), "location"), [fitted]);
+        let [written, rewritten] =
+            [written, rewritten].map(|it| it.replace("OWN", &own).replace("OTHER", &other));
+        assert_eq!(answered(&site, &format!("Location: {written}"), "location"), [rewritten]);
     }
 }
 
@@ -124,10 +124,10 @@ proptest! {
         written in "(https?:|[/\\\\@:.?#\t]|h|evil|%2f|\\PC){0,7}",
     ) {
         let (site, credential) = (site(PROGRAM, "h", "").unwrap(), key().credential(PROGRAM));
-        let fitted = answered(&site, &format!("Location: {written}"), "location").remove(0);
+        let rewritten = answered(&site, &format!("Location: {written}"), "location").remove(0);
         for page in ["http://h/", "https://h/"] {
-            if let Ok(url) = Url::parse(page).unwrap().join(&fitted) {
-                prop_assert!(!fitted.contains(&credential) || url.host_str() == Some("h"), "{url}");
+            if let Ok(url) = Url::parse(page).unwrap().join(&rewritten) {
+                prop_assert!(!rewritten.contains(&credential) || url.host_str() == Some("h"), "{url}");
             }
         }
     }

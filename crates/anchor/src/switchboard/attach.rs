@@ -26,7 +26,7 @@ impl Switchboard {
         }
         (program.epoch, program.retired, program.link) = (epoch, false, Some(link));
         program.app = app;
-        let (ours, egress_floor) = (program.streams.clone(), program.egress_floor);
+        let (ours, egress_watermark) = (program.streams.clone(), program.egress_watermark);
         let held: BTreeMap<_, _> = theirs.streams.iter().map(|s| (s.serial, s.progress)).collect();
         let is_new = |serial| matches!(serial, Serial::Ingress(number) if number > theirs.accepted);
 
@@ -38,7 +38,7 @@ impl Switchboard {
         self.links.notify(link, FromAnchor::Attached { program: id, epoch, seen });
 
         for &serial in held.keys().filter(|serial| !ours.contains_key(serial)) {
-            let open_is_yet_to_come = matches!(serial, Serial::Egress(n) if n > egress_floor);
+            let open_is_yet_to_come = matches!(serial, Serial::Egress(n) if n > egress_watermark);
             if !open_is_yet_to_come {
                 let reset = Frame::Reset(Failure::Unknown);
                 self.links.notify(link, FromAnchor::Frame(id, serial, reset));
@@ -50,7 +50,7 @@ impl Switchboard {
             match held.get(&serial) {
                 Some(&progress) => {
                     if let Err(violation) = self.streams[slot.0].resume(link, progress) {
-                        self.condemn(link, slot, &violation);
+                        self.reset_on_violation(link, slot, &violation);
                     }
                 }
                 None if is_new(serial) => {
@@ -59,7 +59,7 @@ impl Switchboard {
                 }
                 None => self.streams[slot.0].orphan(),
             }
-            self.settle(slot);
+            self.after_change(slot);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Which executors may speak, over which links, and what each link has to say.
+//! Which executors may connect, their links, and what is queued on each link.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
@@ -8,11 +8,12 @@ use driftwood_protocol::link::FromAnchor;
 
 use super::Slot;
 
-/// A zombie learns of its seal within a second of running, so only the latest can still call.
+/// A zombie learns of its seal within a second of running, so only recently sealed boots can still
+/// dial in.
 const SEALED_MAX: usize = 1_024;
 
-/// Numbers links in the order in which they were accepted. Never reused, so one that is no longer
-/// open needs no forgetting.
+/// Numbers links in the order in which they were accepted. Never reused, so a stale id is harmless
+/// and need not be cleared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkId(pub u64);
 
@@ -20,9 +21,9 @@ pub struct LinkId(pub u64);
 pub struct Link {
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,
-    /// Streams with something to say. They take turns, a frame at a time.
+    /// Streams with frames to send. They take turns, a frame at a time.
     pub turns: VecDeque<Slot>,
-    /// Woken once, when there is something to say or the link is closed.
+    /// Woken once, when there is something to send or the link is closed.
     pub waker: Option<Waker>,
 }
 
@@ -43,7 +44,7 @@ pub struct Links {
     listed: Option<BTreeSet<Boot>>,
     /// Those that it listed before and no longer does, oldest first.
     sealed: VecDeque<Boot>,
-    allows_newcomers: bool,
+    allows_unlisted: bool,
 }
 
 impl Links {
@@ -57,15 +58,16 @@ impl Links {
         let before = self.listed.replace(boots.iter().copied().collect()).into_iter().flatten();
         self.sealed.extend(before.filter(|boot| !self.executors.contains_key(boot)));
         self.sealed.drain(..self.sealed.len().saturating_sub(SEALED_MAX));
-        self.allows_newcomers = false;
+        self.allows_unlisted = false;
     }
 
-    /// An anchor that has lost the controller hears of no new boots, and its programs may fail over
-    /// to one. A newcomer may be sealed by now, but so may any on its old list, and epochs fence both.
+    /// An anchor that has lost the controller is told of no new boots, and its programs may fail
+    /// over to one. An unlisted boot may be sealed by now, but so may any on its old list, and
+    /// epochs fence both.
     ///
     /// An anchor that has never had a list has no settings either, and still allows nobody.
-    pub fn allow_newcomers(&mut self) {
-        self.allows_newcomers = self.listed.is_some();
+    pub fn allow_unlisted(&mut self) {
+        self.allows_unlisted = self.listed.is_some();
     }
 
     /// Opens a link in place of the executor's last.
@@ -73,7 +75,7 @@ impl Links {
     /// An `Attach` that lingered in an abandoned link's buffers carries the right epoch, so it
     /// would steal the program from the new link and rewind it to stale offsets.
     pub fn open(&mut self, link: LinkId, executor: Boot) -> bool {
-        if self.allows_newcomers && !self.sealed.contains(&executor) {
+        if self.allows_unlisted && !self.sealed.contains(&executor) {
             self.executors.entry(executor).or_default();
         }
         let Some(newest) = self.executors.get_mut(&executor) else { return false };

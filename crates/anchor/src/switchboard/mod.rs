@@ -25,7 +25,7 @@ const READ_AHEAD_BYTES_MAX: usize = 8 << 20;
 const REQUEST_BYTES_PER_PROGRAM_MAX: usize = 256 << 20;
 const REQUEST_BYTES_TOTAL_MAX: usize = 2 << 30;
 
-/// A socket's claim on its stream, good until it [hangs up](Switchboard::hang_up).
+/// The index of a socket's stream, valid until it [hangs up](Switchboard::hang_up).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot(usize);
 
@@ -52,20 +52,20 @@ pub enum Phase {
 pub enum Refusal {
     Draining,
     Ended,
-    Crowded,
+    TooManyConnections,
 }
 
 /// What outlives a program's streams. It is never forgotten, because it is the fence.
 #[derive(Debug, Default)]
 struct Program {
     epoch: Epoch,
-    /// As its last `Attach` said.
+    /// From its latest `Attach`.
     app: String,
     retired: bool,
     link: Option<LinkId>,
     last_ingress: u64,
     /// The highest egress serial opened here. None at or below it is ever dialled again.
-    egress_floor: u64,
+    egress_watermark: u64,
     streams: BTreeMap<Serial, Slot>,
     users: usize,
     dials: usize,
@@ -73,7 +73,7 @@ struct Program {
 }
 
 impl Program {
-    fn census(&mut self, serial: Serial) -> &mut usize {
+    fn stream_count(&mut self, serial: Serial) -> &mut usize {
         match serial {
             Serial::Ingress(_) => &mut self.users,
             Serial::Egress(_) => &mut self.dials,
@@ -98,9 +98,10 @@ impl Switchboard {
         self.links.allow(executors);
     }
 
-    /// Until the next [`Self::allow`], also takes links from executors that it has not heard of.
-    pub fn allow_newcomers(&mut self) {
-        self.links.allow_newcomers();
+    /// Until the next [`Self::allow`], also takes links from executors that the controller has not
+    /// listed.
+    pub fn allow_unlisted(&mut self) {
+        self.links.allow_unlisted();
     }
 
     pub fn retire(&mut self, Retirement { program, epoch }: Retirement) {
@@ -111,7 +112,7 @@ impl Switchboard {
         (program.epoch, program.retired, program.link) = (epoch, true, None);
         for slot in std::mem::take(&mut program.streams).into_values() {
             self.streams[slot.0].orphan();
-            self.settle(slot);
+            self.after_change(slot);
         }
     }
 
@@ -144,9 +145,9 @@ impl Switchboard {
     }
 
     /// The programs that are not known to have ended, and whether peers wait for each to attach.
-    pub fn tenants(&self) -> impl Iterator<Item = (ProgramId, bool)> {
-        let tenants = self.programs.iter().filter(|(_, program)| !program.retired);
-        tenants.map(|(id, program)| {
+    pub fn known_programs(&self) -> impl Iterator<Item = (ProgramId, bool)> {
+        let known_programs = self.programs.iter().filter(|(_, program)| !program.retired);
+        known_programs.map(|(id, program)| {
             let is_attached = program.link.is_some_and(|link| self.links.is_open(link));
             (*id, !is_attached && !program.streams.is_empty())
         })
@@ -155,7 +156,7 @@ impl Switchboard {
 
 /// The executors' side.
 impl Switchboard {
-    /// Whether the executor may speak. A link that it made earlier is closed.
+    /// Whether the executor may connect. A link that it made earlier is closed.
     pub fn open_link(&mut self, link: LinkId, executor: Boot) -> bool {
         self.links.open(link, executor)
     }
@@ -169,7 +170,7 @@ impl Switchboard {
         self.links.get(link).map(|link| link.notices.len())
     }
 
-    /// Wakes `waker` when the link next has something to say, or is closed.
+    /// Wakes `waker` when the link next has something to send, or is closed.
     pub fn watch_link(&mut self, link: LinkId, waker: &Waker) {
         if let Some(link) = self.links.get(link) {
             link.waker.get_or_insert_with(|| waker.clone());
@@ -226,15 +227,15 @@ impl Switchboard {
         match (program.streams.get(&serial).copied(), serial, frame) {
             (Some(slot), _, frame) => {
                 if let Err(violation) = self.streams[slot.0].handle_frame(frame) {
-                    self.condemn(link, slot, &violation);
+                    self.reset_on_violation(link, slot, &violation);
                 }
-                self.settle(slot);
+                self.after_change(slot);
                 None
             }
             (None, Serial::Egress(number), Frame::Open(opening)) => {
                 self.open_egress(link, id, number, *opening)
             }
-            // It crossed the `Reset` that says the stream is gone.
+            // The stream is gone. The executor sent this frame before it got our `Reset`.
             (None, ..) => None,
         }
     }
@@ -247,14 +248,14 @@ impl Switchboard {
         opening: Opening,
     ) -> Option<Dial> {
         let program = self.programs.get_mut(&id)?;
-        let refusal = if number <= program.egress_floor {
+        let refusal = if number <= program.egress_watermark {
             Some(Failure::Unknown)
         } else if self.phase == Phase::Closed {
             Some(Failure::AnchorLost)
         } else {
             (program.dials >= STREAMS_PER_PROGRAM_MAX).then_some(Failure::Unreachable)
         };
-        program.egress_floor = program.egress_floor.max(number);
+        program.egress_watermark = program.egress_watermark.max(number);
 
         let serial = Serial::Egress(number);
         if let Some(failure) = refusal {
@@ -266,8 +267,9 @@ impl Switchboard {
         Some(Dial { slot, opening })
     }
 
-    /// Ends a stream about whose past the two ends disagree, before the peer can be misled.
-    fn condemn(&mut self, link: LinkId, slot: Slot, violation: &Violation) {
+    /// Resets a stream whose two ends disagree on what was sent, before the peer can get wrong
+    /// bytes.
+    fn reset_on_violation(&mut self, link: LinkId, slot: Slot, violation: &Violation) {
         let stream = &mut self.streams[slot.0];
         let (program, serial) = (stream.program, stream.serial);
         tracing::error!(%program, ?serial, %violation, "resetting a stream");
@@ -289,7 +291,7 @@ impl Switchboard {
             return Err(Refusal::Ended);
         }
         if program.users >= STREAMS_PER_PROGRAM_MAX {
-            return Err(Refusal::Crowded);
+            return Err(Refusal::TooManyConnections);
         }
         program.last_ingress += 1;
         let (serial, link) = (Serial::Ingress(program.last_ingress), program.link);
@@ -302,7 +304,7 @@ impl Switchboard {
 
     pub fn with<T>(&mut self, slot: Slot, act: impl FnOnce(&mut Stream) -> T) -> T {
         let result = act(&mut self.streams[slot.0]);
-        self.settle(slot);
+        self.after_change(slot);
         result
     }
 
@@ -348,7 +350,7 @@ impl Switchboard {
         let slot = Slot(self.streams.insert(Stream::new(id, serial)));
         let program = self.programs.entry(id).or_default();
         program.streams.insert(serial, slot);
-        *program.census(serial) += 1;
+        *program.stream_count(serial) += 1;
         self.sockets += 1;
         slot
     }
@@ -361,22 +363,23 @@ impl Switchboard {
                 let open = Frame::Open(Box::new(Opening::Ingress));
                 self.links.notify(link, FromAnchor::Frame(stream.program, stream.serial, open));
             }
-            Err(violation) => self.condemn(link, slot, &violation),
+            Err(violation) => self.reset_on_violation(link, slot, &violation),
         }
-        self.settle(slot);
+        self.after_change(slot);
     }
 
-    /// Follows every change to a stream: queues it on its link, or forgets what nobody needs.
-    fn settle(&mut self, slot: Slot) {
+    /// Must follow every change to a stream. Queues it on its link if it has frames to send, and
+    /// frees it once both the program and the socket are done with it.
+    fn after_change(&mut self, slot: Slot) {
         let stream = &mut self.streams[slot.0];
         if stream.orphaned {
             let program = self.programs.entry(stream.program).or_default();
             program.streams.remove(&stream.serial);
             if stream.hung_up {
-                *program.census(stream.serial) -= 1;
+                *program.stream_count(stream.serial) -= 1;
                 self.streams.remove(slot.0);
             }
-        } else if stream.has_news()
+        } else if stream.has_pending_frames()
             && !stream.queued
             && let Some(link) = stream.link.and_then(|link| self.links.get(link))
         {

@@ -1,7 +1,7 @@
 //! The anchor's end of one stream.
 //!
 //! A stream has two owners: the program, over a link, and the task that holds its socket. Either
-//! may leave first, and what it has said is still delivered to the other.
+//! may leave first, and what it has sent is still delivered to the other.
 
 use std::task::Waker;
 
@@ -34,7 +34,7 @@ pub enum Demand {
 pub struct Stream {
     pub(super) program: ProgramId,
     pub(super) serial: Serial,
-    /// The link on which the program last heard of it.
+    /// The link on which it was last announced or resumed.
     pub(super) link: Option<LinkId>,
     /// Whether it stands in that link's queue.
     pub(super) queued: bool,
@@ -59,7 +59,7 @@ impl Stream {
         self.program
     }
 
-    /// Wakes `waker` at the next word from the program.
+    /// Wakes `waker` at the next frame from the program.
     pub fn watch(&mut self, waker: &Waker) {
         if !self.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
             self.waker = Some(waker.clone());
@@ -124,14 +124,14 @@ impl Stream {
     }
 
     /// Whether the program has closed both directions, or is gone.
-    pub fn is_deserted(&self) -> bool {
-        let is_mute = self.output.ending().is_some() || self.output.is_stopped();
+    pub fn is_closed_by_program(&self) -> bool {
+        let output_ended = self.output.ending().is_some() || self.output.is_stopped();
         // With the window full, an ending that follows could not reach us.
-        let may_be_mute = self.output.unread().len() >= WINDOW_BYTES - ACK_BYTES;
-        self.orphaned || (self.input.is_stopped() && (is_mute || may_be_mute))
+        let output_may_have_ended = self.output.unread().len() >= WINDOW_BYTES - ACK_BYTES;
+        self.orphaned || (self.input.is_stopped() && (output_ended || output_may_have_ended))
     }
 
-    /// Whether any incarnation may have heard of it.
+    /// Whether any incarnation may have been told of it.
     pub fn is_announced(&self) -> bool {
         self.link.is_some()
     }
@@ -197,14 +197,14 @@ impl Stream {
         self.output.progress()
     }
 
-    /// The program will neither say nor hear anything more.
+    /// The program will neither send nor receive anything more.
     pub(super) fn orphan(&mut self) {
         self.orphaned = true;
         self.input.handle_stop();
         self.wake();
     }
 
-    pub(super) fn has_news(&self) -> bool {
+    pub(super) fn has_pending_frames(&self) -> bool {
         !self.orphaned && (self.input_changed || self.receipt.is_some())
     }
 

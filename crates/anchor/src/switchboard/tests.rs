@@ -19,12 +19,12 @@ fn switchboard() -> Switchboard {
     board
 }
 
-/// The program is attached on `A`, and has heard of one user.
+/// The program is attached on `A`, and has been told of one user.
 fn with_user() -> (Switchboard, Slot) {
     let mut board = switchboard();
     attach(&mut board, A, 1, Holdings::default());
     let user = board.admit(PROGRAM).unwrap();
-    heard(&mut board, A);
+    received(&mut board, A);
     (board, user)
 }
 
@@ -44,11 +44,11 @@ fn seen(serial: Serial, received: &[u8]) -> Seen {
     Seen { serial, progress: receiver.progress() }
 }
 
-fn say(board: &mut Switchboard, link: LinkId, serial: Serial, frame: Frame) -> Option<Dial> {
+fn send(board: &mut Switchboard, link: LinkId, serial: Serial, frame: Frame) -> Option<Dial> {
     board.handle_message(link, ToAnchor::Frame(PROGRAM, serial, frame))
 }
 
-fn heard(board: &mut Switchboard, link: LinkId) -> Vec<FromAnchor> {
+fn received(board: &mut Switchboard, link: LinkId) -> Vec<FromAnchor> {
     std::iter::from_fn(|| board.poll_message(link)).collect()
 }
 
@@ -84,9 +84,9 @@ fn drain(board: &mut Switchboard, slot: Slot) -> (Vec<u8>, Option<Ending>) {
 fn a_program_without_streams_is_asked_after_until_it_is_known_to_have_ended() {
     let mut board = switchboard();
     attach(&mut board, A, 1, Holdings::default());
-    assert_eq!(board.tenants().collect::<Vec<_>>(), [(PROGRAM, false)]);
+    assert_eq!(board.known_programs().collect::<Vec<_>>(), [(PROGRAM, false)]);
     board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
-    assert_eq!(board.tenants().count(), 0);
+    assert_eq!(board.known_programs().count(), 0);
 }
 
 #[test]
@@ -94,12 +94,12 @@ fn users_who_came_early_are_opened_in_order_once_the_program_attaches() {
     let mut board = switchboard();
     let (first, _second) = (board.admit(PROGRAM).unwrap(), board.admit(PROGRAM).unwrap());
     board.with(first, |stream| stream.write(b"hi"));
-    assert_eq!(board.tenants().collect::<Vec<_>>(), [(PROGRAM, true)]);
+    assert_eq!(board.known_programs().collect::<Vec<_>>(), [(PROGRAM, true)]);
 
     attach(&mut board, A, 1, Holdings::default());
     let opens = [on(USER, open()), on(Serial::Ingress(2), open())];
     let expected = [&[attached(1, &[])], &opens[..], &[on(USER, data(0, b"hi"))]].concat();
-    assert_eq!(heard(&mut board, A), expected);
+    assert_eq!(received(&mut board, A), expected);
 }
 
 #[test]
@@ -108,35 +108,35 @@ fn a_user_who_leaves_before_the_program_arrives_is_forgotten() {
     let user = board.admit(PROGRAM).unwrap();
     board.hang_up(user);
     attach(&mut board, A, 1, Holdings::default());
-    assert_eq!((heard(&mut board, A), board.connections()), (vec![attached(1, &[])], 0));
+    assert_eq!((received(&mut board, A), board.connections()), (vec![attached(1, &[])], 0));
 }
 
 #[test]
 fn a_successor_is_told_what_the_peer_saw_and_gets_only_the_input_that_it_lacks() {
     let (mut board, user) = with_user();
     board.with(user, |stream| stream.write(b"one two"));
-    say(&mut board, A, USER, data(0, b"out"));
-    heard(&mut board, A);
+    send(&mut board, A, USER, data(0, b"out"));
+    received(&mut board, A);
 
     attach(&mut board, B, 2, holding(USER, b"one "));
     let expected = [attached(2, &[seen(USER, b"out")]), on(USER, data(4, b"two"))];
-    assert_eq!(heard(&mut board, B), expected);
+    assert_eq!(received(&mut board, B), expected);
 }
 
 #[test]
-fn a_zombie_can_neither_attach_nor_speak_nor_dial_nor_retire_its_successor() {
+fn a_zombie_can_neither_attach_nor_send_nor_dial_nor_retire_its_successor() {
     let (mut board, user) = with_user();
     attach(&mut board, B, 2, holding(USER, b""));
 
     attach(&mut board, A, 1, holding(USER, b""));
-    say(&mut board, A, USER, data(0, b"boo"));
-    assert!(say(&mut board, A, Serial::Egress(1), open()).is_none());
+    send(&mut board, A, USER, data(0, b"boo"));
+    assert!(send(&mut board, A, Serial::Egress(1), open()).is_none());
     board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
     board.with(user, |stream| stream.write(b"hi"));
 
-    assert_eq!(heard(&mut board, A), []);
+    assert_eq!(received(&mut board, A), []);
     assert_eq!(drain(&mut board, user), (vec![], None));
-    assert_eq!(heard(&mut board, B).last(), Some(&on(USER, data(0, b"hi"))));
+    assert_eq!(received(&mut board, B).last(), Some(&on(USER, data(0, b"hi"))));
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn an_anchor_without_a_controller_takes_links_from_new_executors_but_not_from_se
     let (mut board, _) = with_user();
     board.allow(&[Boot(2)]);
     assert!(!board.open_link(LinkId(3), Boot(3)));
-    board.allow_newcomers();
+    board.allow_unlisted();
     assert!(board.open_link(LinkId(4), Boot(3)) && board.open_link(LinkId(5), Boot(4)));
     assert!(!board.open_link(LinkId(6), Boot(1)));
 
@@ -153,7 +153,7 @@ fn an_anchor_without_a_controller_takes_links_from_new_executors_but_not_from_se
     assert!(!board.open_link(LinkId(7), Boot(4)));
 
     let mut unconfigured = Switchboard::default();
-    unconfigured.allow_newcomers();
+    unconfigured.allow_unlisted();
     assert!(!unconfigured.open_link(A, Boot(1)));
 }
 
@@ -161,7 +161,7 @@ fn an_anchor_without_a_controller_takes_links_from_new_executors_but_not_from_se
 fn a_sealed_executor_is_cut_off_even_where_its_successor_never_came() {
     let (mut board, user) = with_user();
     board.allow(&[Boot(2)]);
-    say(&mut board, A, USER, data(0, b"boo"));
+    send(&mut board, A, USER, data(0, b"boo"));
     assert_eq!(drain(&mut board, user), (vec![], None));
     assert!(!board.open_link(LinkId(3), Boot(1)));
     assert!(board.backlog(B).is_some());
@@ -176,7 +176,7 @@ fn an_attach_that_lingered_on_an_abandoned_link_does_not_steal_the_program() {
     attach(&mut board, redialled, 1, holding(USER, b""));
     attach(&mut board, A, 1, holding(USER, b""));
 
-    say(&mut board, redialled, USER, data(0, b"hi"));
+    send(&mut board, redialled, USER, data(0, b"hi"));
     assert_eq!(drain(&mut board, user).0, b"hi");
 }
 
@@ -184,27 +184,27 @@ fn an_attach_that_lingered_on_an_abandoned_link_does_not_steal_the_program() {
 fn an_egress_stream_is_dialled_once_however_often_it_is_opened() {
     let (mut board, _) = with_user();
     let serial = Serial::Egress(1);
-    let dial = say(&mut board, A, serial, open()).unwrap();
-    assert!(say(&mut board, A, serial, open()).is_none());
-    assert_eq!(heard(&mut board, A), []);
+    let dial = send(&mut board, A, serial, open()).unwrap();
+    assert!(send(&mut board, A, serial, open()).is_none());
+    assert_eq!(received(&mut board, A), []);
 
-    say(&mut board, A, serial, Frame::Release);
+    send(&mut board, A, serial, Frame::Release);
     board.hang_up(dial.slot);
-    assert!(say(&mut board, A, serial, open()).is_none());
-    assert_eq!(heard(&mut board, A), [on(serial, Frame::Reset(Failure::Unknown))]);
+    assert!(send(&mut board, A, serial, open()).is_none());
+    assert_eq!(received(&mut board, A), [on(serial, Frame::Reset(Failure::Unknown))]);
 }
 
 #[test]
 fn attaching_resets_forgotten_streams_but_not_those_yet_to_be_opened() {
     let (mut board, _) = with_user();
     let (forgotten, unopened) = (Serial::Egress(1), Serial::Egress(2));
-    say(&mut board, A, forgotten, open());
-    say(&mut board, A, forgotten, Frame::Release);
+    send(&mut board, A, forgotten, open());
+    send(&mut board, A, forgotten, Frame::Release);
 
     let streams = vec![seen(USER, b""), seen(forgotten, b""), seen(unopened, b"")];
     attach(&mut board, B, 2, Holdings { accepted: 1, streams });
-    assert_eq!(heard(&mut board, B)[1..], [on(forgotten, Frame::Reset(Failure::Unknown))]);
-    assert!(say(&mut board, B, unopened, open()).is_some());
+    assert_eq!(received(&mut board, B)[1..], [on(forgotten, Frame::Reset(Failure::Unknown))]);
+    assert!(send(&mut board, B, unopened, open()).is_some());
 }
 
 #[test]
@@ -221,7 +221,7 @@ fn a_program_that_holds_other_input_than_was_sent_loses_the_stream() {
     let (mut board, user) = with_user();
     board.with(user, |stream| stream.write(b"yes"));
     attach(&mut board, B, 2, holding(USER, b"no!"));
-    assert_eq!(heard(&mut board, B)[1..], [on(USER, Frame::Reset(Failure::Aborted))]);
+    assert_eq!(received(&mut board, B)[1..], [on(USER, Frame::Reset(Failure::Aborted))]);
     assert_eq!(drain(&mut board, user).1, Some(Ending::Broken(Failure::Aborted)));
 }
 
@@ -229,9 +229,9 @@ fn a_program_that_holds_other_input_than_was_sent_loses_the_stream() {
 fn retiring_delivers_held_output_and_closes_cleanly_only_what_the_program_ended() {
     let (mut board, ended) = with_user();
     let unfinished = board.admit(PROGRAM).unwrap();
-    say(&mut board, A, USER, data(0, b"bye"));
-    say(&mut board, A, USER, Frame::End { offset: Offset(3), ending: Ending::Clean });
-    say(&mut board, A, Serial::Ingress(2), data(0, b"ha"));
+    send(&mut board, A, USER, data(0, b"bye"));
+    send(&mut board, A, USER, Frame::End { offset: Offset(3), ending: Ending::Clean });
+    send(&mut board, A, Serial::Ingress(2), data(0, b"ha"));
     board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
 
     assert_eq!(drain(&mut board, ended), (b"bye".into(), Some(Ending::Clean)));
@@ -247,17 +247,17 @@ fn a_retired_program_turns_users_away_until_a_higher_epoch_attaches() {
     assert_eq!(board.admit(PROGRAM), Err(Refusal::Ended));
     attach(&mut board, B, 2, Holdings { accepted: 1, streams: vec![] });
     board.admit(PROGRAM).unwrap();
-    assert_eq!(heard(&mut board, B), [attached(2, &[]), on(Serial::Ingress(2), open())]);
+    assert_eq!(received(&mut board, B), [attached(2, &[]), on(Serial::Ingress(2), open())]);
 }
 
 #[test]
 fn a_token_waits_behind_one_frame_of_a_large_upload_at_most() {
     let (mut board, uploader) = with_user();
     let typist = board.admit(PROGRAM).unwrap();
-    heard(&mut board, A);
+    received(&mut board, A);
     board.with(uploader, |stream| stream.write(&vec![0; 10 * FRAME_BYTES]));
     board.with(typist, |stream| stream.write(b"x"));
-    assert_eq!(heard(&mut board, A)[1], on(Serial::Ingress(2), data(0, b"x")));
+    assert_eq!(received(&mut board, A)[1], on(Serial::Ingress(2), data(0, b"x")));
 }
 
 #[test]
@@ -275,7 +275,7 @@ fn one_program_cannot_use_up_the_room_for_requests() {
 fn a_program_that_asks_for_many_answers_at_once_has_less_of_each_read_ahead() {
     let (mut board, _) = with_user();
     let mut ask = |number| {
-        let dial = say(&mut board, A, Serial::Egress(number), open()).unwrap();
+        let dial = send(&mut board, A, Serial::Egress(number), open()).unwrap();
         board.read_ahead_bytes(dial.slot)
     };
     let granted: Vec<_> = (1..=100).map(&mut ask).collect();
@@ -287,7 +287,7 @@ enum Step {
     PeerWrites(usize),
     PeerReads,
     ProgramWrites(usize),
-    /// The program takes this many messages from its link, and says as many.
+    /// The program takes this many messages from its link, and sends as many.
     Exchange(usize),
     /// Whatever was in flight is lost, and a successor takes over on a new link.
     Move,
@@ -347,7 +347,7 @@ impl Conversation {
             unexpected => assert_eq!(unexpected, None),
         }
         if let Some(frame) = self.receiver.poll_frame().or_else(|| self.sender.poll_frame()) {
-            say(&mut self.board, self.link, USER, frame);
+            send(&mut self.board, self.link, USER, frame);
         }
     }
 

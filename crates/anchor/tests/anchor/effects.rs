@@ -71,7 +71,7 @@ async fn a_server_that_drops_a_large_request_gets_the_very_same_bytes_again() {
     let request = format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
 
     let mut heads = Vec::new();
-    for (attempt, said) in (1..).zip(["", "HTTP/1.1 200 half a he", OK]) {
+    for (attempt, reply) in (1..).zip(["", "HTTP/1.1 200 half a he", OK]) {
         let serial = open(&mut executor, &rule, attempt);
         executor.write(serial, &request);
         executor.end(serial);
@@ -79,9 +79,9 @@ async fn a_server_that_drops_a_large_request_gets_the_very_same_bytes_again() {
         let mut upstream = server.accept().await;
         heads.push(upstream.read_head().await);
         assert!(upstream.read(body.len()).await == body.as_bytes());
-        upstream.write(said).await;
+        upstream.write(reply).await;
         drop(upstream);
-        let outcome = if said == OK { (OK.into(), Ending::Clean) } else { IN_DOUBT };
+        let outcome = if reply == OK { (OK.into(), Ending::Clean) } else { IN_DOUBT };
         assert_eq!(executor.read_to_end(serial).await, outcome);
     }
     assert!(heads.iter().all(|head| *head == heads[0]));
@@ -114,7 +114,7 @@ async fn an_unanswered_effect_is_sent_eight_times_or_once_and_is_then_in_doubt()
             serial = post_attempt(&mut executor, &rule, attempt);
             read_request(&mut server.accept().await).await;
         }
-        assert!(server.is_left_alone().await);
+        assert!(server.gets_no_connection().await);
         expect_failure(&mut executor, serial, "may or may not").await;
     }
 }
@@ -125,7 +125,7 @@ async fn an_anchor_makes_no_attempt_that_the_program_has_not_counted() {
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
     let serial = post(&mut executor, &rule);
     read_request(&mut server.accept().await).await;
-    assert!(server.is_left_alone().await);
+    assert!(server.gets_no_connection().await);
     assert_eq!(executor.read_to_end(serial).await, IN_DOUBT);
 }
 
@@ -151,16 +151,16 @@ async fn once_an_answer_has_begun_the_effect_is_never_sent_again() {
     let redirect = "HTTP/1.1 307 Go\r\nLocation: /\r\nContent-Length: 0\r\n\r\n";
     let cut = format!("{STREAMING}5\r\nhe");
     let broken = Ending::Broken(Failure::PeerLost);
-    for (said, ending) in [(error, Ending::Clean), (redirect, Ending::Clean), (&cut, broken)] {
+    for (reply, ending) in [(error, Ending::Clean), (redirect, Ending::Clean), (&cut, broken)] {
         let rig = Rig::on_pipes().await;
         let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
         let serial = post(&mut executor, &rule);
         let mut upstream = server.accept().await;
         read_request(&mut upstream).await;
-        upstream.write(said).await;
+        upstream.write(reply).await;
         drop(upstream);
-        assert_eq!(executor.read_to_end(serial).await, (said.into(), ending));
-        assert!(server.is_left_alone().await);
+        assert_eq!(executor.read_to_end(serial).await, (reply.into(), ending));
+        assert!(server.gets_no_connection().await);
     }
 }
 
@@ -170,9 +170,11 @@ async fn only_a_first_attempt_is_ever_reported_as_not_sent() {
     let (mut executor, (_, down)) = (rig.executor().await, rig.server(HTTP).await);
     let headers = [("Authorization".into(), "${secret.ABSENT}".into())].into();
     for rule in [down.clone(), EgressRule { headers, ..down }] {
-        for (attempt, fate) in [(1, "was not sent"), (2, "may or may not"), (8, "may or may not")] {
+        for (attempt, outcome) in
+            [(1, "was not sent"), (2, "may or may not"), (8, "may or may not")]
+        {
             let serial = post_attempt(&mut executor, &rule, attempt);
-            expect_failure(&mut executor, serial, fate).await;
+            expect_failure(&mut executor, serial, outcome).await;
         }
     }
 }
@@ -204,14 +206,14 @@ async fn a_servers_error_invites_no_retry_if_an_earlier_attempt_may_have_been_ca
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
     for status in [200, 400, 408, 409, 429, 500, 503, 529] {
         let start = format!("HTTP/1.1 {status} X\r\nContent-Length: 2");
-        let said = format!("{start}\r\nX-Should-Retry: true\r\nRetry-After: 1\r\n\r\nno");
+        let reply = format!("{start}\r\nX-Should-Retry: true\r\nRetry-After: 1\r\n\r\nno");
         let marked =
             format!("{start}\r\nx-should-retry: false\r\nDriftwood-Outcome: unknown\r\n\r\nno");
-        for (attempt, read) in [(1, &said), (2, if status == 200 { &said } else { &marked })] {
+        for (attempt, read) in [(1, &reply), (2, if status == 200 { &reply } else { &marked })] {
             let serial = post_attempt(&mut executor, &rule, attempt);
             let mut upstream = server.accept().await;
             read_request(&mut upstream).await;
-            upstream.write(&said).await;
+            upstream.write(&reply).await;
             drop(upstream);
             assert_eq!(executor.read_to_end(serial).await, (read.clone(), Ending::Clean));
         }
@@ -225,7 +227,7 @@ async fn a_tool_is_waited_for_as_long_as_the_guest_waits() {
     let serial = post(&mut executor, &rule);
     let mut upstream = server.accept().await;
     read_request(&mut upstream).await;
-    assert!(server.is_left_alone().await && server.is_left_alone().await);
+    assert!(server.gets_no_connection().await && server.gets_no_connection().await);
     upstream.write(OK).await;
     assert_eq!(executor.read_to_end(serial).await, (OK.into(), Ending::Clean));
 }
@@ -240,14 +242,14 @@ async fn a_server_that_never_reads_is_left_once_the_guest_has_gone() {
     executor.end(serial);
     let mut upstream = executor.during(server.accept()).await;
     executor.close(serial);
-    assert!(server.is_left_alone().await);
+    assert!(server.gets_no_connection().await);
     assert!(upstream.read_to_end().await.unwrap_or_default().len() < body.len());
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_answer_counts_however_many_headers_it_has_and_even_if_it_cannot_be_read() {
     let with = |headers: String| OK.replace("OK\r\n", &format!("OK\r\n{headers}"));
-    for (said, is_readable) in [
+    for (reply, is_readable) in [
         (with("Set-Cookie: a=b\r\n".repeat(3000)), true),
         (with(format!("Long: {}\r\n", "a".repeat(64 << 10))), false),
         (with("Content-Length: 3\r\n".into()), false),
@@ -260,12 +262,12 @@ async fn an_answer_counts_however_many_headers_it_has_and_even_if_it_cannot_be_r
         let serial = post(&mut executor, &rule);
         let mut upstream = server.accept().await;
         read_request(&mut upstream).await;
-        _ = upstream.0.writer.write_all(said.as_bytes()).await;
+        _ = upstream.0.writer.write_all(reply.as_bytes()).await;
         match is_readable {
-            true => assert!(executor.read_to_end(serial).await == (said, Ending::Clean)),
+            true => assert!(executor.read_to_end(serial).await == (reply, Ending::Clean)),
             false => expect_failure(&mut executor, serial, "may or may not").await,
         }
-        assert!(server.is_left_alone().await);
+        assert!(server.gets_no_connection().await);
     }
 }
 
@@ -283,7 +285,7 @@ async fn the_model_is_read_while_the_program_is_away() {
 
     executor.resume(rig.link().await).await;
     assert!(executor.read_to_end(serial).await == (answer, Ending::Clean));
-    assert!(server.is_left_alone().await);
+    assert!(server.gets_no_connection().await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -296,7 +298,7 @@ async fn a_request_that_the_guest_walks_away_from_is_sent_once() {
     let mut upstream = server.accept().await;
     read_request(&mut upstream).await;
     assert_eq!(upstream.read_to_end().await, Ok(vec![]));
-    assert!(server.is_left_alone().await);
+    assert!(server.gets_no_connection().await);
 }
 
 #[tokio::test]
@@ -322,5 +324,5 @@ async fn nothing_is_sent_of_half_a_request_or_of_one_whose_secret_is_missing() {
     let serial = post(&mut executor, &rule);
     expect_failure(&mut executor, serial, "driftwood secret set ABSENT").await;
     executor.retire();
-    assert!(server.is_left_alone().await);
+    assert!(server.gets_no_connection().await);
 }

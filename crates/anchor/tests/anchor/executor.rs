@@ -22,7 +22,7 @@ impl Link {
             handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.unwrap();
         let (to_anchor, mut unsent) = mpsc::unbounded_channel();
         let (received, from_anchor) = mpsc::unbounded_channel();
-        let speak = async move {
+        let write_loop = async move {
             let mut next = Some(hello);
             while let Some(message) = next
                 && outbound.send(&message).await.is_ok()
@@ -31,17 +31,17 @@ impl Link {
                 next = waiting.await.unwrap_or(Some(ToAnchor::Ping));
             }
         };
-        let hear = async move {
+        let read_loop = async move {
             while let Ok(message) = inbound.recv().await {
                 _ = received.send(message);
             }
         };
-        tokio::spawn(async { tokio::select!(() = speak => {}, () = hear => {}) });
+        tokio::spawn(async { tokio::select!(() = write_loop => {}, () = read_loop => {}) });
         Self { to_anchor, from_anchor }
     }
 
-    /// Whether the anchor answers, and so has dealt with everything said before.
-    pub async fn is_welcome(&mut self) -> bool {
+    /// Whether the anchor answers, and so has dealt with everything sent before.
+    pub async fn answers_ping(&mut self) -> bool {
         _ = self.to_anchor.send(ToAnchor::Ping);
         self.from_anchor.recv().await.is_some()
     }

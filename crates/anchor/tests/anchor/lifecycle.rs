@@ -63,13 +63,13 @@ async fn an_anchor_told_to_end_says_that_it_is_restarting() {
 async fn links_are_only_for_unsealed_executors_that_mean_this_boot() {
     let rig = Rig::on_sockets().await;
     let mut link = rig.link().await;
-    assert!(!rig.call(Boot(2), ANCHOR).await.is_welcome().await);
-    assert!(!rig.call(EXECUTOR, Boot(99)).await.is_welcome().await);
-    assert!(link.is_welcome().await);
+    assert!(!rig.call(Boot(2), ANCHOR).await.answers_ping().await);
+    assert!(!rig.call(EXECUTOR, Boot(99)).await.answers_ping().await);
+    assert!(link.answers_ping().await);
 
     rig.order(AnchorOrder::Settings(AnchorSettings { executors: vec![], ..settings() }));
     while link.from_anchor.recv().await.is_some() {}
-    assert!(!rig.call(EXECUTOR, ANCHOR).await.is_welcome().await);
+    assert!(!rig.call(EXECUTOR, ANCHOR).await.answers_ping().await);
 }
 
 #[tokio::test]
@@ -99,7 +99,7 @@ async fn an_embedded_anchor_needs_no_controller() {
     let socket = Tcp.connect(anchor.link_address()).await.unwrap();
     tokio::spawn(anchor.serve_standalone(settings(), std::future::pending()));
     let hello = ToAnchor::Hello { executor: EXECUTOR, anchor: ANCHOR };
-    assert!(Link::over(socket, hello).await.is_welcome().await);
+    assert!(Link::over(socket, hello).await.answers_ping().await);
 }
 
 #[tokio::test]

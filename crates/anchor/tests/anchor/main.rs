@@ -3,8 +3,8 @@
 mod effects;
 mod executor;
 mod lifecycle;
-mod patience;
 mod raw;
 mod reuse;
 mod rig;
+mod timeouts;
 mod users;

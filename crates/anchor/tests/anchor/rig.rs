@@ -121,11 +121,11 @@ impl Rig {
         Link::over(self.link_socket().await, ToAnchor::Hello { executor, anchor }).await
     }
 
-    /// Dials until the anchor has heard of the executor.
+    /// Dials until the anchor has the executor in its settings.
     pub async fn link(&self) -> Link {
         loop {
             let mut link = self.call(EXECUTOR, ANCHOR).await;
-            if link.is_welcome().await {
+            if link.answers_ping().await {
                 return link;
             }
         }
@@ -174,7 +174,7 @@ impl Server {
     }
 
     /// For virtual time only, where an hour passes once nothing else can happen.
-    pub async fn is_left_alone(&mut self) -> bool {
+    pub async fn gets_no_connection(&mut self) -> bool {
         timeout(Duration::from_secs(3600), self.accept()).await.is_err()
     }
 }

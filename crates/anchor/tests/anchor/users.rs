@@ -80,7 +80,7 @@ async fn however_a_program_frames_its_page_a_user_gets_it_sandboxed_or_not_at_al
 }
 
 #[tokio::test]
-async fn strangers_get_an_error_that_says_why() {
+async fn a_request_without_a_valid_url_gets_an_error_that_says_why() {
     let rig = Rig::on_sockets().await;
     for (request, status) in [
         ("GET /7-00000000000000000000000000000000/ HTTP/1.1\r\n\r\n", "404"),

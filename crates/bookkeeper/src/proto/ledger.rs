@@ -27,15 +27,16 @@ pub struct Ledger(Format);
 
 /// How far a bookie can be believed when it says that it lacks an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Witness {
-    /// While it is in this boot it has all it acknowledged; once the ledger is closed, all there is.
-    During(BootCount),
+pub enum CopyState {
+    /// As long as the bookie is in this boot, it has every entry that it acknowledged. If the
+    /// ledger is closed, it has every entry.
+    IntactDuring(BootCount),
     /// It never acknowledged anything; once the ledger is closed, it may lack anything.
     Absent,
 }
 
 impl Ledger {
-    pub fn new(label: &str, members: Vec<Address>, witnesses: &[Witness]) -> Self {
+    pub fn new(label: &str, members: Vec<Address>, copy_states: &[CopyState]) -> Self {
         let size = i32::try_from(members.len()).expect("an ensemble is small");
         let mut ledger = Self(Format {
             write_quorum: size,
@@ -52,7 +53,7 @@ impl Ledger {
             creation_token: None,
         });
         ledger.set_custom(LABEL, label.to_owned());
-        ledger.set_witnesses(witnesses);
+        ledger.set_copy_states(copy_states);
         ledger
     }
 
@@ -83,7 +84,7 @@ impl Ledger {
             return Err("its ensembles make no sense");
         }
         let ledger = Self(format);
-        if ledger.custom(BOOTS).is_some() && ledger.witnesses().is_none() {
+        if ledger.custom(BOOTS).is_some() && ledger.copy_states().is_none() {
             return Err("its boot counts are damaged");
         }
         Ok(ledger)
@@ -117,43 +118,44 @@ impl Ledger {
     }
 
     /// One for each bookie, or `None` if another client wrote the ledger.
-    pub fn witnesses(&self) -> Option<Vec<Witness>> {
+    pub fn copy_states(&self) -> Option<Vec<CopyState>> {
         let parse = |boot: &str| match boot {
-            "-" => Some(Witness::Absent),
-            boot => boot.parse().ok().map(|boot| Witness::During(BootCount(boot))),
+            "-" => Some(CopyState::Absent),
+            boot => boot.parse().ok().map(|boot| CopyState::IntactDuring(BootCount(boot))),
         };
-        let witnesses: Vec<_> = self.custom(BOOTS)?.split(',').map(parse).collect::<Option<_>>()?;
-        matches!(&self.0.segments[..], [only] if only.members.len() == witnesses.len())
-            .then_some(witnesses)
+        let copy_states: Vec<_> =
+            self.custom(BOOTS)?.split(',').map(parse).collect::<Option<_>>()?;
+        matches!(&self.0.segments[..], [only] if only.members.len() == copy_states.len())
+            .then_some(copy_states)
     }
 
-    /// Closes the ledger. Only the bookies for which `has_all` holds remain witnesses.
+    /// Closes the ledger. The copies of bookies for which `has_all` is false are marked absent.
     pub fn close(&mut self, entries: u64, length: u64, has_all: impl Fn(usize) -> bool) {
         self.0.state = CLOSED;
         self.0.last_entry = Some(entries.wrapping_sub(1).cast_signed());
         self.0.length = length.cast_signed();
-        if let Some(mut witnesses) = self.witnesses() {
-            (0..witnesses.len())
+        if let Some(mut copy_states) = self.copy_states() {
+            (0..copy_states.len())
                 .filter(|&m| !has_all(m))
-                .for_each(|m| witnesses[m] = Witness::Absent);
-            self.set_witnesses(&witnesses);
+                .for_each(|m| copy_states[m] = CopyState::Absent);
+            self.set_copy_states(&copy_states);
         }
     }
 
     /// Notes that `bookie` has all of one of our closed ledgers, and takes the place of `member`.
-    pub fn vouch(&mut self, member: usize, bookie: Address, boot: BootCount) {
-        let mut witnesses = self.witnesses().expect("only our own ledgers are repaired");
-        witnesses[member] = Witness::During(boot);
-        self.set_witnesses(&witnesses);
+    pub fn record_complete_copy(&mut self, member: usize, bookie: Address, boot: BootCount) {
+        let mut copy_states = self.copy_states().expect("only our own ledgers are repaired");
+        copy_states[member] = CopyState::IntactDuring(boot);
+        self.set_copy_states(&copy_states);
         self.0.segments[0].members[member] = bookie;
     }
 
-    fn set_witnesses(&mut self, witnesses: &[Witness]) {
-        let show = |witness: &Witness| match witness {
-            Witness::During(boot) => boot.0.to_string(),
-            Witness::Absent => "-".to_owned(),
+    fn set_copy_states(&mut self, copy_states: &[CopyState]) {
+        let show = |copy_state: &CopyState| match copy_state {
+            CopyState::IntactDuring(boot) => boot.0.to_string(),
+            CopyState::Absent => "-".to_owned(),
         };
-        self.set_custom(BOOTS, witnesses.iter().map(show).collect::<Vec<_>>().join(","));
+        self.set_custom(BOOTS, copy_states.iter().map(show).collect::<Vec<_>>().join(","));
     }
 
     fn custom(&self, key: &str) -> Option<&str> {
@@ -221,7 +223,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::sample::Index;
 
-    use super::Witness::{Absent, During};
+    use super::CopyState::{Absent, IntactDuring};
     use super::*;
 
     fn addresses(names: &str) -> Vec<Address> {
@@ -229,16 +231,20 @@ mod tests {
     }
 
     fn ledger() -> Ledger {
-        Ledger::new("x", addresses("abc"), &[During(BootCount(4)), During(BootCount(0)), Absent])
+        Ledger::new(
+            "x",
+            addresses("abc"),
+            &[IntactDuring(BootCount(4)), IntactDuring(BootCount(0)), Absent],
+        )
     }
 
     #[test]
-    fn closing_strikes_off_the_bookies_that_lag() {
+    fn closing_marks_the_copies_of_lagging_bookies_absent() {
         let mut ledger = ledger();
         ledger.close(0, 0, |member| member != 1);
         let ledger = Ledger::decode(&ledger.encode()).unwrap();
         assert_eq!(ledger.closed_at(), Some(0));
-        assert_eq!(ledger.witnesses(), Some(vec![During(BootCount(4)), Absent, Absent]));
+        assert_eq!(ledger.copy_states(), Some(vec![IntactDuring(BootCount(4)), Absent, Absent]));
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! When an entry is sent to the bookie whose acknowledgement is not needed.
 //!
 //! A bookie's work is mostly per sync, not per byte. So two bookies get each entry at once, and the
-//! third, the *trailer*, gets twenty milliseconds' worth at a time and syncs that much less often.
-//! As soon as a confirmation is overdue all three get everything, and if one of them is what held
-//! it up, that one trails from then on.
+//! third, the *lazy replica*, gets twenty milliseconds' worth at a time and syncs that much less
+//! often. As soon as a confirmation is overdue all three get everything, and if one of them is what
+//! held it up, that one becomes the lazy replica.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,42 +12,42 @@ use tokio::time::Instant;
 
 use super::quorum::Quorum;
 
-/// The longest that an entry is kept from the trailer.
-const TRAIL: Duration = Duration::from_millis(20);
-const TRAIL_BYTES: usize = 256 << 10;
+/// The longest that an entry is kept from the lazy replica.
+const LAZY_DELAY: Duration = Duration::from_millis(20);
+const LAZY_BYTES: usize = 256 << 10;
 /// A confirmation that takes this long is overdue. It is what a bookie's stall costs, once.
 const OVERDUE: Duration = Duration::from_millis(3);
-/// How long nobody trails after that.
-const HURRY: Duration = Duration::from_millis(15);
+/// How long all three get every entry at once after that.
+const EAGER_PERIOD: Duration = Duration::from_millis(15);
 
 enum Mode {
-    /// `held` is since when entries have been kept from `trailer`, and their size.
-    Trailing { trailer: usize, held: Option<(Instant, usize)> },
+    /// `held` is since when entries have been kept from `lazy_replica`, and their size.
+    Lazy { lazy_replica: usize, held: Option<(Instant, usize)> },
     /// Whoever has not acknowledged `entries` by `until` is slow.
-    Hurrying { until: Instant, entries: u64 },
+    Eager { until: Instant, entries: u64 },
 }
 
 pub struct Pacing {
     mode: Mode,
-    usual_trailer: usize,
+    default_lazy_replica: usize,
     sent: u64,
     /// When each entry that is not confirmed was sent.
     unconfirmed: VecDeque<Instant>,
 }
 
 impl Pacing {
-    pub fn new(usual_trailer: usize) -> Self {
-        let mode = Mode::Trailing { trailer: usual_trailer, held: None };
-        Self { mode, usual_trailer, sent: 0, unconfirmed: VecDeque::new() }
+    pub fn new(default_lazy_replica: usize) -> Self {
+        let mode = Mode::Lazy { lazy_replica: default_lazy_replica, held: None };
+        Self { mode, default_lazy_replica, sent: 0, unconfirmed: VecDeque::new() }
     }
 
     /// The member that this entry is to be kept from, until [`poll_release`](Self::poll_release).
     pub fn handle_append(&mut self, bytes: usize, now: Instant) -> Option<usize> {
         self.sent += 1;
         self.unconfirmed.push_back(now);
-        let Mode::Trailing { trailer, held } = &mut self.mode else { return None };
+        let Mode::Lazy { lazy_replica, held } = &mut self.mode else { return None };
         held.get_or_insert((now, 0)).1 += bytes;
-        Some(*trailer)
+        Some(*lazy_replica)
     }
 
     /// The member that is now to be sent all that was kept from it.
@@ -58,26 +58,27 @@ impl Pacing {
         let is_urgent =
             quorum.is_under_replicated() || self.overdue_at().is_some_and(|at| at <= now);
         match &mut self.mode {
-            &mut Mode::Trailing { trailer, .. } if is_urgent => {
-                self.mode = Mode::Hurrying { until: now + HURRY, entries: self.sent };
-                Some(trailer)
+            &mut Mode::Lazy { lazy_replica, .. } if is_urgent => {
+                self.mode = Mode::Eager { until: now + EAGER_PERIOD, entries: self.sent };
+                Some(lazy_replica)
             }
-            Mode::Trailing { trailer, held } => held
-                .take_if(|&mut (since, bytes)| since + TRAIL <= now || bytes >= TRAIL_BYTES)
-                .map(|_| *trailer),
-            &mut Mode::Hurrying { until, entries } if until <= now && !is_urgent => {
-                let trailer = quorum.member_without(entries).unwrap_or(self.usual_trailer);
-                self.mode = Mode::Trailing { trailer, held: None };
+            Mode::Lazy { lazy_replica, held } => held
+                .take_if(|&mut (since, bytes)| since + LAZY_DELAY <= now || bytes >= LAZY_BYTES)
+                .map(|_| *lazy_replica),
+            &mut Mode::Eager { until, entries } if until <= now && !is_urgent => {
+                let lazy_replica =
+                    quorum.member_without(entries).unwrap_or(self.default_lazy_replica);
+                self.mode = Mode::Lazy { lazy_replica, held: None };
                 None
             }
-            Mode::Hurrying { .. } => None,
+            Mode::Eager { .. } => None,
         }
     }
 
     /// When [`poll_release`](Self::poll_release) must be called, if nothing happens before.
     pub fn poll_deadline(&self) -> Option<Instant> {
-        let Mode::Trailing { held, .. } = self.mode else { return None };
-        held.map(|(since, _)| since + TRAIL).into_iter().chain(self.overdue_at()).min()
+        let Mode::Lazy { held, .. } = self.mode else { return None };
+        held.map(|(since, _)| since + LAZY_DELAY).into_iter().chain(self.overdue_at()).min()
     }
 
     fn overdue_at(&self) -> Option<Instant> {
@@ -111,30 +112,30 @@ mod tests {
         let (mut pacing, mut quorum, sent) = one_entry();
         acknowledge(&mut quorum, &[0, 1]);
         assert_eq!(pacing.poll_release(&quorum, sent + OVERDUE), None);
-        assert_eq!(pacing.poll_deadline(), Some(sent + TRAIL));
-        assert_eq!(pacing.poll_release(&quorum, sent + TRAIL), Some(2));
+        assert_eq!(pacing.poll_deadline(), Some(sent + LAZY_DELAY));
+        assert_eq!(pacing.poll_release(&quorum, sent + LAZY_DELAY), Some(2));
         assert_eq!(pacing.poll_deadline(), None);
     }
 
     #[test]
-    fn a_bookie_that_stalls_is_waited_for_once_and_then_trails() {
+    fn a_bookie_that_stalls_is_waited_for_once_and_then_becomes_the_lazy_replica() {
         let (mut pacing, mut quorum, sent) = one_entry();
         acknowledge(&mut quorum, &[1]);
         assert_eq!(pacing.poll_deadline(), Some(sent + OVERDUE));
         assert_eq!(pacing.poll_release(&quorum, sent + OVERDUE), Some(2));
         acknowledge(&mut quorum, &[2]);
-        let later = sent + OVERDUE + HURRY;
+        let later = sent + OVERDUE + EAGER_PERIOD;
         assert_eq!(pacing.poll_release(&quorum, later), None);
         assert_eq!(pacing.handle_append(0, later), Some(0));
     }
 
     #[test]
-    fn nobody_trails_once_a_bookie_is_lost() {
+    fn no_replica_is_lazy_once_a_bookie_is_lost() {
         let (mut pacing, mut quorum, sent) = one_entry();
         quorum.handle_disconnect(0);
         assert_eq!(pacing.poll_release(&quorum, sent), Some(2));
         acknowledge(&mut quorum, &[1, 2]);
-        assert_eq!(pacing.poll_release(&quorum, sent + TRAIL), None);
-        assert_eq!(pacing.handle_append(0, sent + TRAIL), None);
+        assert_eq!(pacing.poll_release(&quorum, sent + LAZY_DELAY), None);
+        assert_eq!(pacing.handle_append(0, sent + LAZY_DELAY), None);
     }
 }

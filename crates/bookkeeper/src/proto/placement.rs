@@ -5,9 +5,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::LedgerId;
 use crate::Bookie;
 
-/// Orders `bookies` from best to worst as further homes for a ledger that is already on `chosen`.
+/// Orders `bookies` from best to worst as places for further copies of a ledger that is already on
+/// `chosen`.
 ///
-/// Each is the one of best standing, then from the rack used least so far. Ties are broken by a
+/// Each is the one in the best state, then from the rack used least so far. Ties are broken by a
 /// hash with the ledger's id, which spreads ledgers evenly with no shared state or random numbers.
 pub fn rank<'a, I: IntoIterator<Item = &'a Bookie>>(
     ledger: LedgerId,
@@ -18,8 +19,8 @@ pub fn rank<'a, I: IntoIterator<Item = &'a Bookie>>(
     let mut rest: Vec<_> = bookies.into_iter().filter(|bookie| !chosen.contains(bookie)).collect();
     rest.sort_by_key(|bookie| xxh3_64_with_seed(bookie.address.as_bytes(), ledger.0));
     std::iter::from_fn(move || {
-        let crowding = |bookie: &Bookie| chosen.iter().filter(|c| c.rack == bookie.rack).count();
-        let best = (0..rest.len()).min_by_key(|&i| (rest[i].state, crowding(rest[i])))?;
+        let rack_use = |bookie: &Bookie| chosen.iter().filter(|c| c.rack == bookie.rack).count();
+        let best = (0..rest.len()).min_by_key(|&i| (rest[i].state, rack_use(rest[i])))?;
         chosen.push(rest.remove(best));
         chosen.last().copied()
     })

@@ -16,7 +16,7 @@ use super::wire::{Response, Status};
 pub const TICK: Duration = Duration::from_millis(500);
 /// A bookie that owes an answer for this many ticks is given up. Counting ticks, not time, means
 /// that a writer that was itself stopped does not blame its bookies.
-const PATIENCE_TICKS: u32 = 8;
+const TIMEOUT_TICKS: u32 = 8;
 /// A bookie this far behind the others is given up, which bounds what is queued for it.
 const MAX_LAG_BYTES: u64 = 32 << 20;
 /// What an entry costs to queue, beyond its payload.
@@ -92,7 +92,7 @@ impl Quorum {
     pub fn handle_tick(&mut self) {
         for member in self.members.iter_mut().filter(|member| member.is_live) {
             member.silent_ticks += u32::from(member.acked < self.sent);
-            member.is_live = member.silent_ticks < PATIENCE_TICKS;
+            member.is_live = member.silent_ticks < TIMEOUT_TICKS;
         }
     }
 
@@ -220,7 +220,7 @@ mod tests {
         (0..100).for_each(|_| quorum.handle_tick());
         assert_eq!(quorum.poll_event(), None);
         quorum.append(Bytes::new());
-        (0..PATIENCE_TICKS).for_each(|_| quorum.handle_tick());
+        (0..TIMEOUT_TICKS).for_each(|_| quorum.handle_tick());
         assert_eq!(quorum.poll_event(), Some(Event::Broken));
     }
 }

@@ -16,7 +16,7 @@ use super::entry::Entry;
 
 /// What a bookie answered to a read.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Reading {
+pub enum ReadOutcome {
     /// At least one entry, intact and consecutive from the first that was asked for.
     Found(Vec<Entry>),
     Missing,
@@ -40,7 +40,7 @@ enum Member {
 pub enum Outcome {
     /// The ledger has this many entries, once those in `tail` have been written back to a quorum.
     Ends { entries: u64, tail: Vec<Entry> },
-    /// The bookies that answered cannot settle it.
+    /// The bookies that answered are not enough to find the end.
     Undecided,
 }
 
@@ -68,16 +68,16 @@ impl Recovery {
         while self.tail.pop_front_if(|entry| entry.id < self.confirmed).is_some() {}
     }
 
-    pub fn handle_reading(&mut self, member: usize, first: u64, reading: Reading) {
-        self.members[member] = match reading {
-            Reading::Found(entries) => {
+    pub fn handle_read(&mut self, member: usize, first: u64, outcome: ReadOutcome) {
+        self.members[member] = match outcome {
+            ReadOutcome::Found(entries) => {
                 let next = self.next();
                 self.tail.extend(entries.into_iter().filter(|entry| entry.id >= next));
                 Member::Ready
             }
-            Reading::Missing => Member::Lacks { entry: first, reliably: self.reliable[member] },
+            ReadOutcome::Missing => Member::Lacks { entry: first, reliably: self.reliable[member] },
             // A power cut can tear an entry that nobody else got. That must not block for ever.
-            Reading::Damaged => Member::Lacks { entry: first, reliably: false },
+            ReadOutcome::Damaged => Member::Lacks { entry: first, reliably: false },
         };
     }
 
@@ -153,15 +153,16 @@ mod tests {
         Bookie { is_up: false, ..healthy(holds) }
     }
 
-    /// Recovers a ledger of which `confirmed` entries are, answering in the order that `luck` picks.
-    fn recover(bookies: [Bookie; 3], confirmed: u64, luck: &[usize]) -> Option<u64> {
+    /// Recovers a ledger with `confirmed` confirmed entries, answering in the order that `random`
+    /// picks.
+    fn recover(bookies: [Bookie; 3], confirmed: u64, random: &[usize]) -> Option<u64> {
         let entry = |id: u64| {
             let confirmed = confirmed.min(id.saturating_sub(3));
             Entry { id, confirmed, length: 0, payload: Bytes::new() }
         };
         let mut recovery = Recovery::new(bookies.map(|bookie| bookie.is_reliable).into(), 2, 0);
         let mut awaited = vec![(0, None), (1, None), (2, None)];
-        for pick in luck.iter().cycle() {
+        for pick in random.iter().cycle() {
             let (member, read) = awaited.remove(pick % awaited.len());
             let Bookie { holds, is_up, .. } = bookies[member];
             match read {
@@ -169,9 +170,9 @@ mod tests {
                 None => recovery.handle_fenced(member, holds.checked_sub(1).map(entry).as_ref()),
                 Some(first) if first < holds => {
                     let batch = (first..holds).take(2).map(entry).collect();
-                    recovery.handle_reading(member, first, Reading::Found(batch));
+                    recovery.handle_read(member, first, ReadOutcome::Found(batch));
                 }
-                Some(first) => recovery.handle_reading(member, first, Reading::Missing),
+                Some(first) => recovery.handle_read(member, first, ReadOutcome::Missing),
             }
             match recovery.poll_outcome() {
                 Some(Outcome::Ends { entries, tail }) => {
@@ -203,10 +204,10 @@ mod tests {
     #[test]
     fn a_torn_entry_counts_as_lacking_but_not_reliably() {
         let mut recovery = Recovery::new(vec![true; 3], 2, 5);
-        recovery.handle_reading(0, 5, Reading::Damaged);
-        recovery.handle_reading(1, 5, Reading::Missing);
+        recovery.handle_read(0, 5, ReadOutcome::Damaged);
+        recovery.handle_read(1, 5, ReadOutcome::Missing);
         assert_eq!(recovery.poll_outcome(), None);
-        recovery.handle_reading(2, 5, Reading::Damaged);
+        recovery.handle_read(2, 5, ReadOutcome::Damaged);
         assert_eq!(recovery.poll_outcome(), Some(Outcome::Ends { entries: 5, tail: vec![] }));
     }
 
@@ -217,7 +218,7 @@ mod tests {
         fn no_confirmed_entry_is_cut_off_while_at_most_one_disk_went_back(
             bookies in any::<[(u8, bool, bool); 3]>(),
             forgotten in 0..12_u64,
-            luck in prop::collection::vec(0..6_usize, 1..30),
+            random in prop::collection::vec(0..6_usize, 1..30),
         ) {
             let mut bookies = bookies.map(|(holds, is_reliable, is_up)| {
                 Bookie { holds: u64::from(holds % 12), is_reliable, is_up }
@@ -227,7 +228,7 @@ mod tests {
             if !bookies[0].is_reliable {
                 bookies[0].holds = bookies[0].holds.saturating_sub(forgotten);
             }
-            match recover(bookies, acked[1], &luck) {
+            match recover(bookies, acked[1], &random) {
                 Some(entries) => prop_assert!(entries >= acked[1]),
                 None => {
                     prop_assert!(bookies.iter().any(|bookie| !bookie.is_up));

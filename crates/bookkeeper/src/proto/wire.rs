@@ -49,16 +49,16 @@ pub enum Request<'a> {
     Read {
         first: u64,
         most: u32,
-        lane: Lane,
+        priority: Priority,
     },
 }
 
 /// A bookie serves a ledger's reads one after another, but has two such queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum Priority {
     Bulk,
     /// For a few entries that much else waits for.
-    Express,
+    High,
 }
 
 impl Request<'_> {
@@ -67,8 +67,8 @@ impl Request<'_> {
             Self::Add(entry) => (ADD, 0, entry.payload.len()),
             Self::Restore(entry) => (ADD, FLAG_DESPITE_FENCE, entry.payload.len()),
             Self::Fence => (READ_ONE, FLAG_FENCE, 0),
-            Self::Read { lane: Lane::Bulk, .. } => (READ_BATCH, 0, 0),
-            Self::Read { lane: Lane::Express, .. } => (READ_BATCH, FLAG_HIGH_PRIORITY, 0),
+            Self::Read { priority: Priority::Bulk, .. } => (READ_BATCH, 0, 0),
+            Self::Read { priority: Priority::High, .. } => (READ_BATCH, FLAG_HIGH_PRIORITY, 0),
         };
         let mut frame = Vec::with_capacity(8 + KEY.len() + entry::HEADER_BYTES + payload_bytes);
         frame.put_slice(&[0, 0, 0, 0, VERSION, op]);

@@ -11,9 +11,9 @@ const LOSS_ODDS: u64 = 40;
 
 impl Simulated {
     async fn round_trip<T>(&self, request: impl FnOnce() -> T) -> T {
-        self.luck.delay().await;
+        self.random.delay().await;
         let answer = request();
-        self.luck.delay().await;
+        self.random.delay().await;
         answer
     }
 
@@ -51,7 +51,7 @@ impl Catalog for Simulated {
             holds.then(|| ledgers.insert(ledger, (metadata, version))).map(|_| version)
         });
         let written = written.await;
-        if self.luck.below(LOSS_ODDS) == 0 {
+        if self.random.below(LOSS_ODDS) == 0 {
             return Err(Error::Unavailable("the catalog's answer was lost".into()));
         }
         Ok(written)

@@ -26,16 +26,16 @@ use crate::{Client, LedgerId, Stream, Transport, Version};
 pub struct Simulated {
     bookies: Vec<Arc<SimulatedBookie>>,
     ledgers: Mutex<BTreeMap<LedgerId, (Bytes, Version)>>,
-    luck: Arc<Luck>,
+    random: Arc<Randomness>,
 }
 
 impl Simulated {
     /// A cluster of running bookies, dealt over three racks.
     pub fn new(bookies: usize, seed: u64) -> Arc<Self> {
-        let luck = Arc::new(Luck { seed, draws: AtomicU64::new(0) });
+        let random = Arc::new(Randomness { seed, draws: AtomicU64::new(0) });
         let bookies =
-            (0..bookies).map(|n| Arc::new(SimulatedBookie::new(n, luck.clone()))).collect();
-        Arc::new(Self { bookies, ledgers: Mutex::default(), luck })
+            (0..bookies).map(|n| Arc::new(SimulatedBookie::new(n, random.clone()))).collect();
+        Arc::new(Self { bookies, ledgers: Mutex::default(), random })
     }
 
     /// A new client of this cluster.
@@ -61,19 +61,19 @@ impl Simulated {
 #[async_trait]
 impl Transport for Simulated {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        self.luck.delay().await;
+        self.random.delay().await;
         self.bookie(address)
             .and_then(|bookie| bookie.accept())
             .ok_or(io::ErrorKind::ConnectionRefused.into())
     }
 }
 
-struct Luck {
+struct Randomness {
     seed: u64,
     draws: AtomicU64,
 }
 
-impl Luck {
+impl Randomness {
     fn below(&self, bound: u64) -> u64 {
         let draw = self.draws.fetch_add(1, Ordering::Relaxed);
         xxh3_64_with_seed(&draw.to_le_bytes(), self.seed) % bound

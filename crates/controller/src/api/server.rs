@@ -20,9 +20,10 @@ const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Longer than clients keep an idle connection, so that none is closed as it is being reused.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 
-/// Serves `router`. A connection stays in the [`PreAuthQueue`] until `access` admits one of its requests.
+/// Serves `router`. A connection stays in the [`PreAuthQueue`] until `access` admits one of its
+/// requests.
 pub async fn serve(listener: Box<dyn Listener>, router: Router, access: Access) -> Infallible {
-    let mut lobby = PreAuthQueue::new(listener, |socket| {
+    let mut pre_auth = PreAuthQueue::new(listener, |socket| {
         let admitted = Arc::new(Notify::new());
         let mut talk = Box::pin(converse(socket, router.clone(), access.clone(), admitted.clone()));
         async move {
@@ -35,7 +36,7 @@ pub async fn serve(listener: Box<dyn Listener>, router: Router, access: Access) 
     });
     let mut callers = JoinSet::new();
     loop {
-        callers.spawn(lobby.next().await);
+        callers.spawn(pre_auth.next().await);
         while callers.try_join_next().is_some() {}
     }
 }

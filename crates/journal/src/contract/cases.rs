@@ -92,7 +92,7 @@ pub async fn zombie_cannot_escape_into_a_new_ledger(rig: Rig) {
     let mut zombie = rig.writer().await;
     commit(&mut zombie, 0..3).await;
     rig.journal.seal(rig.log).await.unwrap();
-    // It never hears of the fence, and takes its ledgers for broken.
+    // It is never told of the fence, and takes its ledgers for broken.
     rig.faults.lock().broken.extend([0, 1]);
     append(&mut zombie, 3..4);
     assert_eq!(zombie.committed().await, Err(Sealed));
@@ -102,7 +102,7 @@ pub async fn zombie_cannot_escape_into_a_new_ledger(rig: Rig) {
 pub async fn entries_beyond_a_hole_are_neither_committed_nor_sealed_in(rig: Rig) {
     let mut writer = rig.writer().await;
     commit(&mut writer, 0..7).await;
-    rig.faults.lock().deaf.insert(0);
+    rig.faults.lock().dropping.insert(0);
     append(&mut writer, 7..LEDGER_ENTRIES + 5);
     let arrived = || async { rig.ledgers.read(rig.id(1), 0..6).await.unwrap().len() == 6 };
     eventually("entries in the second ledger", arrived).await;
@@ -114,7 +114,7 @@ pub async fn entries_beyond_a_hole_are_neither_committed_nor_sealed_in(rig: Rig)
 pub async fn a_broken_ledger_costs_no_entry(rig: Rig) {
     let mut writer = rig.writer().await;
     commit(&mut writer, 0..7).await;
-    rig.faults.lock().deaf.insert(0);
+    rig.faults.lock().dropping.insert(0);
     append(&mut writer, 7..15);
     rig.wait_for_ledger(2).await;
     // The chain is not told, so readers and the sealer must make sense of three open ledgers.

@@ -24,7 +24,7 @@ pub struct Faults {
     /// Every commit is applied, and every other one reported as failed.
     pub answers_lost: bool,
     /// Ledgers that silently drop what is appended to them.
-    pub deaf: BTreeSet<u64>,
+    pub dropping: BTreeSet<u64>,
     /// Ledgers that report themselves broken when next polled.
     pub broken: BTreeSet<u64>,
     commits: u64,
@@ -133,7 +133,7 @@ impl Ledgers for Faulty<Arc<dyn Ledgers>> {
 impl LedgerWriter for Faulty<(u64, Box<dyn LedgerWriter>)> {
     fn append(&mut self, entry: Bytes) {
         let Self((index, writer), faults) = self;
-        if !faults.lock().deaf.contains(index) {
+        if !faults.lock().dropping.contains(index) {
             writer.append(entry);
         }
     }

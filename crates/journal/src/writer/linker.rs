@@ -13,8 +13,9 @@ use crate::{Error, Journal, LedgerId, LedgerWriter, Sealed};
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LONGEST_RETRY: Duration = Duration::from_millis(250);
-/// Ledgers that may go to waste in a row at full speed: a fault spoils the open ones at a stroke.
-const WASTE_ALLOWED: u32 = 4;
+/// How many ledgers in a row may be retired empty before creation slows down. One fault can break
+/// all the open ledgers at once.
+const EMPTY_LEDGERS_ALLOWED: u32 = 4;
 
 /// An empty ledger that is in the chain, so that a sealer will fence it.
 pub struct Spare {
@@ -24,28 +25,28 @@ pub struct Spare {
 
 /// What the writer wants of the chain.
 #[derive(Clone, Default)]
-struct Wishes {
+struct Requests {
     /// How many ledgers the log should have had by now.
     ledgers: u64,
     /// Not yet recorded. These cannot outnumber the open ledgers.
     retired: Vec<Segment>,
     /// How many ledgers in a row were retired empty.
-    wasted: u32,
+    retired_empty: u32,
 }
 
 pub struct Linker {
-    wishes: watch::Sender<Wishes>,
+    requests: watch::Sender<Requests>,
     spares: mpsc::Receiver<Spare>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Linker {
-    /// Brings the log into being, and returns its first ledger.
+    /// Creates the log, and returns its first ledger.
     pub async fn start(journal: Journal, log: Boot) -> Result<(Self, Spare), Error> {
         let mut retry = Retry::new(log);
         // The chain comes first, or nobody could find the ledger if we died before linking it.
         let chain = loop {
-            match journal.chains.enlist(log).await {
+            match journal.chains.register(log).await {
                 Err(error @ Error::Unavailable(_)) => retry.after(&error).await,
                 outcome => break outcome?,
             }
@@ -57,23 +58,25 @@ impl Linker {
             return Err(Error::Exists(log));
         }
 
-        let wishes = watch::Sender::new(Wishes { ledgers: 1, ..Wishes::default() });
+        let requests = watch::Sender::new(Requests { ledgers: 1, ..Requests::default() });
         let (ready, spares) = mpsc::channel(1);
-        let task = Task { journal, log, wishes: wishes.clone(), ready, linked: 0, created: None };
+        let task =
+            Task { journal, log, requests: requests.clone(), ready, linked: 0, created: None };
         let task = AbortOnDropHandle::new(tokio::spawn(task.run()));
-        let mut linker = Self { wishes, spares, _task: task };
+        let mut linker = Self { requests, spares, _task: task };
         let first = linker.spare().await.map_err(|Sealed| Error::Sealed(log))?;
         Ok((linker, first))
     }
 
     pub fn prepare_spare(&self) {
-        self.wishes.send_modify(|wishes| wishes.ledgers += 1);
+        self.requests.send_modify(|requests| requests.ledgers += 1);
     }
 
     pub fn retire(&self, segment: Segment) {
-        self.wishes.send_modify(|wishes| {
-            wishes.wasted = if segment.range.is_empty() { wishes.wasted + 1 } else { 0 };
-            wishes.retired.push(segment);
+        self.requests.send_modify(|requests| {
+            requests.retired_empty =
+                if segment.range.is_empty() { requests.retired_empty + 1 } else { 0 };
+            requests.retired.push(segment);
         });
     }
 
@@ -86,7 +89,7 @@ impl Linker {
 struct Task {
     journal: Journal,
     log: Boot,
-    wishes: watch::Sender<Wishes>,
+    requests: watch::Sender<Requests>,
     ready: mpsc::Sender<Spare>,
     /// How many ledgers are known to be in the chain.
     linked: u64,
@@ -96,12 +99,13 @@ struct Task {
 
 impl Task {
     async fn run(mut self) {
-        let mut wishes = self.wishes.subscribe();
+        let mut requests = self.requests.subscribe();
         let mut retry = Retry::new(self.log);
         loop {
-            let has_work =
-                |wishes: &Wishes| wishes.ledgers > self.linked || !wishes.retired.is_empty();
-            wishes.wait_for(has_work).await.map(drop).expect("this task holds a sender");
+            let has_work = |requests: &Requests| {
+                requests.ledgers > self.linked || !requests.retired.is_empty()
+            };
+            requests.wait_for(has_work).await.map(drop).expect("this task holds a sender");
             // Even with no ledger to be had, look at the chain: that is how a seal gets noticed.
             let created = self.create().await;
             match self.record().await.and(created) {
@@ -122,10 +126,11 @@ impl Task {
     }
 
     async fn create(&mut self) -> Result<(), Error> {
-        let Wishes { ledgers, wasted, .. } = *self.wishes.borrow();
+        let Requests { ledgers, retired_empty, .. } = *self.requests.borrow();
         if ledgers > self.linked && self.created.is_none() {
-            // A store that creates ledgers but takes no entries must not spin the chain.
-            if wasted > WASTE_ALLOWED {
+            // A store that creates ledgers but takes no entries must not cause a busy loop of new
+            // ledgers.
+            if retired_empty > EMPTY_LEDGERS_ALLOWED {
                 sleep(LONGEST_RETRY).await;
             }
             self.created = Some(self.journal.ledgers.create(self.next_id()).await?);
@@ -133,16 +138,16 @@ impl Task {
         Ok(())
     }
 
-    /// Writes all the news to the chain at once.
+    /// Writes the retired ledgers and the new one to the chain at once.
     async fn record(&mut self) -> Result<(), Error> {
-        let retired = self.wishes.borrow().retired.clone();
+        let retired = self.requests.borrow().retired.clone();
         let (log, new) = (self.log, self.created.is_some().then_some(self.linked));
         let advanced = self
             .journal
             .chains
             .update(log, |chain| chain.advance(&retired, new).map_err(|Sealed| Error::Sealed(log)));
         advanced.await?;
-        self.wishes.send_modify(|wishes| drop(wishes.retired.drain(..retired.len())));
+        self.requests.send_modify(|requests| drop(requests.retired.drain(..retired.len())));
         if let Some(writer) = self.created.take() {
             self.ready.send(Spare { index: self.linked, writer }).await.ok();
             self.linked += 1;

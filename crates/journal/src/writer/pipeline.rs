@@ -55,13 +55,13 @@ struct Run {
     end: Position,
     bytes: usize,
     since: Instant,
-    worn: bool,
+    needs_rollover: bool,
 }
 
 impl Run {
     fn is_over(&self, rolling: &Rolling, now: Instant) -> bool {
         let age = now.saturating_duration_since(self.since);
-        self.worn
+        self.needs_rollover
             || self.bytes >= rolling.full_bytes
             || (self.bytes >= rolling.busy_bytes && age >= rolling.busy_age)
             || (self.end > self.start && age >= rolling.idle_age)
@@ -130,7 +130,7 @@ impl Pipeline {
                 run.durable = header::end(run.start, entries);
                 assert!(run.durable <= run.end, "ledger {index} acknowledged what it never got");
             }
-            (LedgerEvent::NeedsRollover, Some(run)) => run.worn = true,
+            (LedgerEvent::NeedsRollover, Some(run)) => run.needs_rollover = true,
             (LedgerEvent::Broken, Some(_)) => self.abandon_runs(),
             (_, None) => {
                 assert_eq!(self.spare.take(), Some(index), "an event came from a retired ledger");
@@ -157,7 +157,15 @@ impl Pipeline {
             None => (self.committed, self.pending.clone()),
         };
         let (durable, end) = (start, start);
-        self.runs.push_back(Run { index, start, durable, end, bytes: 0, since, worn: false });
+        self.runs.push_back(Run {
+            index,
+            start,
+            durable,
+            end,
+            bytes: 0,
+            since,
+            needs_rollover: false,
+        });
         let header = format::encode_header(self.format_level, start);
         self.actions.push_back(Action::Append(index, header));
         unsent.into_iter().for_each(|entry| self.send(entry));
@@ -224,8 +232,8 @@ mod tests {
         assert!(!rolls_after(0, 86_400));
     }
 
-    /// A pipeline with ledgers that acknowledge, wear and break as they please, and a chain that
-    /// hears of retirements late.
+    /// A pipeline with ledgers that acknowledge, ask for rollover and break at random, and a chain
+    /// that records retirements late.
     struct World {
         pipeline: Pipeline,
         chain: Chain,
@@ -280,18 +288,18 @@ mod tests {
             }
         }
 
-        /// Seals a copy of the chain, with each ledger keeping up to `luck` unacknowledged entries.
-        fn check_seal(&self, luck: usize) {
+        /// Seals a copy of the chain, with each ledger keeping up to `extra` unacknowledged entries.
+        fn check_seal(&self, extra: usize) {
             let fence = |&index: &u64| {
                 let (entries, durable) = &self.ledgers[&index];
-                let kept = entries.len().min(durable + luck) as u64;
+                let kept = entries.len().min(durable + extra) as u64;
                 let start =
                     entries.first().map_or(Position(0), |e| format::decode_header(e).unwrap());
                 Segment { index, range: start..header::end(start, kept) }
             };
             let mut chain = self.chain.clone();
             chain.freeze();
-            chain.settle(&self.chain.open().iter().map(fence).collect::<Vec<_>>());
+            chain.finish_fenced(&self.chain.open().iter().map(fence).collect::<Vec<_>>());
             let sealed = chain.sealed_range().unwrap();
             assert!(sealed.start == Position(0) && sealed.end >= self.pipeline.committed());
             for Segment { index, range } in chain.finished() {

@@ -10,12 +10,12 @@
 //! scratch/       files being written
 //! ```
 //!
-//! Deleting old commits frees their names, and a process that slept through that could take a
+//! Deleting old commits frees their names, and a process that was paused meanwhile could take a
 //! freed name for the end of the sequence. So commits are deleted only up to the *horizon*, which
-//! the newest snapshot determines and which never moves back. Whoever has looked at a commit's
-//! name checks afterwards that it is still above the horizon.
+//! the newest snapshot determines and which never moves back. Whoever has looked at a commit's name
+//! checks afterwards that it is still above the horizon.
 
-mod shelf;
+mod numbered_dir;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use std::{fs, io};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use self::shelf::{Shelf, Staged};
+use self::numbered_dir::{NumberedDir, Staged};
 use crate::op::{validate_commit, validate_key};
 use crate::table::Table;
 use crate::{Error, Metadata, Op, Version, Versioned};
@@ -90,8 +90,8 @@ impl Metadata for Files {
 /// One process's copy of the table, and the files that it follows.
 #[derive(Debug)]
 struct Replica {
-    commits: Shelf,
-    snapshots: Shelf,
+    commits: NumberedDir,
+    snapshots: NumberedDir,
     table: Table,
 }
 
@@ -100,8 +100,8 @@ impl Replica {
         let scratch = dir.join("scratch");
         fs::create_dir_all(&scratch)?;
         Ok(Self {
-            commits: Shelf::open(dir.join("commits"), scratch.clone())?,
-            snapshots: Shelf::open(dir.join("snapshots"), scratch)?,
+            commits: NumberedDir::open(dir.join("commits"), scratch.clone())?,
+            snapshots: NumberedDir::open(dir.join("snapshots"), scratch)?,
             table: Table::default(),
         })
     }
@@ -151,7 +151,9 @@ impl Replica {
                 continue;
             }
             if number <= self.horizon()? {
-                return Err(io::Error::other("this process slept too long in mid-commit"));
+                return Err(io::Error::other(
+                    "this process was paused for too long during a commit",
+                ));
             }
             self.commits.sync()?;
             self.table.apply(change);

@@ -18,7 +18,7 @@ use crate::op::{validate_commit, validate_key};
 use crate::{Error, Expect, Metadata, Op, Version, Versioned};
 
 /// How long a call waits for a quorum: long enough to sit out an election.
-const PATIENCE: Duration = Duration::from_secs(5);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A server builds each answer whole in its heap, and a value may be most of a mebibyte.
 const KEYS_PER_READ: usize = 16;
 const READS_IN_FLIGHT: usize = 16;
@@ -50,12 +50,12 @@ impl ZooKeeper {
         })
     }
 
-    /// Runs `read` behind a barrier, again and again until it succeeds or patience runs out.
+    /// Runs `read` behind a barrier, again and again until it succeeds or the timeout passes.
     async fn read<T, F>(&self, read: impl Fn(Client) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, ZkError>>,
     {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + QUORUM_TIMEOUT;
         loop {
             let client = self.client(deadline).await?;
             let attempt = async {
@@ -91,7 +91,7 @@ impl Metadata for ZooKeeper {
 
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
         validate_commit(&ops)?;
-        let client = self.client(Instant::now() + PATIENCE).await?;
+        let client = self.client(Instant::now() + QUORUM_TIMEOUT).await?;
         let outcome = self.session.supervise(&client, commit(&client, &ops)).await;
         outcome.map_err(|error| unavailable(&error))?.ok_or(Error::Conflict)
     }

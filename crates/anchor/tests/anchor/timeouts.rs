@@ -60,7 +60,7 @@ async fn a_user_may_stop_reading_for_any_time_until_the_program_closes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn strangers_who_dawdle_are_dropped_and_cannot_lock_the_door() {
+async fn slow_unauthenticated_clients_are_dropped_and_cannot_block_others() {
     let rig = Rig::on_pipes().await;
     let mut executor = rig.executor().await;
     let (start, mut crowd) = (Instant::now(), Vec::new());

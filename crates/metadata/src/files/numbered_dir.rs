@@ -15,11 +15,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
-/// A staged file this old was left by a dead process. If it was only asleep, its commit fails.
+/// A staged file this old was left by a dead process. If it was only paused, its commit fails.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
-pub(super) struct Shelf {
+pub(super) struct NumberedDir {
     dir: PathBuf,
     scratch: PathBuf,
 }
@@ -27,10 +27,11 @@ pub(super) struct Shelf {
 /// A complete, synced file that has no number yet.
 pub(super) struct Staged(NamedTempFile);
 
-impl Shelf {
+impl NumberedDir {
     pub fn open(dir: PathBuf, scratch: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&dir)?;
-        // Any of the directories above may be new; those that are not ours to read are not.
+        // Any of the parent directories may be new, so sync them too. One that we cannot open is
+        // not one that we created.
         for ancestor in dir.ancestors().filter_map(|ancestor| File::open(ancestor).ok()).take(4) {
             ancestor.sync_all()?;
         }
@@ -78,14 +79,14 @@ impl Shelf {
         self.newest()?.map_or(Ok(None), |number| self.read(number))
     }
 
-    /// For a shelf of a few files only: those are listed by one system call, and so atomically.
+    /// For a directory of a few files only: those are listed by one system call, and so atomically.
     pub fn newest(&self) -> io::Result<Option<u64>> {
         Ok(self.numbers()?.into_iter().max())
     }
 
     pub fn delete_through(&self, last: u64) -> io::Result<()> {
-        let mut doomed = self.numbers()?.into_iter().filter(|number| *number <= last);
-        doomed.try_for_each(|number| remove(&self.path(number)))
+        let mut obsolete = self.numbers()?.into_iter().filter(|number| *number <= last);
+        obsolete.try_for_each(|number| remove(&self.path(number)))
     }
 
     pub fn sweep_scratch(&self) -> io::Result<()> {
