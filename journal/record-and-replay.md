@@ -14,7 +14,7 @@ format, and the host's buffers and offsets must be rebuilt from results during r
 
 We journal *arrivals* instead: bytes, ends, acknowledgements, routes, time. Each is keyed by the number of host
 calls that the guest had finished. The host is plain data with no access to anything, so reads, write counts and
-readiness follow from it, and replay runs the very same code as life. `Machine::admit` is the one door.
+readiness follow from it, and replay runs the very same code as life. `Recorder::admit` is the only way in.
 
 The rule that makes this hold: **a call that blocks changes nothing, and is attempted again from its start.** So
 it cannot matter how often it was attempted, or whether the guest was unwound in between, and a sleeping

@@ -21,7 +21,7 @@ pub enum FlattenError {
 
 impl FlattenError {
     /// For what only composition or writing by hand produces.
-    pub(crate) fn exotic(problem: impl Into<String>) -> Self {
+    pub(crate) fn unsupported(problem: impl Into<String>) -> Self {
         let remedy = "pass a command as its compiler wrote it, not composed with other components";
         Self::Unsupported { problem: problem.into(), remedy }
     }

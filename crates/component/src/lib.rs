@@ -7,9 +7,9 @@
 //! and to write its result, so there are no bindings to generate.
 //!
 //! ```text
-//!  guest ─▶ import ─▶ Import::lift ─▶ host ─▶ Import::lower ─▶ Parcel
+//!  guest ─▶ import ─▶ Import::lift ─▶ host ─▶ Import::lower ─▶ LoweredResult
 //!    ▲                                                           │
-//!    └── the guest's allocator ◀─▶ PLACE ◀─▶ Parcel::place ◀─────┘   once for each list or string
+//!    └── the guest's allocator ◀─▶ PLACE ◀─▶ LoweredResult::place ◀─────┘   once for each list or string
 //! ```
 //!
 //! This crate knows how a command starts and ends, but not what any other import means, and nothing
@@ -19,7 +19,7 @@ mod abi;
 mod error;
 mod flatten;
 
-pub use abi::{Decode, Import, Parcel, Value, Violation};
+pub use abi::{Decode, Import, LoweredResult, Value, Violation};
 pub use error::FlattenError;
 pub use flatten::flatten;
 
@@ -28,7 +28,7 @@ pub use flatten::flatten;
 pub const IMPORTS: &str = "component";
 
 /// `place(address) -> (alignment, size)`, the one import that is not an [`Import`]. It stands for
-/// [`Parcel::place`], and answers with an alignment of zero once there is nothing left to place.
+/// [`LoweredResult::place`], and answers with an alignment of zero once there is nothing left to place.
 pub const PLACE: &str = "place";
 
 /// The interface and function of the [`Import`] that drops a handle of any type.

@@ -61,13 +61,13 @@ impl Notice {
     /// For a guest, in the shape that model SDKs show as an error's message.
     pub fn to_guest(&self, outcome: Outcome, with_body: bool) -> Vec<u8> {
         // Any other status would say that the request was turned down.
-        let (status, fate) = match outcome {
+        let (status, result) = match outcome {
             Outcome::NotSent => (self.status, "was not sent"),
             Outcome::Unknown => (StatusCode::BAD_GATEWAY, "may or may not have been carried out"),
         };
         let mut head = head(status);
         outcome.mark(&mut head);
-        let message = serde_json::Value::from(format!("the request {fate}: {}", self.message));
+        let message = serde_json::Value::from(format!("the request {result}: {}", self.message));
         let body = format!(r#"{{"error":{{"type":"driftwood","message":{message}}}}}"#);
         encode(head, "application/json", &body, with_body)
     }

@@ -59,11 +59,11 @@ fn a_head_may_have_as_many_headers_as_fit() {
 /// Replay makes these bytes again, so they may not change with a dependency.
 #[test]
 fn a_guest_is_invited_to_retry_only_what_was_not_sent_and_may_work_later() {
-    let told = |status, outcome| {
+    let response = |status, outcome| {
         String::from_utf8(Notice::new(status, "\"a\"").to_guest(outcome, true)).unwrap()
     };
     assert_eq!(
-        told(StatusCode::SERVICE_UNAVAILABLE, Outcome::Unknown),
+        response(StatusCode::SERVICE_UNAVAILABLE, Outcome::Unknown),
         "HTTP/1.1 502 Bad Gateway\r\nx-should-retry: false\r\nDriftwood-Outcome: unknown\r\n\
          Content-Type: application/json\r\nContent-Length: 98\r\n\r\n{\"error\":{\"type\":\"driftwood\",\
          \"message\":\"the request may or may not have been carried out: \\\"a\\\"\"}}"
@@ -73,9 +73,11 @@ fn a_guest_is_invited_to_retry_only_what_was_not_sent_and_may_work_later() {
         (413, "413 Payload Too Large\r\nx-should-retry: false"),
         (503, "503 Service Unavailable\r\nx-should-retry: true"),
     ] {
-        let told = told(StatusCode::from_u16(status).unwrap(), Outcome::NotSent);
-        assert!(told.starts_with(&format!("HTTP/1.1 {start}\r\nDriftwood-Outcome: not-sent\r\n")));
-        assert!(told.contains("the request was not sent"), "{told}");
+        let response = response(StatusCode::from_u16(status).unwrap(), Outcome::NotSent);
+        assert!(
+            response.starts_with(&format!("HTTP/1.1 {start}\r\nDriftwood-Outcome: not-sent\r\n"))
+        );
+        assert!(response.contains("the request was not sent"), "{response}");
     }
 }
 

@@ -57,7 +57,7 @@ impl Precopy {
         let mut changes = self.changes.lock();
         let Some(changes) = changes.as_mut() else { return };
         for _ in 0..PASSES_MAX {
-            if changes.pass_beside_guest(self.memory_bytes) <= FEW_PAGES {
+            if changes.concurrent_pass(self.memory_bytes) <= FEW_PAGES {
                 break;
             }
         }
@@ -97,12 +97,12 @@ impl Changes {
             self.consider(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES]);
         }
         self.wants_all = false;
-        self.copies.note(state.len(), self.hasher.hash(state));
+        self.copies.add_to_digest(state.len(), self.hasher.hash(state));
         std::mem::take(&mut self.copies)
     }
 
     /// Returns how many pages it read.
-    fn pass_beside_guest(&mut self, memory_bytes: usize) -> usize {
+    fn concurrent_pass(&mut self, memory_bytes: usize) -> usize {
         let scanner = self.scanner.filter(|_| !self.wants_all);
         let Some(Ok(written)) = scanner.map(|it| it.take_written(memory_bytes)) else {
             // A scan that failed half-way has forgotten what it had found, so the last pass reads all.
@@ -129,16 +129,16 @@ impl Changes {
     fn begin_pass(&mut self, memory_bytes: usize) -> Vec<Range<usize>> {
         let written = self.scanner.and_then(|scanner| scanner.take_written(memory_bytes).ok());
         let all = || std::iter::once(0..memory_bytes / PAGE_BYTES).collect();
-        let suspects: Vec<_> = written.filter(|_| !self.wants_all).unwrap_or_else(all);
-        self.make_room(&suspects, memory_bytes);
-        suspects
+        let candidates: Vec<_> = written.filter(|_| !self.wants_all).unwrap_or_else(all);
+        self.make_room(&candidates, memory_bytes);
+        candidates
     }
 
-    /// Returns how many suspects there are.
-    fn make_room(&mut self, suspects: &[Range<usize>], memory_bytes: usize) -> usize {
+    /// Returns how many candidates there are.
+    fn make_room(&mut self, candidates: &[Range<usize>], memory_bytes: usize) -> usize {
         let known = self.hashes.len().max(memory_bytes / PAGE_BYTES);
         self.hashes.resize(known, hasher::ZEROS);
-        let pages = suspects.iter().map(Range::len).sum();
+        let pages = candidates.iter().map(Range::len).sum();
         self.copies.reserve(pages);
         pages
     }

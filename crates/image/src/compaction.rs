@@ -8,7 +8,7 @@
 const MAX_LAYERS: usize = 48;
 
 /// A chain this short is not rebased however heavy it is.
-const YOUNG_LAYERS: usize = 5;
+const SHORT_CHAIN_LAYERS: usize = 5;
 
 /// Dead weight that is not worth a new base, however small the memory.
 const SLACK_BYTES: u64 = 4 << 20;
@@ -19,20 +19,21 @@ const TIER_RATIO: u64 = 8;
 /// Given the stored size of each layer of a chain, base first, and the size of the memory, says
 /// whether to replace `layers[i..]` with their [`merge`](crate::merge()) now.
 pub fn compaction(sizes: &[u64], memory_bytes: usize) -> Option<usize> {
-    let weight = |layers: &[u64]| layers.iter().copied().fold(0, u64::saturating_add);
+    let total_bytes = |layers: &[u64]| layers.iter().copied().fold(0, u64::saturating_add);
     // The bulk of the memory is not in the base if the heap was built after the first capture.
     let (bulk, bulk_bytes) = sizes.iter().enumerate().rev().max_by_key(|(_, bytes)| **bytes)?;
     // A heap that was built over several layers outweighs each, with nothing to reclaim.
-    let bearable = bulk_bytes.saturating_mul(2).max(memory_bytes as u64);
-    let too_heavy = weight(sizes) > bearable.saturating_add(SLACK_BYTES);
-    if too_heavy && sizes.len() > YOUNG_LAYERS {
+    let limit_bytes = bulk_bytes.saturating_mul(2).max(memory_bytes as u64);
+    let too_large = total_bytes(sizes) > limit_bytes.saturating_add(SLACK_BYTES);
+    if too_large && sizes.len() > SHORT_CHAIN_LAYERS {
         return Some(0);
     }
     if sizes.len() <= MAX_LAYERS {
         return None;
     }
-    let outweighed = |i: &usize| sizes[*i].saturating_mul(TIER_RATIO) <= weight(&sizes[i + 1..]);
-    Some((bulk + 1..sizes.len() - 1).find(outweighed).unwrap_or(0))
+    let is_small_enough =
+        |i: &usize| sizes[*i].saturating_mul(TIER_RATIO) <= total_bytes(&sizes[i + 1..]);
+    Some((bulk + 1..sizes.len() - 1).find(is_small_enough).unwrap_or(0))
 }
 
 #[cfg(test)]
@@ -88,7 +89,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn chains_stay_short_whatever_their_layers_weigh(
+        fn chains_stay_short_whatever_the_sizes_of_their_layers(
             layers in prop::collection::vec((0..40u32).prop_map(|bits| 1u64 << bits), 0..200),
         ) {
             let mut sizes = Vec::new();

@@ -34,11 +34,11 @@ impl Copies {
     pub fn push(&mut self, page: usize, contents: &[u8], hash: u64) {
         self.pages.push(narrow(page));
         self.buffers.last_mut().expect("room was reserved").extend(contents);
-        self.note(page, hash);
+        self.add_to_digest(page, hash);
     }
 
     /// Adds a page's number, or the state's length, to the digest with the hash of those bytes.
-    pub fn note(&mut self, number: usize, hash: u64) {
+    pub fn add_to_digest(&mut self, number: usize, hash: u64) {
         self.digest.update([number as u64, hash].map(u64::to_le_bytes).as_flattened());
     }
 

@@ -27,7 +27,7 @@ pub(crate) enum Detector {
     Kernel(Watch),
     /// The same, over a memory that is loaded as it is touched.
     Paged(Paging),
-    Blind,
+    HashEveryPage,
 }
 
 impl Detector {
@@ -41,14 +41,14 @@ impl Detector {
         {
             return Self::Kernel(watch);
         }
-        Self::Blind
+        Self::HashEveryPage
     }
 
     fn scanner(&self) -> Option<Scanner> {
         match self {
             Self::Kernel(watch) => Some(watch.scanner()),
             Self::Paged(paging) => Some(paging.scanner()),
-            Self::Blind => None,
+            Self::HashEveryPage => None,
         }
     }
 }
@@ -120,7 +120,7 @@ impl Tracker {
     pub fn check(&self) -> Result<(), Corrupt> {
         match &self.detector {
             Detector::Paged(paging) => paging.check(),
-            Detector::Kernel(_) | Detector::Blind => Ok(()),
+            Detector::Kernel(_) | Detector::HashEveryPage => Ok(()),
         }
     }
 
@@ -137,7 +137,7 @@ impl Tracker {
 
     /// Whether the kernel reports writes. If not, every capture reads the whole memory.
     pub fn is_kernel_assisted(&self) -> bool {
-        !matches!(self.detector, Detector::Blind)
+        !matches!(self.detector, Detector::HashEveryPage)
     }
 
     fn changes(&self) -> MappedMutexGuard<'_, Changes> {

@@ -17,7 +17,7 @@ use driftwood_runtime::{Code, Files, Input, Step, prepare};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::guests::ENGINE;
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 const ROUNDS: usize = 41;
 const PROGRAMS: usize = 100;
@@ -79,7 +79,8 @@ fn sharing(code: &Code) {
 }
 
 fn start(code: &Code) -> Rig {
-    let mut rig = Rig::new(code, Spec { args: vec!["compute".into()], ..spec() }, Sky::still());
+    let mut rig =
+        Rig::new(code, Spec { args: vec!["compute".into()], ..spec() }, FakeWorld::frozen());
     feed(&mut rig, "");
     rig
 }
@@ -92,7 +93,7 @@ fn round(rig: &mut Rig) -> Duration {
 
 fn feed(rig: &mut Rig, bytes: &'static str) {
     rig.program.deliver(Input::Stdin { bytes: bytes.into(), more: true });
-    assert_eq!(rig.settle(), Step::Blocked { until: None });
+    assert_eq!(rig.run_until_idle(), Step::Blocked { until: None });
 }
 
 fn cpu_time() -> Duration {

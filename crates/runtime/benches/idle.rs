@@ -12,7 +12,7 @@ use std::process::Command;
 use driftwood_runtime::{Files, prepare};
 
 use crate::guests::ENGINE;
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 const PROGRAMS: usize = 500;
 
@@ -30,7 +30,8 @@ fn main() {
     let before = private_kib();
     let report = |state| println!("  {state:12} {} KiB", (private_kib() - before) / PROGRAMS);
 
-    let mut rigs = Vec::from_iter((0..PROGRAMS).map(|_| Rig::new(&code, spec(), Sky::flowing())));
+    let mut rigs =
+        Vec::from_iter((0..PROGRAMS).map(|_| Rig::new(&code, spec(), FakeWorld::running())));
     println!(
         "per program, over {PROGRAMS} Go servers with {} KiB of initial memory:",
         rigs[0].program.memory_bytes() >> 10
@@ -38,7 +39,7 @@ fn main() {
     report("instantiated");
     for rig in &mut rigs {
         rig.connect_user();
-        rig.settle();
+        rig.run_until_idle();
         rig.chunks = Vec::new();
     }
     report("waiting");

@@ -18,7 +18,7 @@ use driftwood_runtime::{Files, Program};
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::rig::{ANCHOR, Rig, Sky, egress, spec};
+use crate::rig::{ANCHOR, FakeWorld, Rig, egress, spec};
 
 const TURNS: u32 = 60;
 const EVENTS_PER_TURN: u32 = 1000;
@@ -37,14 +37,14 @@ fn main() {
         ("MODEL_URL", "http://model"),
     ];
     let env = env.map(|(name, value)| (name.into(), value.into())).into();
-    let mut rig = Rig::new(&code, Spec { env, ..spec() }, Sky::flowing());
+    let mut rig = Rig::new(&code, Spec { env, ..spec() }, FakeWorld::running());
     let user = rig.connect_user();
     rig.peer(user).sender.write(
         b"GET / HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
           Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
     );
-    rig.settle();
-    say(&mut rig, user, r#"{"n":0,"body":{"join":{}}}"#);
+    rig.run_until_idle();
+    send_text(&mut rig, user, r#"{"n":0,"body":{"join":{}}}"#);
     assert!(rig.checkpoint());
     let (first_chunk, first_call) = (rig.chunks.len(), rig.program.calls());
 
@@ -86,7 +86,7 @@ fn cpu_time() -> Duration {
 
 /// Returns how many bytes of events the model sent.
 fn take_turn(rig: &mut Rig, user: StreamId, turn: u32) -> usize {
-    say(
+    send_text(
         rig,
         user,
         &format!(r#"{{"n":{turn},"body":{{"ask":{{"turn":{turn},"prompt_bytes":32768}}}}}}"#),
@@ -105,29 +105,29 @@ fn take_turn(rig: &mut Rig, user: StreamId, turn: u32) -> usize {
         let choice =
             format!(r#"{{"index":0,"delta":{{"content":"{text}"}},"finish_reason":null}}"#);
         bytes += stream(rig, model, &format!(r#"{{{head},"model":"lab","choices":[{choice}]}}"#));
-        let heard = &mut rig.peer(user).receiver;
-        assert!(!heard.unread().is_empty(), "an event was not relayed");
-        heard.consume(heard.unread().len());
+        let received = &mut rig.peer(user).receiver;
+        assert!(!received.unread().is_empty(), "an event was not relayed");
+        received.consume(received.unread().len());
     }
     stream(rig, model, "[DONE]");
     rig.peer(model).sender.write(b"0\r\n\r\n");
     rig.peer(model).sender.end(Ending::Clean);
-    rig.settle();
+    rig.run_until_idle();
     rig.peers.remove(&model);
     bytes
 }
 
 fn stream(rig: &mut Rig, model: StreamId, data: &str) -> usize {
     let event = format!("data: {data}\n\n");
-    rig.sky.pass(EVENT_GAP);
+    rig.world.advance(EVENT_GAP);
     rig.peer(model).sender.write(format!("{:x}\r\n{event}\r\n", event.len()).as_bytes());
-    rig.settle();
+    rig.run_until_idle();
     event.len()
 }
 
 /// Sends a short text message, masked with zeros.
-fn say(rig: &mut Rig, user: StreamId, text: &str) {
+fn send_text(rig: &mut Rig, user: StreamId, text: &str) {
     let head = [0x81, 0x80 | u8::try_from(text.len()).unwrap(), 0, 0, 0, 0];
     rig.peer(user).sender.write(&[&head, text.as_bytes()].concat());
-    rig.settle();
+    rig.run_until_idle();
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! ┌────────────────┬──────────┬────────────┬─────────┬─────────────┐
-//! │ Wasmtime's ELF │ baggage  │ ELF length │ version │ tag         │
+//! │ Wasmtime's ELF │ metadata │ ELF length │ version │ tag         │
 //! │                │ postcard │ u64        │ u32     │ HMAC-SHA256 │
 //! └────────────────┴──────────┴────────────┴─────────┴─────────────┘
 //! ```
@@ -24,27 +24,27 @@ pub(crate) const VERSION: u32 = 3;
 
 /// What a program needs of its module besides machine code.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Baggage {
+pub(crate) struct ModuleMetadata {
     pub module: String,
     /// The module's own section, unchanged. It says which builds can run the module, and those are
     /// not the same as the builds that can load this code.
     pub section: Option<Bytes>,
 }
 
-pub(crate) fn pack(elf: Vec<u8>, baggage: &Baggage, key: &CodeKey) -> Vec<u8> {
+pub(crate) fn pack(elf: Vec<u8>, metadata: &ModuleMetadata, key: &CodeKey) -> Vec<u8> {
     let elf_bytes = elf.len() as u64;
-    let mut artifact = postcard::to_extend(baggage, elf).expect("baggage is plain data");
+    let mut artifact = postcard::to_extend(metadata, elf).expect("metadata is plain data");
     artifact.extend(elf_bytes.to_le_bytes());
     artifact.extend(VERSION.to_le_bytes());
     artifact.extend(key.tag(&artifact));
     artifact
 }
 
-/// Verifies every byte, and returns the ELF and the baggage.
+/// Verifies every byte, and returns the ELF and the metadata.
 pub(crate) fn open<'a>(
     artifact: &'a [u8],
     key: &CodeKey,
-) -> Result<(&'a [u8], Baggage), LoadError> {
+) -> Result<(&'a [u8], ModuleMetadata), LoadError> {
     let damaged = || LoadError::Artifact("it is damaged, forged or signed with another key".into());
     let (rest, tag) = artifact.split_last_chunk().ok_or_else(damaged)?;
     if !key.verify(rest, tag) {
@@ -57,6 +57,6 @@ pub(crate) fn open<'a>(
     }
     let (rest, elf_bytes) = rest.split_last_chunk().ok_or_else(damaged)?;
     let elf_bytes = usize::try_from(u64::from_le_bytes(*elf_bytes)).map_err(|_| damaged())?;
-    let (elf, baggage) = rest.split_at_checked(elf_bytes).ok_or_else(damaged)?;
-    Ok((elf, postcard::from_bytes(baggage).map_err(|_| damaged())?))
+    let (elf, metadata) = rest.split_at_checked(elf_bytes).ok_or_else(damaged)?;
+    Ok((elf, postcard::from_bytes(metadata).map_err(|_| damaged())?))
 }

@@ -14,7 +14,7 @@ use driftwood_protocol::{FormatLevel, ModuleHash};
 use crate::Fault;
 use crate::format::{self, Convert, Malformed, convert, stored};
 use crate::guest::Saved;
-use crate::machine::State;
+use crate::recorder::State;
 
 /// Whose a checkpoint is.
 #[derive(Debug, PartialEq)]

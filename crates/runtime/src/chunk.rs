@@ -21,7 +21,7 @@ use crate::record::Record;
 
 /// Where the previous chunk left off.
 #[derive(Clone, Copy)]
-pub(crate) struct Seam {
+pub(crate) struct Boundary {
     pub calls: u64,
     checksum: u32,
 }
@@ -33,10 +33,10 @@ pub(crate) struct Summary {
     pub digest: u32,
 }
 
-convert!(struct Seam as stored::Seam { calls, checksum });
+convert!(struct Boundary as stored::Boundary { calls, checksum });
 convert!(struct Summary as stored::Summary { calls, digest });
 
-impl Seam {
+impl Boundary {
     /// Where the first chunk of the program with this unique id begins.
     pub fn first(uid: &str) -> Self {
         Self { calls: 0, checksum: crc32fast::hash(uid.as_bytes()) }
@@ -69,24 +69,24 @@ impl Writer {
         }
     }
 
-    pub fn push(&mut self, seam: Seam, calls: u64, record: Record<'_>) {
+    pub fn push(&mut self, boundary: Boundary, calls: u64, record: Record<'_>) {
         let record: stored::Record = record.store();
-        append(&mut self.records, &(calls - seam.calls, record));
+        append(&mut self.records, &(calls - boundary.calls, record));
     }
 
     pub fn len(&self) -> usize {
         self.records.len()
     }
 
-    pub fn finish(&mut self, seam: &mut Seam, summary: Summary) -> Vec<u8> {
+    pub fn finish(&mut self, boundary: &mut Boundary, summary: Summary) -> Vec<u8> {
         let mut chunk = Vec::with_capacity(Self::FRAMING_BYTES + self.records.len());
         let relative: stored::Summary =
-            Summary { calls: summary.calls - seam.calls, ..summary }.store();
+            Summary { calls: summary.calls - boundary.calls, ..summary }.store();
         append(&mut chunk, &(self.level.version(), relative));
         chunk.append(&mut self.records);
         self.records.shrink_to(Self::KEPT_BYTES);
-        *seam = Seam { calls: summary.calls, checksum: seam.checksum_of(&chunk) };
-        chunk.extend(seam.checksum.to_le_bytes());
+        *boundary = Boundary { calls: summary.calls, checksum: boundary.checksum_of(&chunk) };
+        chunk.extend(boundary.checksum.to_le_bytes());
         chunk
     }
 }
@@ -105,16 +105,16 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    /// Verifies `chunk` and moves `seam` to its end.
-    pub fn load(&mut self, seam: &mut Seam, chunk: &[u8]) -> Result<(), Fault> {
+    /// Verifies `chunk` and moves `boundary` to its end.
+    pub fn load(&mut self, boundary: &mut Boundary, chunk: &[u8]) -> Result<(), Fault> {
         let corrupt = |problem: &str| {
-            Fault::Corrupt(format!("the chunk after host call {} {problem}", seam.calls))
+            Fault::Corrupt(format!("the chunk after host call {} {problem}", boundary.calls))
         };
         let Some(([version, body @ ..], checksum)) = chunk.split_last_chunk() else {
             return Err(corrupt("is cut short"));
         };
         let checksum = u32::from_le_bytes(*checksum);
-        if checksum != seam.checksum_of(&chunk[..=body.len()]) {
+        if checksum != boundary.checksum_of(&chunk[..=body.len()]) {
             return Err(corrupt("is damaged, or is not the one that belongs there"));
         }
         FormatLevel::of_version(*version)
@@ -122,12 +122,12 @@ impl Reader {
         let (summary, records) = postcard::take_from_bytes::<stored::Summary>(body)
             .map_err(|_| corrupt("is malformed"))?;
         let summary = Summary::load(summary).map_err(|_| corrupt("is malformed"))?;
-        self.summary = Summary { calls: seam.calls.saturating_add(summary.calls), ..summary };
-        self.base_calls = seam.calls;
+        self.summary = Summary { calls: boundary.calls.saturating_add(summary.calls), ..summary };
+        self.base_calls = boundary.calls;
         self.records.clear();
         self.records.extend_from_slice(records);
         self.cursor = 0;
-        *seam = Seam { calls: self.summary.calls, checksum };
+        *boundary = Boundary { calls: self.summary.calls, checksum };
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use driftwood_protocol::control::{CodeKey, Secret};
 use wasmtime::{Config, InstancePre, Linker, Module};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::artifact::{self, Baggage};
+use crate::artifact::{self, ModuleMetadata};
 use crate::guest::Context;
 use crate::host::Bundle;
 use crate::{LoadError, module, preview1, preview2};
@@ -103,11 +103,11 @@ impl Engine {
         let section = module::section_of(module)?;
         module::decode_files(section)?;
         let section = section.map(Bytes::copy_from_slice);
-        let baggage = Baggage { module: module::module_hash(module).0, section };
+        let metadata = ModuleMetadata { module: module::module_hash(module).0, section };
         let elf = self.linker.engine().precompile_module(module);
         Ok(artifact::pack(
             elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))?,
-            &baggage,
+            &metadata,
             &self.key,
         ))
     }
@@ -115,9 +115,9 @@ impl Engine {
     /// Loads an artifact, if it was signed with this engine's key. That may be any module's, so
     /// check [`Code::module`].
     pub fn load(&self, artifact: &[u8]) -> Result<Code, LoadError> {
-        let (elf, baggage) = artifact::open(artifact, &self.key)?;
+        let (elf, metadata) = artifact::open(artifact, &self.key)?;
         // SAFETY: the tag shows that these are the bytes that `compile` made.
-        self.link(unsafe { Module::deserialize(self.linker.engine(), elf) }, baggage)
+        self.link(unsafe { Module::deserialize(self.linker.engine(), elf) }, metadata)
     }
 
     /// Like [`Self::load`], but only the code that runs takes memory, if the disk has room.
@@ -126,15 +126,19 @@ impl Engine {
     /// So the checked bytes are copied to a file beside it that has no name, and that is mapped.
     pub fn load_file(&self, path: &Path) -> Result<Code, LoadError> {
         let artifact = fs::read(path)?;
-        let (elf, baggage) = artifact::open(&artifact, &self.key)?;
+        let (elf, metadata) = artifact::open(&artifact, &self.key)?;
         let Ok(copy) = private_copy(elf, path) else { return self.load(&artifact) };
         // SAFETY: the tag shows that these are the bytes that `compile` made, and nobody else can
         // open the copy.
-        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), copy) }, baggage)
+        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), copy) }, metadata)
     }
 
-    fn link(&self, module: wasmtime::Result<Module>, baggage: Baggage) -> Result<Code, LoadError> {
-        let files = module::decode_files(baggage.section.as_deref())?;
+    fn link(
+        &self,
+        module: wasmtime::Result<Module>,
+        metadata: ModuleMetadata,
+    ) -> Result<Code, LoadError> {
+        let files = module::decode_files(metadata.section.as_deref())?;
         let linked = module.and_then(|module| {
             let mut linker = Linker::clone(&self.linker);
             preview2::add_to_linker(&mut linker, &module)?;
@@ -143,7 +147,7 @@ impl Engine {
         Ok(Code {
             linked: linked.map_err(|error| LoadError::Artifact(format!("{error:#}")))?,
             bundle: Arc::new(module::bundle(&files)?),
-            module: ModuleHash(baggage.module),
+            module: ModuleHash(metadata.module),
             tracking: self.tracking,
         })
     }
@@ -192,8 +196,8 @@ mod tests {
         let (engine, newer) = (Engine::new(), FormatLevel(FormatLevel::NEWEST.0 + 1));
         let elf = engine.linker.engine().precompile_module(&wat::parse_str("(module)").unwrap());
         let section = Some(envelope::wrap(newer, b"?").into());
-        let baggage = Baggage { module: String::new(), section };
-        let loaded = engine.load(&artifact::pack(elf.unwrap(), &baggage, &engine.key));
+        let metadata = ModuleMetadata { module: String::new(), section };
+        let loaded = engine.load(&artifact::pack(elf.unwrap(), &metadata, &engine.key));
         assert!(matches!(loaded, Err(LoadError::Format(format)) if format.level == newer));
     }
 }

@@ -7,7 +7,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
-use driftwood_component::Parcel;
+use driftwood_component::LoweredResult;
 use driftwood_continuation::{self as continuation, Continuation, Stack, StackOverflow};
 use driftwood_image::{Image, Precopy, Snapshot, Tracker};
 use parking_lot::Mutex;
@@ -17,18 +17,18 @@ use crate::Fault;
 use crate::engine::{Code, RESERVED_BYTES};
 use crate::format::{convert, stored};
 use crate::limits::{Exceeded, Limits, check_memory};
-use crate::machine::{Attempt, Import, Machine, State};
 use crate::module::{ENTRY, MEMORY};
 use crate::preview2::Misuse;
+use crate::recorder::{Attempt, Import, Recorder, State};
 
 /// What host functions find in the store.
 pub(crate) struct Context {
-    machine: Arc<Mutex<Machine>>,
+    recorder: Arc<Mutex<Recorder>>,
     memory: Option<Memory>,
     stack: Stack,
     limits: Limits,
     /// The result of a component's last call, while the guest allocates for it.
-    pub parcel: Option<Parcel>,
+    pub lowered: Option<LoweredResult>,
 }
 
 impl Context {
@@ -55,13 +55,13 @@ pub(crate) async fn host_call<T>(
     let memory = caller.data().memory();
     loop {
         let (bytes, context) = memory.data_and_store_mut(&mut *caller);
-        let attempt = context.machine.lock().attempt(import, |state| call(state, bytes));
+        let attempt = context.recorder.lock().attempt(import, |state| call(state, bytes));
         match attempt {
             Attempt::Finished(result) => return Ok(Some(result)),
             Attempt::Unwind => return continuation::unwind(caller).map(|()| None),
             Attempt::Paused => {}
         }
-        give_up_thread().await;
+        yield_thread().await;
         // Ticks that passed meanwhile were not this guest's.
         caller.as_context_mut().set_epoch_deadline(1);
     }
@@ -106,10 +106,10 @@ struct Vm {
 impl Guest {
     pub fn new(
         code: &Code,
-        machine: &Arc<Mutex<Machine>>,
+        recorder: &Arc<Mutex<Recorder>>,
         memory_limit: u64,
     ) -> Result<Self, Fault> {
-        let mut vm = Vm::new(code, machine)?;
+        let mut vm = Vm::new(code, recorder)?;
         check_memory(vm.memory.data_size(&vm.store), memory_limit)
             .map_err(|exceeded| fault_of(exceeded.into()))?;
         // SAFETY: the engine reserves this much for each memory, privately, and never moves or
@@ -122,11 +122,11 @@ impl Guest {
 
     pub fn restore(
         code: &Code,
-        machine: &Arc<Mutex<Machine>>,
+        recorder: &Arc<Mutex<Recorder>>,
         saved: &Saved,
         image: &Image,
     ) -> Result<Self, Fault> {
-        let mut vm = Vm::new(code, machine)?;
+        let mut vm = Vm::new(code, recorder)?;
         let missing = image.memory_len().saturating_sub(vm.memory.data_size(&vm.store)) as u64;
         let pages = missing / vm.memory.page_size(&vm.store);
         vm.memory.grow(&mut vm.store, pages).map_err(Fault::host)?;
@@ -196,14 +196,14 @@ impl Guest {
 }
 
 impl Vm {
-    fn new(code: &Code, machine: &Arc<Mutex<Machine>>) -> Result<Box<Self>, Fault> {
-        let limits = Limits::new(machine.clone());
+    fn new(code: &Code, recorder: &Arc<Mutex<Recorder>>) -> Result<Box<Self>, Fault> {
+        let limits = Limits::new(recorder.clone());
         let context = Context {
-            machine: machine.clone(),
+            recorder: recorder.clone(),
             memory: None,
             stack: Stack::default(),
             limits,
-            parcel: None,
+            lowered: None,
         };
         let mut store = Store::new(code.linked().module().engine(), context);
         store.limiter(|context| &mut context.limits);
@@ -245,13 +245,13 @@ impl Vm {
             *stage = next;
         }
         // Returning is a call like any other, so that replay gets there when the journal says.
-        let (machine, import) = (store.data().machine.clone(), Import::new("return", false));
+        let (recorder, import) = (store.data().recorder.clone(), Import::new("return", false));
         let exit = |state: &mut State| {
             state.host.exit(0);
             Poll::Ready(())
         };
-        while matches!(machine.lock().attempt(import, exit), Attempt::Paused) {
-            give_up_thread().await;
+        while matches!(recorder.lock().attempt(import, exit), Attempt::Paused) {
+            yield_thread().await;
         }
         Ok(())
     }
@@ -275,7 +275,7 @@ fn poll_once<F: Future + ?Sized>(future: Pin<&mut F>) -> Poll<F::Output> {
     future.poll(&mut std::task::Context::from_waker(Waker::noop()))
 }
 
-pub(crate) async fn give_up_thread() {
+pub(crate) async fn yield_thread() {
     let mut resumed = false;
     std::future::poll_fn(|_| {
         if std::mem::replace(&mut resumed, true) { Poll::Ready(()) } else { Poll::Pending }

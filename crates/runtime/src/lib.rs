@@ -1,7 +1,7 @@
 //! Runs one WebAssembly program deterministically, so that it can be replayed, saved and resumed.
 //!
 //! ```text
-//!  Input, World ─▶ Machine::admit ─▶ Host ◀─ WASI adapter ◀─ guest
+//!  Input, World ─▶ Recorder::admit ─▶ Host ◀─ WASI adapter ◀─ guest
 //!                        │            ▲ └─▶ frames, console
 //!                        ▼            │
 //!                      chunks ── replay
@@ -20,12 +20,12 @@ mod format;
 mod guest;
 mod host;
 mod limits;
-mod machine;
 mod module;
 mod preview1;
 mod preview2;
 mod program;
 mod record;
+mod recorder;
 mod world;
 
 pub use engine::{Code, Engine};

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use wasmtime::{ResourceLimiter, ResourceLimiterAsync};
 
 use crate::engine::RESERVED_BYTES;
-use crate::guest::give_up_thread;
-use crate::machine::Machine;
+use crate::guest::yield_thread;
+use crate::recorder::Recorder;
 
 const MAX_TABLE_ELEMENTS: usize = 1 << 20;
 
@@ -34,21 +34,21 @@ pub(crate) fn check_memory(wanted: usize, limit: u64) -> Result<(), Exceeded> {
 }
 
 pub(crate) struct Limits {
-    machine: Arc<Mutex<Machine>>,
+    recorder: Arc<Mutex<Recorder>>,
 }
 
 impl Limits {
-    pub fn new(machine: Arc<Mutex<Machine>>) -> Self {
-        Self { machine }
+    pub fn new(recorder: Arc<Mutex<Recorder>>) -> Self {
+        Self { recorder }
     }
 
     /// `false` means that it is too early to say: a guest runs on past the end of the chunk that it
     /// replays, and the next chunk or the next incarnation may raise the limit.
     fn may_grow_to(&self, wanted: usize) -> Result<bool, Exceeded> {
-        let mut machine = self.machine.lock();
-        machine.wanted_bytes = wanted;
-        match check_memory(wanted, machine.state.host.memory_limit.in_force_bytes) {
-            Err(_) if machine.is_replayed() => Ok(false),
+        let mut recorder = self.recorder.lock();
+        recorder.wanted_bytes = wanted;
+        match check_memory(wanted, recorder.state.host.memory_limit.in_force_bytes) {
+            Err(_) if recorder.is_replayed() => Ok(false),
             verdict => verdict.map(|()| true),
         }
     }
@@ -68,7 +68,7 @@ impl ResourceLimiterAsync for Limits {
         }
         // Asking for no more is a way to learn the size, which may be above a limit that was lowered.
         while wanted > current && !self.may_grow_to(wanted)? {
-            give_up_thread().await;
+            yield_thread().await;
         }
         ResourceLimiter::memory_growing(self, current, wanted, declared)
     }
@@ -99,7 +99,7 @@ impl ResourceLimiter for Limits {
         wanted: usize,
         _: Option<usize>,
     ) -> wasmtime::Result<bool> {
-        self.machine.lock().memory_bytes = wanted;
+        self.recorder.lock().memory_bytes = wanted;
         Ok(true)
     }
 

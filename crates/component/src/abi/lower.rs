@@ -9,7 +9,7 @@ use super::{Value, Violation, little_endian, span};
 
 /// A result on its way into the guest.
 #[derive(Debug)]
-pub struct Parcel {
+pub struct LoweredResult {
     /// The result itself, and then its lists, each before those inside it. That is the order in
     /// which the specification allocates them, and some allocators count on it.
     blocks: Vec<Block>,
@@ -24,16 +24,16 @@ struct Block {
     bytes: Vec<u8>,
     align: usize,
     /// What is to point at it.
-    pointer: Option<Spot>,
+    pointer: Option<Location>,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Spot {
+struct Location {
     block: usize,
     offset: usize,
 }
 
-impl Parcel {
+impl LoweredResult {
     /// The result itself, without its pointers and what they lead to.
     pub fn head(&self) -> &[u8] {
         &self.blocks[0].bytes
@@ -66,9 +66,9 @@ impl Parcel {
 
     pub(super) fn pack(ty: &Type, value: Value<'_>) -> Result<Self, Violation> {
         let head = Block { bytes: vec![0; ty.size], align: ty.align, pointer: None };
-        let mut parcel = Self { blocks: vec![head], addresses: Vec::new(), announced: false };
-        parcel.store(ty, value, Spot { block: 0, offset: 0 })?;
-        Ok(parcel)
+        let mut lowered = Self { blocks: vec![head], addresses: Vec::new(), announced: false };
+        lowered.store(ty, value, Location { block: 0, offset: 0 })?;
+        Ok(lowered)
     }
 
     pub(super) fn write(&mut self, address: u64, memory: &mut [u8]) -> Result<(), Violation> {
@@ -76,7 +76,7 @@ impl Parcel {
         let span = span(address, bytes.len(), *align, memory.len())?;
         self.addresses.push(span.start);
         memory[span].copy_from_slice(bytes);
-        if let Some(Spot { block, offset }) = *pointer {
+        if let Some(Location { block, offset }) = *pointer {
             // That block was in bounds, and memory never shrinks.
             memory[self.addresses[block] + offset..][..4]
                 .copy_from_slice(&address.to_le_bytes()[..4]);
@@ -84,8 +84,8 @@ impl Parcel {
         Ok(())
     }
 
-    fn store(&mut self, ty: &Type, value: Value<'_>, at: Spot) -> Result<(), Violation> {
-        let after = |bytes| Spot { offset: at.offset + bytes, ..at };
+    fn store(&mut self, ty: &Type, value: Value<'_>, at: Location) -> Result<(), Violation> {
+        let after = |bytes| Location { offset: at.offset + bytes, ..at };
         match (&ty.shape, value) {
             (Shape::U8 | Shape::U16 | Shape::U32 | Shape::U64, Value::Integer(integer)) => {
                 self.put(at, integer, ty.size);
@@ -99,7 +99,7 @@ impl Parcel {
                 let (block, bytes) = (self.blocks.len(), vec![0; items.len() * element.size]);
                 self.blocks.push(Block { bytes, align: element.align, pointer: Some(at) });
                 for (index, item) in items.into_iter().enumerate() {
-                    self.store(element, item, Spot { block, offset: index * element.size })?;
+                    self.store(element, item, Location { block, offset: index * element.size })?;
                 }
             }
             (Shape::Record(fields), Value::Items(items)) if fields.len() == items.len() => {
@@ -117,7 +117,7 @@ impl Parcel {
         Ok(())
     }
 
-    fn put(&mut self, at: Spot, integer: u64, size: usize) {
+    fn put(&mut self, at: Location, integer: u64, size: usize) {
         self.blocks[at.block].bytes[at.offset..][..size]
             .copy_from_slice(&integer.to_le_bytes()[..size]);
     }

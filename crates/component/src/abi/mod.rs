@@ -9,7 +9,7 @@ mod lower;
 mod types;
 mod value;
 
-pub use self::lower::Parcel;
+pub use self::lower::LoweredResult;
 pub(crate) use self::types::{Shape, Type};
 pub use self::value::{Decode, Value};
 
@@ -68,12 +68,12 @@ impl Import {
         result: Value<'_>,
         words: &[u64],
         memory: &mut [u8],
-    ) -> Result<Parcel, Violation> {
-        let mut parcel = Parcel::pack(&self.result, result)?;
+    ) -> Result<LoweredResult, Violation> {
+        let mut lowered = LoweredResult::pack(&self.result, result)?;
         if self.result.words > 1 {
-            parcel.write(*words.last().ok_or(Violation::TYPE)?, memory)?;
+            lowered.write(*words.last().ok_or(Violation::TYPE)?, memory)?;
         }
-        Ok(parcel)
+        Ok(lowered)
     }
 
     /// The core parameters and results.

@@ -37,14 +37,16 @@ pub(super) struct Sections {
 
 pub(super) fn module(wiring: &Wiring) -> Result<Vec<u8>> {
     if wiring.totals.memories != 1 {
-        return Err(FlattenError::exotic("does not have exactly one memory"));
+        return Err(FlattenError::unsupported("does not have exactly one memory"));
     }
     let (glue, mut out, mut facts) = (Glue::new(wiring), Sections::default(), Facts::default());
     glue.write_imports(&mut out);
     for (module, spaces) in &wiring.instances {
         // All segments are applied before any code runs, which that start function could tell.
         if !out.starts.is_empty() && has_active_segment(module) {
-            return Err(FlattenError::exotic("runs a start function before it is fully linked"));
+            return Err(FlattenError::unsupported(
+                "runs a start function before it is fully linked",
+            ));
         }
         let mut renumbering = Renumbering {
             glue: &glue,

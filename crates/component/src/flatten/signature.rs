@@ -21,7 +21,7 @@ pub(super) fn import(
     function: &str,
     id: ComponentFuncTypeId,
 ) -> Option<Import> {
-    let mut copier = Copier { types, allowance: MAX_WEIGHT, depth: 0 };
+    let mut copier = Copier { types, budget: MAX_WEIGHT, depth: 0 };
     copier.spend(interface.len() + function.len())?;
     let params = copier.record(types[id].params.iter().map(|(_, ty)| *ty))?.into();
     let result = copier.optional(types[id].result)?;
@@ -30,7 +30,7 @@ pub(super) fn import(
 
 struct Copier<'a> {
     types: TypesRef<'a>,
-    allowance: usize,
+    budget: usize,
     depth: usize,
 }
 
@@ -89,7 +89,7 @@ impl Copier<'_> {
     }
 
     fn spend(&mut self, weight: usize) -> Option<()> {
-        self.allowance = self.allowance.checked_sub(weight)?;
+        self.budget = self.budget.checked_sub(weight)?;
         Some(())
     }
 }

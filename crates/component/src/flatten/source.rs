@@ -35,7 +35,7 @@ impl<'a> Component<'a> {
         depth: usize,
     ) -> Result<Self> {
         if depth > MAX_DEPTH {
-            return Err(FlattenError::exotic("nests components too deeply"));
+            return Err(FlattenError::unsupported("nests components too deeply"));
         }
         let (mut sections, mut bytes) = (Vec::new(), 0);
         while let Some(payload) = payloads.next() {

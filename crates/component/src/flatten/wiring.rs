@@ -60,7 +60,7 @@ struct Scope<'a> {
     exports: Items<'a>,
 }
 
-struct Wirer<'a> {
+struct Resolver<'a> {
     types: TypesRef<'a>,
     instances: Vec<(&'a Module<'a>, Spaces)>,
     lowerings: Vec<Lowering>,
@@ -72,7 +72,7 @@ struct Wirer<'a> {
 
 impl<'a> Wiring<'a> {
     pub fn of(root: &'a Component<'a>, types: TypesRef<'a>) -> Result<Self> {
-        let mut wirer = Wirer {
+        let mut resolver = Resolver {
             types,
             instances: Vec::new(),
             lowerings: Vec::new(),
@@ -81,17 +81,17 @@ impl<'a> Wiring<'a> {
             instantiated_bytes: 0,
             depth: 0,
         };
-        let exports = wirer.instantiate(root, None)?;
-        let run = wirer.entry(&exports).ok_or_else(|| FlattenError::Unsupported {
+        let exports = resolver.instantiate(root, None)?;
+        let run = resolver.entry(&exports).ok_or_else(|| FlattenError::Unsupported {
             problem: "does not export `wasi:cli/run@0.2`".into(),
             remedy: "build a command: its world must have `export wasi:cli/run@0.2.0`",
         })?;
-        let Wirer { instances, lowerings, totals, .. } = wirer;
+        let Resolver { instances, lowerings, totals, .. } = resolver;
         Ok(Self { instances, lowerings, totals, run })
     }
 }
 
-impl<'a> Wirer<'a> {
+impl<'a> Resolver<'a> {
     /// Without `arguments`, the imports are the host's.
     fn instantiate(
         &mut self,
@@ -146,7 +146,7 @@ impl<'a> Wirer<'a> {
             Payload::ComponentTypeSection(all) => {
                 all.clone().into_iter().try_for_each(|each| match each? {
                     ComponentType::Resource { .. } => {
-                        Err(FlattenError::exotic("defines a resource of its own"))
+                        Err(FlattenError::unsupported("defines a resource of its own"))
                     }
                     _ => Ok(()),
                 })
@@ -158,7 +158,9 @@ impl<'a> Wirer<'a> {
     fn interface(&self, interface: &'a str) -> Result<Item<'a>> {
         let import = self.types.component_item_for_import(interface);
         let Some(ComponentEntityType::Instance(id)) = import.map(|item| item.ty) else {
-            return Err(FlattenError::exotic(format!("imports `{interface}`, not an interface")));
+            return Err(FlattenError::unsupported(format!(
+                "imports `{interface}`, not an interface"
+            )));
         };
         let exports = self.types.get(id).into_iter().flat_map(|instance| &instance.exports);
         let functions = exports.filter_map(|(function, item)| match item.ty {
@@ -229,10 +231,10 @@ impl<'a> Wirer<'a> {
                 let import = Import { interface, function, params, result: Type::unit() };
                 Lowering { import, allocator: None }
             }
-            other => return Err(FlattenError::exotic(format!("uses the built-in {other:?}"))),
+            other => return Err(FlattenError::unsupported(format!("uses the built-in {other:?}"))),
         };
         if self.lowerings.len() == MAX_LOWERINGS {
-            return Err(FlattenError::exotic("imports too many functions"));
+            return Err(FlattenError::unsupported("imports too many functions"));
         }
         scope.core.push(Extern::Function(Function::Lowered(self.lowerings.len())));
         self.lowerings.push(lowering);
@@ -246,7 +248,7 @@ impl<'a> Wirer<'a> {
         core: &Spaces,
     ) -> Result<Lowering> {
         let Item::Imported { interface, function, ty } = *item else {
-            return Err(FlattenError::exotic("calls from one component into another"));
+            return Err(FlattenError::unsupported("calls from one component into another"));
         };
         let import = signature::import(self.types, interface, function, ty).ok_or_else(|| {
             FlattenError::Unsupported {
@@ -260,7 +262,9 @@ impl<'a> Wirer<'a> {
                 // There is only one memory.
                 CanonicalOption::UTF8 | CanonicalOption::Memory(_) => {}
                 CanonicalOption::Realloc(index) => allocator = Some(core.functions[index as usize]),
-                other => return Err(FlattenError::exotic(format!("uses the option {other:?}"))),
+                other => {
+                    return Err(FlattenError::unsupported(format!("uses the option {other:?}")));
+                }
             }
         }
         Ok(Lowering { import, allocator })
@@ -291,7 +295,7 @@ impl<'a> Wirer<'a> {
         let within = self.instantiations <= MAX_INSTANCES
             && self.instantiated_bytes <= MAX_INSTANTIATED_BYTES
             && self.depth <= MAX_DEPTH;
-        if within { Ok(()) } else { Err(FlattenError::exotic("instantiates too much")) }
+        if within { Ok(()) } else { Err(FlattenError::unsupported("instantiates too much")) }
     }
 }
 
@@ -331,7 +335,7 @@ impl<'a> Scope<'a> {
                 self.core.push(named(&self.core_instances[instance_index as usize], name)?);
             }
             ComponentAlias::Outer { .. } => {
-                return Err(FlattenError::exotic("shares code between nested components"));
+                return Err(FlattenError::unsupported("shares code between nested components"));
             }
         }
         Ok(())
@@ -341,5 +345,5 @@ impl<'a> Scope<'a> {
 /// Validation matches some names loosely, and lets the host supply more than functions.
 fn named<T: Clone>(items: &BTreeMap<&str, T>, name: &str) -> Result<T> {
     let item = items.get(name).cloned();
-    item.ok_or_else(|| FlattenError::exotic(format!("needs `{name}`, which nothing provides")))
+    item.ok_or_else(|| FlattenError::unsupported(format!("needs `{name}`, which nothing provides")))
 }

@@ -32,10 +32,10 @@ const SIGNATURE: &str = "go:buildid";
 /// It validates nothing, so it belongs ahead of [`transform`](crate::transform).
 pub fn straighten_go(wasm: &[u8]) -> Cow<'_, [u8]> {
     let faster = || straighten(switch::add(wasm).as_deref().unwrap_or(wasm));
-    has_built(wasm).then(faster).flatten().map_or(Cow::Borrowed(wasm), Cow::Owned)
+    is_go_module(wasm).then(faster).flatten().map_or(Cow::Borrowed(wasm), Cow::Owned)
 }
 
-pub(crate) fn has_built(wasm: &[u8]) -> bool {
+pub(crate) fn is_go_module(wasm: &[u8]) -> bool {
     let first = Parser::new(0).parse_all(wasm).nth(1);
     matches!(first, Some(Ok(Payload::CustomSection(first))) if first.name() == SIGNATURE)
 }

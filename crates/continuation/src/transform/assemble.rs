@@ -144,12 +144,12 @@ impl Sections {
         let holds_function =
             |global| Kind::from(types.global_at(global).content_type) == Kind::FuncRef;
         if layout.slots_used[Kind::FuncRef as usize] == 0
-            && layout.survey.changed_tables.is_empty()
+            && layout.analysis.changed_tables.is_empty()
             && !mutable_globals(layout).any(holds_function)
         {
             return;
         }
-        let referenced = layout.survey.referenced.iter();
+        let referenced = layout.analysis.referenced.iter();
         let functions: Vec<_> = referenced.map(|&function| layout.function(function)).collect();
         let (table, size) = (types.table_count(), functions.len() as u64);
         self.tables.table(TableType {
@@ -170,7 +170,7 @@ impl Sections {
         for (n, global) in (0..).zip(globals) {
             self.export(Export::Global(n), ExportKind::Global, global);
         }
-        for (n, &table) in (0..).zip(&layout.survey.changed_tables) {
+        for (n, &table) in (0..).zip(&layout.analysis.changed_tables) {
             self.export(Export::Table(n), ExportKind::Table, table);
         }
         for memory in 0..layout.source.types.as_ref().memory_count() {

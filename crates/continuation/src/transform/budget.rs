@@ -37,19 +37,19 @@ impl Budget {
         self.spend(values * Self::PER_VALUE)
     }
 
-    pub fn settle(self, allowance: &Allowance) -> Result<()> {
-        allowance.spend(self.function, self.spent)
+    pub fn charge_to(self, module_budget: &ModuleBudget) -> Result<()> {
+        module_budget.spend(self.function, self.spent)
     }
 }
 
 /// For the whole module, whose functions cannot all go to their limit: their budgets' words, and
 /// then the bytes of code written.
-pub(super) struct Allowance {
+pub(super) struct ModuleBudget {
     limit: usize,
     spent: AtomicUsize,
 }
 
-impl Allowance {
+impl ModuleBudget {
     const PER_BYTE: usize = 16;
     const FREE: usize = 64 << 20;
 

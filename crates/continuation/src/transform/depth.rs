@@ -12,9 +12,9 @@
 //! A tail call gives back what its function had paid. So its callee is counted, unless the tail
 //! calls may lead anywhere: then whoever calls that function pays as for an indirect call.
 
+use super::analysis::reach;
 use super::count;
 use super::plan::{Op, Plan};
-use super::survey::reach;
 use crate::abi::{MAX_DEPTH, PerKind};
 
 /// What a frame costs besides its variables: a return address and saved registers.

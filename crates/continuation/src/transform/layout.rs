@@ -10,15 +10,15 @@
 
 use std::collections::BTreeMap;
 
+use super::analysis::{Analysis, Segment};
 use super::plan::Plan;
 use super::source::Source;
-use super::survey::{Segment, Survey};
 use super::{count, depth, take};
 use crate::abi::{FINISHED, Kind, PerKind};
 
 pub(super) struct Layout<'a> {
     pub source: &'a Source<'a>,
-    pub survey: &'a Survey,
+    pub analysis: &'a Analysis,
     /// The suspending imports, and the index of the wrapper for each.
     pub wrappers: BTreeMap<u32, u32>,
     /// By the guest's index for a resumable function or a suspending import.
@@ -42,7 +42,7 @@ pub(super) struct ResumeCopy {
 const ADDED_IMPORTS: u32 = 3;
 
 impl<'a> Layout<'a> {
-    pub fn new(source: &'a Source<'a>, survey: &'a Survey, plans: &[Plan]) -> Self {
+    pub fn new(source: &'a Source<'a>, analysis: &'a Analysis, plans: &[Plan]) -> Self {
         let mut next_function = count(source.function_types.len()) + ADDED_IMPORTS;
         let mut places = vec![FINISHED + 1; source.shapes.len()];
         let mut copy_of = |function, index| {
@@ -60,7 +60,7 @@ impl<'a> Layout<'a> {
             widen(plan.slots_used);
         }
         let imports = 0..count(source.imported_functions.len());
-        for import in imports.filter(|&import| survey.suspends[import as usize]) {
+        for import in imports.filter(|&import| analysis.suspends[import as usize]) {
             wrappers.insert(import, take(&mut next_function));
             copies.push(copy_of(import, take(&mut next_function)));
             widen(slots_for(&source.signature_of(import).params).1);
@@ -68,10 +68,10 @@ impl<'a> Layout<'a> {
         let flag = source.types.as_ref().global_count();
         Self {
             source,
-            survey,
+            analysis,
             wrappers,
             copies: copies.into_iter().collect(),
-            dropped: survey.dropped_segments.iter().copied().zip(flag + 2..).collect(),
+            dropped: analysis.dropped_segments.iter().copied().zip(flag + 2..).collect(),
             slots_used,
             charges: depth::charges(plans, slots_used),
             first_dispatcher: next_function,

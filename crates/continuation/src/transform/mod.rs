@@ -9,7 +9,7 @@
 //!
 //! ```text
 //! source     parse the sections
-//! survey   ‖ validate, and find the functions that can suspend
+//! analysis ‖ validate, and find the functions that can suspend
 //! planner  ‖ find each function's sites, what to save at each (liveness, exits), and which
 //!            loops to repeat (peeling)
 //! layout     number everything that is added, and choose the functions that count their frames (depth)
@@ -19,6 +19,7 @@
 //! assemble   write the sections
 //! ```
 
+mod analysis;
 mod assemble;
 mod budget;
 mod code;
@@ -34,16 +35,15 @@ mod planner;
 mod resumed;
 mod rewriter;
 mod source;
-mod survey;
 
 use rayon::prelude::*;
 
-use self::budget::Allowance;
+use self::analysis::Analysis;
+use self::budget::ModuleBudget;
 use self::code::Body;
 use self::layout::Layout;
 use self::plan::Plan;
 use self::source::Source;
-use self::survey::Survey;
 use crate::{TransformError, features};
 
 type Result<T> = std::result::Result<T, TransformError>;
@@ -62,15 +62,16 @@ pub fn transform(wasm: &[u8], suspends: impl Fn(&str, &str) -> bool) -> Result<V
         _ => error,
     };
     let source = Source::parse(wasm).map_err(explain)?;
-    let survey = Survey::of(&source, suspends).map_err(explain)?;
-    let allowance = Allowance::of(wasm);
+    let analysis = Analysis::of(&source, suspends).map_err(explain)?;
+    let module_budget = ModuleBudget::of(wasm);
     let plans: Vec<Plan> = (source.functions.par_iter())
-        .map(|function| planner::plan(&source, &survey, function, &allowance))
+        .map(|function| planner::plan(&source, &analysis, function, &module_budget))
         .collect::<Result<_>>()?;
-    let layout = Layout::new(&source, &survey, &plans);
+    let layout = Layout::new(&source, &analysis, &plans);
 
-    let charge =
-        |plan: &Plan, body: Body| allowance.spend(plan.function, body.bytes.len()).map(|()| body);
+    let charge = |plan: &Plan, body: Body| {
+        module_budget.spend(plan.function, body.bytes.len()).map(|()| body)
+    };
     let originals = plans.par_iter().map(|plan| charge(plan, original::write(&layout, plan)?));
     let resumable = plans.par_iter().filter(|plan| plan.is_resumable());
     let copies = resumable.map(|plan| charge(plan, resumed::write(&layout, plan)?));

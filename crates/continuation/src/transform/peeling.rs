@@ -16,7 +16,7 @@ const MAX_PEELED_BYTES: usize = 1 << 20;
 
 pub(super) fn choose(source: &Source, plan: &mut Plan, body_bytes: usize) {
     // Go drops its whole Wasm stack at each switch of goroutines, so it soon leaves a copy.
-    if go::has_built(source.wasm) {
+    if go::is_go_module(source.wasm) {
         return;
     }
     let mut open = Vec::new();

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use wasmparser::BlockType;
 
+use super::analysis::Segment;
 use super::exits::Exit;
-use super::survey::Segment;
 use crate::abi::{Kind, PerKind};
 
 #[derive(Default)]

@@ -4,22 +4,22 @@ use std::ops::Range;
 
 use wasmparser::{BlockType, FuncValidator, Operator, OperatorsReader, ValidatorResources};
 
-use super::budget::{Allowance, Budget};
+use super::analysis::{Analysis, Segment};
+use super::budget::{Budget, ModuleBudget};
 use super::plan::{BODY, Construct, Form, Op, Operands, Plan, Site, Step, Variable};
 use super::source::{Function, Source};
-use super::survey::{Segment, Survey};
 use super::{Result, exits, liveness, peeling, take};
 use crate::abi::Kind;
 
 pub(super) fn plan(
     source: &Source,
-    survey: &Survey,
+    analysis: &Analysis,
     function: &Function,
-    allowance: &Allowance,
+    module_budget: &ModuleBudget,
 ) -> Result<Plan> {
     let mut planner = Planner {
         source,
-        survey,
+        analysis,
         validator: function.validator(),
         budget: Budget::of(function),
         open: Vec::new(),
@@ -32,7 +32,7 @@ pub(super) fn plan(
         planner.number_sites();
         planner.choose_exits()?;
     }
-    planner.budget.settle(allowance)?;
+    planner.budget.charge_to(module_budget)?;
     let mut plan = planner.plan;
     plan.steps.retain(|step| !matches!(step.op, Op::Read(_) | Op::Write(_) | Op::Trap));
     plan.steps.shrink_to_fit();
@@ -41,7 +41,7 @@ pub(super) fn plan(
 
 struct Planner<'a> {
     source: &'a Source<'a>,
-    survey: &'a Survey,
+    analysis: &'a Analysis,
     /// Knows the types on the operand stack.
     validator: FuncValidator<&'a ValidatorResources>,
     budget: Budget,
@@ -123,14 +123,14 @@ impl Planner<'_> {
                 Op::Write(local_index)
             }
             Operator::Call { function_index: callee } => {
-                if self.survey.suspends[callee as usize] && !self.is_dead() {
+                if self.analysis.suspends[callee as usize] && !self.is_dead() {
                     self.site(Some(callee), self.source.function_types[callee as usize])?
                 } else {
                     Op::Call(callee)
                 }
             }
             Operator::CallIndirect { type_index, .. }
-                if self.survey.suspends_indirectly[type_index as usize] && !self.is_dead() =>
+                if self.analysis.suspends_indirectly[type_index as usize] && !self.is_dead() =>
             {
                 self.site(None, type_index)?
             }
@@ -148,7 +148,7 @@ impl Planner<'_> {
         let (params, results) = self.source.block_signature(ty);
         let is_dead = self.is_dead();
         let mut beneath = Operands::default();
-        if !is_dead && self.survey.suspends[self.plan.function as usize] {
+        if !is_dead && self.analysis.suspends[self.plan.function as usize] {
             self.budget.spend_on_values(params.len() + results.len())?;
             beneath = self.beneath(params.len() + usize::from(form == Form::If))?;
         }

@@ -146,7 +146,7 @@ impl Copier<'_> {
             Op::End(index) if has_sites(index) => self.end(index, at),
             Op::Site(site) => {
                 let site = &plan.sites[site];
-                self.out.park(&site.beneath, &site.arguments);
+                self.out.spill(&site.beneath, &site.arguments);
                 self.out.instruction(step);
                 self.out.close();
                 self.out.test_flag(site);
@@ -159,7 +159,7 @@ impl Copier<'_> {
     fn open(&mut self, index: usize, at: usize) {
         let construct = &self.out.plan.constructs[index];
         let (height, params) = self.params(index);
-        self.out.park_under(construct);
+        self.out.spill_under(construct);
         match construct.form {
             Form::Block => {}
             Form::Loop if construct.is_peeled => {
@@ -209,7 +209,7 @@ impl Copier<'_> {
             self.out.close();
         }
         self.out.close();
-        self.out.unpark_under(construct);
+        self.out.reload_under(construct);
     }
 
     fn open_region(&mut self, region: usize) {

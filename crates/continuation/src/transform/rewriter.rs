@@ -12,16 +12,16 @@
 //! ```
 //!
 //! An operand that waits under a site, even in an enclosing block, cannot be reached from there. It
-//! is *parked* in an added local meanwhile, which costs nothing once the compiler is in SSA form.
+//! is *spilled* in an added local meanwhile, which costs nothing once the compiler is in SSA form.
 
 use std::collections::HashMap;
 
 use wasm_encoder::{BlockType, ValType};
 
+use super::analysis::Segment;
 use super::code::{Body, Code};
 use super::layout::Layout;
 use super::plan::{Construct, Form, Op, Operands, Plan, Site, Step, Variable};
-use super::survey::Segment;
 use super::{Result, count, take};
 use crate::TransformError;
 use crate::abi::{Kind, MAX_DEPTH};
@@ -42,7 +42,7 @@ pub(super) struct Rewriter<'a> {
     cursor: usize,
     locals: Vec<(u32, Kind)>,
     next_local: u32,
-    parked: HashMap<(usize, Kind), u32>,
+    spilled: HashMap<(usize, Kind), u32>,
 }
 
 impl<'a> Rewriter<'a> {
@@ -65,7 +65,7 @@ impl<'a> Rewriter<'a> {
             cursor: plan.start,
             locals: plan.locals.clone(),
             next_local: count(signature.params.len()) + declared,
-            parked: HashMap::new(),
+            spilled: HashMap::new(),
         }
     }
 
@@ -104,16 +104,16 @@ impl<'a> Rewriter<'a> {
         self.advance_to(step);
         match step.op {
             Op::Open(index) if plan.constructs[index].has_sites() => {
-                self.park_under(&plan.constructs[index]);
+                self.spill_under(&plan.constructs[index]);
                 self.instruction(step);
             }
             Op::End(index) if plan.constructs[index].has_sites() => {
                 self.close();
-                self.unpark_under(&plan.constructs[index]);
+                self.reload_under(&plan.constructs[index]);
             }
             Op::Site(site) => {
                 let site = &plan.sites[site];
-                self.park(&site.beneath, &site.arguments);
+                self.spill(&site.beneath, &site.arguments);
                 self.instruction(step);
                 self.test_flag(site);
             }
@@ -173,7 +173,7 @@ impl<'a> Rewriter<'a> {
     }
 
     /// Clears the stack under the operands that the next instruction takes.
-    pub fn park(&mut self, beneath: &Operands, taken: &[Kind]) {
+    pub fn spill(&mut self, beneath: &Operands, taken: &[Kind]) {
         if !beneath.kinds.is_empty() {
             self.store(beneath.top(), taken);
             self.store(beneath.height, &beneath.kinds);
@@ -181,8 +181,8 @@ impl<'a> Rewriter<'a> {
         }
     }
 
-    /// Undoes [`Self::park`], under that instruction's results.
-    pub fn unpark(&mut self, beneath: &Operands, results: &[Kind]) {
+    /// Undoes [`Self::spill`], under that instruction's results.
+    pub fn reload(&mut self, beneath: &Operands, results: &[Kind]) {
         if !beneath.kinds.is_empty() {
             self.store(beneath.top(), results);
             self.load(beneath.height, &beneath.kinds);
@@ -190,16 +190,16 @@ impl<'a> Rewriter<'a> {
         }
     }
 
-    pub fn park_under(&mut self, construct: &Construct) {
+    pub fn spill_under(&mut self, construct: &Construct) {
         let mut taken = self.layout.source.block_signature(construct.ty).0.to_vec();
         if matches!(construct.form, Form::If | Form::IfElse) {
             taken.push(Kind::I32);
         }
-        self.park(&construct.beneath, &taken);
+        self.spill(&construct.beneath, &taken);
     }
 
-    pub fn unpark_under(&mut self, construct: &Construct) {
-        self.unpark(&construct.beneath, self.layout.source.block_signature(construct.ty).1);
+    pub fn reload_under(&mut self, construct: &Construct) {
+        self.reload(&construct.beneath, self.layout.source.block_signature(construct.ty).1);
     }
 
     /// Moves the operands from `height` up into locals.
@@ -221,9 +221,9 @@ impl<'a> Rewriter<'a> {
         match variable {
             Variable::Local(index, _) => index,
             Variable::Operand(height, kind) => {
-                self.parked.get(&(height, kind)).copied().unwrap_or_else(|| {
+                self.spilled.get(&(height, kind)).copied().unwrap_or_else(|| {
                     let local = self.add_local(kind);
-                    self.parked.insert((height, kind), local);
+                    self.spilled.insert((height, kind), local);
                     local
                 })
             }
@@ -244,7 +244,7 @@ impl<'a> Rewriter<'a> {
         let exit = self.labels + count(self.plan.exits.len() - 1 - site.exit);
         self.code.constant(site.number).global_get(self.layout.flag());
         self.code.unlikely_br_if(exit).drop();
-        self.unpark(&site.beneath, self.layout.source.results(site.shape));
+        self.reload(&site.beneath, self.layout.source.results(site.shape));
     }
 
     /// `leading` are locals to declare ahead of the guest's.

@@ -18,10 +18,10 @@ pub static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
 });
 
 /// Imports from this module never suspend. All others may.
-pub const PROMPT: &str = "prompt";
+pub const NON_SUSPENDING: &str = "non-suspending";
 
 pub fn transformed(wasm: &[u8]) -> Module {
-    let wasm = continuation::transform(wasm, |module, _| module != PROMPT).unwrap();
+    let wasm = continuation::transform(wasm, |module, _| module != NON_SUSPENDING).unwrap();
     Module::new(&ENGINE, wasm).unwrap()
 }
 
@@ -61,7 +61,8 @@ impl Guest {
             Ok(match (linker.get_by_import(&mut store, &import), import.ty()) {
                 (Some(added), _) => added,
                 (None, ExternType::Func(ty)) => {
-                    let (name, suspends) = (import.name().to_owned(), import.module() != PROMPT);
+                    let (name, suspends) =
+                        (import.name().to_owned(), import.module() != NON_SUSPENDING);
                     Extern::Func(host_function(&mut store, name, ty, suspends))
                 }
                 (None, ty) => ty.default_value(&mut store)?,

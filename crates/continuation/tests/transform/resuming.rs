@@ -187,7 +187,7 @@ fn only_functions_that_can_reach_a_suspending_import_get_a_copy() {
         transformed(&wat::parse_str(wat).unwrap()).functions().count()
     };
     // The import's wrapper with its copy, and copies of the first two functions.
-    assert_eq!(functions("host") - functions(crate::guest::PROMPT), 4);
+    assert_eq!(functions("host") - functions(crate::guest::NON_SUSPENDING), 4);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use driftwood_protocol::stream::{Ending, Failure};
 
 use crate::ageing::assert_flat;
 use crate::project::Project;
-use crate::rig::Upset;
+use crate::rig::Disruption;
 use crate::stage::Stage;
 
 const CHUNKED: &[u8] = b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n";
@@ -45,9 +45,9 @@ fn answer(stage: &mut Stage) -> Result<()> {
 fn fetch_follows_the_standard_and_lets_go_of_answers_that_nobody_reads() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", include_str!("fetch.ts"))?;
     let mut stage = Stage::start(&project, &[])?;
-    stage.rig.upset = Upset::Move;
+    stage.rig.disruption = Disruption::Move;
     (0..30).try_for_each(|_| answer(&mut stage))?;
-    stage.rig.upset = Upset::Nothing;
+    stage.rig.disruption = Disruption::Nothing;
     // The slack is for answers that have been dropped since the last collection.
     assert_flat(&mut stage, 3000, 32 << 10, answer)
 }

@@ -9,7 +9,7 @@ use driftwood_protocol::{Spec, StreamId};
 use driftwood_runtime::{Engine, Files, prepare};
 
 use crate::project::Project;
-use crate::rig::{ANCHOR, Peer, Rig, Sky, egress, spec};
+use crate::rig::{ANCHOR, FakeWorld, Peer, Rig, egress, spec};
 
 pub struct Stage {
     pub rig: Rig,
@@ -24,19 +24,21 @@ impl Stage {
         let engine = Engine::new();
         let code = engine.load(&engine.compile(&module)?)?;
         let env = env.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        let mut stage =
-            Self { rig: Rig::new(&code, Spec { env, ..spec() }, Sky::flowing()), requests: 0 };
+        let mut stage = Self {
+            rig: Rig::new(&code, Spec { env, ..spec() }, FakeWorld::running()),
+            requests: 0,
+        };
         stage.settle();
         Ok(stage)
     }
 
     /// Runs it until it waits for more than a moment, and forgets the journal and the streams that have ended.
     fn settle(&mut self) {
-        self.rig.settle();
-        self.rig.sky.pass(Duration::from_millis(2));
-        self.rig.settle();
+        self.rig.run_until_idle();
+        self.rig.world.advance(Duration::from_millis(2));
+        self.rig.run_until_idle();
         self.rig.chunks.clear();
-        self.rig.peers.retain(|_, peer| peer.farewell.is_none());
+        self.rig.peers.retain(|_, peer| peer.final_frame.is_none());
     }
 
     pub fn send(&mut self, stream: StreamId, bytes: &[u8]) {

@@ -76,12 +76,12 @@ fn many_threads_restore_and_drop_memories_at_once() {
 }
 
 #[test]
-fn a_layer_that_rots_after_it_was_opened_is_reported() {
+fn a_layer_that_is_corrupted_after_it_was_opened_is_reported() {
     let file = tempfile::tempfile().unwrap();
     file.write_all_at(&stamped(10).1, 0).unwrap();
     // SAFETY: the change below stands for a disk's, and no reference is held across it.
     let image = Image::open(vec![Bytes::from_owner(unsafe { Mmap::map(&file) }.unwrap())]).unwrap();
-    file.write_all_at(b"rot", 20).unwrap();
+    file.write_all_at(b"bad", 20).unwrap();
 
     let damage = Corrupt::Block { offset: 8 };
     let memory = Memory::restore(&module_data(0), &image, Mode::Fastest).unwrap();

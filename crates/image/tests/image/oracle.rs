@@ -37,7 +37,7 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
-fn live(data_pages: usize, mode: Mode, steps: Vec<Step>) {
+fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
     let data = module_data(data_pages);
     let mut memory = Memory::start(&data, mode);
     // Taken from another instance, so as to leave this one's pages untouched.
@@ -94,6 +94,6 @@ proptest! {
         mode in select(&MODES),
         steps in prop::collection::vec(step(), 0..80),
     ) {
-        live(data_pages, mode, steps);
+        run_steps(data_pages, mode, steps);
     }
 }

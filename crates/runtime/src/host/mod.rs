@@ -32,7 +32,7 @@ pub use self::fs::Files;
 pub(crate) use self::fs::{Bundle, Inode, Kind, Open};
 use self::memory_limit::MemoryLimit;
 use self::net::Net;
-pub(crate) use self::net::{Arrival, Key, Misfit, SocketId};
+pub(crate) use self::net::{Arrival, InvalidArrival, Key, SocketId};
 pub use self::wait::Demands;
 use self::wait::Wait;
 pub(crate) use self::wait::{Interest, Timer};
@@ -93,7 +93,7 @@ impl Host {
     }
 
     /// Lets the outside world in.
-    pub fn apply(&mut self, record: Record<'_>) -> Result<(), Misfit> {
+    pub fn apply(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         match record {
             Record::Network(arrival) => self.net.apply(arrival)?,
             Record::Elapsed { us } => self.clock.advance(us.saturating_mul(1000)),
@@ -122,7 +122,7 @@ impl Host {
     }
 
     /// Adds to the digest. Adapters note each finished call's arguments and result.
-    pub fn note(&mut self, word: u64) {
+    pub fn add_to_digest(&mut self, word: u64) {
         self.digest = (self.digest ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
     }
 
@@ -149,7 +149,7 @@ impl Host {
 
     /// Peers get all that was written, and after an error they are told that it is not the whole.
     pub fn exit(&mut self, code: i32) {
-        self.note(code.cast_unsigned().into());
+        self.add_to_digest(code.cast_unsigned().into());
         self.exit_code = Some(code);
         self.net.close_all(if code == 0 {
             Ending::Clean
@@ -164,7 +164,7 @@ impl Host {
 
     pub fn print(&mut self, channel: Channel, bytes: &[u8]) -> usize {
         let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES)];
-        self.note(xxh3_64(bytes));
+        self.add_to_digest(xxh3_64(bytes));
         self.console.write(channel, bytes);
         bytes.len()
     }
@@ -215,7 +215,7 @@ impl Host {
     /// Sends all of `bytes`, past the socket's room if need be. The caller bounds by how much.
     pub fn send_whole(&mut self, socket: SocketId, bytes: &[u8]) -> Result<(), Error> {
         self.net.write(socket, bytes)?;
-        self.note(xxh3_64(bytes));
+        self.add_to_digest(xxh3_64(bytes));
         Ok(())
     }
 

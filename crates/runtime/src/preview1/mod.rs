@@ -20,7 +20,7 @@ use self::errno::Stop;
 use self::memory::Memory;
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Host;
-use crate::machine::{Import, State};
+use crate::recorder::{Import, State};
 
 const WASI: &str = "wasi_snapshot_preview1";
 const DRIFTWOOD: &str = "driftwood";
@@ -128,7 +128,7 @@ async fn call<const N: usize>(
             Err(Stop::Errno(errno)) => errno as u32,
             Err(Stop::Block) => return Poll::Pending,
         };
-        args.into_iter().chain([errno.into()]).for_each(|word| host.note(word));
+        args.into_iter().chain([errno.into()]).for_each(|word| host.add_to_digest(word));
         Poll::Ready(errno)
     };
     Ok(host_call(&mut caller, import, attempt).await?.unwrap_or_default())

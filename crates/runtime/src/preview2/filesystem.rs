@@ -35,7 +35,7 @@ functions! { call;
         Value::list([(call.handles.insert(root)?, "/".to_owned())])
     };
     "types#filesystem-error-code"(error) => {
-        Some(Value::case(spell(call.handles.get::<Failure>(error)?.0), ()))
+        Some(Value::case(error_code(call.handles.get::<Failure>(error)?.0), ()))
     };
     "types#[method]descriptor.read-via-stream"(this, position) => {
         call.handles.insert(Input::File { inode: call.file(this, READ)?, position })?
@@ -192,7 +192,7 @@ fn descriptor_type(kind: Kind) -> Value<'static> {
     Value::case(name, ())
 }
 
-pub(super) fn spell(error: Error) -> &'static str {
+pub(super) fn error_code(error: Error) -> &'static str {
     match error {
         Error::WouldBlock => "would-block",
         Error::Invalid => "invalid",

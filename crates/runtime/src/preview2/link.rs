@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use driftwood_component::{self as component, DROP, IMPORTS, PLACE, Parcel, Value, Violation};
+use driftwood_component::{
+    self as component, DROP, IMPORTS, LoweredResult, PLACE, Value, Violation,
+};
 use wasmtime::{Caller, Linker, Module, Val, ValType, format_err};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +15,7 @@ use super::{
 };
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Error;
-use crate::machine::{Import, State};
+use crate::recorder::{Import, State};
 
 /// The guest called an import in a way that WASI says must trap.
 #[derive(Debug, thiserror::Error)]
@@ -24,13 +26,13 @@ pub(crate) struct Misuse {
 }
 
 /// How an interface spells a refusal of the host's, as a case of its `error-code`.
-type Spelling = fn(Error) -> &'static str;
+type ToErrorCode = fn(Error) -> &'static str;
 
 struct Binding {
     import: component::Import,
     journaled: Import,
     function: Function,
-    spell: Spelling,
+    error_code: ToErrorCode,
 }
 
 /// Whether `interface` belongs to WASI 0.2, or is our own.
@@ -78,17 +80,17 @@ impl Binding {
             "wasi:sockets" => sockets::find(rest).or_else(|| names::find(rest)),
             _ => handles::find(&name),
         };
-        let spell: Spelling = match package {
-            "wasi:http" => http::spell,
-            "wasi:sockets" => sockets::spell,
-            _ => filesystem::spell,
+        let error_code: ToErrorCode = match package {
+            "wasi:http" => http::error_code,
+            "wasi:sockets" => sockets::error_code,
+            _ => filesystem::error_code,
         };
         let reads_clock = package == "wasi:clocks" || interface == "wasi:io/poll";
         let function = function.unwrap_or(Function {
             name: "an unknown import",
             body: |_, _| Err(Violation("Driftwood does not provide it").into()),
         });
-        Self { journaled: Import::new(function.name, reads_clock), function, spell, import }
+        Self { journaled: Import::new(function.name, reads_clock), function, error_code, import }
     }
 
     /// Returns the core result, or zero.
@@ -98,7 +100,7 @@ impl Binding {
             Misuse { function: format!("{interface}#{function}"), violation }
         };
         // This is why no checkpoint ever has to hold half a result.
-        if caller.data().parcel.is_some() {
+        if caller.data().lowered.is_some() {
             return Err(misuse(Violation("an allocator may not call the host")).into());
         }
         let words = Vec::from_iter(params.iter().map(|param| match *param {
@@ -106,17 +108,17 @@ impl Binding {
             _ => param.i64().unwrap_or_default().cast_unsigned(),
         }));
         let attempt = |state: &mut State, memory: &mut [u8]| {
-            let parcel = self.attempt(state, &words, memory).transpose();
+            let lowered = self.attempt(state, &words, memory).transpose();
             let exited = state.host.exit_code().is_some();
-            parcel.map_or(Poll::Pending, |parcel| Poll::Ready((parcel, exited)))
+            lowered.map_or(Poll::Pending, |lowered| Poll::Ready((lowered, exited)))
         };
-        let parcel = match host_call(&mut caller, self.journaled, attempt).await? {
+        let lowered = match host_call(&mut caller, self.journaled, attempt).await? {
             None => return Ok(0),
             Some((_, true)) => return Err(Exited.into()),
-            Some((parcel, false)) => parcel.map_err(misuse)?,
+            Some((lowered, false)) => lowered.map_err(misuse)?,
         };
-        let word = parcel.word();
-        caller.data_mut().parcel = parcel.needs_placing().then_some(parcel);
+        let word = lowered.word();
+        caller.data_mut().lowered = lowered.needs_placing().then_some(lowered);
         Ok(word)
     }
 
@@ -126,7 +128,7 @@ impl Binding {
         state: &mut State,
         words: &[u64],
         memory: &mut [u8],
-    ) -> Result<Option<Parcel>, Violation> {
+    ) -> Result<Option<LoweredResult>, Violation> {
         let State { host, preview2, .. } = state;
         let Resources { handles, exchanges, tie } = &mut **preview2.get_or_insert_default();
         let arguments = self.import.lift(words, memory)?;
@@ -137,25 +139,25 @@ impl Binding {
                 Err(Stop::Block) => return Ok(None),
                 Err(Stop::Fail(error)) => Value::case("err", error),
                 Err(Stop::Refused(error)) => {
-                    Value::case("err", Value::case((self.spell)(error), ()))
+                    Value::case("err", Value::case((self.error_code)(error), ()))
                 }
                 Err(Stop::Trap(violation)) => return Err(violation),
             };
-        let parcel = self.import.lower(result, words, memory)?;
-        words.iter().chain([&xxh3_64(parcel.head())]).for_each(|word| host.note(*word));
-        Ok(Some(parcel))
+        let lowered = self.import.lower(result, words, memory)?;
+        words.iter().chain([&xxh3_64(lowered.head())]).for_each(|word| host.add_to_digest(*word));
+        Ok(Some(lowered))
     }
 }
 
-/// The tail of the call that made the parcel, and so neither counted nor journaled.
+/// The tail of the call that made the lowered, and so neither counted nor journaled.
 fn place(mut caller: Caller<'_, Context>, address: u32) -> wasmtime::Result<(u32, u32)> {
     let memory = caller.data().memory();
     let (bytes, context) = memory.data_and_store_mut(&mut caller);
-    let Some(parcel) = &mut context.parcel else { return Ok((0, 0)) };
-    let next = parcel.place(address, bytes);
+    let Some(lowered) = &mut context.lowered else { return Ok((0, 0)) };
+    let next = lowered.place(address, bytes);
     let next = next.map_err(|violation| Misuse { function: "cabi_realloc".into(), violation })?;
     if next.is_none() {
-        context.parcel = None;
+        context.lowered = None;
     }
     Ok(next.unwrap_or_default())
 }

@@ -13,7 +13,7 @@ use super::handles::Token;
 use super::{Stop, functions};
 use crate::format::{convert, stored};
 
-const FIRST_STAND_IN: u32 = Ipv4Addr::new(240, 0, 0, 1).to_bits();
+const FIRST_SYNTHETIC_ADDRESS: u32 = Ipv4Addr::new(240, 0, 0, 1).to_bits();
 
 /// The address that has yet to be read.
 pub(super) struct Lookup(Option<IpAddr>);
@@ -41,8 +41,8 @@ fn resolve(rules: &[EgressRule], name: &str) -> Option<IpAddr> {
         return Some(literal);
     }
     let name = name.strip_suffix('.').unwrap_or(name);
-    let mut stand_ins = (FIRST_STAND_IN..u32::MAX).zip(rules);
-    match stand_ins.find(|(_, rule)| rule.to.host.eq_ignore_ascii_case(name)) {
+    let mut addresses = (FIRST_SYNTHETIC_ADDRESS..u32::MAX).zip(rules);
+    match addresses.find(|(_, rule)| rule.to.host.eq_ignore_ascii_case(name)) {
         Some((bits, _)) => Some(Ipv4Addr::from_bits(bits).into()),
         None => name.eq_ignore_ascii_case("localhost").then_some(Ipv4Addr::LOCALHOST.into()),
     }

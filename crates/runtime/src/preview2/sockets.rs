@@ -235,7 +235,7 @@ fn address_value(address: SocketAddr) -> Value<'static> {
     }
 }
 
-pub(super) fn spell(error: Error) -> &'static str {
+pub(super) fn error_code(error: Error) -> &'static str {
     match error {
         Error::WouldBlock => "would-block",
         Error::Invalid => "invalid-argument",

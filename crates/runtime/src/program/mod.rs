@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::checkpoint::{self, Owner};
 use crate::guest::Guest;
 use crate::limits::check_memory;
-use crate::machine::{Machine, Pause, State};
+use crate::recorder::{Pause, Recorder, State};
 use crate::{Channel, Code, Demands, Fault, Input, World};
 
 /// How a slice ended.
@@ -49,7 +49,7 @@ pub enum Step {
 pub struct Program {
     /// `None` while asleep.
     guest: Option<Guest>,
-    machine: Arc<Mutex<Machine>>,
+    recorder: Arc<Mutex<Recorder>>,
     code: Code,
     owner: Owner,
     /// Whether the guest has not run since its last checkpoint.
@@ -62,7 +62,7 @@ impl Program {
     /// A program that has not run yet.
     pub fn new(code: &Code, spec: &Spec) -> Result<Self, Fault> {
         let mut program = Self::without_guest(code, spec, State::new(spec, code.bundle()));
-        program.guest = Some(Guest::new(code, &program.machine, spec.memory_bytes)?);
+        program.guest = Some(Guest::new(code, &program.recorder, spec.memory_bytes)?);
         Ok(program)
     }
 
@@ -71,7 +71,7 @@ impl Program {
         let (saved, mut state) = checkpoint::decode(&owner(code, spec), image.state())?;
         state.host.reattach(spec, code.bundle());
         let mut program = Self::without_guest(code, spec, state);
-        program.guest = Some(Guest::restore(code, &program.machine, &saved, &image)?);
+        program.guest = Some(Guest::restore(code, &program.recorder, &saved, &image)?);
         program.saved = true;
         Ok(program)
     }
@@ -85,18 +85,21 @@ impl Program {
     ///
     /// If the program is live already.
     pub fn go_live(&mut self, world: Arc<dyn World>, stopped_at: Option<Duration>) {
-        self.machine.lock().go_live(world, stopped_at);
+        self.recorder.lock().go_live(world, stopped_at);
     }
 
     /// Queues an input for the next [`Self::run`]. The streams' windows bound the queue.
     pub fn deliver(&mut self, input: Input) {
-        self.machine.lock().inbox.push_back(input);
+        self.recorder.lock().inbox.push_back(input);
     }
 
     /// Whether `frame` only acknowledges again what has been acknowledged.
-    pub fn is_old_news(&self, stream: StreamId, frame: &Frame) -> bool {
+    pub fn is_duplicate_ack(&self, stream: StreamId, frame: &Frame) -> bool {
         matches!(frame, Frame::Ack(_))
-            && matches!(self.machine.lock().state.host.net.streams.screen(stream, frame), Ok(None))
+            && matches!(
+                self.recorder.lock().state.host.net.streams.deduplicate(stream, frame),
+                Ok(None)
+            )
     }
 
     /// Admits inputs, and runs the guest for one slice if it has anything to do.
@@ -113,12 +116,12 @@ impl Program {
             return Ok(step);
         }
         self.run_guest()?;
-        let machine = self.machine.lock();
-        self.awaiting_sync = machine.pause == Some(Pause::AwaitingSync);
-        Ok(match machine.pause {
+        let recorder = self.recorder.lock();
+        self.awaiting_sync = recorder.pause == Some(Pause::AwaitingSync);
+        Ok(match recorder.pause {
             Some(Pause::AwaitingSync) => Step::AwaitingSync,
-            Some(Pause::Blocked) => idle(&machine),
-            _ if machine.state.host.exit_code().is_some() => idle(&machine),
+            Some(Pause::Blocked) => idle(&recorder),
+            _ if recorder.state.host.exit_code().is_some() => idle(&recorder),
             _ => Step::Yielded,
         })
     }
@@ -127,73 +130,73 @@ impl Program {
     ///
     /// Each chunk builds on the one before, so none may be left out of the journal.
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
-        self.machine.lock().take_chunk()
+        self.recorder.lock().take_chunk()
     }
 
     /// The next frame to send, once every chunk taken so far is durable. Frames caused by a chunk
     /// that has not been taken are withheld.
     pub fn poll_output(&mut self) -> Option<(StreamId, Frame)> {
-        let mut machine = self.machine.lock();
-        if machine.is_covered() { machine.state.host.net.streams.poll_output() } else { None }
+        let mut recorder = self.recorder.lock();
+        if recorder.is_covered() { recorder.state.host.net.streams.poll_output() } else { None }
     }
 
     /// This program's side of the attach handshake. Like output, it must wait for the journal.
     pub fn attach(&self, anchor: Boot) -> Holdings {
-        self.machine.lock().state.host.net.streams.holdings(anchor)
+        self.recorder.lock().state.host.net.streams.holdings(anchor)
     }
 
     /// Checks what an anchor has seen against what this program has said, and says again whatever
     /// the anchor lacks.
     pub fn resync(&mut self, anchor: Boot, seen: &[Seen]) -> Result<(), Fault> {
-        let mut machine = self.machine.lock();
-        let Err(actual) = machine.state.host.net.streams.resync(anchor, seen) else {
+        let mut recorder = self.recorder.lock();
+        let Err(actual) = recorder.state.host.net.streams.resync(anchor, seen) else {
             return Ok(());
         };
-        let fault = machine.diverged(format!("to agree with what anchor {anchor} saw"), actual);
-        drop(machine);
+        let fault = recorder.diverged(format!("to agree with what anchor {anchor} saw"), actual);
+        drop(recorder);
         Err(self.fail(fault))
     }
 
     /// The anchors that hold streams of this program.
     pub fn anchors(&self) -> impl Iterator<Item = Boot> + use<> {
-        let machine = self.machine.clone();
-        let after = move |previous| machine.lock().state.host.net.streams.anchor_after(previous);
+        let recorder = self.recorder.clone();
+        let after = move |previous| recorder.lock().state.host.net.streams.anchor_after(previous);
         std::iter::successors(after(None), move |anchor| after(Some(*anchor)))
     }
 
     /// Its connections and effects, oldest first.
     pub fn streams(&self) -> Vec<Summary> {
-        self.machine.lock().state.host.net.streams.summaries()
+        self.recorder.lock().state.host.net.streams.summaries()
     }
 
     /// Whether all output has been acknowledged.
     pub fn is_drained(&self) -> bool {
-        self.machine.lock().state.host.net.streams.is_drained()
+        self.recorder.lock().state.host.net.streams.is_drained()
     }
 
     /// Standard output and error from `from` on, as far as they are still kept, and where that starts.
     pub fn console(&self, from: Offset) -> (Offset, Vec<u8>) {
-        self.machine.lock().state.host.console.since(from)
+        self.recorder.lock().state.host.console.since(from)
     }
 
     /// Keeps all console output from now on, for [`Self::take_console`] to fetch after each slice.
     pub fn tap_console(&mut self) {
-        self.machine.lock().state.host.console.tap();
+        self.recorder.lock().state.host.console.tap();
     }
 
     /// Every byte written to the tapped console since the last call, in order.
     pub fn take_console(&mut self) -> Vec<(Channel, Vec<u8>)> {
-        self.machine.lock().state.host.console.take_tapped()
+        self.recorder.lock().state.host.console.take_tapped()
     }
 
     /// What the guest has looked for in vain since the last call.
     pub fn take_demands(&mut self) -> Demands {
-        std::mem::take(&mut self.machine.lock().state.host.wait.demands)
+        std::mem::take(&mut self.recorder.lock().state.host.wait.demands)
     }
 
     /// The size of the guest's memory; zero while it is asleep.
     pub fn memory_bytes(&self) -> usize {
-        self.machine.lock().memory_bytes
+        self.recorder.lock().memory_bytes
     }
 
     /// A hash of the guest's memory, unless it is asleep or in the middle of a call.
@@ -202,29 +205,29 @@ impl Program {
     }
 
     /// Whether its last slice ended only because time was up, and left nothing to be sent.
-    pub fn is_deep_in_thought(&self) -> bool {
-        let machine = self.machine.lock();
-        machine.pause.is_none() && !machine.state.host.net.streams.has_output()
+    pub fn is_cpu_bound(&self) -> bool {
+        let recorder = self.recorder.lock();
+        recorder.pause.is_none() && !recorder.state.host.net.streams.has_output()
     }
 
     /// How many host calls the guest has finished.
     pub fn calls(&self) -> u64 {
-        self.machine.lock().state.calls()
+        self.recorder.lock().state.calls()
     }
 
     /// The code that it exited with, if it has.
     pub fn exit_code(&self) -> Option<i32> {
-        self.machine.lock().state.host.exit_code()
+        self.recorder.lock().state.host.exit_code()
     }
 
     /// Whether it has trapped, has exited with an error, or is about to run out of memory.
     pub fn has_failed(&self) -> bool {
-        let machine = self.machine.lock();
-        let host = &machine.state.host;
+        let recorder = self.recorder.lock();
+        let host = &recorder.state.host;
         matches!(self.fault, Some(Fault::Trap { .. }))
             || host.exit_code().is_some_and(|code| code != 0)
-            || machine.wanted_bytes > machine.memory_bytes
-                && check_memory(machine.wanted_bytes, host.memory_limit.in_force_bytes).is_err()
+            || recorder.wanted_bytes > recorder.memory_bytes
+                && check_memory(recorder.wanted_bytes, host.memory_limit.in_force_bytes).is_err()
     }
 
     /// Fails if it has a fault. [`Self::replay`] keeps quiet about a trap that follows a chunk's end.
@@ -235,7 +238,7 @@ impl Program {
     fn without_guest(code: &Code, spec: &Spec, state: State) -> Self {
         Self {
             guest: None,
-            machine: Arc::new(Mutex::new(Machine::new(state, spec))),
+            recorder: Arc::new(Mutex::new(Recorder::new(state, spec))),
             code: code.clone(),
             owner: owner(code, spec),
             saved: false,
@@ -246,21 +249,21 @@ impl Program {
 
     /// Admits what has arrived. Returns how the slice ends if the guest is not to run.
     fn prepare_slice(&mut self) -> Option<Step> {
-        let mut machine = self.machine.lock();
-        assert!(machine.is_live(), "a program runs only once it is live");
+        let mut recorder = self.recorder.lock();
+        assert!(recorder.is_live(), "a program runs only once it is live");
         if std::mem::take(&mut self.awaiting_sync) {
             // Newer inputs would need another sync, and a steady stream of them would starve the guest.
-            machine.synced();
+            recorder.synced();
         } else {
-            machine.admit_inputs();
-            if machine.state.host.exit_code().is_some() || !machine.rouse() {
-                return Some(idle(&machine));
+            recorder.admit_inputs();
+            if recorder.state.host.exit_code().is_some() || !recorder.try_unblock() {
+                return Some(idle(&recorder));
             }
         }
         if self.guest.is_none() {
             return Some(Step::NeedsWake);
         }
-        machine.take_unsynced().then_some(Step::AwaitingSync)
+        recorder.take_unsynced().then_some(Step::AwaitingSync)
     }
 
     /// The machine must not be locked: the guest's host calls lock it.
@@ -268,7 +271,7 @@ impl Program {
         let guest =
             self.guest.as_mut().ok_or_else(|| Fault::Host("it must be woken first".into()))?;
         self.saved = false;
-        self.machine.lock().pause = None;
+        self.recorder.lock().pause = None;
         guest.run().map_err(|fault| self.fail(fault))
     }
 
@@ -282,10 +285,10 @@ fn owner(code: &Code, spec: &Spec) -> Owner {
 }
 
 /// How a slice ends when the guest has nothing to do.
-fn idle(machine: &Machine) -> Step {
-    match machine.state.host.exit_code() {
-        _ if !machine.inbox.is_empty() => Step::Yielded,
+fn idle(recorder: &Recorder) -> Step {
+    match recorder.state.host.exit_code() {
+        _ if !recorder.inbox.is_empty() => Step::Yielded,
         Some(code) => Step::Exited(code),
-        None => Step::Blocked { until: machine.wake_at() },
+        None => Step::Blocked { until: recorder.wake_at() },
     }
 }

@@ -27,23 +27,23 @@ impl Program {
     ///
     /// If the program is live.
     pub fn begin_replay(&mut self, chunk: &[u8]) -> Result<(), Fault> {
-        self.unless_spoiled(|program| {
-            let mut machine = program.machine.lock();
-            machine.order = None;
-            machine.load_chunk(chunk)
+        self.unless_faulted(|program| {
+            let mut recorder = program.recorder.lock();
+            recorder.interrupt = None;
+            recorder.load_chunk(chunk)
         })
     }
 
     /// Runs the guest for at most one time slice. Ready once the chunk is replayed and checked.
     pub fn replay_slice(&mut self) -> Result<Poll<()>, Fault> {
-        self.unless_spoiled(|program| {
+        self.unless_faulted(|program| {
             if !program.is_replayed()?
                 && let Err(fault @ (Fault::Host(_) | Fault::Corrupt(_))) = program.run_guest()
             {
                 return Err(fault);
             }
             if program.is_replayed()? {
-                program.machine.lock().finish_chunk().map(Poll::Ready)
+                program.recorder.lock().finish_chunk().map(Poll::Ready)
             } else {
                 Ok(Poll::Pending)
             }
@@ -52,19 +52,19 @@ impl Program {
 
     /// Whether the guest is at the end of the chunk. Fails if it has stopped short of that.
     fn is_replayed(&self) -> Result<bool, Fault> {
-        let machine = self.machine.lock();
+        let recorder = self.recorder.lock();
         match &self.fault {
-            _ if machine.is_replayed() => Ok(true),
+            _ if recorder.is_replayed() => Ok(true),
             Some(Fault::Trap { reason, .. }) => {
-                Err(machine.fell_short(&format!("trapped: {reason}")))
+                Err(recorder.stopped_early(&format!("trapped: {reason}")))
             }
-            _ => machine.check_progress().map(|()| false),
+            _ => recorder.check_progress().map(|()| false),
         }
     }
 
     /// Every fault ends replay for good, except a trap. The recorded guest may have trapped just
     /// there, so that is a divergence only if the journal has more calls.
-    fn unless_spoiled<T>(
+    fn unless_faulted<T>(
         &mut self,
         step: impl FnOnce(&mut Self) -> Result<T, Fault>,
     ) -> Result<T, Fault> {

@@ -6,7 +6,7 @@ use super::Program;
 use crate::Fault;
 use crate::checkpoint;
 use crate::guest::Guest;
-use crate::machine::Order;
+use crate::recorder::Interrupt;
 
 impl Program {
     /// Most of the next checkpoint's work, if it can be done while the guest runs.
@@ -16,14 +16,14 @@ impl Program {
 
     /// Whether [`Self::checkpoint`] would succeed. A guest that is in mid-computation will now yield
     /// at its next host call: ask again then.
-    pub fn approach_checkpoint(&mut self) -> bool {
-        let mut machine = self.machine.lock();
-        let Some(guest) = self.guest.as_ref().filter(|_| machine.is_covered()) else {
+    pub fn prepare_checkpoint(&mut self) -> bool {
+        let mut recorder = self.recorder.lock();
+        let Some(guest) = self.guest.as_ref().filter(|_| recorder.is_covered()) else {
             return false;
         };
-        let is_computing = !guest.is_parked() && machine.pause.is_none();
+        let is_computing = !guest.is_parked() && recorder.pause.is_none();
         if is_computing {
-            machine.order = Some(Order::Pause);
+            recorder.interrupt = Some(Interrupt::Pause);
         }
         !is_computing
     }
@@ -58,10 +58,10 @@ impl Program {
     pub fn sleep(&mut self) -> bool {
         if self.saved {
             self.guest = None;
-            let mut machine = self.machine.lock();
-            machine.memory_bytes = 0;
-            machine.inbox.shrink_to_fit();
-            machine.state.host.sleep(self.code.bundle());
+            let mut recorder = self.recorder.lock();
+            recorder.memory_bytes = 0;
+            recorder.inbox.shrink_to_fit();
+            recorder.state.host.sleep(self.code.bundle());
         }
         self.saved
     }
@@ -81,24 +81,24 @@ impl Program {
                     "the image is of host call {theirs}, but the program slept at {ours}"
                 )));
             }
-            self.guest = Some(Guest::restore(&self.code, &self.machine, &saved, &image)?);
-            self.machine.lock().state.host.wake(state.host, self.code.bundle());
+            self.guest = Some(Guest::restore(&self.code, &self.recorder, &saved, &image)?);
+            self.recorder.lock().state.host.wake(state.host, self.code.bundle());
         }
         Ok(())
     }
 
     fn capture(&mut self) -> Result<Option<Snapshot>, Fault> {
-        let is_savable = self.approach_checkpoint();
+        let is_savable = self.prepare_checkpoint();
         let Some(guest) = self.guest.as_mut().filter(|_| is_savable) else { return Ok(None) };
         if !guest.is_parked() {
-            self.machine.lock().order = Some(Order::Unwind);
+            self.recorder.lock().interrupt = Some(Interrupt::Unwind);
             while !guest.is_parked() {
                 guest.run()?;
             }
         }
-        let machine = self.machine.lock();
-        let level = machine.format_level();
-        let encode = |saved: &_| checkpoint::encode(level, &self.owner, saved, &machine.state);
+        let recorder = self.recorder.lock();
+        let level = recorder.format_level();
+        let encode = |saved: &_| checkpoint::encode(level, &self.owner, saved, &recorder.state);
         let snapshot = guest.capture(encode)?.at_level(level);
         self.saved = true;
         Ok(Some(snapshot))

@@ -5,14 +5,14 @@ use std::time::Duration;
 use driftwood_protocol::{JournalMode, Spec};
 use driftwood_runtime::{Step, World};
 
-use crate::puppet::*;
-use crate::rig::{Upset, nanos, spec};
+use crate::rig::{Disruption, nanos, spec};
+use crate::scripted::*;
 
 const WALL: u64 = 0;
 const MONOTONIC: u64 = 1;
 const SECOND: Duration = Duration::from_secs(1);
 
-fn now(guest: &mut Puppet, clock: u64) -> Duration {
+fn now(guest: &mut ScriptedGuest, clock: u64) -> Duration {
     Duration::from_nanos(guest.get("clock_time_get", &[clock, 0], b"").unwrap())
 }
 
@@ -21,10 +21,10 @@ fn timer(clock: u64, time: Duration, absolute: bool) -> [u64; 6] {
 }
 
 /// Starts a poll, whose events will be at `DATA + 512`.
-fn poll(guest: &mut Puppet, subscriptions: &[[u64; 6]]) {
+fn poll(guest: &mut ScriptedGuest, subscriptions: &[[u64; 6]]) {
     let bytes =
         Vec::from_iter(subscriptions.as_flattened().iter().flat_map(|word| word.to_le_bytes()));
-    guest.order(
+    guest.queue_call(
         "poll_oneoff",
         &[DATA, DATA + 512, subscriptions.len() as u64, OUT],
         (0, 0),
@@ -34,20 +34,22 @@ fn poll(guest: &mut Puppet, subscriptions: &[[u64; 6]]) {
 
 #[test]
 fn a_timeout_counts_from_the_call_however_stale_the_guests_clock_and_wherever_it_moves() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let start = now(guest, MONOTONIC);
         // Too little to refresh the clock.
-        guest.sky.pass(Duration::from_micros(90));
+        guest.world.advance(Duration::from_micros(90));
         poll(guest, &[timer(MONOTONIC, 60 * SECOND, false)]);
         for _ in 0..2 {
             assert_eq!(guest.outcome(), None);
-            guest.sky.pass(30 * SECOND - Duration::from_nanos(1));
+            guest.world.advance(30 * SECOND - Duration::from_nanos(1));
         }
         assert_eq!(guest.outcome(), None, "it fired early");
-        let Step::Blocked { until: Some(until) } = guest.settle() else { panic!("no timer") };
-        let rest = until - guest.sky.uptime();
+        let Step::Blocked { until: Some(until) } = guest.run_until_idle() else {
+            panic!("no timer")
+        };
+        let rest = until - guest.world.uptime();
         assert!(rest < Duration::from_micros(5), "it is {rest:?} late");
-        guest.sky.pass(rest);
+        guest.world.advance(rest);
         assert!(guest.outcome().is_some());
         assert!(now(guest, MONOTONIC) - start >= 60 * SECOND);
     });
@@ -55,9 +57,9 @@ fn a_timeout_counts_from_the_call_however_stale_the_guests_clock_and_wherever_it
 
 #[test]
 fn a_stall_shows_on_the_wall_clock_but_not_on_the_monotonic_one() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     let before = [WALL, MONOTONIC].map(|clock| now(&mut guest, clock));
-    guest.sky.pass(2 * SECOND);
+    guest.world.advance(2 * SECOND);
     guest.crash(20 * SECOND);
     let after = [WALL, MONOTONIC].map(|clock| now(&mut guest, clock));
     assert_eq!([0, 1].map(|at| (after[at] - before[at]).as_secs_f64().round()), [22.0, 2.0]);
@@ -65,14 +67,14 @@ fn a_stall_shows_on_the_wall_clock_but_not_on_the_monotonic_one() {
 
 #[test]
 fn setting_the_wall_clock_back_delays_wall_timers_and_leaves_monotonic_time_alone() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     let (wall, monotonic) = (now(&mut guest, WALL), now(&mut guest, MONOTONIC));
     poll(&mut guest, &[timer(WALL, wall + SECOND, true)]);
-    guest.settle();
-    guest.sky.set_wall_back(10 * SECOND);
-    guest.sky.pass(2 * SECOND);
+    guest.run_until_idle();
+    guest.world.set_wall_back(10 * SECOND);
+    guest.world.advance(2 * SECOND);
     assert_eq!(guest.outcome(), None);
-    guest.sky.pass(10 * SECOND);
+    guest.world.advance(10 * SECOND);
     assert!(guest.outcome().is_some());
     assert_eq!((now(&mut guest, MONOTONIC) - monotonic).as_secs_f64().round(), 12.0);
     guest.replay_on(&guest.code).unwrap();
@@ -80,11 +82,11 @@ fn setting_the_wall_clock_back_delays_wall_timers_and_leaves_monotonic_time_alon
 
 #[test]
 fn queued_input_is_reported_before_an_overdue_timer() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let listener = guest.get("listen", &[], b"").unwrap();
         poll(guest, &[timer(MONOTONIC, SECOND, false), [7, 1, listener, 0, 0, 0]]);
         assert_eq!(guest.outcome(), None);
-        guest.sky.pass(2 * SECOND);
+        guest.world.advance(2 * SECOND);
         guest.connect_user();
         let page = guest.outcome().unwrap().unwrap();
         assert_eq!((page.word(OUT), page.word(DATA + 512)), (2, 7));
@@ -94,27 +96,29 @@ fn queued_input_is_reported_before_an_overdue_timer() {
 #[test]
 fn a_timer_too_far_off_to_represent_never_fires() {
     for absolute in [false, true] {
-        let mut guest = Puppet::new();
+        let mut guest = ScriptedGuest::new();
         poll(&mut guest, &[timer(MONOTONIC, Duration::from_nanos(u64::MAX), absolute)]);
-        let Step::Blocked { until: Some(until) } = guest.settle() else { panic!("no timer") };
-        assert!(until > guest.sky.uptime() + 1_000_000_000 * SECOND);
+        let Step::Blocked { until: Some(until) } = guest.run_until_idle() else {
+            panic!("no timer")
+        };
+        assert!(until > guest.world.uptime() + 1_000_000_000 * SECOND);
     }
 }
 
 #[test]
 fn a_slice_in_which_nothing_happens_journals_nothing() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     let chunks = guest.chunks.len();
-    guest.sky.pass(SECOND);
-    guest.settle();
+    guest.world.advance(SECOND);
+    guest.run_until_idle();
     assert!(guest.checkpoint());
-    guest.settle();
+    guest.run_until_idle();
     assert_eq!(guest.chunks.len(), chunks);
 }
 
 #[test]
 fn no_two_draws_of_entropy_are_alike_even_from_one_checkpoint() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     assert!(guest.checkpoint());
     let journaled = guest.chunks.len();
     let mut draws = std::collections::BTreeSet::new();
@@ -128,13 +132,14 @@ fn no_two_draws_of_entropy_are_alike_even_from_one_checkpoint() {
 
 #[test]
 fn a_strict_guest_sees_nothing_before_its_sync_and_is_not_starved_by_waiting() {
-    let mut guest = Puppet::with(Spec { journal: JournalMode::Strict, ..spec() }, Upset::Nothing);
+    let mut guest =
+        ScriptedGuest::with(Spec { journal: JournalMode::Strict, ..spec() }, Disruption::Nothing);
     let calls = guest.program.calls();
-    guest.order("clock_time_get", &[MONOTONIC, 0, OUT], (0, 0), b"");
+    guest.queue_call("clock_time_get", &[MONOTONIC, 0, OUT], (0, 0), b"");
     assert_eq!(guest.step(), Ok(Step::AwaitingSync));
     assert_eq!(guest.program.calls(), calls);
 
-    guest.sky.pass(SECOND);
+    guest.world.advance(SECOND);
     guest.connect_user();
     assert_eq!(guest.step(), Ok(Step::Yielded));
     assert!(guest.program.calls() > calls);
@@ -144,21 +149,23 @@ fn a_strict_guest_sees_nothing_before_its_sync_and_is_not_starved_by_waiting() {
 
 #[test]
 fn a_strict_guest_never_reads_a_time_from_before_the_input_that_it_acts_on() {
-    let mut guest = Puppet::with(Spec { journal: JournalMode::Strict, ..spec() }, Upset::Nothing);
+    let mut guest =
+        ScriptedGuest::with(Spec { journal: JournalMode::Strict, ..spec() }, Disruption::Nothing);
     let start = now(&mut guest, MONOTONIC);
-    guest.order("sched_yield", &[], (0, 0), b"");
+    guest.queue_call("sched_yield", &[], (0, 0), b"");
     assert_eq!(guest.step(), Ok(Step::AwaitingSync));
-    guest.sky.pass(SECOND);
+    guest.world.advance(SECOND);
     assert!(guest.outcome().is_some());
     assert!(now(&mut guest, MONOTONIC) - start > SECOND - Duration::from_millis(1));
 }
 
 #[test]
 fn a_strict_guest_that_was_not_blocked_when_input_came_reads_no_earlier_time_either() {
-    let mut guest = Puppet::with(Spec { journal: JournalMode::Strict, ..spec() }, Upset::Nothing);
+    let mut guest =
+        ScriptedGuest::with(Spec { journal: JournalMode::Strict, ..spec() }, Disruption::Nothing);
     let start = now(&mut guest, MONOTONIC);
     assert!(guest.checkpoint());
     guest.crash(Duration::ZERO);
-    guest.sky.pass(SECOND);
+    guest.world.advance(SECOND);
     assert!(now(&mut guest, MONOTONIC) - start > SECOND - Duration::from_millis(1));
 }

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::guests;
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 const GOOD_ALLOCATOR: &str = "(i32.const 64)";
 
@@ -105,7 +105,7 @@ fn linked() -> String {
 }
 
 fn outcome(component: &str) -> Result<Step, Fault> {
-    let mut rig = Rig::new(&guests::wat(component), spec(), Sky::still());
+    let mut rig = Rig::new(&guests::wat(component), spec(), FakeWorld::frozen());
     std::iter::repeat_with(|| rig.step()).find(|step| *step != Ok(Step::Yielded)).unwrap()
 }
 
@@ -127,7 +127,7 @@ fn a_checkpoint_asked_for_inside_the_allocator_waits_until_the_result_is_whole()
                 (drop (call $network))
                 (call $drop (i32.const 1))
                 (i64.ne (i64.load (i32.const 8)) (i64.const 0x1_0000_0040))";
-    let mut rig = Rig::new(&guests::wat(&command(slow, body)), spec(), Sky::still());
+    let mut rig = Rig::new(&guests::wat(&command(slow, body)), spec(), FakeWorld::frozen());
     while rig.program.calls() < 2 {
         assert_eq!(rig.step(), Ok(Step::Yielded));
     }
@@ -137,7 +137,7 @@ fn a_checkpoint_asked_for_inside_the_allocator_waits_until_the_result_is_whole()
     }
     assert_eq!(rig.program.calls(), 2);
     rig.crash(Duration::ZERO);
-    assert_eq!(rig.settle(), Step::Exited(0));
+    assert_eq!(rig.run_until_idle(), Step::Exited(0));
     assert_eq!(rig.replay_on(&rig.code).unwrap().exit_code(), Some(0));
 }
 
@@ -174,8 +174,9 @@ fn a_bad_handle_pointer_or_allocator_traps_and_says_why() {
         (good, "(loop (drop (call $network)) (br 0))".into(), "64 MiB of resources"),
     ] {
         let fault = outcome(&command(allocator, &format!("{body} (i32.const 0)")));
-        let told = matches!(&fault, Err(Fault::Trap { reason: why, .. }) if why.contains(reason));
-        assert!(told, "{body} with {allocator}: {fault:?}");
+        let has_reason =
+            matches!(&fault, Err(Fault::Trap { reason: why, .. }) if why.contains(reason));
+        assert!(has_reason, "{body} with {allocator}: {fault:?}");
     }
 }
 

@@ -4,15 +4,15 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Frame, StreamId};
 use driftwood_runtime::Input;
 
-use crate::puppet::*;
 use crate::rig::{ANCHOR, OTHER_ANCHOR, Rig, egress};
+use crate::scripted::*;
 
 const REQUEST: &str = "POST /v1 HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi";
 const ANSWER: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 
 /// The key and bytes of a whole effect.
 pub fn effect(rig: &mut Rig, stream: StreamId) -> (String, String) {
-    rig.settle();
+    rig.run_until_idle();
     let peer = rig.peer(stream);
     let Some(Opening::Effect { key, .. }) = peer.opening.clone() else { panic!("not an effect") };
     assert_eq!(peer.receiver.ending(), Some(Ending::Clean));
@@ -33,7 +33,7 @@ fn assert_error(answer: Result<String, u64>, status: &str) {
 
 #[test]
 fn pipelined_requests_are_effects_one_after_another_with_keys_of_their_own() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();
         let (head, rest) = REQUEST.split_at(REQUEST.len() - 1);
         guest.write(fd, head).unwrap();
@@ -45,7 +45,7 @@ fn pipelined_requests_are_effects_one_after_another_with_keys_of_their_own() {
             assert_eq!(guest.peers.len() as u64, number);
             answer(guest, stream);
             assert_eq!(guest.read(fd), Ok(ANSWER.into()));
-            assert_eq!(guest.peer(stream).farewell, Some(Frame::Release));
+            assert_eq!(guest.peer(stream).final_frame, Some(Frame::Release));
         }
         guest.lose_anchor(ANCHOR);
         assert_eq!(guest.read(fd), Err(AGAIN), "an idle connection depends on no anchor");
@@ -54,11 +54,11 @@ fn pipelined_requests_are_effects_one_after_another_with_keys_of_their_own() {
 
 #[test]
 fn an_unanswered_effect_goes_through_the_next_anchor_unchanged() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();
         guest.write(fd, REQUEST).unwrap();
         let first = effect(guest, egress(ANCHOR, 1));
-        guest.settle();
+        guest.run_until_idle();
         guest.lose_anchor(ANCHOR);
         assert_eq!(guest.read(fd), Err(AGAIN));
         guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
@@ -70,7 +70,7 @@ fn an_unanswered_effect_goes_through_the_next_anchor_unchanged() {
 
 #[test]
 fn of_the_effects_at_an_anchor_that_is_away_only_those_that_nobody_could_miss_are_diverted() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let [_once, streaming, waiting] = ["bank:443", "model:80", "model:80"].map(|address| {
             let fd = guest.connect(address).unwrap();
             guest.write(fd, REQUEST).unwrap();
@@ -79,20 +79,20 @@ fn of_the_effects_at_an_anchor_that_is_away_only_those_that_nobody_could_miss_ar
         guest.peer(egress(ANCHOR, 2)).sender.write(b"H");
         guest.program.deliver(Input::AnchorAway(ANCHOR));
         assert_eq!(guest.read(streaming), Ok("H".into()));
-        assert_eq!(guest.peer(egress(ANCHOR, 3)).farewell, None, "there is no other way yet");
+        assert_eq!(guest.peer(egress(ANCHOR, 3)).final_frame, None, "there is no other way yet");
 
         guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
         guest.program.deliver(Input::AnchorAway(ANCHOR));
         assert_eq!(effect(guest, egress(OTHER_ANCHOR, 1)), ("uid-3".into(), REQUEST.into()));
         answer(guest, egress(OTHER_ANCHOR, 1));
         assert_eq!([guest.read(waiting), guest.read(streaming)], [Ok(ANSWER.into()), Err(AGAIN)]);
-        assert_eq!(guest.peer(egress(ANCHOR, 1)).farewell, None);
+        assert_eq!(guest.peer(egress(ANCHOR, 1)).final_frame, None);
     });
 }
 
 #[test]
 fn an_effect_is_not_sent_again_through_an_anchor_that_is_shutting_down() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();
         guest.write(fd, REQUEST).unwrap();
         guest.program.deliver(Input::Frame(egress(ANCHOR, 1), Frame::Reset(Failure::AnchorLost)));
@@ -104,7 +104,7 @@ fn an_effect_is_not_sent_again_through_an_anchor_that_is_shutting_down() {
 
 #[test]
 fn an_effect_that_was_turned_away_goes_once_the_same_route_is_given_again() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();
         guest.write(fd, REQUEST).unwrap();
         guest.program.deliver(Input::Frame(egress(ANCHOR, 1), Frame::Reset(Failure::AnchorLost)));
@@ -117,7 +117,7 @@ fn an_effect_that_was_turned_away_goes_once_the_same_route_is_given_again() {
 #[test]
 fn an_effect_in_doubt_ends_in_an_answer_that_forbids_retrying() {
     for (address, sends) in [("bank:443", 1), ("model:80", 8)] {
-        under_every_upset(|guest| {
+        under_every_disruption(|guest| {
             let fd = guest.connect(address).unwrap();
             guest.write(fd, REQUEST).unwrap();
             for stream in (1..=sends).map(|serial| egress(ANCHOR, serial)) {
@@ -133,12 +133,12 @@ fn an_effect_in_doubt_ends_in_an_answer_that_forbids_retrying() {
 #[test]
 fn attempts_are_numbered_and_run_out_however_many_anchors_die() {
     for (address, attempts_max) in [("bank:443", 1), ("model:80", 8)] {
-        under_every_upset(|guest| {
+        under_every_disruption(|guest| {
             let fd = guest.connect(address).unwrap();
             guest.write(fd, REQUEST).unwrap();
             let mut anchor = ANCHOR;
             for expected in 1..=attempts_max {
-                guest.settle();
+                guest.run_until_idle();
                 let opening = guest.peer(egress(anchor, 1)).opening.clone();
                 assert!(
                     matches!(opening, Some(Opening::Effect { attempt, .. }) if attempt == expected)
@@ -157,11 +157,11 @@ fn attempts_are_numbered_and_run_out_however_many_anchors_die() {
 
 #[test]
 fn an_answer_that_has_begun_is_never_spliced_with_another() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();
         guest.write(fd, REQUEST).unwrap();
         guest.peer(egress(ANCHOR, 1)).sender.write(b"H");
-        guest.settle();
+        guest.run_until_idle();
         guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
         guest.lose_anchor(ANCHOR);
         assert_eq!([guest.read(fd), guest.read(fd)], [Ok("H".into()), Err(RESET)]);
@@ -172,19 +172,19 @@ fn an_answer_that_has_begun_is_never_spliced_with_another() {
 
 #[test]
 fn closing_in_mid_answer_cancels_the_stream() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();
         guest.write(fd, REQUEST).unwrap();
         guest.peer(egress(ANCHOR, 1)).sender.write(b"HTTP/1.1 200");
         guest.read(fd).unwrap();
         guest.close(fd);
-        assert_eq!(guest.peer(egress(ANCHOR, 1)).farewell, Some(Frame::Reset(Failure::Aborted)));
+        assert_eq!(guest.peer(egress(ANCHOR, 1)).final_frame, Some(Frame::Reset(Failure::Aborted)));
     });
 }
 
 #[test]
 fn continue_is_granted_locally_and_close_is_honoured_after_the_answer() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();
         let head = "PUT / HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: 1\r\n\r\n";
         guest.write(fd, head).unwrap();
@@ -200,7 +200,7 @@ fn continue_is_granted_locally_and_close_is_honoured_after_the_answer() {
 fn what_is_not_a_request_or_is_too_large_never_leaves() {
     let oversized = "POST / HTTP/1.1\r\nContent-Length: 67108864\r\n\r\n";
     for (bytes, status) in [("\x16\x03\x01 a TLS hello", "400"), (oversized, "413")] {
-        under_every_upset(|guest| {
+        under_every_disruption(|guest| {
             let fd = guest.connect("model:80").unwrap();
             guest.write(fd, bytes).unwrap();
             guest.write(fd, REQUEST).unwrap();
@@ -213,7 +213,7 @@ fn what_is_not_a_request_or_is_too_large_never_leaves() {
 
 #[test]
 fn unfinished_requests_cannot_fill_the_executors_memory() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     let answers = [(); 3].map(|()| {
         let fd = guest.connect("model:80").unwrap();
         guest.write(fd, "POST / HTTP/1.1\r\nContent-Length: 60000000\r\n\r\n").unwrap();
@@ -227,7 +227,7 @@ fn unfinished_requests_cannot_fill_the_executors_memory() {
 
 #[test]
 fn abandoned_requests_cannot_fill_the_executors_memory() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     guest.program.deliver(Input::Route(None));
     let [_, second, third] = [(); 3].map(|()| {
         let fd = guest.connect("model:80").unwrap();

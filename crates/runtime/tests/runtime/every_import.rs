@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use wasmparser::types::EntityType;
 
 use crate::guests;
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 const ARGUMENTS: usize = 16;
 const SCRIPT: usize = 0x4000;
@@ -120,7 +120,7 @@ fn every_function_fits_its_wit_and_no_arguments_harm_the_host() {
                 arguments[0] = attempt as u64 % 14;
             }
             let script = [prelude.concat(), encode(function, arguments.clone())].concat();
-            let mut rig = Rig::new(&code, spec(), Sky::still());
+            let mut rig = Rig::new(&code, spec(), FakeWorld::frozen());
             rig.program.deliver(Input::Stdin { bytes: script.into(), more: false });
             match std::iter::repeat_with(|| rig.step()).find(|step| *step != Ok(Step::Yielded)) {
                 Some(Ok(_)) => _ = returned.insert(function),

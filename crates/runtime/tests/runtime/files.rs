@@ -1,22 +1,22 @@
 //! The bundle and `/tmp`. Go's own tests of package `os` cover the rest.
 
-use crate::puppet::*;
+use crate::scripted::*;
 
 const CREATE: u64 = 1;
 const READ: u64 = 1 << 1;
 const WRITE: u64 = 1 << 6;
 
-fn open(guest: &mut Puppet, path: &str, how: u64, rights: u64) -> Result<u64, u64> {
+fn open(guest: &mut ScriptedGuest, path: &str, how: u64, rights: u64) -> Result<u64, u64> {
     guest.get("path_open", &[3, 1, DATA, path.len() as u64, how, rights, 0, 0], path.as_bytes())
 }
 
-fn unlink(guest: &mut Puppet, path: &str) -> Result<(), u64> {
+fn unlink(guest: &mut ScriptedGuest, path: &str) -> Result<(), u64> {
     guest.call("path_unlink_file", &[3, DATA, path.len() as u64], path.as_bytes()).map(drop)
 }
 
 #[test]
 fn the_bundle_can_be_read_but_not_changed_or_left() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let fd = open(guest, "tmp/../../../etc/motd", 0, READ).unwrap();
         assert_eq!(guest.read(fd), Ok("hello".into()));
         assert_eq!(open(guest, "../../etc/passwd", 0, READ), Err(44));
@@ -28,7 +28,7 @@ fn the_bundle_can_be_read_but_not_changed_or_left() {
 
 #[test]
 fn a_deleted_file_lives_on_while_it_is_open() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let writer = open(guest, "tmp/plan", CREATE, WRITE).unwrap();
         let reader = open(guest, "tmp/plan", 0, READ).unwrap();
         unlink(guest, "tmp/plan").unwrap();
@@ -40,7 +40,7 @@ fn a_deleted_file_lives_on_while_it_is_open() {
 
 #[test]
 fn tmp_fills_up_and_deleting_makes_room() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     for _ in 0..2 {
         let fd = open(&mut guest, "tmp/big", CREATE, WRITE).unwrap();
         let written = (0..64).take_while(|_| guest.write_zeros(fd, 1 << 20) != Some(Err(NO_SPACE)));

@@ -8,7 +8,7 @@ use driftwood_protocol::Spec;
 use driftwood_runtime::{Files, Step, World};
 
 use crate::guests;
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 /// We leave out no test. Those that skip themselves, on WASI or with `-short`, are printed.
 fn passes(package: &str) {
@@ -31,18 +31,18 @@ fn passes(package: &str) {
     let mut rig = Rig::new(
         &code,
         Spec { args, env, memory_bytes: 1 << 32, ..spec() },
-        Sky::ticking(Duration::from_micros(40)),
+        FakeWorld::ticking(Duration::from_micros(40)),
     );
     let (mut wanted, mut fresh, mut restores) = (false, false, 0);
     let exit_code = loop {
         match rig.step().unwrap() {
             Step::Exited(code) => break code,
             Step::Blocked { until } => {
-                rig.sky.pass(until.expect("a deadlock").saturating_sub(rig.sky.uptime()))
+                rig.world.advance(until.expect("a deadlock").saturating_sub(rig.world.uptime()))
             }
             _ => {}
         }
-        // Ever rarer, so that short runs are upset often and long ones still end.
+        // Ever rarer, so that short runs are disruption often and long ones still end.
         let odds = 1 + restores * restores / 16;
         wanted |= rand::random_ratio(1, odds);
         if wanted && rig.checkpoint() {

@@ -5,8 +5,8 @@ use driftwood_runtime::{Fault, Files, Step, prepare};
 use proptest::prelude::*;
 
 use crate::guests;
-use crate::puppet::{DATA, IMPORTS, Puppet};
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
+use crate::scripted::{DATA, IMPORTS, ScriptedGuest};
 
 /// Mostly values that get past the first check, so that the later ones are reached.
 fn argument() -> impl Strategy<Value = u64> {
@@ -29,7 +29,7 @@ proptest! {
             100,
         )
     ) {
-        let mut guest = Puppet::new();
+        let mut guest = ScriptedGuest::new();
         guest.connect("model:80").unwrap();
         guest.connect("cache:6379").unwrap();
         guest.get("path_open", &[3, 0, DATA, 5, 1, u64::MAX, 0, 0], b"tmp/a").unwrap();
@@ -44,7 +44,7 @@ proptest! {
             if cuts && args[..2].iter().any(|fd| fd & 0xffff_fffe == 0) {
                 continue;
             }
-            guest.order(name, &args, (0, 0), &data);
+            guest.queue_call(name, &args, (0, 0), &data);
             if guest.outcome().is_none() {
                 break;
             }
@@ -54,9 +54,9 @@ proptest! {
     }
 }
 
-fn fate(body: &str, spec: Spec) -> Result<Step, Fault> {
+fn outcome(body: &str, spec: Spec) -> Result<Step, Fault> {
     let code = guests::wat(&format!(r#"(module (memory (export "memory") 1) {body})"#));
-    let mut rig = Rig::new(&code, spec, Sky::still());
+    let mut rig = Rig::new(&code, spec, FakeWorld::frozen());
     let step =
         std::iter::repeat_with(|| rig.step()).find(|step| *step != Ok(Step::Yielded)).unwrap();
     // What led to the end is journaled, and leads to the same end anywhere.
@@ -80,8 +80,8 @@ fn a_guest_that_traps_recurses_or_allocates_without_end_fails_with_a_backtrace()
         ),
     ] {
         let module = format!(r#"(table 0 funcref) (func $culprit (export "_start") {body})"#);
-        let fate = fate(&module, Spec { memory_bytes: 1 << 24, ..spec() });
-        let Err(Fault::Trap { reason, backtrace }) = fate else { panic!("{body}: {fate:?}") };
+        let outcome = outcome(&module, Spec { memory_bytes: 1 << 24, ..spec() });
+        let Err(Fault::Trap { reason, backtrace }) = outcome else { panic!("{body}: {outcome:?}") };
         assert!(reason.contains(why) && backtrace.contains("culprit"), "{reason}\n{backtrace}");
     }
 }
@@ -93,7 +93,7 @@ fn growth_that_the_module_itself_rules_out_is_merely_refused() {
         r#"(table 0 1 funcref) (func (export "_start")
             (memory.grow (i32.const -1)) {check} (table.grow (ref.null func) (i32.const 2)) {check})"#
     );
-    assert_eq!(fate(&body, spec()), Ok(Step::Exited(0)));
+    assert_eq!(outcome(&body, spec()), Ok(Step::Exited(0)));
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn nans_have_the_same_bits_on_every_machine() {
     let body = r#"(func (export "_start")
         (f32.div (f32.load (i32.const 0)) (f32.load (i32.const 4)))
         (if (i32.ne (i32.reinterpret_f32) (i32.const 0x7fc00000)) (then unreachable)))"#;
-    assert_eq!(fate(body, spec()), Ok(Step::Exited(0)));
+    assert_eq!(outcome(body, spec()), Ok(Step::Exited(0)));
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_spinning_guest_gives_up_its_thread_and_journals_nothing() {
     let code = guests::wat(
         r#"(module (memory (export "memory") 1) (func (export "_start") (loop (br 0))))"#,
     );
-    let mut rig = Rig::new(&code, spec(), Sky::flowing());
+    let mut rig = Rig::new(&code, spec(), FakeWorld::running());
     (0..5).for_each(|_| assert_eq!(rig.step(), Ok(Step::Yielded)));
     assert!(!rig.checkpoint());
     assert_eq!(rig.chunks.len(), 1);

@@ -8,14 +8,14 @@ use driftwood_runtime::{Code, Files, Input, Step};
 
 use crate::effects::effect;
 use crate::guests;
-use crate::rig::{ANCHOR, OTHER_ANCHOR, Rig, Sky, UPSETS, egress, spec};
+use crate::rig::{ANCHOR, DISRUPTIONS, FakeWorld, OTHER_ANCHOR, Rig, egress, spec};
 
 static JAVASCRIPT: LazyLock<Code> =
     LazyLock::new(|| guests::load("javascript", &guests::javascript(), &Files::default()));
 
 fn start(args: &[&str]) -> Rig {
     let args = args.iter().map(ToString::to_string).collect();
-    Rig::new(&JAVASCRIPT, Spec { args, ..spec() }, Sky::flowing())
+    Rig::new(&JAVASCRIPT, Spec { args, ..spec() }, FakeWorld::running())
 }
 
 /// What the guest prints once it has been sent `bytes`.
@@ -26,15 +26,15 @@ fn answer(rig: &mut Rig, bytes: &str) -> String {
 }
 
 fn printed(rig: &mut Rig) -> String {
-    rig.settle();
+    rig.run_until_idle();
     String::from_utf8(std::mem::take(&mut rig.stdout)).unwrap()
 }
 
 #[test]
 fn a_fetch_is_one_effect_and_its_answer_streams_however_it_is_cut() {
-    for upset in UPSETS {
+    for disruption in DISRUPTIONS {
         let (mut rig, bank) = (start(&["ask", "https://bank/pay?now", "abc"]), egress(ANCHOR, 1));
-        rig.upset = upset;
+        rig.disruption = disruption;
         let (key, request) = effect(&mut rig, bank);
         let rule = spec().egress[1].clone();
         assert_eq!(rig.peer(bank).opening, Some(Opening::Effect { rule, key, attempt: 1 }));
@@ -53,7 +53,7 @@ fn a_fetch_is_one_effect_and_its_answer_streams_however_it_is_cut() {
         assert_eq!(answer(&mut rig, "e\r\n3\r\ntwo\r"), "etwo\n");
         assert_eq!(answer(&mut rig, "\n0\r\n"), "");
         assert_eq!(answer(&mut rig, "\r\n"), "end\n");
-        assert_eq!((rig.settle(), rig.peers.len()), (Step::Exited(0), 1));
+        assert_eq!((rig.run_until_idle(), rig.peers.len()), (Step::Exited(0), 1));
     }
 }
 
@@ -86,8 +86,8 @@ fn a_fetch_in_doubt_gets_an_answer_and_not_an_error_that_an_sdk_would_retry() {
     let mut rig = start(&["ask", "https://bank"]);
     effect(&mut rig, egress(ANCHOR, 1));
     rig.lose_anchor(ANCHOR);
-    let told = printed(&mut rig);
-    assert!(told.starts_with("502") && told.contains("may or may not"), "{told}");
+    let output = printed(&mut rig);
+    assert!(output.starts_with("502") && output.contains("may or may not"), "{output}");
 }
 
 #[test]
@@ -107,7 +107,7 @@ fn repeat(args: &[&str]) -> usize {
         effect(&mut rig, model);
         rig.peer(model).sender.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok");
         rig.peer(model).sender.end(Ending::Clean);
-        rig.peers.retain(|_, peer| peer.farewell != Some(Frame::Release));
+        rig.peers.retain(|_, peer| peer.final_frame != Some(Frame::Release));
     }
     rig.peers.len()
 }

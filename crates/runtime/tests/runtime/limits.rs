@@ -6,7 +6,7 @@ use driftwood_protocol::Spec;
 use driftwood_runtime::{Fault, Input, Program, Step};
 
 use crate::guests;
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 const PAGE_BYTES: u64 = 1 << 16;
 
@@ -38,7 +38,7 @@ fn is_out_of_memory(outcome: Result<u64, Fault>) -> bool {
 
 #[test]
 fn a_program_that_ran_out_of_memory_goes_on_under_a_higher_limit_and_replays_under_any() {
-    let mut rig = Rig::new(&guests::wat(GROWER), limited(4), Sky::still());
+    let mut rig = Rig::new(&guests::wat(GROWER), limited(4), FakeWorld::frozen());
     assert!(is_out_of_memory(grow(&mut rig, 4)));
     rig.crash(Duration::ZERO);
     assert!(rig.program.has_failed() && is_out_of_memory(grow(&mut rig, 0)));
@@ -57,7 +57,7 @@ fn a_program_that_ran_out_of_memory_goes_on_under_a_higher_limit_and_replays_und
 
 #[test]
 fn a_limit_that_is_lowered_in_place_takes_nothing_away_and_stops_only_later_growth() {
-    let mut rig = Rig::new(&guests::wat(GROWER), limited(8), Sky::still());
+    let mut rig = Rig::new(&guests::wat(GROWER), limited(8), FakeWorld::frozen());
     assert_eq!(grow(&mut rig, 3), Ok(4));
     rig.program.deliver(Input::MemoryLimit(2 * PAGE_BYTES));
     assert_eq!(grow(&mut rig, 0), Ok(4));

@@ -11,14 +11,14 @@ use driftwood_runtime::{Files, Program, Step, World, prepare};
 use serde::{Deserialize, Serialize};
 
 use crate::guests::{self, ENGINE};
-use crate::rig::{Sky, spec};
+use crate::rig::{FakeWorld, spec};
 
 /// Set for a child, which is this same test, to the directory of the move that it is to make.
 const HOP: &str = "DRIFTWOOD_TEST_HOP";
 
 /// All that passes from one process to the next.
 #[derive(Default, Serialize, Deserialize)]
-struct Baton {
+struct Handoff {
     layers: Vec<Bytes>,
     chunks: Vec<Vec<u8>>,
     stopped_at: Option<Duration>,
@@ -27,43 +27,43 @@ struct Baton {
     end: Option<(i32, u128)>,
 }
 
-fn read(dir: &Path) -> Baton {
-    postcard::from_bytes(&fs::read(dir.join("baton")).unwrap()).unwrap()
+fn read(dir: &Path) -> Handoff {
+    postcard::from_bytes(&fs::read(dir.join("handoff")).unwrap()).unwrap()
 }
 
-fn write(dir: &Path, baton: &Baton) {
-    fs::write(dir.join("baton"), postcard::to_stdvec(baton).unwrap()).unwrap();
+fn write(dir: &Path, handoff: &Handoff) {
+    fs::write(dir.join("handoff"), postcard::to_stdvec(handoff).unwrap()).unwrap();
 }
 
 /// Runs the program from one blocking call to the next.
 fn hop(dir: &Path) {
-    let (mut baton, code) = (read(dir), ENGINE.load_file(&dir.join("artifact")).unwrap());
-    let mut program = match baton.layers.is_empty() {
+    let (mut handoff, code) = (read(dir), ENGINE.load_file(&dir.join("artifact")).unwrap());
+    let mut program = match handoff.layers.is_empty() {
         true => Program::new(&code, &spec()).unwrap(),
         false => {
-            Program::restore(&code, &spec(), Image::open(baton.layers.clone()).unwrap()).unwrap()
+            Program::restore(&code, &spec(), Image::open(handoff.layers.clone()).unwrap()).unwrap()
         }
     };
-    let (sky, calls) = (Sky::flowing(), program.calls());
+    let (world, calls) = (FakeWorld::running(), program.calls());
     program.tap_console();
-    program.go_live(sky.clone(), baton.stopped_at);
+    program.go_live(world.clone(), handoff.stopped_at);
     loop {
         let step = program.run().unwrap();
-        baton.chunks.extend(program.take_chunk());
-        baton.output.extend(program.take_console().into_iter().flat_map(|(_, bytes)| bytes));
+        handoff.chunks.extend(program.take_chunk());
+        handoff.output.extend(program.take_console().into_iter().flat_map(|(_, bytes)| bytes));
         match step {
             Step::Blocked { until } if program.calls() == calls => {
-                sky.pass(until.unwrap().saturating_sub(sky.uptime()))
+                world.advance(until.unwrap().saturating_sub(world.uptime()))
             }
             Step::Blocked { .. } => {
-                break baton.layers.push(program.checkpoint().unwrap().unwrap().encode());
+                break handoff.layers.push(program.checkpoint().unwrap().unwrap().encode());
             }
-            Step::Exited(code) => break baton.end = Some((code, program.memory_hash().unwrap())),
+            Step::Exited(code) => break handoff.end = Some((code, program.memory_hash().unwrap())),
             _ => {}
         }
     }
-    baton.stopped_at = Some(sky.uptime());
-    write(dir, &baton);
+    handoff.stopped_at = Some(world.uptime());
+    write(dir, &handoff);
 }
 
 fn check(name: &str, build: impl FnOnce() -> Vec<u8>) {
@@ -73,17 +73,17 @@ fn check(name: &str, build: impl FnOnce() -> Vec<u8>) {
     let (wasm, dir) = (build(), tempfile::tempdir().unwrap());
     let artifact = guests::artifact(name, &prepare(&wasm, &Files::default()).unwrap());
     std::os::unix::fs::symlink(artifact, dir.path().join("artifact")).unwrap();
-    write(dir.path(), &Baton::default());
+    write(dir.path(), &Handoff::default());
     let test = std::thread::current().name().unwrap().to_owned();
-    let (baton, ending) = loop {
+    let (handoff, ending) = loop {
         guests::run(
             Command::new(env::current_exe().unwrap()).args(["--exact", &test]).env(HOP, dir.path()),
         );
-        if let baton @ Baton { end: Some(ending), .. } = read(dir.path()) {
-            break (baton, ending);
+        if let handoff @ Handoff { end: Some(ending), .. } = read(dir.path()) {
+            break (handoff, ending);
         }
     };
-    assert!(baton.layers.len() >= 20, "it moved only {} times", baton.layers.len());
+    assert!(handoff.layers.len() >= 20, "it moved only {} times", handoff.layers.len());
 
     let wasm = match wasmparser::Parser::is_component(&wasm) {
         true => driftwood_component::flatten(&wasm).unwrap(),
@@ -92,8 +92,8 @@ fn check(name: &str, build: impl FnOnce() -> Vec<u8>) {
     let untransformed =
         ENGINE.load_file(&guests::artifact(&format!("{name}-untransformed"), &wasm)).unwrap();
     let mut replica = Program::new(&untransformed, &spec()).unwrap();
-    baton.chunks.iter().for_each(|chunk| replica.replay(chunk).unwrap());
-    let output = String::from_utf8(baton.output).unwrap();
+    handoff.chunks.iter().for_each(|chunk| replica.replay(chunk).unwrap());
+    let output = String::from_utf8(handoff.output).unwrap();
     assert_eq!(ending, (42, replica.memory_hash().unwrap()), "{output}");
     assert_eq!(replica.exit_code(), Some(42));
     assert_eq!(output.as_bytes(), replica.console(Default::default()).1);

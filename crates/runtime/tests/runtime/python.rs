@@ -7,30 +7,30 @@ use driftwood_protocol::{Spec, StreamId};
 use driftwood_runtime::{Code, Files, Input, Step};
 
 use crate::guests;
-use crate::rig::{OTHER_ANCHOR, Rig, Sky, UPSETS, Upset, egress, spec};
+use crate::rig::{DISRUPTIONS, Disruption, FakeWorld, OTHER_ANCHOR, Rig, egress, spec};
 
 static PYTHON: LazyLock<Code> =
     LazyLock::new(|| guests::load("python", &guests::python(), &Files::default()));
 
 fn start(function: &str) -> Rig {
-    Rig::new(&PYTHON, Spec { args: vec![function.into()], ..spec() }, Sky::flowing())
+    Rig::new(&PYTHON, Spec { args: vec![function.into()], ..spec() }, FakeWorld::running())
 }
 
 fn output_of(function: &str) -> String {
     let mut rig = start(function);
-    assert_eq!(rig.settle(), Step::Exited(0), "{}", String::from_utf8_lossy(&rig.stderr));
+    assert_eq!(rig.run_until_idle(), Step::Exited(0), "{}", String::from_utf8_lossy(&rig.stderr));
     String::from_utf8(rig.stdout).unwrap()
 }
 
 /// A user on one anchor, whose line has gone to the cache through the other.
-fn relay(upset: Upset) -> (Rig, StreamId, StreamId) {
+fn relay(disruption: Disruption) -> (Rig, StreamId, StreamId) {
     let (mut rig, cache) = (start("relay"), egress(OTHER_ANCHOR, 1));
-    rig.upset = upset;
+    rig.disruption = disruption;
     rig.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
-    rig.settle();
+    rig.run_until_idle();
     let user = rig.connect_user();
     rig.peer(user).sender.write(b"ping\n");
-    rig.settle();
+    rig.run_until_idle();
     assert_eq!(String::from_utf8_lossy(&rig.stderr), "");
     assert_eq!(rig.peer(cache).opening, Some(Opening::Raw(spec().egress[2].clone())));
     assert_eq!(rig.peer(cache).read(), "PING\n");
@@ -40,26 +40,26 @@ fn relay(upset: Upset) -> (Rig, StreamId, StreamId) {
 #[test]
 fn asyncio_relays_more_than_any_buffer_holds_to_a_slow_user() {
     let sent: String = (0..500_000).map(|n| format!("{n} ")).collect();
-    for upset in UPSETS {
-        let (mut rig, user, cache) = relay(upset);
+    for disruption in DISRUPTIONS {
+        let (mut rig, user, cache) = relay(disruption);
         rig.peer(cache).sender.write(sent.as_bytes());
         rig.peer(cache).sender.end(Ending::Clean);
-        let mut heard = String::new();
+        let mut received = String::new();
         while rig.peer(user).receiver.ending().is_none() {
-            rig.settle();
+            rig.run_until_idle();
             let piece = rig.peer(user).read();
-            assert!(!piece.is_empty(), "it stalled after {} bytes", heard.len());
-            heard += &piece;
+            assert!(!piece.is_empty(), "it stalled after {} bytes", received.len());
+            received += &piece;
         }
-        assert!(heard == sent, "{upset:?}");
+        assert!(received == sent, "{disruption:?}");
     }
 }
 
 #[test]
 fn python_sees_a_lost_anchor_as_an_error_and_not_as_an_end() {
-    let (mut rig, user, _) = relay(Upset::Nothing);
+    let (mut rig, user, _) = relay(Disruption::Nothing);
     rig.lose_anchor(OTHER_ANCHOR);
-    rig.settle();
+    rig.run_until_idle();
     assert_eq!(rig.peer(user).read(), "broken");
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_runtime::{Code, Fault, Step};
 
 use crate::guests::{self, ENGINE};
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 /// `functions` must define `$down`, which recurses without end and calls `$level` as it goes. That
 /// prints a byte at every 16th level, and sleeps at six levels that are 4,099 apart.
@@ -33,13 +33,13 @@ fn source(functions: &str) -> String {
 
 /// Runs a guest to its end, calling `meanwhile` whenever it sleeps. Also gives its count of calls.
 fn end_of(code: &Code, meanwhile: fn(&mut Rig)) -> (Result<Step, Fault>, u64) {
-    let mut rig = Rig::new(code, spec(), Sky::still());
+    let mut rig = Rig::new(code, spec(), FakeWorld::frozen());
     loop {
         match rig.step() {
             Ok(Step::Yielded) => {}
             Ok(Step::Blocked { .. }) => {
                 meanwhile(&mut rig);
-                rig.sky.pass(Duration::from_secs(1));
+                rig.world.advance(Duration::from_secs(1));
             }
             end => {
                 rig.replay_on(code).unwrap();

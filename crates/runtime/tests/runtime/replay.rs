@@ -7,7 +7,7 @@ use driftwood_protocol::Spec;
 use driftwood_runtime::{Code, Engine, Fault, Files, Program, Step, prepare};
 
 use crate::guests::{self, ENGINE};
-use crate::rig::{Rig, Sky, spec};
+use crate::rig::{FakeWorld, Rig, spec};
 
 /// Prints one byte, does `middle`, and prints it again.
 fn source(byte: char, middle: &str) -> String {
@@ -26,10 +26,10 @@ fn source(byte: char, middle: &str) -> String {
 }
 
 fn record(code: &Code) -> Rig {
-    let mut rig = Rig::new(code, spec(), Sky::still());
-    while let Step::Blocked { .. } = rig.settle() {
+    let mut rig = Rig::new(code, spec(), FakeWorld::frozen());
+    while let Step::Blocked { .. } = rig.run_until_idle() {
         assert!(rig.checkpoint());
-        rig.sky.pass(Duration::from_secs(1));
+        rig.world.advance(Duration::from_secs(1));
     }
     rig
 }
@@ -69,17 +69,17 @@ fn a_checkpoint_is_never_ahead_of_the_journal_even_by_calls_that_observe_nothing
             (memory (export "memory") 1)
             (func (export "_start") (loop (drop (call $args (i32.const 0) (i32.const 4))) (br 0))))"#,
     );
-    let mut rig = Rig::new(&code, spec(), Sky::still());
+    let mut rig = Rig::new(&code, spec(), FakeWorld::frozen());
     assert_eq!(rig.step(), Ok(Step::Yielded));
     let recorded_calls = rig.program.calls();
     while rig.program.calls() == recorded_calls || !rig.checkpoint() {
         assert_eq!(rig.step(), Ok(Step::Yielded));
     }
 
-    let mut heir = rig.replay_on(&code).unwrap();
-    heir.go_live(Sky::still(), None);
+    let mut successor = rig.replay_on(&code).unwrap();
+    successor.go_live(FakeWorld::frozen(), None);
     let mut restored = Program::restore(&code, &rig.spec, rig.image()).unwrap();
-    assert_eq!(restored.replay(&heir.take_chunk().unwrap()), Ok(()));
+    assert_eq!(restored.replay(&successor.take_chunk().unwrap()), Ok(()));
 }
 
 #[test]
@@ -158,7 +158,7 @@ fn a_guest_that_never_blocks_is_saved_at_its_next_call() {
         (loop (i32.store (i32.const 32) (i32.sub (i32.load (i32.const 32)) (i32.const 1)))
             (br_if 0 (i32.load (i32.const 32))))
         (call $print) (br 0))";
-    let mut rig = Rig::new(&guests::wat(&source('a', busy)), spec(), Sky::still());
+    let mut rig = Rig::new(&guests::wat(&source('a', busy)), spec(), FakeWorld::frozen());
     for _ in 0..20 {
         assert_eq!(rig.step(), Ok(Step::Yielded));
         while !rig.checkpoint() {

@@ -35,7 +35,7 @@ pub fn spec() -> Spec {
 }
 
 /// Clocks that move when told to, and by `tick` whenever they are read, however busy the machine is.
-pub struct Sky {
+pub struct FakeWorld {
     tick: Duration,
     uptime_ns: AtomicU64,
     /// The wall time at an uptime of zero.
@@ -43,7 +43,7 @@ pub struct Sky {
     format_level: AtomicU8,
 }
 
-impl Sky {
+impl FakeWorld {
     /// Each has an uptime of its own, as each machine does.
     fn new(wall: Duration, tick: Duration) -> Arc<Self> {
         let uptime_ns = rand::random_range(0..1 << 50);
@@ -52,11 +52,11 @@ impl Sky {
         Arc::new(Self { tick, uptime_ns: uptime_ns.into(), boot_wall_ns, format_level })
     }
 
-    pub fn still() -> Arc<Self> {
+    pub fn frozen() -> Arc<Self> {
         Self::ticking(Duration::ZERO)
     }
 
-    pub fn flowing() -> Arc<Self> {
+    pub fn running() -> Arc<Self> {
         Self::ticking(Duration::from_micros(5))
     }
 
@@ -64,7 +64,7 @@ impl Sky {
         Self::new(TODAY, tick)
     }
 
-    pub fn pass(&self, time: Duration) {
+    pub fn advance(&self, time: Duration) {
         self.uptime_ns.fetch_add(nanos(time), Relaxed);
     }
 
@@ -77,7 +77,7 @@ impl Sky {
     }
 }
 
-impl World for Sky {
+impl World for FakeWorld {
     fn uptime(&self) -> Duration {
         Duration::from_nanos(self.uptime_ns.fetch_add(nanos(self.tick), Relaxed))
     }
@@ -101,7 +101,7 @@ pub fn nanos(time: Duration) -> u64 {
 
 /// What befalls the program whenever it has nothing to do. None of it may show.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Upset {
+pub enum Disruption {
     Nothing,
     /// It is replayed from its start.
     Crash,
@@ -110,7 +110,8 @@ pub enum Upset {
     Sleep,
 }
 
-pub const UPSETS: [Upset; 4] = [Upset::Nothing, Upset::Crash, Upset::Move, Upset::Sleep];
+pub const DISRUPTIONS: [Disruption; 4] =
+    [Disruption::Nothing, Disruption::Crash, Disruption::Move, Disruption::Sleep];
 
 /// An anchor's end of one stream.
 #[derive(Default)]
@@ -119,7 +120,7 @@ pub struct Peer {
     pub sender: Sender,
     pub receiver: Receiver,
     /// The `Release` or `Reset` with which the program forgot it.
-    pub farewell: Option<Frame>,
+    pub final_frame: Option<Frame>,
 }
 
 impl Peer {
@@ -134,8 +135,8 @@ pub struct Rig {
     pub code: Code,
     pub spec: Spec,
     pub program: Program,
-    pub sky: Arc<Sky>,
-    pub upset: Upset,
+    pub world: Arc<FakeWorld>,
+    pub disruption: Disruption,
     pub chunks: Vec<Vec<u8>>,
     pub layers: Vec<Bytes>,
     /// How many chunks the layers cover.
@@ -147,19 +148,19 @@ pub struct Rig {
 }
 
 impl Rig {
-    pub fn new(code: &Code, spec: Spec, sky: Arc<Sky>) -> Self {
+    pub fn new(code: &Code, spec: Spec, world: Arc<FakeWorld>) -> Self {
         let mut program = Program::new(code, &spec).unwrap();
         program.tap_console();
-        program.go_live(sky.clone(), None);
+        program.go_live(world.clone(), None);
         program.deliver(Input::Route(Some(ANCHOR)));
         let (chunks, layers, peers, stdout, stderr) = Default::default();
-        let (code, upset) = (code.clone(), Upset::Nothing);
+        let (code, disruption) = (code.clone(), Disruption::Nothing);
         Self {
             code,
             spec,
             program,
-            sky,
-            upset,
+            world,
+            disruption,
             chunks,
             layers,
             covered: 0,
@@ -188,16 +189,16 @@ impl Rig {
     }
 
     /// Runs until neither the program nor a peer has anything to say, and then upsets it.
-    pub fn settle(&mut self) -> Step {
+    pub fn run_until_idle(&mut self) -> Step {
         let step = self.quiesce();
-        match self.upset {
-            Upset::Nothing => return step,
-            Upset::Crash => self.crash(Duration::from_secs(5)),
-            Upset::Move => {
+        match self.disruption {
+            Disruption::Nothing => return step,
+            Disruption::Crash => self.crash(Duration::from_secs(5)),
+            Disruption::Move => {
                 assert!(self.checkpoint());
                 self.crash(Duration::from_secs(5));
             }
-            Upset::Sleep => {
+            Disruption::Sleep => {
                 assert!(self.program.is_asleep() || self.checkpoint() && self.program.sleep())
             }
         }
@@ -205,10 +206,11 @@ impl Rig {
     }
 
     fn quiesce(&mut self) -> Step {
-        self.carry();
+        self.deliver_from_peers();
         loop {
             let step = self.step().unwrap();
-            if !self.carry() && matches!(step, Step::Blocked { .. } | Step::Exited(_)) {
+            if !self.deliver_from_peers() && matches!(step, Step::Blocked { .. } | Step::Exited(_))
+            {
                 return step;
             }
         }
@@ -232,7 +234,7 @@ impl Rig {
 
     /// Replaces the program with one on another machine, which goes live after `stall`.
     pub fn crash(&mut self, stall: Duration) {
-        let (stopped_at, wall) = (self.sky.uptime(), self.sky.wall());
+        let (stopped_at, wall) = (self.world.uptime(), self.world.wall());
         self.program = match self.layers.is_empty() {
             true => Program::new(&self.code, &self.spec).unwrap(),
             false => Program::restore(&self.code, &self.spec, self.image()).unwrap(),
@@ -240,8 +242,8 @@ impl Rig {
         self.chunks[self.covered..].iter().for_each(|chunk| self.program.replay(chunk).unwrap());
         self.program.tap_console();
         self.reattach().unwrap();
-        self.sky = Sky::new(wall + stall, self.sky.tick);
-        self.program.go_live(self.sky.clone(), Some(stopped_at));
+        self.world = FakeWorld::new(wall + stall, self.world.tick);
+        self.program.go_live(self.world.clone(), Some(stopped_at));
     }
 
     pub fn reattach(&mut self) -> Result<(), Fault> {
@@ -293,14 +295,14 @@ impl Rig {
             Frame::End { offset, ending } => peer.receiver.handle_end(offset, ending).unwrap(),
             Frame::Ack(offset) => peer.sender.handle_ack(offset).unwrap(),
             Frame::Stop => peer.sender.handle_stop(),
-            Frame::Open(_) | Frame::Reset(_) | Frame::Release => peer.farewell = Some(frame),
+            Frame::Open(_) | Frame::Reset(_) | Frame::Release => peer.final_frame = Some(frame),
         }
     }
 
     /// Delivers what peers have to say, all of it twice.
-    fn carry(&mut self) -> bool {
+    fn deliver_from_peers(&mut self) -> bool {
         let mut any = false;
-        for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.farewell.is_none()) {
+        for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.final_frame.is_none()) {
             while let Some(frame) = peer.sender.poll_frame().or_else(|| peer.receiver.poll_frame())
             {
                 self.program.deliver(Input::Frame(*id, frame.clone()));

@@ -4,11 +4,11 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Frame, Offset, StreamId};
 use driftwood_runtime::{Fault, Input, Step};
 
-use crate::puppet::*;
 use crate::rig::{ANCHOR, OTHER_ANCHOR, egress};
+use crate::scripted::*;
 
 /// A user, and the guest's blocking socket for them.
-pub fn accept(guest: &mut Puppet) -> (StreamId, u64) {
+pub fn accept(guest: &mut ScriptedGuest) -> (StreamId, u64) {
     let user = guest.connect_user();
     let listener = guest.get("listen", &[], b"").unwrap();
     (user, guest.get("sock_accept", &[listener, 0], b"").unwrap())
@@ -16,7 +16,7 @@ pub fn accept(guest: &mut Puppet) -> (StreamId, u64) {
 
 #[test]
 fn bytes_and_closes_pass_once_and_in_order_both_ways() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let (user, fd) = accept(guest);
         guest.start_read(fd);
         assert_eq!(guest.finish_read(), None);
@@ -27,18 +27,18 @@ fn bytes_and_closes_pass_once_and_in_order_both_ways() {
 
         assert_eq!(guest.write(fd, "pong"), Ok(4));
         guest.close(fd);
-        assert_eq!(guest.peer(user).farewell, None, "released before its output was read");
+        assert_eq!(guest.peer(user).final_frame, None, "released before its output was read");
         assert_eq!(guest.peer(user).read(), "pong");
         assert_eq!(guest.peer(user).receiver.ending(), Some(Ending::Clean));
-        guest.settle();
-        assert_eq!(guest.peer(user).farewell, Some(Frame::Release));
+        guest.run_until_idle();
+        assert_eq!(guest.peer(user).final_frame, Some(Frame::Release));
         assert_eq!(guest.program.anchors().count(), 0);
     });
 }
 
 #[test]
 fn a_slow_reader_blocks_the_writer_until_it_catches_up() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let (user, fd) = accept(guest);
         let taken = guest.write_zeros(fd, 1 << 22).unwrap().unwrap();
         assert!(taken < 1 << 20);
@@ -50,13 +50,13 @@ fn a_slow_reader_blocks_the_writer_until_it_catches_up() {
 
 #[test]
 fn losing_an_anchor_is_an_error_after_the_bytes_that_had_arrived() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let (user, fd) = accept(guest);
         guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
         let bystander = guest.connect("cache:6379").unwrap();
         assert_eq!(Vec::from_iter(guest.program.anchors()), [ANCHOR, OTHER_ANCHOR]);
         guest.peer(user).sender.write(b"last words");
-        guest.settle();
+        guest.run_until_idle();
         guest.lose_anchor(ANCHOR);
         assert_eq!(guest.read(fd), Ok("last words".into()));
         assert_eq!([guest.read(fd), guest.read(fd)], [Err(RESET), Err(RESET)]);
@@ -67,7 +67,7 @@ fn losing_an_anchor_is_an_error_after_the_bytes_that_had_arrived() {
 
 #[test]
 fn connect_reaches_only_what_is_listed_and_fails_later_if_that_is_down() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         for address in ["cache:6380", "evil:6379", "cache:6379@evil:6379"] {
             assert_eq!(guest.connect(address), Err(ACCESS));
         }
@@ -77,7 +77,7 @@ fn connect_reaches_only_what_is_listed_and_fails_later_if_that_is_down() {
         assert!(guest.peers.is_empty());
 
         guest.program.deliver(Input::Route(Some(ANCHOR)));
-        guest.settle();
+        guest.run_until_idle();
         let stream = egress(ANCHOR, 1);
         assert!(matches!(guest.peer(stream).opening, Some(Opening::Raw(_))));
         assert_eq!(guest.peer(stream).read(), "PING");
@@ -88,7 +88,7 @@ fn connect_reaches_only_what_is_listed_and_fails_later_if_that_is_down() {
 
 #[test]
 fn shutting_one_direction_leaves_the_other_open() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let (user, fd) = accept(guest);
         guest.call("sock_shutdown", &[fd, 2], b"").unwrap();
         assert_eq!(guest.write(fd, "more"), Err(PIPE));
@@ -100,11 +100,11 @@ fn shutting_one_direction_leaves_the_other_open() {
 
 #[test]
 fn users_beyond_the_backlog_and_sockets_beyond_the_table_are_refused() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     let users = Vec::from_iter((0..129).map(|_| guest.connect_user()));
-    guest.settle();
-    assert_eq!(guest.peer(users[127]).farewell, None);
-    assert_eq!(guest.peer(users[128]).farewell, Some(Frame::Reset(Failure::Unreachable)));
+    guest.run_until_idle();
+    assert_eq!(guest.peer(users[127]).final_frame, None);
+    assert_eq!(guest.peer(users[128]).final_frame, Some(Frame::Reset(Failure::Unreachable)));
     for address in ["cache:6379", "model:80"] {
         assert_eq!((0..1024).find_map(|_| guest.connect(address).err()), Some(TOO_MANY));
     }
@@ -112,33 +112,33 @@ fn users_beyond_the_backlog_and_sockets_beyond_the_table_are_refused() {
 
 #[test]
 fn a_program_that_exits_still_delivers_what_it_wrote() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let (user, fd) = accept(guest);
         guest.write(fd, "goodbye").unwrap();
         guest.program.deliver(Input::Stdin { bytes: [][..].into(), more: false });
-        assert_eq!(guest.settle(), Step::Exited(0));
+        assert_eq!(guest.run_until_idle(), Step::Exited(0));
         assert!(!guest.program.is_drained());
         assert_eq!(guest.peer(user).read(), "goodbye");
-        assert_eq!(guest.settle(), Step::Exited(0));
+        assert_eq!(guest.run_until_idle(), Step::Exited(0));
         assert!(guest.program.is_drained());
     });
 }
 
 #[test]
-fn what_was_lost_with_a_link_is_said_again() {
-    let mut guest = Puppet::new();
+fn what_was_lost_with_a_link_is_sent_again() {
+    let mut guest = ScriptedGuest::new();
     let fd = guest.connect("cache:6379").unwrap();
     guest.write(fd, "SET a 1").unwrap();
     guest.peers.clear();
     guest.reattach().unwrap();
-    guest.settle();
+    guest.run_until_idle();
     assert_eq!(guest.peer(egress(ANCHOR, 1)).read(), "SET a 1");
 }
 
 #[test]
 fn an_anchor_that_saw_more_or_other_bytes_proves_a_divergence() {
     for seen in ["heads", "tails, and more"] {
-        let mut guest = Puppet::new();
+        let mut guest = ScriptedGuest::new();
         let (user, fd) = accept(&mut guest);
         guest.write(fd, "tails").unwrap();
         guest.peer(user).receiver = Default::default();
@@ -150,19 +150,19 @@ fn an_anchor_that_saw_more_or_other_bytes_proves_a_divergence() {
 
 #[test]
 fn a_gap_in_an_anchors_bytes_breaks_the_stream_rather_than_skipping_them() {
-    under_every_upset(|guest| {
+    under_every_disruption(|guest| {
         let (user, fd) = accept(guest);
         let frame = Frame::Data { offset: Offset(1), bytes: "b".into() };
         guest.program.deliver(Input::Frame(user, frame));
         assert_eq!(guest.read(fd), Err(RESET));
-        assert_eq!(guest.peer(user).farewell, Some(Frame::Reset(Failure::Aborted)));
+        assert_eq!(guest.peer(user).final_frame, Some(Frame::Reset(Failure::Aborted)));
     });
 }
 
 #[test]
 fn output_is_withheld_until_the_chunk_that_caused_it_is_taken() {
-    let mut guest = Puppet::new();
-    guest.order("connect", &[DATA, 10, OUT], (0, 0), b"cache:6379");
+    let mut guest = ScriptedGuest::new();
+    guest.queue_call("connect", &[DATA, 10, OUT], (0, 0), b"cache:6379");
     while guest.program.run().unwrap() == Step::Yielded {}
     assert_eq!(guest.program.poll_output(), None);
     assert!(guest.program.checkpoint().unwrap().is_none());
@@ -172,17 +172,17 @@ fn output_is_withheld_until_the_chunk_that_caused_it_is_taken() {
 
 #[test]
 fn a_sleeper_wakes_only_for_what_it_waits_for() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     let (user, fd) = accept(&mut guest);
     guest.start_read(fd);
-    guest.settle();
+    guest.run_until_idle();
     assert!(!guest.program.sleep(), "it has no checkpoint to wake from");
     assert!(guest.checkpoint() && guest.program.sleep());
     assert_eq!(guest.program.memory_bytes(), 0);
 
     guest.connect_user();
     guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
-    guest.settle();
+    guest.run_until_idle();
     assert!(guest.program.is_asleep());
     guest.peer(user).sender.write(b"wake up");
     assert_eq!(guest.finish_read(), Some(Ok("wake up".into())));

@@ -54,7 +54,7 @@ impl Live<'_> {
             self.wake().await?;
         }
         let began = self.life.services.clock.uptime();
-        if !self.guest.approach_checkpoint() {
+        if !self.guest.prepare_checkpoint() {
             self.runnable = true;
             if self.keeper.cadence.handle_unsavable(began) {
                 self.absorb().await;

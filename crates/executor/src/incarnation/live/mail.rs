@@ -16,7 +16,7 @@ impl Live<'_> {
         match mail {
             // A turn could teach a sleeper a new route, and that record would need a checkpoint.
             Mail::Frame(stream, frame)
-                if self.guest.is_asleep() && self.guest.is_old_news(stream, &frame) => {}
+                if self.guest.is_asleep() && self.guest.is_duplicate_ack(stream, &frame) => {}
             Mail::Frame(stream, frame) if self.attachments.link(stream.anchor).is_some() => {
                 self.handle_frame(stream, frame);
             }

@@ -258,7 +258,7 @@ fn run_stint(program: &mut Program, machine: &dyn Machine) -> (Result<Step, Faul
     let (started, length) = (machine.thread_time(), STINT_MAX.min(machine.backlog() / 4));
     loop {
         let (step, took) = (program.run(), machine.thread_time() - started);
-        if took >= length || !matches!(step, Ok(Step::Yielded)) || !program.is_deep_in_thought() {
+        if took >= length || !matches!(step, Ok(Step::Yielded)) || !program.is_cpu_bound() {
             return (step, took);
         }
     }

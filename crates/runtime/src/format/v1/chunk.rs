@@ -70,7 +70,7 @@ pub(crate) enum Record<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Seam {
+pub(crate) struct Boundary {
     pub calls: u64,
     pub checksum: u32,
 }

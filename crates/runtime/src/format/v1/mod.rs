@@ -59,5 +59,5 @@ pub(crate) struct State {
     pub preview1: Vec<Option<Descriptor>>,
     pub preview2: Option<Resources>,
     pub calls: u64,
-    pub seam: Seam,
+    pub boundary: Boundary,
 }

@@ -146,11 +146,11 @@ pub(crate) struct Effect {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Request {
     pub bytes: Bytes,
-    pub traits: Traits,
+    pub flags: RequestFlags,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Traits {
+pub(crate) struct RequestFlags {
     pub bodiless_answer: bool,
     pub last: bool,
     pub expects_continue: bool,
@@ -161,7 +161,7 @@ pub(crate) struct Splitter {
     pub buffer: Bytes,
     pub cursor: u64,
     pub body: Option<Framing>,
-    pub traits: Traits,
+    pub flags: RequestFlags,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -103,7 +103,7 @@ impl Connection {
             match self.splitter.poll_request() {
                 Ok(None) => break,
                 Ok(Some(request)) => {
-                    if request.traits.last {
+                    if request.flags.last {
                         self.shut_write();
                     }
                     self.waiting_bytes += request.bytes.len() + REQUEST_OVERHEAD_BYTES;
@@ -163,9 +163,9 @@ impl Connection {
 
     /// Makes every move that has become possible. Follows each write, read and arrival.
     pub fn advance(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
-        while !self.is_settled(streams) {
+        while !self.cannot_advance(streams) {
             self.answer = match std::mem::replace(&mut self.answer, Answer::Idle) {
-                Answer::Awaited(effect) if streams.get(effect.stream).has_heard() => {
+                Answer::Awaited(effect) if streams.get(effect.stream).has_received() => {
                     Answer::Streaming(effect.stream)
                 }
                 Answer::Awaited(effect) => self.unanswered(effect, streams),
@@ -183,7 +183,7 @@ impl Connection {
         }
     }
 
-    fn is_settled(&self, streams: &Streams) -> bool {
+    fn cannot_advance(&self, streams: &Streams) -> bool {
         match &self.answer {
             Answer::Idle => false,
             Answer::Awaited(effect) => {
@@ -272,7 +272,7 @@ impl Answer {
     /// Model SDKs take a broken connection as a cue to send a new request, with a new key. So a
     /// failure is an answer, which can tell them not to.
     fn local(notice: &Notice, outcome: Outcome, request: &Request) -> Self {
-        Self::Local(notice.to_guest(outcome, !request.traits.bodiless_answer).into())
+        Self::Local(notice.to_guest(outcome, !request.flags.bodiless_answer).into())
     }
 }
 

@@ -11,7 +11,7 @@ use driftwood_protocol::EgressRule;
 use driftwood_protocol::stream::{Ending, Opening};
 
 use self::http::{Connection, EffectKeys};
-pub(crate) use self::streams::{Arrival, Key, Misfit, Streams};
+pub(crate) use self::streams::{Arrival, InvalidArrival, Key, Streams};
 use super::{Error, MAX_WRITE_BYTES};
 use crate::format::{Malformed, convert, require, stored};
 
@@ -136,10 +136,10 @@ impl Net {
         self.streams.has_connection()
     }
 
-    pub(super) fn apply(&mut self, arrival: Arrival<'_>) -> Result<(), Misfit> {
-        let routine = self.streams.is_routine(arrival);
+    pub(super) fn apply(&mut self, arrival: Arrival<'_>) -> Result<(), InvalidArrival> {
+        let is_mid_stream = self.streams.is_mid_stream(arrival);
         self.streams.apply(arrival)?;
-        if !routine {
+        if !is_mid_stream {
             for socket in self.sockets.values_mut() {
                 if let Socket::Http(connection) = socket {
                     connection.advance(&mut self.streams, &mut self.keys);

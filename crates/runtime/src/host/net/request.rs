@@ -10,12 +10,12 @@ use crate::format::{self, convert, require, stored};
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Request {
     pub bytes: Bytes,
-    pub traits: Traits,
+    pub flags: RequestFlags,
 }
 
 /// What a request asks of the connection that carries it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Traits {
+pub(super) struct RequestFlags {
     /// The method is `HEAD`, so the answer has no body.
     pub bodiless_answer: bool,
     /// The connection closes after the answer.
@@ -30,7 +30,7 @@ pub(super) struct Splitter {
     cursor: usize,
     /// What is left of that request beyond the cursor, once its head is whole.
     body: Option<Body>,
-    traits: Traits,
+    flags: RequestFlags,
 }
 
 impl Splitter {
@@ -44,7 +44,7 @@ impl Splitter {
 
     /// Whether the request being written waits for `100 Continue`. True only once.
     pub fn take_expectation(&mut self) -> bool {
-        std::mem::take(&mut self.traits.expects_continue)
+        std::mem::take(&mut self.flags.expects_continue)
     }
 
     pub fn poll_request(&mut self) -> Result<Option<Request>, Notice> {
@@ -63,7 +63,7 @@ impl Splitter {
     fn read_head(&mut self) -> Result<(), Malformed> {
         if let Some((head, length)) = driftwood_http::Request::parse(&self.buffer)? {
             (self.cursor, self.body) = (length, Some(head.body()?));
-            self.traits = Traits {
+            self.flags = RequestFlags {
                 bodiless_answer: head.method == "HEAD",
                 last: head.headers.lists("connection", "close") || head.minor_version == 0,
                 expects_continue: head.headers.lists("expect", "100-continue"),
@@ -73,12 +73,12 @@ impl Splitter {
     }
 
     fn finish(&mut self) -> Request {
-        let Self { mut buffer, cursor, traits, .. } = std::mem::take(self);
+        let Self { mut buffer, cursor, flags, .. } = std::mem::take(self);
         // An idle connection must not keep a share in the allocation of its last prompt.
         if cursor < buffer.len() {
             self.buffer = buffer.split_off(cursor);
         }
-        Request { bytes: buffer.freeze(), traits }
+        Request { bytes: buffer.freeze(), flags }
     }
 }
 
@@ -91,9 +91,9 @@ fn explain(problem: Malformed) -> Notice {
     Notice::new(StatusCode::BAD_REQUEST, format!("{problem} ({help})"))
 }
 
-convert!(struct Request as stored::Request { bytes, traits });
-convert!(struct Traits as stored::Traits { bodiless_answer, last, expects_continue });
-convert!(struct Splitter as stored::Splitter { buffer, cursor, body, traits } then Self::checked);
+convert!(struct Request as stored::Request { bytes, flags });
+convert!(struct RequestFlags as stored::RequestFlags { bodiless_answer, last, expects_continue });
+convert!(struct Splitter as stored::Splitter { buffer, cursor, body, flags } then Self::checked);
 
 impl Splitter {
     fn checked(self) -> Result<Self, format::Malformed> {

@@ -52,14 +52,14 @@ impl Stream {
     }
 
     /// Whether any byte has ever arrived.
-    pub fn has_heard(&self) -> bool {
+    pub fn has_received(&self) -> bool {
         self.receiver.progress().offset.0 > u64::from(self.receiver.ending().is_some())
     }
 
     /// Whether it is an effect that may be sent again, and whose answer is wanted but has not begun.
     pub fn is_repeatable(&self) -> bool {
         let Some(Opening::Effect { rule, .. }) = self.opening.as_deref() else { return false };
-        rule.retry == Retry::Idempotent && !self.has_heard() && self.ending().is_none()
+        rule.retry == Retry::Idempotent && !self.has_received() && self.ending().is_none()
     }
 
     /// What a read would return. Empty at a clean end.
@@ -82,7 +82,7 @@ impl Stream {
     }
 
     /// Whether an anchor has yet to acknowledge some of its output.
-    pub fn owes_output(&self) -> bool {
+    pub fn has_unacknowledged_output(&self) -> bool {
         let sender = &self.sender;
         let pending =
             if sender.is_open() { sender.kept_bytes() > 0 } else { !sender.is_finished() };

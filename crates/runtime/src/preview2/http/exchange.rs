@@ -140,10 +140,10 @@ impl Exchanges {
         let error = match self.all.get(&id) {
             Some(Exchange::Writing(_)) => return false,
             Some(&Exchange::Awaiting { socket, bodiless }) => {
-                look(socket, host, |bytes| peek::head(bytes, bodiless)).err()
+                parse_unread(socket, host, |bytes| peek::head(bytes, bodiless)).err()
             }
             Some(&Exchange::Reading { socket, next }) => {
-                look(socket, host, |bytes| peek::body(bytes, next, 1)).err()
+                parse_unread(socket, host, |bytes| peek::body(bytes, next, 1)).err()
             }
             _ => None,
         };
@@ -209,7 +209,7 @@ impl Exchanges {
         host: &mut Host,
         find: impl FnOnce(&[u8]) -> Result<Found<T>, Error>,
     ) -> Result<T, Error> {
-        let Found { item, consumed, next } = match look(socket, host, find) {
+        let Found { item, consumed, next } = match parse_unread(socket, host, find) {
             Ok(found) => found,
             Err(Error::WouldBlock) => return Err(Error::WouldBlock),
             Err(error) => return Err(self.fail(id, error, host)),
@@ -264,7 +264,7 @@ impl Outgoing {
 }
 
 /// What `find` makes of the unread bytes. If it needs more, the call will wake when they come.
-fn look<T>(
+fn parse_unread<T>(
     socket: SocketId,
     host: &mut Host,
     find: impl FnOnce(&[u8]) -> Result<T, Error>,

@@ -42,7 +42,7 @@ impl Call<'_> {
         let exchange = self.exchanges.begin(None);
         let mut request = Request::new(exchange, fields);
         let mut submit = || {
-            request.aim(method, secure, authority, path)?;
+            request.set_target(method, secure, authority, path)?;
             self.exchanges.upload(exchange, body, self.host)?;
             self.submit(&request)
         };

@@ -27,7 +27,7 @@ pub(super) fn find(name: &str) -> Option<Function> {
     fields::find(name).or_else(|| request::find(name)).or_else(|| response::find(name))
 }
 
-pub(super) fn spell(error: Error) -> &'static str {
+pub(super) fn error_code(error: Error) -> &'static str {
     match error {
         Error::NotGranted => "HTTP-request-denied",
         Error::TooManyOpen | Error::NoSpace => "connection-limit-reached",

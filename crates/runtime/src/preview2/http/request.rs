@@ -16,7 +16,8 @@ const METHODS: [&str; 9] =
     ["get", "head", "post", "put", "delete", "connect", "options", "trace", "patch"];
 
 /// These say where a request goes and where it ends, which is not the guest's to say here.
-const OURS: [&str; 5] = ["host", "content-length", "transfer-encoding", "connection", "expect"];
+const RESERVED_HEADERS: [&str; 5] =
+    ["host", "content-length", "transfer-encoding", "connection", "expect"];
 
 /// Bounds a method, and an authority.
 const MAX_WORD_BYTES: usize = 512;
@@ -141,7 +142,7 @@ impl Request {
     }
 
     /// Sets all of its first line at once.
-    pub(super) fn aim(
+    pub(super) fn set_target(
         &mut self,
         method: &str,
         secure: bool,
@@ -201,7 +202,7 @@ impl Request {
         let (method, path) = (&self.method, self.path.as_deref().unwrap_or("/"));
         let mut lines = format!("{method} {path} HTTP/1.1\r\nhost: {authority}\r\n").into_bytes();
         for (name, value) in self.headers.iter() {
-            if !OURS.iter().any(|ours| ours.eq_ignore_ascii_case(name)) {
+            if !RESERVED_HEADERS.iter().any(|reserved| reserved.eq_ignore_ascii_case(name)) {
                 lines.extend([name.as_bytes(), b": ", value, b"\r\n"].concat());
             }
         }

@@ -3,7 +3,7 @@
 use driftwood_component::Value;
 
 use super::request::once;
-use super::{ExchangeId, Fields, spell};
+use super::{ExchangeId, Fields, error_code};
 use crate::format::{convert, stored};
 use crate::host::Error;
 use crate::preview2::handles::Handle;
@@ -87,7 +87,7 @@ impl Call<'_> {
 }
 
 fn code(error: Error) -> Value<'static> {
-    Value::case(spell(error), ())
+    Value::case(error_code(error), ())
 }
 
 convert!(enum Future as stored::Future { Response(exchange), Trailers(failure), Taken });

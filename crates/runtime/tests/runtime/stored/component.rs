@@ -7,7 +7,7 @@ use driftwood_protocol::stream::Ending;
 use driftwood_runtime::{Files, Step};
 
 use super::Fixture;
-use crate::rig::{ANCHOR, Rig, Sky, egress, spec};
+use crate::rig::{ANCHOR, FakeWorld, Rig, egress, spec};
 
 const HEAD: &str = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
 
@@ -21,14 +21,14 @@ fn answer(rig: &mut Rig, effect: u64, text: &str) -> Step {
     if text.ends_with("0\r\n\r\n") {
         sender.end(Ending::Clean);
     }
-    rig.settle()
+    rig.run_until_idle()
 }
 
 /// What the stored program did before it was stored.
 pub fn play(fixture: &Fixture) -> (Rig, StreamId) {
-    let mut rig = Rig::new(&fixture.code, spec(), Sky::still());
+    let mut rig = Rig::new(&fixture.code, spec(), FakeWorld::frozen());
     let user = rig.connect_user();
-    rig.settle();
+    rig.run_until_idle();
     assert!(rig.checkpoint());
     answer(&mut rig, 1, &format!("{HEAD}d\r\none"));
     assert!(rig.checkpoint());
@@ -47,7 +47,7 @@ fn a_component_stored_at_level_1_goes_on() {
     assert!(matches!(step, Step::Blocked { until: Some(_) }));
     assert_eq!(rig.peer(user).read(), "one two three four");
 
-    rig.sky.pass(Duration::from_secs(61));
-    assert_eq!(rig.settle(), Step::Exited(0));
+    rig.world.advance(Duration::from_secs(61));
+    assert_eq!(rig.run_until_idle(), Step::Exited(0));
     assert_eq!(rig.peer(user).read(), ", and a note");
 }

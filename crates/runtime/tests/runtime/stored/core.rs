@@ -7,8 +7,8 @@ use driftwood_runtime::{Input, Step};
 
 use super::Fixture;
 use crate::effects::effect;
-use crate::puppet::{self, DATA, IMPORTS, OUT, Puppet};
-use crate::rig::{ANCHOR, Upset, egress, nanos, spec};
+use crate::rig::{ANCHOR, Disruption, egress, nanos, spec};
+use crate::scripted::{self, DATA, IMPORTS, OUT, ScriptedGuest};
 use crate::sockets::accept;
 
 /// Each frame holds a value of every type. The exit code is 42 only if they, a global and a table
@@ -22,7 +22,7 @@ const ENTRY: &str = r#"
     (func $descend (param $n i32) (result i32)
         (local $long i64) (local $single f32) (local $double f64) (local $lanes v128)
         (local $function funcref)
-        (if (i32.eqz (local.get $n)) (then (call $obey) (return (i32.const 1))))
+        (if (i32.eqz (local.get $n)) (then (call $run_commands) (return (i32.const 1))))
         (global.set $depth (i64.add (global.get $depth) (i64.const 1)))
         (local.set $long (i64.shl (i64.extend_i32_u (local.get $n)) (i64.const 32)))
         (local.set $single (f32.convert_i32_u (local.get $n)))
@@ -59,16 +59,16 @@ pub struct Open {
 }
 
 pub fn fixture() -> Fixture {
-    Fixture::open("core", &puppet::source(ENTRY), &puppet::files())
+    Fixture::open("core", &scripted::source(ENTRY), &scripted::files())
 }
 
-fn open(guest: &mut Puppet, path: &str, how: u64) -> u64 {
+fn open(guest: &mut ScriptedGuest, path: &str, how: u64) -> u64 {
     let args = [3, 1, DATA, path.len() as u64, how, READ_WRITE, 0, 0];
     guest.get("path_open", &args, path.as_bytes()).unwrap()
 }
 
 /// Journals an answer of every import, most of them refusals.
-fn call_every_import(guest: &mut Puppet) {
+fn call_every_import(guest: &mut ScriptedGuest) {
     for name in IMPORTS.split(' ').filter_map(|import| import.split(':').next()) {
         match name {
             "fd_close" | "fd_renumber" => _ = guest.call(name, &[99, 99], b""),
@@ -83,9 +83,9 @@ fn call_every_import(guest: &mut Puppet) {
 }
 
 /// What the stored program did before it was stored.
-pub fn play(fixture: &Fixture) -> (Puppet, Open) {
-    let mut puppet = Puppet::running(&fixture.code, spec(), Upset::Nothing);
-    let guest = &mut puppet;
+pub fn play(fixture: &Fixture) -> (ScriptedGuest, Open) {
+    let mut scripted = ScriptedGuest::running(&fixture.code, spec(), Disruption::Nothing);
+    let guest = &mut scripted;
     call_every_import(guest);
     guest.call("path_create_directory", &[3, DATA, 9], b"tmp/plans").unwrap();
     guest.call("path_symlink", &[DATA + 4, 7, 3, DATA + 11, 8], b"tmp/plans/atmp/link").unwrap();
@@ -107,15 +107,15 @@ pub fn play(fixture: &Fixture) -> (Puppet, Open) {
     guest.peer(egress(ANCHOR, 2)).sender.write(format!("{ANSWER_HEAD}he").as_bytes());
     guest.connect_user();
     let timer = [0, 0, 1, nanos(Duration::from_secs(60)), 0, 0].map(u64::to_le_bytes);
-    guest.order("poll_oneoff", &[DATA, DATA + 512, 1, OUT], (0, 0), timer.as_flattened());
+    guest.queue_call("poll_oneoff", &[DATA, DATA + 512, 1, OUT], (0, 0), timer.as_flattened());
     assert_eq!(guest.outcome(), None);
     assert!(guest.checkpoint());
 
-    guest.sky.pass(Duration::from_secs(20));
+    guest.world.advance(Duration::from_secs(20));
     guest.peer(peer).sender.write(b"and journaled");
     guest.peer(egress(ANCHOR, 2)).sender.write(b"l");
     assert_eq!(guest.outcome(), None);
-    (puppet, Open { file, unlinked, user, cache, streaming, awaiting, writing })
+    (scripted, Open { file, unlinked, user, cache, streaming, awaiting, writing })
 }
 
 #[test]
@@ -125,9 +125,9 @@ fn a_core_module_stored_at_level_1_goes_on() {
     fixture.resume(fixture.history(&guest), &mut guest);
 
     // An idle program journals no time, so all of its timer is left.
-    guest.sky.pass(Duration::from_secs(59));
+    guest.world.advance(Duration::from_secs(59));
     assert_eq!(guest.outcome(), None);
-    guest.sky.pass(Duration::from_secs(2));
+    guest.world.advance(Duration::from_secs(2));
     assert_eq!(guest.outcome().unwrap().unwrap().word(OUT), 1);
 
     guest.write(fds.file, "step 2").unwrap();
@@ -154,5 +154,5 @@ fn a_core_module_stored_at_level_1_goes_on() {
     assert_eq!(effect(&mut guest, egress(ANCHOR, 5)), ("uid-4".into(), whole));
 
     guest.program.deliver(Input::Stdin { bytes: [][..].into(), more: false });
-    assert_eq!(guest.settle(), Step::Exited(42));
+    assert_eq!(guest.run_until_idle(), Step::Exited(42));
 }

@@ -74,7 +74,7 @@ impl Fixture {
         tail.try_for_each(|chunk| rig.program.replay(chunk)).expect(ADVICE);
         rig.reattach().expect(ADVICE);
         rig.program.tap_console();
-        rig.program.go_live(rig.sky.clone(), None);
+        rig.program.go_live(rig.world.clone(), None);
         (rig.layers, rig.chunks, rig.covered) = (history.layers, history.chunks, history.covered);
     }
 }

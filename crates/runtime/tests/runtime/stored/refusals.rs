@@ -10,8 +10,8 @@ use wasm_encoder::{CustomSection, Section};
 
 use super::{component, core};
 use crate::guests::ENGINE;
-use crate::puppet::{self, DATA, OUT, Puppet};
 use crate::rig::{ANCHOR, Rig, spec};
+use crate::scripted::{self, DATA, OUT, ScriptedGuest};
 
 const NEWER: FormatLevel = FormatLevel(FormatLevel::NEWEST.0 + 1);
 /// What Driftwood 0.2 wrote counts as this.
@@ -29,7 +29,7 @@ fn with_state(layers: &[Bytes], state: Vec<u8>) -> Image {
 
 #[test]
 fn a_checkpoint_or_chunk_of_another_level_is_neither_corrupt_nor_diverged() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     assert!(guest.checkpoint());
     for level in [OLDER, NEWER] {
         let format = level.check().unwrap_err();
@@ -46,7 +46,8 @@ fn a_checkpoint_or_chunk_of_another_level_is_neither_corrupt_nor_diverged() {
 
 #[test]
 fn a_module_of_another_level_is_not_compiled() {
-    let wasm = wat::parse_str(puppet::source(r#"(export "_start" (func $obey))"#)).unwrap();
+    let wasm =
+        wat::parse_str(scripted::source(r#"(export "_start" (func $run_commands))"#)).unwrap();
     // Driftwood 0.2 wrote its version and the number of files, with no checksum.
     for (level, data) in [(OLDER, b"\x01\x00".into()), (NEWER, envelope::wrap(NEWER, b"?"))] {
         let mut module = prepare(&wasm, &Files::default()).unwrap();
@@ -58,9 +59,9 @@ fn a_module_of_another_level_is_not_compiled() {
 
 #[test]
 fn chunks_and_checkpoints_follow_the_clusters_level_as_it_rises() {
-    let mut guest = Puppet::new();
+    let mut guest = ScriptedGuest::new();
     for level in [FormatLevel::OLDEST, NEWER] {
-        guest.sky.set_format_level(level);
+        guest.world.set_format_level(level);
         guest.call("sched_yield", &[], b"").unwrap();
         assert_eq!(guest.chunks.last().unwrap()[0], level.version());
         let layer = guest.program.checkpoint().unwrap().unwrap().encode();
@@ -81,7 +82,7 @@ fn try_changed_states(rig: &mut Rig, exercise: impl Fn(&mut Program)) {
                 Err(_) => refused += 1,
                 Ok(mut program) => {
                     accepted += 1;
-                    program.go_live(rig.sky.clone(), None);
+                    program.go_live(rig.world.clone(), None);
                     _ = (program.attach(ANCHOR), program.resync(ANCHOR, &[]), program.streams());
                     exercise(&mut program);
                 }
@@ -105,20 +106,20 @@ fn run_a_while(program: &mut Program) {
 #[test]
 fn no_state_of_a_core_module_makes_the_host_panic() {
     let (mut guest, _) = core::play(&core::fixture());
-    guest.sky.pass(std::time::Duration::from_secs(61));
+    guest.world.advance(std::time::Duration::from_secs(61));
     guest.outcome().unwrap().unwrap();
     assert!(guest.checkpoint());
     try_changed_states(&mut guest, |program| {
-        let mut order = |name, args: &[u64], data: &[u8]| {
-            program.deliver(puppet::command(name, args, (DATA, 8), data));
+        let mut queue_call = |name, args: &[u64], data: &[u8]| {
+            program.deliver(scripted::command(name, args, (DATA, 8), data));
         };
-        order("path_rename", &[3, DATA, 9, 3, DATA + 9, 5], b"tmp/planstmp/b");
-        order("path_unlink_file", &[3, DATA, 8], b"tmp/link");
+        queue_call("path_rename", &[3, DATA, 9, 3, DATA + 9, 5], b"tmp/planstmp/b");
+        queue_call("path_unlink_file", &[3, DATA, 8], b"tmp/link");
         for fd in 4..16 {
-            order("fd_fdstat_set_flags", &[fd, 4], b"");
-            order("fd_write", &[fd, puppet::IOVEC, 1, OUT], b"lf\r\n0\r\n\r");
-            order("fd_read", &[fd, puppet::IOVEC, 1, OUT], b"");
-            order("fd_close", &[fd], b"");
+            queue_call("fd_fdstat_set_flags", &[fd, 4], b"");
+            queue_call("fd_write", &[fd, scripted::IOVEC, 1, OUT], b"lf\r\n0\r\n\r");
+            queue_call("fd_read", &[fd, scripted::IOVEC, 1, OUT], b"");
+            queue_call("fd_close", &[fd], b"");
         }
         run_a_while(program);
         program.deliver(Input::AnchorLost(ANCHOR));

@@ -3,7 +3,7 @@
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 
-use super::{Arrival, Key, Misfit, Streams};
+use super::{Arrival, InvalidArrival, Key, Streams};
 use crate::host::net::stream::{Place, Stream};
 
 /// How many users may wait for the guest to accept them.
@@ -11,11 +11,11 @@ const BACKLOG: usize = 128;
 
 impl Streams {
     /// What is new in a frame, if anything.
-    pub fn screen<'a>(
+    pub fn deduplicate<'a>(
         &self,
         id: StreamId,
         frame: &'a Frame,
-    ) -> Result<Option<Arrival<'a>>, Misfit> {
+    ) -> Result<Option<Arrival<'a>>, InvalidArrival> {
         let Some(&key) = self.placed.get(&id) else {
             return Ok(match (frame, id.serial) {
                 (Frame::Open(_), Serial::Ingress(serial))
@@ -29,12 +29,12 @@ impl Streams {
         let Stream { sender, receiver, .. } = self.get(key);
         Ok(match *frame {
             Frame::Data { offset, ref bytes } => {
-                let unseen = receiver.unseen(offset, bytes).map_err(|_| Misfit)?;
+                let unseen = receiver.unseen(offset, bytes).map_err(|_| InvalidArrival)?;
                 (!unseen.is_empty()).then_some(Arrival::Data(key, unseen))
             }
             Frame::End { .. } if receiver.is_stopped() || receiver.ending().is_some() => None,
             Frame::End { offset, .. } if offset != receiver.progress().offset => {
-                return Err(Misfit);
+                return Err(InvalidArrival);
             }
             Frame::End { ending, .. } => Some(Arrival::End(key, ending)),
             Frame::Ack(_) | Frame::Stop if sender.is_stopped() => None,
@@ -47,61 +47,68 @@ impl Streams {
         })
     }
 
-    pub fn screen_route(&self, route: Option<Boot>) -> Option<Arrival<'static>> {
+    pub fn deduplicate_route(&self, route: Option<Boot>) -> Option<Arrival<'static>> {
         let avoids = |stream: &Stream| matches!(stream.place, Place::Unrouted { avoid: Some(_) });
-        let is_news = route != self.route || route.is_some() && self.all.values().any(avoids);
-        is_news.then_some(Arrival::Route(route))
+        let is_new = route != self.route || route.is_some() && self.all.values().any(avoids);
+        is_new.then_some(Arrival::Route(route))
     }
 
-    pub fn screen_loss(&self, anchor: Boot) -> Option<Arrival<'static>> {
+    pub fn deduplicate_loss(&self, anchor: Boot) -> Option<Arrival<'static>> {
         (self.serials.contains_key(&anchor) || self.route == Some(anchor))
             .then_some(Arrival::AnchorLost(anchor))
     }
 
     /// Gives up on a stream whose anchor broke the protocol, and says what the guest is to be told.
-    pub fn disown(&mut self, id: StreamId) -> Option<Arrival<'static>> {
+    pub fn reset_for_violation(&mut self, id: StreamId) -> Option<Arrival<'static>> {
         let key = *self.placed.get(&id)?;
-        self.farewells.push_back((id, Frame::Reset(Failure::Aborted)));
+        self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));
         Some(Arrival::Reset(key, Failure::Unknown))
     }
 
     /// Takes one effect away from `anchor`, if it can go through another without the guest knowing.
-    pub fn recall_effect(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
+    pub fn withdraw_effect(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
         self.route.filter(|route| *route != anchor)?;
         let (serial, key) =
             self.placed_at(anchor).find(|(_, key)| self.get(*key).is_repeatable())?;
-        self.farewells.push_back((StreamId { anchor, serial }, Frame::Reset(Failure::Aborted)));
+        self.final_frames.push_back((StreamId { anchor, serial }, Frame::Reset(Failure::Aborted)));
         Some(Arrival::Reset(key, Failure::AnchorLost))
     }
 
     /// Whether an arrival neither begins nor ends anything.
-    pub(in crate::host::net) fn is_routine(&self, arrival: Arrival<'_>) -> bool {
+    pub(in crate::host::net) fn is_mid_stream(&self, arrival: Arrival<'_>) -> bool {
         match arrival {
-            Arrival::Data(key, _) => self.all.get(&key).is_some_and(Stream::has_heard),
+            Arrival::Data(key, _) => self.all.get(&key).is_some_and(Stream::has_received),
             Arrival::Ack(..) => true,
             _ => false,
         }
     }
 
-    pub(in crate::host::net) fn apply(&mut self, arrival: Arrival<'_>) -> Result<(), Misfit> {
+    pub(in crate::host::net) fn apply(
+        &mut self,
+        arrival: Arrival<'_>,
+    ) -> Result<(), InvalidArrival> {
         match arrival {
             Arrival::Data(key, bytes) => {
-                let receiver = &mut self.all.get_mut(&key).ok_or(Misfit)?.receiver;
-                receiver.handle_data(receiver.progress().offset, bytes).map_err(|_| Misfit)?;
+                let receiver = &mut self.all.get_mut(&key).ok_or(InvalidArrival)?.receiver;
+                receiver
+                    .handle_data(receiver.progress().offset, bytes)
+                    .map_err(|_| InvalidArrival)?;
             }
             Arrival::End(key, ending) => {
-                let receiver = &mut self.addressee(key)?.receiver;
-                receiver.handle_end(receiver.progress().offset, ending).map_err(|_| Misfit)?;
+                let receiver = &mut self.touch_existing(key)?.receiver;
+                receiver
+                    .handle_end(receiver.progress().offset, ending)
+                    .map_err(|_| InvalidArrival)?;
             }
             Arrival::Ack(key, offset) => {
-                self.addressee(key)?.sender.handle_ack(offset).map_err(|_| Misfit)?;
+                self.touch_existing(key)?.sender.handle_ack(offset).map_err(|_| InvalidArrival)?;
                 self.collect(key);
             }
             Arrival::Stop(key) => {
-                self.addressee(key)?.sender.handle_stop();
+                self.touch_existing(key)?.sender.handle_stop();
                 self.collect(key);
             }
-            Arrival::Reset(key, failure) => self.kill(key, failure)?,
+            Arrival::Reset(key, failure) => self.mark_dead(key, failure)?,
             Arrival::Connection { anchor, serial } => self.admit_connection(anchor, serial),
             Arrival::Route(route) => {
                 self.route = route;
@@ -118,31 +125,31 @@ impl Streams {
                 self.route = self.route.filter(|route| *route != anchor);
                 self.serials.remove(&anchor);
                 for (_, key) in Vec::from_iter(self.placed_at(anchor)) {
-                    self.kill(key, Failure::AnchorLost)?;
+                    self.mark_dead(key, Failure::AnchorLost)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn addressee(&mut self, key: Key) -> Result<&mut Stream, Misfit> {
-        if self.all.contains_key(&key) { Ok(self.touch(key)) } else { Err(Misfit) }
+    fn touch_existing(&mut self, key: Key) -> Result<&mut Stream, InvalidArrival> {
+        if self.all.contains_key(&key) { Ok(self.touch(key)) } else { Err(InvalidArrival) }
     }
 
     fn admit_connection(&mut self, anchor: Boot, serial: u64) {
         self.serials.entry(anchor).or_default().ingress = serial;
         let id = StreamId { anchor, serial: Serial::Ingress(serial) };
         if self.refusing || self.is_full() || self.backlog.len() >= BACKLOG {
-            return self.farewells.push_back((id, Frame::Reset(Failure::Unreachable)));
+            return self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
         }
         let key = self.insert(Stream::new(Place::At(id), None));
         self.placed.insert(id, key);
         self.backlog.push_back(key);
     }
 
-    fn kill(&mut self, key: Key, failure: Failure) -> Result<(), Misfit> {
-        let stream = self.all.get_mut(&key).ok_or(Misfit)?;
-        let Place::At(id) = stream.place else { return Err(Misfit) };
+    fn mark_dead(&mut self, key: Key, failure: Failure) -> Result<(), InvalidArrival> {
+        let stream = self.all.get_mut(&key).ok_or(InvalidArrival)?;
+        let Place::At(id) = stream.place else { return Err(InvalidArrival) };
         stream.place = Place::Dead { anchor: id.anchor, failure };
         stream.sender.handle_stop();
         self.placed.remove(&id);

@@ -36,7 +36,7 @@ pub(crate) enum Arrival<'a> {
 
 /// An arrival makes no sense in the present state, which it has left alone.
 #[derive(Debug)]
-pub(crate) struct Misfit;
+pub(crate) struct InvalidArrival;
 
 #[derive(Default)]
 pub(crate) struct Streams {
@@ -52,7 +52,7 @@ pub(crate) struct Streams {
     /// Those that may have something to say. Their order is the order in which they must open.
     touched: BTreeSet<StreamId>,
     /// Last words of forgotten streams. If one is lost, the next attach says as much.
-    farewells: VecDeque<(StreamId, Frame)>,
+    final_frames: VecDeque<(StreamId, Frame)>,
 }
 
 /// The highest of each kind at one anchor.
@@ -82,7 +82,7 @@ impl Streams {
             .all
             .values()
             .filter(is_effect)
-            .filter(|stream| stream.closed || stream.has_heard());
+            .filter(|stream| stream.closed || stream.has_received());
         orphans.map(|stream| stream.sender.kept_bytes()).sum()
     }
 
@@ -124,11 +124,11 @@ impl Streams {
     }
 
     /// Drops a stream at once, with any output that it still owes.
-    pub(super) fn forget(&mut self, key: Key, farewell: Frame) {
+    pub(super) fn forget(&mut self, key: Key, final_frame: Frame) {
         if let Some(Stream { place: Place::At(id), .. }) = self.all.remove(&key) {
             self.placed.remove(&id);
             self.touched.remove(&id);
-            self.farewells.push_back((id, farewell));
+            self.final_frames.push_back((id, final_frame));
         }
     }
 
@@ -151,7 +151,11 @@ impl Streams {
     }
 
     fn collect(&mut self, key: Key) {
-        if self.all.get(&key).is_some_and(|stream| stream.closed && !stream.owes_output()) {
+        if self
+            .all
+            .get(&key)
+            .is_some_and(|stream| stream.closed && !stream.has_unacknowledged_output())
+        {
             self.forget(key, Frame::Release);
         }
     }
@@ -172,7 +176,7 @@ convert!(struct Key(u64));
 convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
     all, last_key, serials, route, backlog, refusing,
-} without { placed, touched, farewells } then Self::indexed);
+} without { placed, touched, final_frames } then Self::indexed);
 
 /// Loading.
 impl Streams {

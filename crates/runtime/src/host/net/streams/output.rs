@@ -12,7 +12,7 @@ use crate::host::net::stream::Stream;
 
 impl Streams {
     pub fn has_output(&self) -> bool {
-        !self.touched.is_empty() || !self.farewells.is_empty()
+        !self.touched.is_empty() || !self.final_frames.is_empty()
     }
 
     pub fn poll_output(&mut self) -> Option<(StreamId, Frame)> {
@@ -23,17 +23,17 @@ impl Streams {
             }
             self.touched.pop_first();
         }
-        self.farewells.pop_front()
+        self.final_frames.pop_front()
     }
 
     /// Replay speaks to nobody: attaching finds out what is still worth saying.
     pub fn discard_output(&mut self) {
         self.touched.clear();
-        self.farewells.clear();
+        self.final_frames.clear();
     }
 
     pub fn is_drained(&self) -> bool {
-        !self.all.values().any(Stream::owes_output)
+        !self.all.values().any(Stream::has_unacknowledged_output)
     }
 
     pub fn summaries(&self) -> Vec<Summary> {
@@ -83,7 +83,7 @@ impl Streams {
                     ));
                 }
                 Serial::Ingress(number) if number > highest.ingress => {}
-                _ => self.farewells.push_back((StreamId { anchor, serial }, Frame::Release)),
+                _ => self.final_frames.push_back((StreamId { anchor, serial }, Frame::Release)),
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use wasmparser::{ConstExpr, ElementItems, Operator, OperatorsReader, Payload};
 use super::Result;
 use super::source::{Function, Source};
 
-pub(super) struct Survey {
+pub(super) struct Analysis {
     /// By function index.
     pub suspends: Vec<bool>,
     /// By type index: whether an indirect call of that type can suspend.
@@ -34,10 +34,10 @@ enum Fact {
     Drops(Segment),
 }
 
-impl Survey {
+impl Analysis {
     pub fn of(source: &Source, import_suspends: impl Fn(&str, &str) -> bool) -> Result<Self> {
         let facts: Vec<_> = source.functions.par_iter().map(facts).collect();
-        let mut survey = Self {
+        let mut analysis = Self {
             suspends: Vec::new(),
             suspends_indirectly: Vec::new(),
             referenced: referenced_outside_code(source)?,
@@ -55,24 +55,24 @@ impl Survey {
                 match fact {
                     Fact::Calls(callee) => callers[callee as usize].push(caller),
                     Fact::CallsType(ty) => callers[type_node(ty)].push(caller),
-                    Fact::References(function) => _ = survey.referenced.insert(function),
-                    Fact::ChangesTable(table) => _ = survey.changed_tables.insert(table),
-                    Fact::Drops(segment) => _ = survey.dropped_segments.insert(segment),
+                    Fact::References(function) => _ = analysis.referenced.insert(function),
+                    Fact::ChangesTable(table) => _ = analysis.changed_tables.insert(table),
+                    Fact::Drops(segment) => _ = analysis.dropped_segments.insert(segment),
                 }
             }
         }
-        for function in survey.referenced.iter().map(|&function| function as usize) {
+        for function in analysis.referenced.iter().map(|&function| function as usize) {
             callers[function].push(type_node(source.function_types[function]));
         }
 
         let imports = source.imported_functions.iter().enumerate();
         let suspending = imports.filter(|(_, import)| import_suspends(import.module, import.name));
         let reached = reach(&callers, suspending.map(|(node, _)| node).collect());
-        survey.suspends = reached[..functions].to_vec();
-        survey.suspends_indirectly = (source.signatures.iter())
+        analysis.suspends = reached[..functions].to_vec();
+        analysis.suspends_indirectly = (source.signatures.iter())
             .map(|signature| reached[type_node(signature.canonical)])
             .collect();
-        Ok(survey)
+        Ok(analysis)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A record is keyed by how many host calls the guest had finished when it was admitted. That
 //! number depends only on the guest and on earlier records, so it is the same however the run was
-//! cut into slices, and wherever it was checkpointed. Live, [`Machine::admit`] is the only way for
+//! cut into slices, and wherever it was checkpointed. Live, [`Recorder::admit`] is the only way for
 //! anything to reach the host; in replay the same records reach it after the same calls.
 
 mod live;
@@ -16,9 +16,9 @@ use std::time::Duration;
 use driftwood_protocol::{JournalMode, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::chunk::{Reader, Seam, Writer};
+use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
-use crate::host::{Bundle, Host, Misfit};
+use crate::host::{Bundle, Host, InvalidArrival};
 use crate::record::Record;
 use crate::{Input, World, preview1, preview2};
 
@@ -32,14 +32,14 @@ pub(crate) struct State {
     /// Only a component has these.
     pub preview2: Option<Box<preview2::Resources>>,
     calls: u64,
-    seam: Seam,
+    boundary: Boundary,
 }
 
 impl State {
     pub fn new(spec: &Spec, bundle: Arc<Bundle>) -> Self {
-        let (host, seam) = (Host::new(spec, bundle), Seam::first(&spec.uid));
+        let (host, boundary) = (Host::new(spec, bundle), Boundary::first(&spec.uid));
         let (preview1, preview2) = Default::default();
-        Self { host, preview1, preview2, calls: 0, seam }
+        Self { host, preview1, preview2, calls: 0, boundary }
     }
 
     pub fn calls(&self) -> u64 {
@@ -81,15 +81,15 @@ pub(crate) enum Pause {
 
 /// What the guest is to do at its next host call, instead of making it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Order {
+pub(crate) enum Interrupt {
     Pause,
     Unwind,
 }
 
 /// Shared by a [`Program`](crate::Program) and its guest's fiber, which take turns.
-pub(crate) struct Machine {
+pub(crate) struct Recorder {
     pub state: State,
-    pub order: Option<Order>,
+    pub interrupt: Option<Interrupt>,
     /// Set while the guest is stopped at a host call.
     pub pause: Option<Pause>,
     pub inbox: VecDeque<Input>,
@@ -102,7 +102,7 @@ pub(crate) struct Machine {
 }
 
 enum Mode {
-    Replay { reader: Reader, misfit: bool },
+    Replay { reader: Reader, has_invalid_record: bool },
     Live(Live),
 }
 
@@ -116,27 +116,27 @@ struct Live {
     unsynced: bool,
 }
 
-impl Machine {
+impl Recorder {
     pub fn new(state: State, spec: &Spec) -> Self {
         Self {
             state,
-            order: None,
+            interrupt: None,
             pause: None,
             inbox: VecDeque::new(),
             memory_bytes: 0,
             wanted_bytes: 0,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
-            mode: Mode::Replay { reader: Reader::default(), misfit: false },
+            mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },
         }
     }
 
     /// Journals a record and applies it. All nondeterminism passes through here.
-    fn admit(&mut self, record: Record<'_>) -> Result<(), Misfit> {
+    fn admit(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         let Mode::Live(live) = &mut self.mode else { unreachable!("replay admits nothing new") };
         self.state.host.apply(record)?;
         live.writer.follow(live.world.format_level());
-        live.writer.push(self.state.seam, self.state.calls, record);
+        live.writer.push(self.state.boundary, self.state.calls, record);
         live.unsynced |= self.strict;
         Ok(())
     }
@@ -148,10 +148,10 @@ impl Machine {
         call: impl FnOnce(&mut State) -> Poll<T>,
     ) -> Attempt<T> {
         self.last_import = import.name;
-        self.pause = match self.order.take() {
-            Some(Order::Unwind) => return Attempt::Unwind,
-            Some(Order::Pause) => Some(Pause::Yielded),
-            None => self.hold(import),
+        self.pause = match self.interrupt.take() {
+            Some(Interrupt::Unwind) => return Attempt::Unwind,
+            Some(Interrupt::Pause) => Some(Pause::Yielded),
+            None => self.reason_to_pause(import),
         };
         if self.pause.is_some() {
             return Attempt::Paused;
@@ -162,7 +162,7 @@ impl Machine {
             return Attempt::Paused;
         };
         let state = &mut self.state;
-        state.host.note(import.id);
+        state.host.add_to_digest(import.id);
         state.host.finish_call();
         state.calls += 1;
         self.apply_due();
@@ -170,7 +170,7 @@ impl Machine {
     }
 
     /// Why a call may not be attempted yet.
-    fn hold(&mut self, import: Import) -> Option<Pause> {
+    fn reason_to_pause(&mut self, import: Import) -> Option<Pause> {
         let live = match &self.mode {
             Mode::Replay { .. } => return self.is_replayed().then_some(Pause::Yielded),
             Mode::Live(live) => live,
@@ -201,11 +201,11 @@ fn nanos(duration: Duration) -> u64 {
 }
 
 convert!(struct State as stored::State {
-    host, preview1, preview2, calls, seam,
+    host, preview1, preview2, calls, boundary,
 } then State::checked);
 
 impl State {
     fn checked(self) -> Result<Self, Malformed> {
-        require(self.seam.calls <= self.calls, "its last chunk lies ahead of it").map(|()| self)
+        require(self.boundary.calls <= self.calls, "its last chunk lies ahead of it").map(|()| self)
     }
 }

@@ -2,22 +2,22 @@
 
 use driftwood_protocol::sabotage::Safeguard;
 
-use super::{Machine, Mode, Pause};
+use super::{Mode, Pause, Recorder};
 use crate::Fault;
 
-impl Machine {
+impl Recorder {
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Fault> {
         let Mode::Replay { reader, .. } = &mut self.mode else {
             panic!("a live program cannot replay")
         };
-        reader.load(&mut self.state.seam, chunk)?;
+        reader.load(&mut self.state.boundary, chunk)?;
         self.apply_due();
         Ok(())
     }
 
     /// Whether the guest has got as far as the chunk can take it.
     pub fn is_replayed(&self) -> bool {
-        matches!(&self.mode, Mode::Replay { reader, misfit } if *misfit || self.state.calls >= reader.summary.calls)
+        matches!(&self.mode, Mode::Replay { reader, has_invalid_record } if *has_invalid_record || self.state.calls >= reader.summary.calls)
     }
 
     /// Fails if the guest, short of the chunk's end, can never get there.
@@ -26,25 +26,28 @@ impl Machine {
     /// slower than its recording was, as when each page that it touches comes from a cold disk.
     pub fn check_progress(&self) -> Result<(), Fault> {
         match self.state.host.exit_code() {
-            Some(code) => Err(self.fell_short(&format!("exited with code {code}"))),
+            Some(code) => Err(self.stopped_early(&format!("exited with code {code}"))),
             None if self.pause == Some(Pause::Blocked) => {
-                Err(self.fell_short(&format!("blocked in `{}`", self.last_import)))
+                Err(self.stopped_early(&format!("blocked in `{}`", self.last_import)))
             }
             None => Ok(()),
         }
     }
 
     /// The guest did `what` instead of making the calls that the chunk still has.
-    pub fn fell_short(&self, what: &str) -> Fault {
-        self.diverged(format!("calls up to {}", self.state.seam.calls), format!("the guest {what}"))
+    pub fn stopped_early(&self, what: &str) -> Fault {
+        self.diverged(
+            format!("calls up to {}", self.state.boundary.calls),
+            format!("the guest {what}"),
+        )
     }
 
     /// Checks that the chunk led where it did the first time.
     pub fn finish_chunk(&mut self) -> Result<(), Fault> {
         self.state.host.net.streams.discard_output();
-        let Mode::Replay { reader, misfit } = &self.mode else { return Ok(()) };
+        let Mode::Replay { reader, has_invalid_record } = &self.mode else { return Ok(()) };
         let (expected, actual) = (reader.summary, self.state.host.digest());
-        if *misfit || !reader.is_exhausted() || self.state.calls != expected.calls {
+        if *has_invalid_record || !reader.is_exhausted() || self.state.calls != expected.calls {
             let expected = format!("every record up to call {} to find its place", expected.calls);
             return Err(
                 self.diverged(expected, format!("one did not, after `{}`", self.last_import))
@@ -62,9 +65,9 @@ impl Machine {
     }
 
     pub(super) fn apply_due(&mut self) {
-        let Mode::Replay { reader, misfit } = &mut self.mode else { return };
+        let Mode::Replay { reader, has_invalid_record } = &mut self.mode else { return };
         while let Some(record) = reader.poll_due(self.state.calls) {
-            *misfit |= self.state.host.apply(record).is_err();
+            *has_invalid_record |= self.state.host.apply(record).is_err();
         }
     }
 }

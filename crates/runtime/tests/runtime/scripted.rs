@@ -8,7 +8,7 @@ use driftwood_protocol::Spec;
 use driftwood_runtime::{Code, Files, Input};
 
 use crate::guests;
-use crate::rig::{Rig, Sky, UPSETS, Upset, spec};
+use crate::rig::{DISRUPTIONS, Disruption, FakeWorld, Rig, spec};
 
 /// Every import that returns, with `i` for each `i32` parameter and `l` for each `i64`.
 pub const IMPORTS: &str = "args_get:ii args_sizes_get:ii clock_res_get:ii clock_time_get:ili \
@@ -42,10 +42,11 @@ pub const DATA: u64 = PAGE + 128;
 /// Four MiB of zeros.
 const BULK: u64 = 1 << 16;
 
-static CODE: LazyLock<Code> =
-    LazyLock::new(|| guests::wat_with(&source(r#"(export "_start" (func $obey))"#), &files()));
+static CODE: LazyLock<Code> = LazyLock::new(|| {
+    guests::wat_with(&source(r#"(export "_start" (func $run_commands))"#), &files())
+});
 
-/// `entry` defines `_start`, which should call `$obey`. That returns at the end of standard input.
+/// `entry` defines `_start`, which should call `$run_commands`. That returns at the end of standard input.
 pub fn source(entry: &str) -> String {
     let (mut imports, mut calls) = (String::new(), String::new());
     for (index, import) in IMPORTS.split(' ').enumerate() {
@@ -76,7 +77,7 @@ pub fn source(entry: &str) -> String {
                 (i32.store (i32.const 0) (i32.const {PAGE}))
                 (i32.store (i32.const 4) (i32.const {PAGE_BYTES}))
                 (i32.const 0))
-            (func $obey (local $index i32) (loop $next
+            (func $run_commands (local $index i32) (loop $next
                 (drop (call $fd_read (i32.const 0) (call $page) (i32.const 1) (i32.const 8)))
                 (br_if 1 (i32.eqz (i32.load (i32.const 8))))
                 (local.set $index (i32.load (i32.const {PAGE})))
@@ -106,7 +107,7 @@ pub fn command(name: &str, args: &[u64], iovec: (u64, u64), data: &[u8]) -> Inpu
     Input::Stdin { bytes: page.into(), more: true }
 }
 
-pub struct Puppet(Rig);
+pub struct ScriptedGuest(Rig);
 
 /// The page after a call that succeeded.
 #[derive(Debug, PartialEq)]
@@ -122,42 +123,42 @@ impl Page {
     }
 }
 
-/// Plays a scenario undisturbed and under each upset, and then replays it from the start.
-pub fn under_every_upset(scenario: impl Fn(&mut Puppet)) {
-    for upset in UPSETS {
-        println!("under {upset:?}");
-        let mut puppet = Puppet::with(spec(), upset);
-        scenario(&mut puppet);
-        puppet.replay_on(&puppet.code).unwrap();
+/// Plays a scenario undisturbed and under each disruption, and then replays it from the start.
+pub fn under_every_disruption(scenario: impl Fn(&mut ScriptedGuest)) {
+    for disruption in DISRUPTIONS {
+        println!("under {disruption:?}");
+        let mut scripted = ScriptedGuest::with(spec(), disruption);
+        scenario(&mut scripted);
+        scripted.replay_on(&scripted.code).unwrap();
     }
 }
 
-impl Puppet {
+impl ScriptedGuest {
     pub fn new() -> Self {
-        Self::with(spec(), Upset::Nothing)
+        Self::with(spec(), Disruption::Nothing)
     }
 
-    pub fn with(spec: Spec, upset: Upset) -> Self {
-        Self::running(&CODE, spec, upset)
+    pub fn with(spec: Spec, disruption: Disruption) -> Self {
+        Self::running(&CODE, spec, disruption)
     }
 
     /// `code` comes from [`source`].
-    pub fn running(code: &Code, spec: Spec, upset: Upset) -> Self {
-        let mut rig = Rig::new(code, spec, Sky::still());
-        rig.upset = upset;
+    pub fn running(code: &Code, spec: Spec, disruption: Disruption) -> Self {
+        let mut rig = Rig::new(code, spec, FakeWorld::frozen());
+        rig.disruption = disruption;
         rig.program.deliver(Input::Stdin { bytes: [][..].into(), more: true });
-        rig.settle();
+        rig.run_until_idle();
         Self(rig)
     }
 
     /// Queues a call, with `data` at [`DATA`] and an iovec of `iovec`'s address and length.
-    pub fn order(&mut self, name: &str, args: &[u64], iovec: (u64, u64), data: &[u8]) {
+    pub fn queue_call(&mut self, name: &str, args: &[u64], iovec: (u64, u64), data: &[u8]) {
         self.program.deliver(command(name, args, iovec, data));
     }
 
     /// The outcome of the call, or `None` while it blocks.
     pub fn outcome(&mut self) -> Option<Result<Page, u64>> {
-        self.settle();
+        self.run_until_idle();
         let start = self.stdout.len().checked_sub(PAGE_BYTES)?;
         let page = Page(std::mem::take(&mut self.stdout).split_off(start));
         Some(match page.word(PAGE) {
@@ -167,7 +168,7 @@ impl Puppet {
     }
 
     pub fn call(&mut self, name: &str, args: &[u64], data: &[u8]) -> Result<Page, u64> {
-        self.order(name, args, (DATA, data.len() as u64), data);
+        self.queue_call(name, args, (DATA, data.len() as u64), data);
         self.outcome().unwrap_or_else(|| panic!("`{name}` blocked"))
     }
 
@@ -188,12 +189,12 @@ impl Puppet {
     }
 
     pub fn write_zeros(&mut self, fd: u64, count: u64) -> Option<Result<u64, u64>> {
-        self.order("fd_write", &[fd, IOVEC, 1, OUT], (BULK, count), b"");
+        self.queue_call("fd_write", &[fd, IOVEC, 1, OUT], (BULK, count), b"");
         Some(self.outcome()?.map(|page| page.word(OUT)))
     }
 
     pub fn start_read(&mut self, fd: u64) {
-        self.order("fd_read", &[fd, IOVEC, 1, OUT], (DATA, 800), b"");
+        self.queue_call("fd_read", &[fd, IOVEC, 1, OUT], (DATA, 800), b"");
     }
 
     pub fn finish_read(&mut self) -> Option<Result<String, u64>> {
@@ -204,7 +205,7 @@ impl Puppet {
     }
 
     pub fn read(&mut self, fd: u64) -> Result<String, u64> {
-        self.settle();
+        self.run_until_idle();
         self.start_read(fd);
         self.finish_read().expect("the read blocked")
     }
@@ -214,7 +215,7 @@ impl Puppet {
     }
 }
 
-impl Deref for Puppet {
+impl Deref for ScriptedGuest {
     type Target = Rig;
 
     fn deref(&self) -> &Rig {
@@ -222,7 +223,7 @@ impl Deref for Puppet {
     }
 }
 
-impl DerefMut for Puppet {
+impl DerefMut for ScriptedGuest {
     fn deref_mut(&mut self) -> &mut Rig {
         &mut self.0
     }

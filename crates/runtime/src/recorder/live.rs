@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use driftwood_protocol::{Boot, FormatLevel};
 
-use super::{Live, Machine, Mode, SLICE_BYTES, State, nanos};
+use super::{Live, Mode, Recorder, SLICE_BYTES, State, nanos};
 use crate::chunk::{Summary, Writer};
-use crate::host::{Misfit, Seed};
+use crate::host::{InvalidArrival, Seed};
 use crate::record::Record;
 use crate::{Input, World};
 
@@ -17,7 +17,7 @@ const STALE_NS: u64 = 100_000;
 /// A smaller difference between the two real clocks is taken for noise.
 const WALL_JUMP_NS: u64 = 1_000_000;
 
-impl Machine {
+impl Recorder {
     pub fn is_live(&self) -> bool {
         matches!(self.mode, Mode::Live(_))
     }
@@ -61,10 +61,12 @@ impl Machine {
             let streams = &self.state.host.net.streams;
             let record = match &input {
                 Input::Frame(id, frame) => {
-                    streams.screen(*id, frame).map(|new| new.map(Record::Network))
+                    streams.deduplicate(*id, frame).map(|new| new.map(Record::Network))
                 }
-                Input::Route(route) => Ok(streams.screen_route(*route).map(Record::Network)),
-                Input::AnchorLost(anchor) => Ok(streams.screen_loss(*anchor).map(Record::Network)),
+                Input::Route(route) => Ok(streams.deduplicate_route(*route).map(Record::Network)),
+                Input::AnchorLost(anchor) => {
+                    Ok(streams.deduplicate_loss(*anchor).map(Record::Network))
+                }
                 Input::AnchorAway(anchor) => {
                     self.divert_effects(*anchor);
                     continue;
@@ -77,8 +79,8 @@ impl Machine {
             };
             let admitted =
                 record.and_then(|record| record.map_or(Ok(()), |record| self.admit(record)));
-            if let (Err(Misfit), Input::Frame(id, _)) = (admitted, &input)
-                && let Some(reset) = self.state.host.net.streams.disown(*id)
+            if let (Err(InvalidArrival), Input::Frame(id, _)) = (admitted, &input)
+                && let Some(reset) = self.state.host.net.streams.reset_for_violation(*id)
             {
                 tracing::warn!(stream = ?id, "an anchor sent a frame that does not fit its stream");
                 self.admit_own(Record::Network(reset));
@@ -91,13 +93,13 @@ impl Machine {
     }
 
     fn divert_effects(&mut self, anchor: Boot) {
-        while let Some(reset) = self.state.host.net.streams.recall_effect(anchor) {
+        while let Some(reset) = self.state.host.net.streams.withdraw_effect(anchor) {
             self.admit_own(Record::Network(reset));
         }
     }
 
     /// Whether the guest should run. If it was blocked, it wakes to a fresh clock.
-    pub fn rouse(&mut self) -> bool {
+    pub fn try_unblock(&mut self) -> bool {
         if !self.state.host.wait.is_blocked() {
             return true;
         }
@@ -137,17 +139,19 @@ impl Machine {
     /// of the journal, and not fit the records of an incarnation that was restored without it.
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         let Mode::Live(live) = &mut self.mode else { return None };
-        let State { host, calls, seam, .. } = &mut self.state;
-        (live.writer.len() > 0 || *calls != seam.calls).then(|| {
+        let State { host, calls, boundary, .. } = &mut self.state;
+        (live.writer.len() > 0 || *calls != boundary.calls).then(|| {
             live.writer.follow(live.world.format_level());
-            live.writer.finish(seam, Summary { calls: *calls, digest: host.digest() })
+            live.writer.finish(boundary, Summary { calls: *calls, digest: host.digest() })
         })
     }
 
     /// Whether all that has happened is in chunks that the embedder holds.
     pub fn is_covered(&self) -> bool {
         match &self.mode {
-            Mode::Live(live) => live.writer.len() == 0 && self.state.seam.calls == self.state.calls,
+            Mode::Live(live) => {
+                live.writer.len() == 0 && self.state.boundary.calls == self.state.calls
+            }
             Mode::Replay { .. } => true,
         }
     }
