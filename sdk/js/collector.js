@@ -1,5 +1,5 @@
 // Tunes the garbage collector, whose defaults suit a browser's tab: it lets 64 MiB of new objects,
-// 40 MiB of old ones and 57 MiB of buffers pile up, and Wasm never gives memory back.
+// 40 MiB of old ones and 57 MiB of buffers accumulate, and Wasm memory never shrinks.
 //
 // The engine offers no way to set them. But the build appends this script to the generated bindings,
 // which can see all of its memory, and saves that memory afterwards. So the settings are found by
@@ -9,7 +9,7 @@
 
   // SpiderMonkey's `GCSchedulingTunables`: each field's offset and type, its default, and ours.
   const SETTINGS = {
-    // Only the manifest's `memory` should count.
+    // Remove the engine's own limit, so that only the manifest's `memory` applies.
     maxHeapBytes: [0, "Uint32", 32 * MiB, 2 ** 32 - 1],
     maxNurseryBytes: [8, "Uint32", 64 * MiB, MiB / 4],
     // A heap smaller than these is treated as if it had their size.

@@ -24,10 +24,10 @@ SDK = Path(__file__).parent
 # No wheel is built for this platform, which leaves pip with those that are pure Python.
 TARGET = ["--platform=wasi_wasm32", "--python-version=3.14", "--only-binary=:all:"]
 
-# Pydantic 2 is native. Saying so spares pip from trying each of its releases.
+# Pydantic 2 has native code. This constraint saves pip from trying each of its releases.
 CONSTRAINTS = "pydantic>=1.10.25,<2\n"
 
-# Native packages for which guest/ has a replacement, and the version that it passes for.
+# Native packages for which guest/ has a replacement, and the version that the replacement claims.
 REPLACED = {"jiter": "0.99"}
 
 

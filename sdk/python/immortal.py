@@ -18,7 +18,7 @@ def immortalize(path, listing):
     wasm, addresses = bytearray(path.read_bytes()), array.array("I", listing.read_bytes())
     modules = [place for kind, place in _sections(wasm, range(len(wasm))) if kind == CORE_MODULE]
     data = [place for module in modules for kind, place in _sections(wasm, module) if kind == DATA]
-    # The saved heap dwarfs the data of any library.
+    # The saved heap is by far the largest data section.
     segments = sorted(_segments(wasm, max(data, key=len)), key=lambda segment: segment[0])
     starts = [start for start, _ in segments]
     for address in addresses:

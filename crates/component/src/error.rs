@@ -20,7 +20,7 @@ pub enum FlattenError {
 }
 
 impl FlattenError {
-    /// For what only composition or writing by hand produces.
+    /// For features that appear only in components that were composed or written by hand.
     pub(crate) fn unsupported(problem: impl Into<String>) -> Self {
         let remedy = "pass a command as its compiler wrote it, not composed with other components";
         Self::Unsupported { problem: problem.into(), remedy }

@@ -16,7 +16,8 @@ pub(crate) const IMPORTS: &str = "driftwood:continuation";
 
 /// `push(site, shape, function, width)`: saves the first `width` slots of each kind as a frame.
 ///
-/// A function's *shape* stands for its list of result types, and `function` counts within a shape.
+/// A function's *shape* is the index of its list of result types. `function` numbers the functions
+/// that have that shape.
 pub(crate) const PUSH: &str = "push";
 
 /// `pop(shape) -> function`: moves the outermost frame into the slots, and its site into the flag.
@@ -32,8 +33,8 @@ pub(crate) const MAX_DEPTH: u32 = 4 << 20;
 /// the flag's value while the guest runs. The sites of ordinary functions count from one.
 pub(crate) const INNERMOST: u32 = 0;
 
-/// In every shape, the function that only returns its frame's values. It stands in for calls that
-/// have already finished. The guest's functions count from one.
+/// In every shape, the number of a function that only returns its frame's values. It replaces calls
+/// that have already finished. The guest's functions count from one.
 pub(crate) const FINISHED: u32 = 0;
 
 /// The types of value that an accepted module can hold.

@@ -1,4 +1,4 @@
-//! The head of a request or a response, and what it says of the body that follows.
+//! The head of a request or a response, and the framing of the body that follows.
 
 use httparse::{Header, ParserConfig, Status};
 

@@ -2,7 +2,7 @@
 
 use crate::Malformed;
 
-/// They speak of one connection, so they stop at the anchor.
+/// These describe one connection, so the anchor does not forward them.
 const HOP_BY_HOP: [&str; 4] = ["connection", "keep-alive", "proxy-connection", "upgrade"];
 
 /// Names are looked up whatever their case. What is added must already be valid.
@@ -55,7 +55,7 @@ impl Headers {
         self.0.retain(|(name, value)| keep(name, value));
     }
 
-    /// Removes those that speak of one connection, except for the body's framing.
+    /// Removes the headers that describe one connection, except those that frame the body.
     pub fn remove_hop_by_hop(&mut self) {
         HOP_BY_HOP.into_iter().for_each(|name| self.remove(name));
     }

@@ -1,4 +1,4 @@
-//! Answers of Driftwood's own making, and what a guest is told of an effect that failed.
+//! Error responses that Driftwood generates itself, for users and for guests whose effect failed.
 
 use http::StatusCode;
 
@@ -16,8 +16,8 @@ pub enum Outcome {
 impl Outcome {
     /// Puts the outcome in the headers of an error, with the advice that follows from it.
     ///
-    /// Model SDKs repeat a request after a 408, 409, 429 or 5xx, and that is a new effect with a new
-    /// key. They obey `x-should-retry` first. Other clients take `Retry-After` as their cue.
+    /// Model SDKs repeat a request after a 408, 409, 429 or 5xx, and that is a new effect with a
+    /// new key. They obey `x-should-retry` first. Other clients retry when they see `Retry-After`.
     pub fn mark(self, response: &mut Response) {
         let is_temporary = response.status == StatusCode::SERVICE_UNAVAILABLE;
         let (name, retry) = match self {
@@ -31,12 +31,13 @@ impl Outcome {
     }
 }
 
-/// An error that no server or program gave.
+/// An error response that comes from Driftwood, not from a server or a program.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Notice {
     /// 503 if trying again later may help.
     pub status: StatusCode,
-    /// What went wrong. It leaves out whether the request was sent, which its author may not know.
+    /// What went wrong. It leaves out whether the request was sent, which the code that creates it
+    /// may not know.
     pub message: String,
 }
 
@@ -60,7 +61,7 @@ impl Notice {
 
     /// For a guest, in the shape that model SDKs show as an error's message.
     pub fn to_guest(&self, outcome: Outcome, with_body: bool) -> Vec<u8> {
-        // Any other status would say that the request was turned down.
+        // Any other status would imply that the request was not carried out.
         let (status, result) = match outcome {
             Outcome::NotSent => (self.status, "was not sent"),
             Outcome::Unknown => (StatusCode::BAD_GATEWAY, "may or may not have been carried out"),

@@ -1,10 +1,10 @@
 //! Large, short-lived buffers.
 //!
-//! They come straight from the kernel and go straight back. `malloc` would keep up to tens of
+//! They are mapped from the kernel and unmapped when dropped. `malloc` would keep up to tens of
 //! megabytes per thread after they were freed, which is more than a sleeping program may cost.
 //!
-//! They are filled by page faults. Asking for the pages in advance is cheaper, but holds the lock on
-//! the whole address space, and every guest that grows its memory meanwhile waits for that.
+//! They are filled by page faults. Populating them in advance is cheaper, but holds `mmap_lock`,
+//! which blocks every guest in the process that grows its memory meanwhile.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::Deref;
@@ -12,7 +12,8 @@ use std::ops::Deref;
 use bytes::Bytes;
 use memmap2::MmapMut;
 
-/// Smaller results do not keep a mapping: drafts are many, and a process may have only 65,530.
+/// Smaller results are copied to the heap. There are many drafts, and Linux allows a process only
+/// 65,530 mappings.
 const SMALL_BYTES: usize = 512 << 10;
 
 /// Bytes appended within a fixed capacity, of which only the part in use costs memory.

@@ -1,8 +1,8 @@
 //! Gathers the pages of a memory that changed, most of them while its guest is still running.
 //!
-//! A page has changed if its hash has. The kernel's part is to say which pages were written, so that
-//! only those need hashing. They still need it: a collector may rewrite a fifth of a heap with the
-//! bytes that were there already.
+//! A page has changed if its hash has. The kernel reports which pages were written, so only those
+//! need hashing. Being written is not enough: a garbage collector may rewrite a fifth of a heap
+//! with the bytes that were there already.
 //!
 //! A page is protected again *before* it is read. If the guest writes to it meanwhile, the copy may
 //! be torn, but the next pass then finds the page written and copies it again. The last pass is made
@@ -23,15 +23,15 @@ use crate::userfault::Scanner;
 /// Stands for the hash of a page that has not been read.
 const UNKNOWN: u64 = !hasher::ZEROS;
 
-/// A pass over this few pages is so quick that the guest leaves few for the next.
+/// A pass over this few pages is so quick that the guest dirties few more meanwhile.
 const FEW_PAGES: usize = 1024;
-/// A guest may write as fast as we copy.
+/// Bounds the passes, because a guest may write pages as fast as they are copied.
 const PASSES_MAX: usize = 4;
 
 /// What has changed since the last capture.
 pub(crate) struct Changes {
     address: usize,
-    /// Without one, every page is suspect every time.
+    /// Without one, every pass hashes every page.
     scanner: Option<Scanner>,
     hasher: Hasher,
     /// The hash of each page when it was last read.
@@ -65,7 +65,7 @@ impl Precopy {
 }
 
 impl Changes {
-    /// Nothing, so far.
+    /// Starts with no changes recorded.
     pub fn new(memory: &[u8], scanner: Option<Scanner>, hasher: Hasher) -> Self {
         let hashes = Table(match scanner {
             None => memory.chunks(PAGE_BYTES).map(|page| hasher.hash(page)).collect(),
@@ -105,7 +105,8 @@ impl Changes {
     fn concurrent_pass(&mut self, memory_bytes: usize) -> usize {
         let scanner = self.scanner.filter(|_| !self.wants_all);
         let Some(Ok(written)) = scanner.map(|it| it.take_written(memory_bytes)) else {
-            // A scan that failed half-way has forgotten what it had found, so the last pass reads all.
+            // A scan that failed half-way has reset pages without reporting them, so the last pass
+            // must read every page.
             self.want_all();
             return 0;
         };
@@ -134,7 +135,7 @@ impl Changes {
         candidates
     }
 
-    /// Returns how many candidates there are.
+    /// Returns how many pages the candidates have.
     fn make_room(&mut self, candidates: &[Range<usize>], memory_bytes: usize) -> usize {
         let known = self.hashes.len().max(memory_bytes / PAGE_BYTES);
         self.hashes.resize(known, hasher::ZEROS);

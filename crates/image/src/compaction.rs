@@ -1,19 +1,20 @@
 //! When to merge, and what.
 //!
-//! Merging writes bytes again, so it waits until a chain is too long or too heavy. A streaming
-//! program's gets heavy first, so each change is written once, and then as its share of a new base.
-//! One that changes little has its recent layers merged in between.
+//! Merging writes bytes again, so it waits until a chain has too many layers or too many bytes. A
+//! streaming program's chain reaches the byte limit first, so each change is written once in its
+//! layer and once in a new base. A program that changes little has its recent layers merged in
+//! between.
 
 /// The longest chain that is left alone.
 const MAX_LAYERS: usize = 48;
 
-/// A chain this short is not rebased however heavy it is.
+/// A chain this short is not merged into a new base, however many bytes it has.
 const SHORT_CHAIN_LAYERS: usize = 5;
 
-/// Dead weight that is not worth a new base, however small the memory.
+/// This many obsolete bytes are not worth a new base, however small the memory.
 const SLACK_BYTES: u64 = 4 << 20;
 
-/// A layer joins a merge once those after it outweigh it this many times.
+/// A layer joins a merge once the layers after it total this many times its size.
 const TIER_RATIO: u64 = 8;
 
 /// Given the stored size of each layer of a chain, base first, and the size of the memory, says
@@ -22,7 +23,8 @@ pub fn compaction(sizes: &[u64], memory_bytes: usize) -> Option<usize> {
     let total_bytes = |layers: &[u64]| layers.iter().copied().fold(0, u64::saturating_add);
     // The bulk of the memory is not in the base if the heap was built after the first capture.
     let (bulk, bulk_bytes) = sizes.iter().enumerate().rev().max_by_key(|(_, bytes)| **bytes)?;
-    // A heap that was built over several layers outweighs each, with nothing to reclaim.
+    // A heap that was built over several layers makes the chain much larger than any one of them,
+    // although merging would reclaim nothing.
     let limit_bytes = bulk_bytes.saturating_mul(2).max(memory_bytes as u64);
     let too_large = total_bytes(sizes) > limit_bytes.saturating_add(SLACK_BYTES);
     if too_large && sizes.len() > SHORT_CHAIN_LAYERS {

@@ -8,7 +8,8 @@ use driftwood_protocol::UnsupportedFormat;
 pub enum Corrupt {
     #[error("these bytes are not an image layer")]
     NotALayer,
-    /// The exception: these bytes are sound, and must be left for a build that can read them.
+    /// Unlike the other cases, these bytes are intact, and must be kept for a build that can read
+    /// them.
     #[error("the layer cannot be read here: {0}")]
     Unsupported(#[from] UnsupportedFormat),
     #[error("the layer's index does not match its checksum; it is damaged or cut short")]

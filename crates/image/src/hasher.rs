@@ -1,12 +1,12 @@
-//! The hash that stands in for comparing a page with what it held before.
+//! The hash that is used to decide whether a page has changed.
 //!
 //! Guests and their users choose what pages hold, and a change that keeps a page's hash is never
 //! saved. With an ordinary fast hash, seeded or not, anyone can construct such a change. This is
 //! POLYVAL, a polynomial over GF(2^128), cut to 64 bits. Whatever two pages are chosen, their hashes
 //! are equal for at most one key in 2^56.
 //!
-//! That holds only while the key is secret, and a few hashes would give it away. So neither leaves
-//! this process, except through SHA-256 in a layer's id.
+//! That holds only while the key is secret, and a few hashes would reveal it. So neither the key
+//! nor the hashes leave this process, except through SHA-256 in a layer's id.
 
 use polyval::Polyval;
 use polyval::universal_hash::UniversalHash;

@@ -13,16 +13,16 @@
 //! trailer   index bytes u32 · xxh3 of the index u64, seeded with the level
 //! ```
 //!
-//! The trailer vouches for the index and the index for each block, and the blocks must fill the
-//! space before the index exactly, so no byte goes unchecked. A slot whose page number is all ones
-//! is dead: a merge kept the block, though a newer copy of that page exists.
+//! The trailer has the checksum of the index, and the index that of each block. The blocks must
+//! fill the space before the index exactly, so no byte goes unchecked. A slot whose page number is
+//! all ones is dead: a merge kept the block, though a newer copy of that page exists.
 //!
 //! The preamble and the trailer are the same at every level, and the trailer's checksum covers the
 //! version, so a layer from another build can be told from one whose version has been damaged.
 //!
-//! An id is a digest of a capture and of its parent's id. It names a moment of the memory rather
-//! than stored bytes, so a merged layer takes the id of the last layer it replaces and later
-//! layers chain onto it unchanged.
+//! An id is a digest of a capture and of its parent's id. It identifies the memory's contents at
+//! that capture rather than the stored bytes, so a merged layer takes the id of the last layer it
+//! replaces and later layers chain onto it unchanged.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -149,7 +149,8 @@ impl Pager {
         inflater: &mut Inflater,
     ) -> io::Result<()> {
         let (block, layer) = backlog.plan.get(index);
-        // A load instruction cannot fail, so it gets zeros, and `check` disowns all that follows.
+        // A load instruction cannot fail, so it reads zeros. `check` then reports the corruption,
+        // and the caller discards what the guest did.
         let contents = inflater.inflate(block, layer).unwrap_or_else(|damage| {
             self.damage.get_or_init(|| damage);
             &ZEROS

@@ -1,4 +1,4 @@
-//! Vectors that give their memory back.
+//! Vectors that return their memory to the kernel.
 //!
 //! A restore builds a few megabytes of tables. Freed in the ordinary way they would stay with
 //! `malloc`, and programs that had woken together would go on costing that much each in their sleep.

@@ -12,7 +12,7 @@ use crate::pager::Paging;
 use crate::userfault::{Scanner, Watch};
 use crate::{Corrupt, Mode, PAGE_BYTES, Snapshot};
 
-/// Follows one linear memory, and cuts its history into layers.
+/// Tracks the changes to one linear memory, and captures them as a chain of layers.
 pub struct Tracker {
     detector: Detector,
     changes: Shared,
@@ -115,8 +115,8 @@ impl Tracker {
         snapshot
     }
 
-    /// Fails if the memory was given a page that could not be loaded. Ask before believing anything
-    /// that the guest did, a trap included; it costs one atomic load.
+    /// Fails if the memory was given a page that could not be loaded. Call it before using anything
+    /// that the guest did, a trap included. It costs one atomic load.
     pub fn check(&self) -> Result<(), Corrupt> {
         match &self.detector {
             Detector::Paged(paging) => paging.check(),
@@ -154,8 +154,8 @@ impl Drop for Tracker {
     }
 }
 
-/// Frees a memory's pages a few at a time. Unmapping them all at once would lock the address space
-/// for tens of milliseconds, and with it every guest that has a page to map.
+/// Frees a memory's pages a few at a time. Unmapping them all at once would hold `mmap_lock` for
+/// tens of milliseconds, and block every guest in the process that needs to map a page.
 ///
 /// # Safety
 ///

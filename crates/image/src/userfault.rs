@@ -14,7 +14,7 @@ use std::sync::LazyLock;
 
 use crate::PAGE_BYTES;
 
-/// Lets an unprivileged process in. Writes that the kernel makes are tracked all the same.
+/// Lets an unprivileged process use `userfaultfd`. Writes that the kernel makes are still tracked.
 const UFFD_USER_MODE_ONLY: libc::c_int = 1;
 const UFFD_API: u64 = 0xAA;
 const UFFD_FEATURE_SIGBUS: u64 = 1 << 7;
@@ -130,7 +130,7 @@ impl Watch {
     ///
     /// # Safety
     ///
-    /// Something stands ready to install each page that is touched.
+    /// A fault handler must be ready to install each page that is touched.
     pub unsafe fn make_missing(&self, memory: &mut [u8], bytes: Range<usize>) -> io::Result<()> {
         let missing = &mut memory[bytes.clone()];
         // A page that was merely read is present, and would never be asked for.

@@ -7,7 +7,8 @@
 //! └────────────────┴──────────┴────────────┴─────────┴─────────────┘
 //! ```
 //!
-//! Ours is a trailer so that Wasmtime can map the file as it is, and share its pages.
+//! Driftwood's fields follow the ELF so that Wasmtime can map the file as it is, and share its
+//! pages.
 //!
 //! The ELF runs outside the sandbox, and whoever can write to a store can also compute a checksum.
 //! So the tag, over all that precedes it, is made with a key, and is checked before anything is parsed.

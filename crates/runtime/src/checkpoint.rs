@@ -7,7 +7,7 @@
 //! └─────────┴──────────────────────────────────────────────────────────────────────────────┘
 //! ```
 //!
-//! The image layer that carries it has the checksum, so the version can be believed.
+//! The image layer that holds this state has a checksum, so the version can be trusted.
 
 use driftwood_protocol::{FormatLevel, ModuleHash};
 
@@ -16,7 +16,7 @@ use crate::format::{self, Convert, Malformed, convert, stored};
 use crate::guest::Saved;
 use crate::recorder::State;
 
-/// Whose a checkpoint is.
+/// The program and the module that a checkpoint belongs to.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Owner {
     pub module: ModuleHash,

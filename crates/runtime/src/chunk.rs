@@ -1,4 +1,5 @@
-//! The journal's unit: the records of one slice, and where they must lead.
+//! The journal's unit: the records of one slice, and the call count and digest that replay must
+//! reach.
 //!
 //! ```text
 //! ┌─────────┬────────┬────────┬──────────────────────┬──────────┐
@@ -19,7 +20,7 @@ use crate::Fault;
 use crate::format::{Convert, convert, stored};
 use crate::record::Record;
 
-/// Where the previous chunk left off.
+/// The call count and checksum at the end of the previous chunk.
 #[derive(Clone, Copy)]
 pub(crate) struct Boundary {
     pub calls: u64,

@@ -1,11 +1,11 @@
-//! The ways in which a program, or a module, is of no further use.
+//! Errors that end an incarnation, or that make a module unusable.
 
 use driftwood_protocol::UnsupportedFormat;
 
 /// Why an incarnation cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    /// The guest did this to itself, and would do it again anywhere.
+    /// The guest trapped, and would trap the same way on any machine.
     #[error("the program trapped: {reason}\n{backtrace}")]
     Trap {
         /// What it did.
@@ -29,7 +29,8 @@ pub enum Fault {
     /// This part of the program is sound, but another version of Driftwood is needed to read it.
     #[error("its {0} cannot be read here: {1}")]
     Unsupported(&'static str, UnsupportedFormat),
-    /// This machine failed the program, and the guest was not told. Another may do better.
+    /// This machine failed to run the program, and the guest saw nothing of it. Another machine may
+    /// succeed.
     #[error("this machine cannot run the program: {0}")]
     Host(String),
 }

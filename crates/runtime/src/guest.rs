@@ -62,7 +62,8 @@ pub(crate) async fn host_call<T>(
             Attempt::Paused => {}
         }
         yield_thread().await;
-        // Ticks that passed meanwhile were not this guest's.
+        // Start a new time slice: the ticks that passed while the guest was paused do not count
+        // against it.
         caller.as_context_mut().set_epoch_deadline(1);
     }
 }
@@ -72,7 +73,7 @@ pub(crate) async fn host_call<T>(
 #[error("the program has exited")]
 pub(crate) struct Exited;
 
-/// What the guest is inside of.
+/// Which entry function the guest is running.
 #[derive(Clone, Copy)]
 enum Stage {
     StartFunction,
@@ -244,7 +245,8 @@ impl Vm {
             }
             *stage = next;
         }
-        // Returning is a call like any other, so that replay gets there when the journal says.
+        // Returning from `_start` counts as a host call, so that replay exits at the point that the
+        // journal records.
         let (recorder, import) = (store.data().recorder.clone(), Import::new("return", false));
         let exit = |state: &mut State| {
             state.host.exit(0);
@@ -257,7 +259,7 @@ impl Vm {
     }
 }
 
-/// Tells what the guest did to itself from what this machine did to it.
+/// Classifies an error as a trap, which is deterministic, or as a failure of this machine.
 fn fault_of(error: wasmtime::Error) -> Fault {
     // How soon the native stack runs out depends on this machine, and on when the guest was saved.
     let trap = error.downcast_ref().filter(|trap| **trap != Trap::StackOverflow);
@@ -270,7 +272,7 @@ fn fault_of(error: wasmtime::Error) -> Fault {
     Fault::Trap { reason, backtrace: backtrace.unwrap_or_default() }
 }
 
-/// Nothing wakes a guest but its embedder, so there is no waker to give.
+/// Only the embedder resumes a guest, by polling it again, so no waker is needed.
 fn poll_once<F: Future + ?Sized>(future: Pin<&mut F>) -> Poll<F::Output> {
     future.poll(&mut std::task::Context::from_waker(Waker::noop()))
 }

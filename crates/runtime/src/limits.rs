@@ -1,9 +1,9 @@
 //! Growth of memories and tables, decided the same way on every machine.
 //!
 //! The guest sees growth refused only at the maximum that its own module declares. Passing the
-//! manifest's limit is a trap, and the operating system's refusal is this machine's fault. So the
-//! limit decides where a program stops and nothing else, and one that was stopped can go on under a
-//! higher limit without contradicting anything that it has said.
+//! manifest's limit is a trap, and a refusal by the operating system is a host fault. So the guest
+//! can never observe the limit, and a program that it stopped can continue under a higher one
+//! without contradicting its earlier output.
 
 use std::sync::Arc;
 
@@ -42,7 +42,7 @@ impl Limits {
         Self { recorder }
     }
 
-    /// `false` means that it is too early to say: a guest runs on past the end of the chunk that it
+    /// `false` means that the decision must wait: a guest runs on past the end of the chunk that it
     /// replays, and the next chunk or the next incarnation may raise the limit.
     fn may_grow_to(&self, wanted: usize) -> Result<bool, Exceeded> {
         let mut recorder = self.recorder.lock();
@@ -66,7 +66,8 @@ impl ResourceLimiterAsync for Limits {
         if declared.is_some_and(|declared| wanted > declared) {
             return Ok(false);
         }
-        // Asking for no more is a way to learn the size, which may be above a limit that was lowered.
+        // Growing by zero is how a guest reads its size. That must succeed even above a limit that
+        // was lowered.
         while wanted > current && !self.may_grow_to(wanted)? {
             yield_thread().await;
         }

@@ -44,7 +44,8 @@ pub fn prepare(wasm: &[u8], files: &Files) -> Result<Vec<u8>, LoadError> {
     }
     let wasm = flattened.as_deref().unwrap_or(wasm);
     let wasm = &driftwood_continuation::straighten_go(wasm);
-    // A guest that never blocks is saved at whichever call it makes next, so all of them count.
+    // Any import may suspend, because a guest that never blocks is saved at whichever call it makes
+    // next.
     let mut module = driftwood_continuation::transform(wasm, |_, _| true)?;
     let data = encode_files(INTERFACE, files).into();
     wasm_encoder::CustomSection { name: SECTION.into(), data }.append_to(&mut module);
@@ -69,7 +70,8 @@ pub fn module_hash(module: &[u8]) -> ModuleHash {
 
 /// What [`prepare`] added to a module besides code, for [`decode_files`].
 pub(crate) fn section_of(module: &[u8]) -> Result<Option<&[u8]>, LoadError> {
-    // The last is ours, whatever the author's module had.
+    // `prepare` appends its section, so the last one is the right one even if the author's module
+    // had another.
     last_section(module, SECTION)
 }
 

@@ -17,8 +17,8 @@ pub(crate) enum Record<'a> {
     Elapsed {
         us: u64,
     },
-    /// The present call has blocked, and its timeout counts from this far beyond the guest's
-    /// clock. Counting from the clock itself, which lags, would fire it early.
+    /// The present call has blocked, and its timeout starts this long after the guest's clock. The
+    /// guest's clock lags the real one, so a timeout that started at it would fire early.
     Waiting {
         after_us: u64,
     },

@@ -19,7 +19,7 @@ pub trait World: Send + Sync {
     }
 }
 
-/// News for a live program. Repeating any of it, other than standard input, does no harm.
+/// An input to a live program. Delivering one twice does no harm, except for standard input.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Input {
     /// From an anchor.
@@ -29,8 +29,9 @@ pub enum Input {
     Route(Option<Boot>),
     /// This anchor is gone for good, and must not be named again.
     AnchorLost(Boot),
-    /// This anchor may live, but has long been out of reach. Effects that wait for it, and that may be
-    /// repeated, go by the present route instead. Its other streams wait on.
+    /// This anchor may be alive, but has been unreachable for a long time. Effects that wait for
+    /// it, and that may be repeated, are sent again through the present route. Its other streams
+    /// keep waiting.
     AnchorAway(Boot),
     /// The most bytes that its memory may grow to. What it has already is not taken away.
     MemoryLimit(u64),

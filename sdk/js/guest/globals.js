@@ -19,10 +19,10 @@ export function installGlobals() {
     exit: (code = process.exitCode) => exitWithCode(code & 0xff),
   };
   Object.assign(globalThis, { process, WebSocket, CloseEvent, MessageEvent, TextDecoderStream, TextEncoderStream });
-  // Each use of the engine's own leaves memory behind for good.
+  // The engine's own implementation leaks memory on each use.
   Object.assign(globalThis, { AbortController, AbortSignal, Request, URL, URLSearchParams, fetch });
   letSignalsRemoveListeners();
-  // The engine's own has 24 bits, which after a day leaves steps of 8 ms.
+  // The engine's own clock has 24 bits of precision, which after a day means steps of 8 ms.
   const origin = now();
   performance.now = () => Number(now() - origin) / 1e6;
   Math.random = seededRandom();

@@ -38,7 +38,7 @@ export function keepAliveForever() {
 
 function finish(work) {
   busy.delete(work);
-  // Whatever was waiting for that work gets to start more first.
+  // Let the code that was waiting for that work start more before checking for idleness.
   if (busy.size === 0) nativeSetTimeout(() => busy.size === 0 && handleIdle?.(), 0);
 }
 

@@ -17,7 +17,7 @@ export function serve(handlers) {
   (async () => {
     for (;;) {
       const connection = await Connection.accept();
-      // A user who goes away or talks nonsense is no failure of the program's.
+      // A user who disconnects or sends invalid HTTP is not an error in the program.
       handle(connection, handlers).catch(() => connection.close());
     }
   })();

@@ -77,7 +77,7 @@ export class WebSocket extends EventTarget {
     this.#closeTimer = nativeSetTimeout(() => this.#connection.close(), CLOSE_PATIENCE_MS);
   }
 
-  // The engine would say nothing about an async listener that fails.
+  // The engine would not report an async listener that fails.
   addEventListener(type, listener, options) {
     if (!listener) return;
     if (!this.#guards.has(listener)) {

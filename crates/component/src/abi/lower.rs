@@ -1,13 +1,14 @@
 //! From a value to memory.
 //!
-//! Each list and string in a result needs memory from the guest's allocator. Were the host to call
-//! that, its own frames would sit between the guest's, on a second fiber. So the host only lays the
-//! result out in blocks, and returns; the guest then asks what each block needs, and allocates it.
+//! Each list and string in a result needs memory from the guest's allocator. If the host called
+//! that allocator, host frames would sit between guest frames, on a second fiber, and the stack
+//! could not be saved. So the host only lays the result out in blocks and returns. The guest then
+//! asks for the size of each block, and allocates it.
 
 use super::types::{Shape, Type, placed, tag_size};
 use super::{Value, Violation, little_endian, span};
 
-/// A result on its way into the guest.
+/// The result of a host call, laid out in blocks that are waiting to be written to guest memory.
 #[derive(Debug)]
 pub struct LoweredResult {
     /// The result itself, and then its lists, each before those inside it. That is the order in
@@ -15,7 +16,7 @@ pub struct LoweredResult {
     blocks: Vec<Block>,
     /// Where the blocks that have been written are.
     addresses: Vec<usize>,
-    /// Whether the guest knows what the next block needs.
+    /// Whether the guest has been given the size and alignment of the next block.
     announced: bool,
 }
 
@@ -23,7 +24,7 @@ pub struct LoweredResult {
 struct Block {
     bytes: Vec<u8>,
     align: usize,
-    /// What is to point at it.
+    /// Where the block's address must be written once it is known.
     pointer: Option<Location>,
 }
 

@@ -1,7 +1,7 @@
 //! The canonical ABI, interpreted from the types that the component itself declares.
 //!
-//! Those types are as untrusted as its pointers. A guest that declares a function wrongly gets a
-//! [`Violation`] when it calls it.
+//! Those types are as untrusted as the guest's pointers. A guest that declares a function wrongly
+//! gets a [`Violation`] when it calls it.
 
 mod format;
 mod lift;
@@ -26,7 +26,8 @@ impl Violation {
     const TYPE: Self = Self("the component declares it with the wrong type");
 }
 
-/// A function that the component imports. Its name in the flattened module spells all of it out.
+/// A function that the component imports. Its name in the flattened module encodes all of these
+/// fields.
 #[derive(Clone, Debug)]
 pub struct Import {
     /// Such as `wasi:io/poll@0.2.3`.
@@ -62,7 +63,8 @@ impl Import {
         lifter.follow(&self.params, *words.first().ok_or(Violation::TYPE)?)
     }
 
-    /// Writes the result of the call that had these core arguments, but for its lists and strings.
+    /// Writes the result of the call that had these core arguments. Its lists and strings are
+    /// written later, by [`LoweredResult::place`].
     pub fn lower(
         &self,
         result: Value<'_>,

@@ -1,4 +1,4 @@
-//! The imports of the merged module, and the functions that no instance brought.
+//! The imports of the merged module, and the functions that the flattening generates.
 //!
 //! ```text
 //! function indices:  place │ exit │ one import for each lowering │ defined │ wrappers │ _start

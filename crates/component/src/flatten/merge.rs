@@ -42,7 +42,8 @@ pub(super) fn module(wiring: &Wiring) -> Result<Vec<u8>> {
     let (glue, mut out, mut facts) = (Glue::new(wiring), Sections::default(), Facts::default());
     glue.write_imports(&mut out);
     for (module, spaces) in &wiring.instances {
-        // All segments are applied before any code runs, which that start function could tell.
+        // The merged module applies all segments before any code runs. An earlier instance's start
+        // function could observe that difference.
         if !out.starts.is_empty() && has_active_segment(module) {
             return Err(FlattenError::unsupported(
                 "runs a start function before it is fully linked",
@@ -59,7 +60,8 @@ pub(super) fn module(wiring: &Wiring) -> Result<Vec<u8>> {
         module.payloads.iter().try_for_each(|payload| renumbering.copy(payload, &mut out))?;
     }
     let entry = glue.write_functions(&mut out);
-    // An export was enough to declare these, and the exports are gone.
+    // `ref.func` may name only declared functions. The original modules declared some by exporting
+    // them, and those exports are gone.
     if !facts.referenced.is_empty() {
         out.elements.declared(Elements::Functions(Vec::from_iter(facts.referenced).into()));
     }
@@ -137,7 +139,8 @@ impl Renumbering<'_> {
         Ok(())
     }
 
-    /// Nothing has validated these, and nothing but backtraces needs them.
+    /// Validation does not cover name sections, and only backtraces use them, so errors are
+    /// ignored.
     fn copy_names(&self, section: KnownCustom, names: &mut BTreeMap<u32, String>) {
         let KnownCustom::Name(subsections) = section else { return };
         for subsection in subsections.map_while(std::result::Result::ok) {
@@ -156,7 +159,8 @@ impl Renumbering<'_> {
         self.facts.constants[self.spaces.globals[global as usize] as usize].clone()
     }
 
-    /// A constant expression may read only imported globals, and now there are none.
+    /// Evaluates a constant expression now. It may read only imported globals, and the merged
+    /// module has none.
     fn evaluate(&mut self, expression: &wasmparser::ConstExpr) -> Reencoded<Instruction<'static>> {
         use Instruction::{I32Const, I64Const};
         let mut stack = Vec::new();

@@ -1,4 +1,4 @@
-//! Instantiates a component on paper, and writes the outcome as one module.
+//! Instantiates a component statically, without running it, and writes the result as one module.
 //!
 //! ```text
 //! source      parse the tree of components and modules

@@ -1,4 +1,4 @@
-//! From the validator's types to those that travel with the module.
+//! Converts the validator's types to the ones that are stored in the flattened module.
 
 use wasmparser::PrimitiveValType as Primitive;
 use wasmparser::component_types::{

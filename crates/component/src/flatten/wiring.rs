@@ -22,7 +22,7 @@ const MAX_INSTANCES: usize = 256;
 const MAX_LOWERINGS: usize = 4096;
 const MAX_DEPTH: usize = 16;
 
-/// What is left of a component once it is wired.
+/// A component with all of its instantiations and aliases resolved.
 pub(super) struct Wiring<'a> {
     /// In the order of their instantiation.
     pub instances: Vec<(&'a Module<'a>, Spaces)>,
@@ -53,7 +53,7 @@ type Items<'a> = BTreeMap<&'a str, Item<'a>>;
 /// The index spaces of one instance of a component.
 #[derive(Default)]
 struct Scope<'a> {
-    /// By [`Kind`]. Types are the validator's business, and their indices are not kept.
+    /// By [`Kind`]. Only the validator needs types, so their indices are not kept.
     items: [Vec<Item<'a>>; 6],
     core_instances: Vec<BTreeMap<&'a str, Extern>>,
     core: Spaces,
@@ -142,7 +142,8 @@ impl<'a> Resolver<'a> {
                 scope.exports.insert(name, item);
                 Ok(())
             }),
-            // So every handle is the host's, and dropping one needs no type.
+            // Resources defined by the component are refused. Every handle then belongs to the
+            // host, and dropping one needs no type.
             Payload::ComponentTypeSection(all) => {
                 all.clone().into_iter().try_for_each(|each| match each? {
                     ComponentType::Resource { .. } => {
@@ -342,7 +343,8 @@ impl<'a> Scope<'a> {
     }
 }
 
-/// Validation matches some names loosely, and lets the host supply more than functions.
+/// A lookup can fail even in a valid component: validation matches some names loosely, and allows
+/// imports that are not functions.
 fn named<T: Clone>(items: &BTreeMap<&str, T>, name: &str) -> Result<T> {
     let item = items.get(name).cloned();
     item.ok_or_else(|| FlattenError::unsupported(format!("needs `{name}`, which nothing provides")))

@@ -8,7 +8,7 @@ use super::value::{Catalogue, Value};
 use crate::abi::Export;
 
 /// A guest's frames, mutable globals, changed tables and dropped segments. With its linear memory,
-/// that is all of its state. How it is stored is for the embedder to say.
+/// that is all of its state. The embedder decides how it is stored.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Continuation {
     /// Innermost first.
@@ -52,8 +52,8 @@ pub fn capture<T: AsMut<Stack>>(store: &mut Store<T>, instance: Instance) -> Res
 /// Puts `saved` into a fresh instance of the module that it came from.
 ///
 /// State that does not fit the module is an error, here or in [`resume`](crate::resume) before the
-/// guest continues; the instance is then useless. State that fits but is wrong cannot be told from
-/// the truth: that takes a checksum.
+/// guest continues, and the instance is then unusable. State that fits but has wrong values is not
+/// detected, so the embedder must checksum it.
 pub fn restore<T: AsMut<Stack>>(
     store: &mut Store<T>,
     instance: Instance,

@@ -15,8 +15,8 @@ const FRAMES_AT_ONCE: usize = 128;
 /// Enough native stack that a guest meets [`StackOverflow`] first: 64 bytes for each value that its
 /// frames may hold, of which the widest takes 16. Only pages that it recurses into cost memory.
 ///
-/// A compiler promises nothing about the size of its frames. So the engine's own
-/// [`Trap::StackOverflow`](wasmtime::Trap) stays possible, and says nothing about the guest.
+/// A compiler does not bound the size of its frames. So the engine's own
+/// [`Trap::StackOverflow`](wasmtime::Trap) is still possible, and is not the guest's fault.
 pub const NATIVE_STACK_BYTES: usize = 64 * abi::MAX_DEPTH as usize;
 
 /// The guest recursed too deeply. It does so at the same call on every machine, wherever and however

@@ -15,7 +15,7 @@ pub enum Value {
     F32(u32),
     F64(u64),
     V128([u8; 16]),
-    /// A place in the module's catalogue.
+    /// An index into the module's table of referenced functions, its `Catalogue`.
     Func(u64),
     NullFunc,
     NullExtern,

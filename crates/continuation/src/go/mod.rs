@@ -1,4 +1,4 @@
-//! Gives Go's functions their control flow back.
+//! Restores structured control flow to functions that Go's compiler generated.
 //!
 //! Go must be able to re-enter a function after any call, to switch goroutines. Its compiler does
 //! so by putting the whole function in a loop around a branch table, and then sends *every* jump
@@ -6,7 +6,7 @@
 //! top, all registers seem to be live everywhere. Here jumps go straight to their targets, and the
 //! table serves only re-entry.
 //!
-//! This leans on Go's calling convention: a function is entered at its start, after a call, or at
+//! This relies on Go's calling convention: a function is entered at its start, after a call, or at
 //! a call that takes nothing from registers (which is how a recovered panic comes back). Entering
 //! it anywhere else traps. A function that does not have the compiler's exact form is left alone.
 //!

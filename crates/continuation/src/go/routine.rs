@@ -26,7 +26,7 @@ pub(super) struct Routine<'a> {
     /// The declarations of locals, and the first reading of the stack pointer.
     pub preamble: &'a [u8],
     pub caches_sp: bool,
-    /// The segment of each program counter. It never falls, and skips none.
+    /// The segment of each program counter. The values never decrease, and skip no segment.
     pub table: Vec<usize>,
     pub segments: Vec<Segment<'a>>,
     /// If not, it can only panic or run for ever.

@@ -12,7 +12,8 @@ use wasmparser::{
     Operator as Op, Parser, Payload, TypeRef, ValType,
 };
 
-/// Every Go function has the first type: it is told where to enter, and says whether it unwound.
+/// Every Go function has the module's first type: it takes the place to enter at, and returns
+/// whether it unwound.
 const GO_TYPE: u32 = 0;
 /// `(func (param $pc i32) (param $slot i32) (result i32))`
 const SWITCH_TYPE: &[u8] = &[0x60, 2, 0x7f, 0x7f, 1, 0x7f];

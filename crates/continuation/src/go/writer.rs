@@ -1,8 +1,8 @@
 //! Writes a [`Routine`] with direct branches.
 //!
-//! The function and each of its loops is a *region*: a row of segments and inner loops, with a
-//! block that ends just ahead of each one that is branched to. Wasm cannot branch into a loop, so
-//! whoever must sets `$pc` and goes to its top, where a test passes them on.
+//! The function and each of its loops is a *region*: a sequence of segments and inner loops, with a
+//! block that ends just before each one that is branched to. Wasm cannot branch into a loop, so
+//! such a jump sets `$pc` and branches to the loop's top, which dispatches on `$pc`.
 
 use std::ops::Range;
 
@@ -11,7 +11,8 @@ use wasm_encoder::{BlockType, BranchHint, InstructionSink};
 use super::loops;
 use super::routine::{PC, Piece, Routine, SP_GLOBAL, SP_LOCAL, Segment};
 
-/// Go enters most loops at the bottom. This many such ways in are tested for ahead of the table.
+/// Go enters most loops at the bottom. This many such entries get a direct test, ahead of the
+/// branch table.
 const MAX_SHORTCUTS: usize = 2;
 
 pub(super) struct Written {
@@ -19,7 +20,7 @@ pub(super) struct Written {
     pub hints: Vec<BranchHint>,
 }
 
-/// `panics` tells the functions that never return.
+/// `panics` returns whether a function never returns.
 pub(super) fn write(routine: &Routine, panics: &(dyn Fn(u32) -> bool + Sync)) -> Option<Written> {
     let segments = &routine.segments;
     let jumps = || {
@@ -128,7 +129,7 @@ impl Writer<'_> {
         self.regions.pop();
     }
 
-    /// Sends whoever is at the top of a region to where `$pc` says. It never falls through.
+    /// Writes the code at the top of a region that branches on `$pc`. It never falls through.
     fn dispatch(&mut self, region: &Region) {
         let Range { start, end } = region.segments;
         let jumped_into: Vec<_> =
@@ -163,7 +164,8 @@ impl Writer<'_> {
     fn segment(&mut self, index: usize) {
         let routine = self.routine;
         if routine.caches_sp && index > 0 && self.is_entry(index) {
-            // With this, the ways in have no variable to agree on, and so need no code.
+            // Reloading the stack pointer here means that the paths into this segment share no live
+            // variable, so they need no moves.
             self.emit().global_get(SP_GLOBAL).local_set(SP_LOCAL);
         }
         for piece in &routine.segments[index].pieces {
@@ -176,7 +178,8 @@ impl Writer<'_> {
                 Piece::Jump { to, is_conditional, nesting } => {
                     self.jump(index, to, is_conditional, nesting)
                 }
-                // These can only unwind, so the caller need not be there to pass that on.
+                // These calls can only end by unwinding, which the caller would just pass on, so
+                // they become tail calls.
                 Piece::Call { callee: Some(callee), nesting, .. }
                     if nesting > 0 || (self.panics)(callee) =>
                 {

@@ -138,7 +138,7 @@ impl Sections {
         self.globals.global(ty, &ConstExpr::extended([zero(kind)]));
     }
 
-    /// Go, C and Rust keep function pointers as numbers, and so go without.
+    /// Go, C and Rust keep function pointers as numbers, so their modules need no catalogue.
     fn add_catalogue(&mut self, layout: &Layout) {
         let types = layout.source.types.as_ref();
         let holds_function =

@@ -18,7 +18,7 @@ pub(super) struct Budget {
 
 impl Budget {
     const PER_BYTE: usize = 64;
-    /// Lets a tiny function pass on the thousand parameters that a type may have.
+    /// Lets a tiny function forward the thousand parameters that a type may have.
     const FREE_BYTES: usize = 256;
     /// A value costs more than a word of a bit set, as it also becomes code.
     const PER_VALUE: usize = 4;
@@ -42,8 +42,8 @@ impl Budget {
     }
 }
 
-/// For the whole module, whose functions cannot all go to their limit: their budgets' words, and
-/// then the bytes of code written.
+/// A shared limit, so that a module's functions cannot all use up their own budgets. It counts the
+/// words spent in planning, and then the bytes of code written.
 pub(super) struct ModuleBudget {
     limit: usize,
     spent: AtomicUsize,

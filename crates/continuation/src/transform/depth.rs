@@ -1,16 +1,18 @@
 //! Makes the depth at which a stack overflows a property of the module alone.
 //!
-//! The native stack cannot be the judge. Its frames differ with the processor and the compiler, and
-//! saving a stack empties it, so a run that worked might overflow when it is replayed. Instead every
-//! frame has a size in *values*, which follows from its function's Wasm, and a global adds up the
-//! frames in use. The global is saved with the others, so unwinding and rewinding leave it alone.
+//! The native stack cannot decide this. Its frames differ with the processor and the compiler, and
+//! saving a stack empties it, so a run that worked might overflow when it is replayed. Instead
+//! every frame has a size in *values*, which follows from its function's Wasm, and a global adds up
+//! the frames in use. The global is saved with the others, so unwinding and rewinding leave it
+//! alone.
 //!
 //! To spare most calls the arithmetic, only some functions are *counted*: at least one on every
-//! cycle of calls. Each pays in advance for the longest chain of uncounted frames that can lie
+//! cycle of calls. Each also adds the size of the longest chain of uncounted frames that can lie
 //! between it and the next counted one, and no such chain is longer than [`UNCOUNTED_MAX`].
 //!
-//! A tail call gives back what its function had paid. So its callee is counted, unless the tail
-//! calls may lead anywhere: then whoever calls that function pays as for an indirect call.
+//! A tail call subtracts what its function had added, so its callee must be counted. The exception
+//! is a function whose tail calls may reach any function: a call to it is charged like an indirect
+//! call.
 
 use super::analysis::reach;
 use super::count;
@@ -20,7 +22,8 @@ use crate::abi::{MAX_DEPTH, PerKind};
 /// What a frame costs besides its variables: a return address and saved registers.
 const FRAME_OVERHEAD: u32 = 4;
 
-/// A larger bound has fewer functions counted, but makes each pay for more that it may not use.
+/// With a larger bound fewer functions are counted, but each is charged for more stack that it may
+/// not use.
 const UNCOUNTED_MAX: u32 = 64;
 
 /// What a call to a function may put on the stack without counting it.
@@ -117,8 +120,8 @@ impl Search<'_> {
         self.visits[function] = Visit::Done(uncounted);
     }
 
-    /// A saved frame has as many slots of every kind as of its commonest. Counting those too means
-    /// that the limit also bounds the host's memory for a saved stack.
+    /// A saved frame has as many slots of every kind as it has of its most numerous kind. Counting
+    /// those too means that the limit also bounds the host's memory for a saved stack.
     fn frame(&self, function: usize) -> u32 {
         let plan = &self.plans[function];
         let width = plan.slots_used.into_iter().max().unwrap_or(0);

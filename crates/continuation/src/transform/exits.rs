@@ -1,16 +1,16 @@
 //! Shares the code that saves variables among a function's sites.
 //!
 //! An interpreter has hundreds of sites with dozens of live variables each, in sets that are nearly
-//! but not quite the same. Saving each set separately would outweigh the function. So the sets,
-//! commonest variable first, form a trie: a site saves what is peculiar to it, and goes on towards
-//! the root, where the variables that all sites share are saved.
+//! but not quite the same. Code that saved each set separately would be larger than the function.
+//! So the sets, most common variable first, form a trie: a site saves the variables that only it
+//! needs, and branches towards the root, where the variables that all sites share are saved.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use super::plan::Variable;
 
-/// A stretch of the way out of a function.
+/// A block of code that saves some variables while a function unwinds.
 pub(super) struct Exit {
     pub saves: Vec<Variable>,
     /// An earlier exit to go on to. The first exit has none: it hands the frame to the host.

@@ -1,4 +1,4 @@
-//! The functions that the transform writes from nothing.
+//! The functions that the transform generates, as opposed to rewrites.
 
 use wasm_encoder::BlockType;
 
@@ -49,7 +49,8 @@ fn resumed_wrapper(layout: &Layout, import: u32) -> Body {
     code.finish(layout.shape_type(signature.shape), &[])
 }
 
-/// Where rewinding ends. The flag must hold [`INNERMOST`], and so says that the guest is running.
+/// The last step of rewinding. The flag must hold [`INNERMOST`], which is also its value while the
+/// guest runs.
 fn read_innermost(layout: &Layout, code: &mut Code, values: &[Kind]) {
     code.emit().global_get(layout.flag()).if_(BlockType::Empty).unreachable().end();
     for (kind, n) in slots_for(values).0 {

@@ -1,7 +1,7 @@
 //! Which locals are still needed after each site.
 //!
-//! Precision here is speed, not just size: saving a dead local would keep it in a register or a
-//! stack slot all the way to the call.
+//! Precision matters for speed as well as size: saving a dead local would keep it in a register or
+//! a stack slot all the way to the call.
 
 use super::Result;
 use super::budget::Budget;
@@ -21,7 +21,7 @@ pub(super) fn after_sites(plan: &Plan, budget: &mut Budget) -> Result<Vec<Vec<u3
         otherwise: vec![none.clone(); plan.constructs.len()],
         after_site: vec![none.clone(); plan.sites.len()],
     };
-    // A backward branch is met before the top of its loop, so sweep until the loops settle.
+    // A backward branch is visited before the top of its loop, so sweep until nothing changes.
     while flow.sweep(plan, none.clone(), budget)? {}
     (flow.after_site.iter())
         .map(|live| {

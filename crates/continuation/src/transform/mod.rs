@@ -1,8 +1,8 @@
 //! Rewrites a module so that its call stack can be saved.
 //!
 //! A *site* is a call that may end in a suspending import. After each site the function tests a
-//! flag, and if it is set, saves its live variables and returns. That is all that ordinary
-//! execution pays. The way back in is a separate *resume copy* of the function, which can start at
+//! flag, and if it is set, saves its live variables and returns. That test is the only cost to
+//! ordinary execution. Rewinding uses a separate *resume copy* of the function, which can start at
 //! any site.
 //!
 //! The passes, of which those marked ‖ handle functions in parallel:

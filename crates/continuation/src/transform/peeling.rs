@@ -31,7 +31,8 @@ pub(super) fn choose(source: &Source, plan: &mut Plan, body_bytes: usize) {
             _ => {}
         }
     }
-    // Smallest first, which puts a loop ahead of those around it: the time goes to inner loops.
+    // Smallest first, which puts a loop ahead of those around it. Inner loops are where most time
+    // is spent.
     loops.sort_unstable();
     let mut left = (body_bytes * MAX_GROWTH).min(MAX_PEELED_BYTES);
     for (bytes, index) in loops {

@@ -25,7 +25,7 @@ pub(super) struct Plan {
     /// The slot, among those of its kind, of each variable that any site saves.
     pub slots: BTreeMap<Variable, u32>,
     pub slots_used: PerKind<u32>,
-    /// Its parameters and locals, and its operands where they are most.
+    /// The number of its parameters and locals, plus the greatest height of its operand stack.
     pub most_values: u32,
     pub calls_indirectly: bool,
     pub tail_calls_indirectly: bool,

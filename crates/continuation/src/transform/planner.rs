@@ -192,7 +192,7 @@ impl Planner<'_> {
         if construct.form == Form::Loop { innermost } else { construct.region }
     }
 
-    /// Dead code has no sites, which is just as well: its operands need not have types.
+    /// Dead code gets no sites. Its operands need not have types, so they could not be saved.
     fn is_dead(&self) -> bool {
         self.plan.constructs[self.target(0)].is_dead
             || self.validator.get_control_frame(0).is_some_and(|frame| frame.unreachable)

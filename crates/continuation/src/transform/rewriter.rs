@@ -1,4 +1,4 @@
-//! What a function and its resume copy have in common: the guest's code, and the way out.
+//! What a function and its resume copy have in common: the guest's code, and the code that unwinds.
 //!
 //! ```text
 //! block $exit_0 … block $exit_n
@@ -11,8 +11,9 @@
 //! end  (copy exit 0's variables to their slots)  call $push; return zeros
 //! ```
 //!
-//! An operand that waits under a site, even in an enclosing block, cannot be reached from there. It
-//! is *spilled* in an added local meanwhile, which costs nothing once the compiler is in SSA form.
+//! An operand that is on the stack under a site, even in an enclosing block, cannot be read from
+//! there. So it is *spilled* to an added local, which costs nothing once the compiler is in SSA
+//! form.
 
 use std::collections::HashMap;
 
@@ -98,7 +99,7 @@ impl<'a> Rewriter<'a> {
         self.cursor = step.bytes.end;
     }
 
-    /// Writes a step as ordinary execution needs it: with a way out of each site, but no way in.
+    /// Writes a step for ordinary execution: each site can unwind, but cannot be resumed.
     pub fn plain(&mut self, step: &Step) {
         let plan = self.plan;
         self.advance_to(step);

@@ -46,7 +46,8 @@ fn background_loading_never_undoes_or_hides_a_write() {
     const PAGES: usize = 20_000;
     let (mut oracle, base) = stamped(PAGES);
     let mut memory = restore(std::slice::from_ref(&base));
-    // The background works upwards through a layer, so once it has begun this races it for the same blocks.
+    // Background loading goes through a layer from its lowest page, so once it has begun these
+    // writes race it for the same blocks.
     wait_until(|| is_resident(&memory, 0));
     for page in (0..PAGES).step_by(5) {
         memory[page * PAGE_BYTES + 100] = 1;

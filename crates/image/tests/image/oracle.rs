@@ -1,4 +1,4 @@
-//! Random lives of a memory, compared with a plain vector.
+//! Random sequences of operations on a memory, compared with a plain vector.
 
 use bytes::Bytes;
 use driftwood_image::{Image, Mode, PAGE_BYTES, Precopy, merge};

@@ -1,9 +1,9 @@
 //! What is stored of a program, in types of its own.
 //!
-//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v1`], and
-//! says beside its own definition, with [`convert!`], how it becomes that and comes back. So a field
-//! can be reordered or renamed freely, and one that is added does not compile until somebody has
-//! decided whether it is stored.
+//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v1`],
+//! and a [`convert!`] beside its definition that converts in both directions. So a field can be
+//! reordered or renamed freely, and one that is added does not compile until somebody has decided
+//! whether it is stored.
 //!
 //! To change what is stored, add a format level and a `v2` with the types that differ, and point
 //! [`stored`] at it. `checkpoint`, `chunk` and `module` each have one place where bytes are written

@@ -79,7 +79,7 @@ impl Clock {
         self.wall_offset_ns = self.wall_offset_ns.wrapping_add_signed(ns);
     }
 
-    /// Declares that the present instant is `uptime_ns` and `wall_ns` in a new world.
+    /// Aligns the guest's present instant with `uptime_ns` and `wall_ns` on a new machine's clocks.
     pub(super) fn rebase(&mut self, uptime_ns: u64, wall_ns: u64) {
         self.uptime_offset_ns = self.now.wrapping_sub(uptime_ns);
         self.wall_offset_ns = wall_ns.wrapping_sub(self.now);

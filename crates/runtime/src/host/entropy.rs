@@ -8,7 +8,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use super::Error;
 use crate::format::{convert, stored};
 
-/// A draw can be neither interrupted nor cut short.
+/// Bounds one draw, because it cannot be interrupted or return fewer bytes.
 pub(crate) const MAX_DRAW_BYTES: usize = 16 << 20;
 
 pub(crate) type Seed = [u8; 32];

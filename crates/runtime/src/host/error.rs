@@ -1,8 +1,8 @@
-//! Why a host operation refused. Each WASI adapter spells these in its own way.
+//! Why a host operation failed. Each WASI adapter maps these to its own error codes.
 
 use crate::format::{convert, stored};
 
-/// A refusal that the guest gets to see. All of them follow from host state alone.
+/// An error that the guest can see. Each depends on host state alone, so replay gives the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Error {
     /// Not yet. The operation changed nothing and has noted what it waits for.

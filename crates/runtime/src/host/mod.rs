@@ -52,7 +52,7 @@ pub(crate) struct Host {
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
     exit_code: Option<i32>,
-    /// Sums up every call that the guest has made and every byte that it has written.
+    /// A hash of every call that the guest has made and every byte that it has written.
     digest: u64,
 }
 
@@ -92,7 +92,7 @@ impl Host {
         self.fs.mount(bundle);
     }
 
-    /// Lets the outside world in.
+    /// Applies a record. This is the only way in which outside input changes host state.
     pub fn apply(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         match record {
             Record::Network(arrival) => self.net.apply(arrival)?,
@@ -121,7 +121,7 @@ impl Host {
         Ok(())
     }
 
-    /// Adds to the digest. Adapters note each finished call's arguments and result.
+    /// Adapters add each finished call's arguments and result.
     pub fn add_to_digest(&mut self, word: u64) {
         self.digest = (self.digest ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
     }
@@ -147,7 +147,8 @@ impl Host {
         &self.spec
     }
 
-    /// Peers get all that was written, and after an error they are told that it is not the whole.
+    /// Peers receive all that was written. After a non-zero exit code their streams end as aborted,
+    /// so that they do not take the output for complete.
     pub fn exit(&mut self, code: i32) {
         self.add_to_digest(code.cast_unsigned().into());
         self.exit_code = Some(code);

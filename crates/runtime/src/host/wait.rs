@@ -1,13 +1,15 @@
 //! What a blocked call is waiting for.
 //!
 //! A call that cannot finish changes nothing, and is attempted again from its start. Each attempt
-//! notes here what it found missing, which tells when another is worth making without running, or
-//! even having in memory, the guest. How often a call was attempted is never visible.
+//! records here what it was waiting for. That shows when another attempt could succeed, without
+//! running the guest or even having it in memory. The guest cannot observe how often a call was
+//! attempted.
 
 use super::{Error, Host, Instant, SocketId};
 use crate::format::{convert, stored};
 
-/// Something that is, or one day becomes, possible without blocking. Failing counts.
+/// An operation that a call can wait for. It is ready when it would not block, even if it would
+/// fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Interest {
     Read(SocketId),
@@ -37,7 +39,7 @@ pub(crate) struct Wait {
     pub demands: Demands,
 }
 
-/// What a guest has looked for and not found, for an embedder that supplies it only on demand.
+/// The inputs that a guest has waited for, for an embedder that supplies them only on demand.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Demands {
     /// More standard input.

@@ -1,4 +1,4 @@
-//! How WASI 0.1 spells failure.
+//! WASI 0.1's error codes.
 
 use crate::host::Error;
 

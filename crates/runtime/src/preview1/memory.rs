@@ -1,4 +1,4 @@
-//! The guest's memory, reached through pointers and lengths that nobody has vouched for.
+//! Bounds-checked access to the guest's memory, through untrusted pointers and lengths.
 
 use std::ops::Range;
 

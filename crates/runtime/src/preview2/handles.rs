@@ -88,7 +88,8 @@ resources! {
     Connection(Connection),
 }
 
-/// What a slot counts for. The guest can tell, so it must not follow the compiler's layout.
+/// The budget charged for each slot. The guest can observe it, so it must not depend on the
+/// compiler's layout.
 const SLOT_BYTES: usize = 64;
 
 impl Resource {

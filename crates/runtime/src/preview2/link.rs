@@ -25,7 +25,7 @@ pub(crate) struct Misuse {
     violation: Violation,
 }
 
-/// How an interface spells a refusal of the host's, as a case of its `error-code`.
+/// Maps a host error to a case of an interface's `error-code`.
 type ToErrorCode = fn(Error) -> &'static str;
 
 struct Binding {
@@ -99,7 +99,8 @@ impl Binding {
             let component::Import { interface, function, .. } = &self.import;
             Misuse { function: format!("{interface}#{function}"), violation }
         };
-        // This is why no checkpoint ever has to hold half a result.
+        // Refusing host calls from the allocator means that no checkpoint has to hold a partly
+        // written result.
         if caller.data().lowered.is_some() {
             return Err(misuse(Violation("an allocator may not call the host")).into());
         }
@@ -149,7 +150,7 @@ impl Binding {
     }
 }
 
-/// The tail of the call that made the lowered, and so neither counted nor journaled.
+/// Continues the host call that produced the result, so it is neither counted nor journaled.
 fn place(mut caller: Caller<'_, Context>, address: u32) -> wasmtime::Result<(u32, u32)> {
     let memory = caller.data().memory();
     let (bytes, context) = memory.data_and_store_mut(&mut caller);

@@ -48,7 +48,7 @@ enum Stop {
     Block,
     /// The `err` of the function's `result`.
     Fail(Value<'static>),
-    /// Likewise, once it has been spelt as its interface spells it.
+    /// A host error, which becomes the `err` once it is mapped to the interface's `error-code`.
     Refused(Error),
     Trap(Violation),
 }

@@ -1,8 +1,8 @@
 //! `wasi:sockets/ip-name-lookup`, which looks nothing up.
 //!
 //! Only an anchor knows a name's real address, and it may change. So each name that the manifest
-//! grants has a stand-in, numbered by its first rule, in a range that no network routes. Connecting
-//! to that address means connecting to the name.
+//! grants gets a synthetic address, numbered by its first rule, in a range that no network routes.
+//! Connecting to that address means connecting to the name.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 

@@ -1,4 +1,4 @@
-//! `wasi:random`. The insecure kind is as good as the other.
+//! `wasi:random`. The insecure functions use the same generator as the secure ones.
 
 use driftwood_component::Violation;
 

@@ -104,7 +104,7 @@ impl Call<'_> {
 
     /// `None` at the end.
     fn receive(&mut self, input: &mut Input, len: usize) -> Result<Option<Vec<u8>>, Error> {
-        // A read of nothing still tells whether the stream has ended, so it too needs to know.
+        // Even a read of zero bytes must report whether the stream has ended.
         let available = match *input {
             Input::Closed => return Ok(None),
             Input::Body(exchange) => return self.exchanges.read_body(exchange, len, self.host),
@@ -191,7 +191,7 @@ pub(super) fn at_most(len: u64, most: usize) -> usize {
     usize::try_from(len).map_or(most, |len| len.min(most))
 }
 
-/// One too many is enough to be refused.
+/// Capped at one byte over the limit, which is enough for `write` to refuse it.
 fn zeroes(len: u64) -> Vec<u8> {
     vec![0; at_most(len, PIECE_BYTES + 1)]
 }

@@ -1,4 +1,4 @@
-//! One incarnation of a program, as a state machine that its embedder turns by hand.
+//! One incarnation of a program, as a state machine that its embedder drives.
 
 mod replaying;
 mod saving;
@@ -145,7 +145,7 @@ impl Program {
         self.recorder.lock().state.host.net.streams.holdings(anchor)
     }
 
-    /// Checks what an anchor has seen against what this program has said, and says again whatever
+    /// Checks what an anchor has received against this program's output, and sends again whatever
     /// the anchor lacks.
     pub fn resync(&mut self, anchor: Boot, seen: &[Seen]) -> Result<(), Fault> {
         let mut recorder = self.recorder.lock();
@@ -189,7 +189,7 @@ impl Program {
         self.recorder.lock().state.host.console.take_tapped()
     }
 
-    /// What the guest has looked for in vain since the last call.
+    /// The inputs that the guest has waited for since the last call.
     pub fn take_demands(&mut self) -> Demands {
         std::mem::take(&mut self.recorder.lock().state.host.wait.demands)
     }
@@ -230,7 +230,7 @@ impl Program {
                 && check_memory(recorder.wanted_bytes, host.memory_limit.in_force_bytes).is_err()
     }
 
-    /// Fails if it has a fault. [`Self::replay`] keeps quiet about a trap that follows a chunk's end.
+    /// Fails if it has a fault. [`Self::replay`] does not report a trap that follows a chunk's end.
     pub fn check(&self) -> Result<(), Fault> {
         self.fault.clone().map_or(Ok(()), Err)
     }
@@ -266,7 +266,7 @@ impl Program {
         recorder.take_unsynced().then_some(Step::AwaitingSync)
     }
 
-    /// The machine must not be locked: the guest's host calls lock it.
+    /// The recorder must not be locked: the guest's host calls lock it.
     fn run_guest(&mut self) -> Result<(), Fault> {
         let guest =
             self.guest.as_mut().ok_or_else(|| Fault::Host("it must be woken first".into()))?;

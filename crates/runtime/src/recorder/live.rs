@@ -22,7 +22,8 @@ impl Recorder {
         matches!(self.mode, Mode::Live(_))
     }
 
-    /// The level to write a checkpoint at. Before it is live it has no cluster to ask.
+    /// The level to write a checkpoint at. During replay there is no `World` to give the cluster's
+    /// level.
     pub fn format_level(&self) -> FormatLevel {
         match &self.mode {
             Mode::Live(live) => live.world.format_level(),
@@ -86,7 +87,8 @@ impl Recorder {
                 self.admit_own(Record::Network(reset));
             }
         }
-        // A sync does not age the clock, so it may be older than these, and set a timer early.
+        // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the
+        // guest could read a time from before these inputs, and set a timer that fires early.
         if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
             self.refresh_clock(true);
         }
@@ -98,13 +100,14 @@ impl Recorder {
         }
     }
 
-    /// Whether the guest should run. If it was blocked, it wakes to a fresh clock.
+    /// Returns whether the guest should run. If it was blocked, its clock is refreshed first.
     pub fn try_unblock(&mut self) -> bool {
         if !self.state.host.wait.is_blocked() {
             return true;
         }
         let Mode::Live(live) = &self.mode else { return false };
-        // A timer waits for queued input, which may be the very thing that it is timing.
+        // Queued input is admitted before a timer fires, since the timer may be the timeout for
+        // that input.
         let due =
             self.inbox.is_empty() && self.wake_at().is_some_and(|at| at <= live.world.uptime());
         let awake = due || self.state.host.is_runnable();
@@ -128,15 +131,17 @@ impl Recorder {
         std::mem::take(&mut live.unsynced)
     }
 
-    /// The wait for a sync does not age the clock, or a strict guest would wait at every reading.
+    /// Counts the guest's clock as fresh after a sync. Otherwise a strict guest's next reading
+    /// would need a new record, and so another sync, without end.
     pub fn synced(&mut self) {
         if let Mode::Live(live) = &mut self.mode {
             live.fresh_at_ns = nanos(live.world.uptime());
         }
     }
 
-    /// Even calls that observed and said nothing end in a chunk. Otherwise a checkpoint could be ahead
-    /// of the journal, and not fit the records of an incarnation that was restored without it.
+    /// Calls are covered by a chunk even if they made no record and no output. Otherwise a
+    /// checkpoint could be ahead of the journal, and not fit the records of an incarnation that was
+    /// restored without it.
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         let Mode::Live(live) = &mut self.mode else { return None };
         let State { host, calls, boundary, .. } = &mut self.state;

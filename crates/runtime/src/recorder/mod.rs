@@ -47,7 +47,7 @@ impl State {
     }
 }
 
-/// A host function, as the journal knows it.
+/// A host function's identity, which goes into the digest.
 #[derive(Clone, Copy)]
 pub(crate) struct Import {
     name: &'static str,
@@ -79,14 +79,15 @@ pub(crate) enum Pause {
     AwaitingSync,
 }
 
-/// What the guest is to do at its next host call, instead of making it.
+/// What the guest must do at its next host call, instead of making the call.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Interrupt {
     Pause,
     Unwind,
 }
 
-/// Shared by a [`Program`](crate::Program) and its guest's fiber, which take turns.
+/// Records or replays a guest's host calls, and owns the host's state. A
+/// [`Program`](crate::Program) and its guest's fiber share it, and never run at the same time.
 pub(crate) struct Recorder {
     pub state: State,
     pub interrupt: Option<Interrupt>,
@@ -109,7 +110,7 @@ enum Mode {
 struct Live {
     world: Arc<dyn World>,
     writer: Writer,
-    /// The uptime and the call at which the guest's clock was last good enough.
+    /// The uptime and the call at which the guest's clock was last found or made fresh.
     fresh_at_ns: u64,
     fresh_for_call: Option<u64>,
     /// In strict mode, whether the guest must not run before the journal has synced.

@@ -22,8 +22,8 @@ impl Recorder {
 
     /// Fails if the guest, short of the chunk's end, can never get there.
     ///
-    /// How long it has been computing is no evidence. A faithful replay can be any number of times
-    /// slower than its recording was, as when each page that it touches comes from a cold disk.
+    /// There is no time limit. A correct replay can be any number of times slower than its
+    /// recording was, for example when each page that it touches comes from a cold disk.
     pub fn check_progress(&self) -> Result<(), Fault> {
         match self.state.host.exit_code() {
             Some(code) => Err(self.stopped_early(&format!("exited with code {code}"))),

@@ -42,7 +42,7 @@ fn passes(package: &str) {
             }
             _ => {}
         }
-        // Ever rarer, so that short runs are disruption often and long ones still end.
+        // Ever rarer, so that short runs are disrupted often and long ones still end.
         let odds = 1 + restores * restores / 16;
         wanted |= rand::random_ratio(1, odds);
         if wanted && rig.checkpoint() {

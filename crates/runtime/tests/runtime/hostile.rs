@@ -1,4 +1,4 @@
-//! Guests and modules that mean harm.
+//! Malicious guests and modules.
 
 use driftwood_protocol::Spec;
 use driftwood_runtime::{Fault, Files, Step, prepare};
@@ -39,7 +39,8 @@ proptest! {
             let iovecs = [DATA | 4 << 32, word << 32 | DATA, word, word].map(u64::to_le_bytes).concat();
             let data = [&b"tmp/a/../b/./c/da/b/../../../etc"[..], &iovecs].concat();
             let name = import.split(':').next().unwrap();
-            // Spare the puppet's strings.
+            // Leave standard input and output alone, because the test controls the guest through
+            // them.
             let cuts = matches!(name, "fd_close" | "fd_renumber" | "fd_fdstat_set_flags" | "fd_read" | "fd_write");
             if cuts && args[..2].iter().any(|fd| fd & 0xffff_fffe == 0) {
                 continue;

@@ -34,7 +34,8 @@ pub fn spec() -> Spec {
     }
 }
 
-/// Clocks that move when told to, and by `tick` whenever they are read, however busy the machine is.
+/// A `World` whose clocks move only when advanced, and by `tick` whenever they are read, however
+/// busy the machine is.
 pub struct FakeWorld {
     tick: Duration,
     uptime_ns: AtomicU64,
@@ -99,7 +100,7 @@ pub fn nanos(time: Duration) -> u64 {
     time.as_nanos().try_into().unwrap()
 }
 
-/// What befalls the program whenever it has nothing to do. None of it may show.
+/// What the rig does to the program whenever it is idle. The guest must not be able to observe it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Disruption {
     Nothing,
@@ -188,7 +189,8 @@ impl Rig {
         step
     }
 
-    /// Runs until neither the program nor a peer has anything to say, and then upsets it.
+    /// Runs until neither the program nor a peer has a frame to send, and then applies the
+    /// disruption.
     pub fn run_until_idle(&mut self) -> Step {
         let step = self.quiesce();
         match self.disruption {
@@ -299,7 +301,7 @@ impl Rig {
         }
     }
 
-    /// Delivers what peers have to say, all of it twice.
+    /// Delivers the peers' pending frames, each one twice.
     fn deliver_from_peers(&mut self) -> bool {
         let mut any = false;
         for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.final_frame.is_none()) {

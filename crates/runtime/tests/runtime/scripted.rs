@@ -31,8 +31,8 @@ pub const NO_SPACE: u64 = 51;
 pub const PIPE: u64 = 64;
 pub const READ_ONLY: u64 = 69;
 
-/// Below this lie the puppet's own strings. A command fills the page from here, and the answer is
-/// that page again, starting with the errno.
+/// The guest keeps its own iovec below this address. A command fills the page from here, and the
+/// answer is that page again, starting with the errno.
 pub const PAGE: u64 = 1024;
 const PAGE_BYTES: usize = 1024;
 /// Addresses in the page: a call's result, an iovec, and its data.
@@ -93,7 +93,7 @@ pub fn files() -> Files {
     files
 }
 
-/// The input that makes a puppet call `name`.
+/// The input that makes a scripted guest call `name`.
 pub fn command(name: &str, args: &[u64], iovec: (u64, u64), data: &[u8]) -> Input {
     let index =
         IMPORTS.split(' ').position(|import| import.split(':').next() == Some(name)).unwrap();

@@ -11,7 +11,7 @@ import types
 
 PAGE_BYTES = 4096
 
-# Whatever has been listed has to stay where it is.
+# Keeps the listed objects alive, so that their addresses stay valid.
 _kept = []
 
 
@@ -38,7 +38,7 @@ def _every_object():
     objects = list(filter(is_new, gc.get_objects()))
     for parent in objects:
         objects += filter(is_new, gc.get_referents(parent))
-        # The collector has no need to look at these.
+        # `gc.get_referents` leaves these out, because they cannot form cycles.
         if type(parent) is types.CodeType:
             objects += filter(is_new, [parent.co_consts])
         elif type(parent) is dict:

@@ -20,7 +20,7 @@ use crate::format::{Malformed, convert, require, stored};
 /// Every checkpoint carries all of `/tmp`.
 const TMP_BYTES: usize = 32 << 20;
 
-/// What a name costs, so that empty files and links cannot be made without end.
+/// The quota charged for each directory entry, which bounds the number of empty files and links.
 const ENTRY_BYTES: usize = 1024;
 
 pub(crate) struct FileSystem {
@@ -156,7 +156,7 @@ impl FileSystem {
         }
         self.used_bytes = others + len;
         bytes.resize(len, 0);
-        // Space that the quota has given back must really be free.
+        // Free the memory too, or a guest could hold more than its quota by truncating files.
         if len < bytes.capacity() / 4 {
             *bytes = bytes[..].into();
         }

@@ -1,8 +1,8 @@
-//! A guest's connection to an HTTP server, which exists only here.
+//! A guest's connection to an HTTP server. It is emulated here, and has no socket at any anchor.
 //!
 //! Each whole request becomes an effect with a stream of its own, and the answers are read back in
-//! order. So an idle keep-alive connection depends on no anchor, half a request never leaves, and an
-//! effect whose anchor dies can be sent through another without the guest knowing.
+//! order. So an idle keep-alive connection depends on no anchor, a partial request is never sent,
+//! and an effect whose anchor dies can be sent through another without the guest noticing.
 
 use std::collections::VecDeque;
 
@@ -84,7 +84,8 @@ impl Connection {
     pub fn write(&mut self, bytes: &[u8], room: usize) -> Result<(), Error> {
         match self.answer {
             Answer::Broken => return Err(Error::Reset),
-            // The rest of a refused request is swallowed, so that the guest gets to read why.
+            // The rest of a refused request is discarded without an error, so that the guest goes
+            // on to read the response that explains the refusal.
             _ if self.refusal.is_some()
                 || self.closing && matches!(self.answer, Answer::Local(_)) =>
             {
@@ -161,7 +162,8 @@ impl Connection {
         (self.waiting, self.waiting_bytes, self.refusal) = Default::default();
     }
 
-    /// Makes every move that has become possible. Follows each write, read and arrival.
+    /// Advances the connection's state as far as it can go. Called after each write, read and
+    /// arrival.
     pub fn advance(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
         while !self.cannot_advance(streams) {
             self.answer = match std::mem::replace(&mut self.answer, Answer::Idle) {
@@ -243,7 +245,7 @@ impl Connection {
             Place::Unrouted { .. } => None,
         };
         let (in_doubt, avoid) = match stream.ending() {
-            // An anchor that is shutting down would use up every attempt at once.
+            // Avoid that anchor. One that is shutting down would refuse every attempt at once.
             Some(Ending::Broken(Failure::AnchorLost)) => (true, anchor),
             Some(Ending::Broken(Failure::Unknown)) => (true, None),
             _ => (false, None),
@@ -269,8 +271,8 @@ impl Connection {
 }
 
 impl Answer {
-    /// Model SDKs take a broken connection as a cue to send a new request, with a new key. So a
-    /// failure is an answer, which can tell them not to.
+    /// Model SDKs respond to a broken connection by sending a new request, with a new key. So a
+    /// failure is reported as an HTTP response, whose headers can forbid the retry.
     fn local(notice: &Notice, outcome: Outcome, request: &Request) -> Self {
         Self::Local(notice.to_guest(outcome, !request.flags.bodiless_answer).into())
     }

@@ -88,7 +88,8 @@ impl Net {
     pub fn room(&self, socket: SocketId) -> Result<usize, Error> {
         match self.sockets.get(&socket).ok_or(Error::Invalid)? {
             Socket::Stream(key) => self.streams.get(*key).room(),
-            // Nothing drains half a request, so making its writer wait could only deadlock.
+            // A partial request is never sent, so its buffer never drains, and blocking the writer
+            // would deadlock.
             Socket::Http(_) => Ok(MAX_WRITE_BYTES),
         }
     }

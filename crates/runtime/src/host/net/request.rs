@@ -74,7 +74,8 @@ impl Splitter {
 
     fn finish(&mut self) -> Request {
         let Self { mut buffer, cursor, flags, .. } = std::mem::take(self);
-        // An idle connection must not keep a share in the allocation of its last prompt.
+        // Start a new buffer if nothing is left. Splitting this one would make an idle connection
+        // keep the whole allocation of its last request alive.
         if cursor < buffer.len() {
             self.buffer = buffer.split_off(cursor);
         }

@@ -12,19 +12,19 @@ const _: () = assert!(SEND_BUFFER_BYTES >= 2 * ACK_BYTES, "a writer would wait f
 
 pub(super) struct Stream {
     pub place: Place,
-    /// What the anchor is to be told, if the program opened it.
+    /// The contents of its `Open` frame, if the program opened it.
     pub opening: Option<Box<Opening>>,
     pub sender: Sender,
     pub receiver: Receiver,
-    /// The guest has let go. The stream stays until its output is acknowledged.
+    /// The guest has closed it. The stream stays until its output is acknowledged.
     pub closed: bool,
-    /// Whether `Open` was said on the current link.
+    /// Whether `Open` has been sent on the current link.
     pub announced: bool,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Place {
-    /// Waits for a route, to any anchor but the one that it is fleeing.
+    /// Waits for a route to any anchor but `avoid`, where its previous attempt was lost.
     Unrouted {
         avoid: Option<Boot>,
     },

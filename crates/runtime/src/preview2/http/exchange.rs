@@ -109,7 +109,7 @@ impl Exchanges {
         Ok(())
     }
 
-    /// Half a request must never leave.
+    /// Fails an exchange whose body is incomplete, so that a partial request is never sent.
     pub fn abandon_upload(&mut self, id: ExchangeId, host: &mut Host) {
         if matches!(self.all.get(&id), Some(Exchange::Writing(outgoing)) if !outgoing.is_whole()) {
             self.fail(id, Error::BrokenPipe, host);
@@ -190,7 +190,7 @@ impl Exchanges {
         self.replace(id, None, host);
     }
 
-    /// A guest that comes back for it after all gets an error.
+    /// If the guest later reads the discarded answer, it gets an error.
     fn discard_oldest_unread(&mut self, host: &mut Host) {
         let has_arrived = |id: &&ExchangeId| {
             let socket = self.all.get(id).and_then(Exchange::socket);
@@ -226,7 +226,8 @@ impl Exchanges {
         error
     }
 
-    /// Gives back whatever the old state held and the new one does not.
+    /// Changes an exchange's state, and releases the socket and the upload budget that it no longer
+    /// needs.
     fn replace(&mut self, id: ExchangeId, new: Option<Exchange>, host: &mut Host) {
         let keeps_socket = new.as_ref().and_then(Exchange::socket).is_some();
         match new {

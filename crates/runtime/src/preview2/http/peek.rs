@@ -1,7 +1,8 @@
 //! Finds the head and the body in the bytes of a response.
 //!
-//! These only look. A blocked call must change nothing, so bytes stay in their stream until there is
-//! something to give the guest, and are then consumed together with the framing around it.
+//! These functions consume nothing. A blocked call must not change state, so bytes stay in their
+//! stream until there is something to give the guest, and are then consumed together with the
+//! framing around it.
 
 use driftwood_http::{Body, Response};
 
@@ -22,7 +23,7 @@ pub(super) struct Found<T> {
 pub(super) fn head(bytes: &[u8], bodiless: bool) -> Result<Found<(u16, Fields)>, Error> {
     let parsed = Response::parse(bytes).map_err(|_| Error::Invalid)?;
     let (head, consumed) = parsed.ok_or(Error::WouldBlock)?;
-    // An anchor sends no body that only the end of a connection would end.
+    // An anchor never sends a body that is delimited by closing the connection.
     let next = head.body(bodiless).ok().filter(|body| *body != Body::UntilClose);
     let item = (head.status, Fields::received(&head.headers));
     Ok(Found { item, consumed, next: next.ok_or(Error::Invalid)? })

@@ -15,7 +15,7 @@ use crate::preview2::{Call, Outcome, Stop, functions};
 const METHODS: [&str; 9] =
     ["get", "head", "post", "put", "delete", "connect", "options", "trace", "patch"];
 
-/// These say where a request goes and where it ends, which is not the guest's to say here.
+/// These headers control routing and framing, so the host sets them and ignores the guest's.
 const RESERVED_HEADERS: [&str; 5] =
     ["host", "content-length", "transfer-encoding", "connection", "expect"];
 
@@ -155,7 +155,7 @@ impl Request {
         self.set_path(Some(path))
     }
 
-    /// With a share for its exchange.
+    /// Includes an estimate for its exchange.
     pub fn heap_bytes(&self) -> usize {
         4 * MAX_WORD_BYTES + self.path.as_ref().map_or(0, String::len) + self.headers.heap_bytes()
     }

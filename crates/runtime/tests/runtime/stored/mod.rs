@@ -57,8 +57,8 @@ impl Fixture {
         History { layers, chunks, covered }
     }
 
-    /// Puts the stored program in place of the one in `rig`. Its peers stay, and check that the stored
-    /// program has said what they have heard.
+    /// Puts the stored program in place of the one in `rig`. Its peers stay, and check that the
+    /// stored program's output matches what they have received.
     fn resume(&self, history: History, rig: &mut Rig) {
         let image = Image::open(history.layers.clone()).expect(ADVICE);
         let mut restored = Program::restore(&self.code, &spec(), image.clone()).expect(ADVICE);

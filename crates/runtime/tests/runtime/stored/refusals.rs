@@ -1,4 +1,5 @@
-//! State that this build cannot use: from another level, or sound but senseless.
+//! State that this build cannot use: from another level, or with a valid checksum but invalid
+//! contents.
 
 use bytes::Bytes;
 use driftwood_image::{Image, Mode};

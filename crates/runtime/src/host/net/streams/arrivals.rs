@@ -1,4 +1,4 @@
-//! What anchors say: finding what is new in it, and applying that.
+//! Frames from anchors: discarding duplicates, and applying the rest.
 
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
@@ -58,7 +58,8 @@ impl Streams {
             .then_some(Arrival::AnchorLost(anchor))
     }
 
-    /// Gives up on a stream whose anchor broke the protocol, and says what the guest is to be told.
+    /// Aborts a stream whose anchor broke the protocol, and returns the reset that the guest must
+    /// see.
     pub fn reset_for_violation(&mut self, id: StreamId) -> Option<Arrival<'static>> {
         let key = *self.placed.get(&id)?;
         self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));

@@ -1,7 +1,8 @@
 //! All of a program's streams, and which anchors hold them.
 //!
 //! What the guest can see changes only through its own calls and through an [`Arrival`]. What has
-//! been said on the current links is kept apart, is not saved, and may differ from run to run.
+//! been sent on the current links is tracked separately, is not saved, and may differ from run to
+//! run.
 
 mod arrivals;
 mod output;
@@ -34,7 +35,7 @@ pub(crate) enum Arrival<'a> {
     AnchorLost(Boot),
 }
 
-/// An arrival makes no sense in the present state, which it has left alone.
+/// An arrival that is impossible in the present state. The state has not been changed.
 #[derive(Debug)]
 pub(crate) struct InvalidArrival;
 
@@ -49,20 +50,21 @@ pub(crate) struct Streams {
     route: Option<Boot>,
     backlog: VecDeque<Key>,
     refusing: bool,
-    /// Those that may have something to say. Their order is the order in which they must open.
+    /// Streams that may have a frame to send. They sort in the order in which they must be opened.
     touched: BTreeSet<StreamId>,
-    /// Last words of forgotten streams. If one is lost, the next attach says as much.
+    /// The `Release` or `Reset` frames of streams that have been removed. If one is lost, the next
+    /// attach shows the anchor that the stream is gone.
     final_frames: VecDeque<(StreamId, Frame)>,
 }
 
-/// The highest of each kind at one anchor.
+/// The highest serial of each kind that has been used at one anchor.
 #[derive(Clone, Copy, Default)]
 struct Serials {
     ingress: u64,
     egress: u64,
 }
 
-/// The guest's side, and what the other two sides share.
+/// Operations for the guest's calls, and helpers that `arrivals` and `output` share.
 impl Streams {
     pub(super) fn is_full(&self) -> bool {
         self.all.len() >= MAX_STREAMS
@@ -106,7 +108,7 @@ impl Streams {
         &self.all[&key]
     }
 
-    /// Whatever the caller does to the stream, its anchor will hear of it.
+    /// Gives mutable access to a stream, and marks it to be polled for frames to send.
     pub(super) fn touch(&mut self, key: Key) -> &mut Stream {
         let stream = self.all.get_mut(&key).expect("a stream outlives its socket");
         if let Place::At(id) = stream.place {
@@ -123,7 +125,7 @@ impl Streams {
         self.collect(key);
     }
 
-    /// Drops a stream at once, with any output that it still owes.
+    /// Removes a stream at once, discarding any unacknowledged output, and queues its final frame.
     pub(super) fn forget(&mut self, key: Key, final_frame: Frame) {
         if let Some(Stream { place: Place::At(id), .. }) = self.all.remove(&key) {
             self.placed.remove(&id);

@@ -1,4 +1,4 @@
-//! What anchors are told, and the handshake that finds out what they lack.
+//! Frames for anchors, and the attach handshake that finds out which bytes they lack.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -26,7 +26,7 @@ impl Streams {
         self.final_frames.pop_front()
     }
 
-    /// Replay speaks to nobody: attaching finds out what is still worth saying.
+    /// Nothing is sent during replay. The attach handshake later finds out what anchors still lack.
     pub fn discard_output(&mut self) {
         self.touched.clear();
         self.final_frames.clear();
@@ -55,7 +55,8 @@ impl Streams {
         }
     }
 
-    /// Fails, saying how, if the anchor saw something that this program did not say.
+    /// Fails, with a description, if the anchor has received output that this program did not
+    /// produce.
     pub fn resync(&mut self, anchor: Boot, seen: &[Seen]) -> Result<(), String> {
         let mut theirs: BTreeMap<_, _> =
             seen.iter().map(|seen| (seen.serial, seen.progress)).collect();
@@ -69,7 +70,8 @@ impl Streams {
                     .rewind(progress)
                     .map_err(|violation| format!("on stream {serial:?}, {violation}"))?;
             } else {
-                // Either it never heard of the stream, or it has forgotten it and a reset follows.
+                // Either the anchor never received its `Open`, or it has dropped the stream and
+                // will send a reset.
                 stream.announced = stream.sender.rewind(Progress::default()).is_err();
             }
         }
