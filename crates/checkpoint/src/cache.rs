@@ -196,7 +196,7 @@ impl Cache {
     }
 
     /// Discards the copies whose keys start with `prefix`, except those to `keep`. Bytes already
-    /// handed out stay valid, and the files stay until [`Cache::empty_bin`].
+    /// handed out stay valid, and the files stay until [`Cache::delete_discarded`].
     pub fn retain(&self, prefix: &str, keep: impl Fn(&str) -> bool) {
         if let Some(local) = &self.local {
             let unwanted = local.inventory.lock().retain(prefix, keep);
@@ -206,7 +206,7 @@ impl Cache {
 
     /// Deletes discarded files, slowly: a disk that is told of every freed block is as busy
     /// deleting as writing.
-    pub async fn empty_bin(&self) {
+    pub async fn delete_discarded(&self) {
         let Some(local) = &self.local else { return };
         let bin = std::mem::take(&mut *local.bin.lock());
         if !bin.is_empty() {

@@ -157,7 +157,7 @@ async fn retain_discards_only_under_its_prefix_and_spares_readers() {
     }
     let in_use = cache.get("p/1/old").await;
     cache.retain("p/1/", |key| key == "p/1/new");
-    cache.empty_bin().await;
+    cache.delete_discarded().await;
     assert_eq!(keys.map(|key| cache.contains(key)), [true, false, true]);
     assert_eq!(files(dir.path()).len(), 2);
     assert_eq!(in_use, Ok(OBJECT));

@@ -1,13 +1,13 @@
 //! What the controller has been told, and has confirmed, about each incarnation here.
 //!
-//! Floors come from here, and the log is trimmed by them. So they rest only on histories that the
+//! Watermarks come from here, and the log is trimmed by them. So they rest only on histories that the
 //! controller has confirmed, never on checkpoints that it has merely been told of.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Report, Status};
-use driftwood_protocol::{Checkpoint, Epoch, Floors, History, Lineage, Position, ProgramId};
+use driftwood_protocol::{Checkpoint, Epoch, History, Lineage, Position, ProgramId, Watermarks};
 
 /// How long an unanswered report waits before it is repeated. The usual reason is a controller
 /// that is behind, which repeats do not help.
@@ -34,7 +34,7 @@ impl Entry {
     /// A split waits for the checkpoint before it, which would undo it.
     fn request(&self, id: Incarnation) -> Option<Report> {
         let split = self.absorbed.filter(|_| !self.is_split());
-        self.checkpointed(id).or(split.map(|(at, _)| Report::Absorbed(id, at)))
+        self.checkpointed(id).or(split.map(|(at, _)| Report::LongComputation(id, at)))
     }
 
     fn is_split(&self) -> bool {
@@ -53,7 +53,7 @@ impl Entry {
 #[derive(Default)]
 pub struct Roster {
     entries: BTreeMap<Incarnation, Entry>,
-    floors: Floors,
+    watermarks: Watermarks,
 }
 
 impl Roster {
@@ -145,14 +145,18 @@ impl Roster {
             entry.ask_at = now + REPEAT_AFTER;
             let History { latest, fallback } = &entry.confirmed;
             let is_idle = fallback.is_some() && chunks(id) == latest.checkpoint.chunks;
-            entry.request(id).or(is_idle.then_some(Report::Settle(id)))
+            entry.request(id).or(is_idle.then_some(Report::DropFallback(id)))
         });
         reports.collect()
     }
 
     /// `durable` must have been read before `chunks` is: a chunk that is not counted yet then lies
     /// after it.
-    pub fn floors(&mut self, durable: Position, chunks: impl Fn(Incarnation) -> u64) -> Floors {
+    pub fn watermarks(
+        &mut self,
+        durable: Position,
+        chunks: impl Fn(Incarnation) -> u64,
+    ) -> Watermarks {
         let (mut latest, mut fallback) = (durable, durable);
         for (&id, entry @ Entry { confirmed, .. }) in &self.entries {
             let chunks = chunks(id);
@@ -164,9 +168,9 @@ impl Roster {
             fallback = confirmed.lineages().map(pin).fold(fallback, Position::min);
         }
         // A program that wakes pins a span from long ago, but its new records lie above the floor.
-        self.floors.latest = self.floors.latest.max(latest);
-        self.floors.fallback = self.floors.fallback.max(fallback);
-        self.floors
+        self.watermarks.latest = self.watermarks.latest.max(latest);
+        self.watermarks.fallback = self.watermarks.fallback.max(fallback);
+        self.watermarks
     }
 }
 
@@ -183,9 +187,9 @@ mod tests {
         Checkpoint { layers: vec![Layer { epoch: ID.epoch, serial: chunks, bytes: 1 }], chunks }
     }
 
-    fn floors(roster: &mut Roster, durable: u64, chunks: u64) -> (u64, u64) {
-        let floors = roster.floors(Position(durable), |_| chunks);
-        (floors.latest.0, floors.fallback.0)
+    fn watermarks(roster: &mut Roster, durable: u64, chunks: u64) -> (u64, u64) {
+        let watermarks = roster.watermarks(Position(durable), |_| chunks);
+        (watermarks.latest.0, watermarks.fallback.0)
     }
 
     fn started() -> (Roster, History) {
@@ -196,14 +200,14 @@ mod tests {
     }
 
     #[test]
-    fn floors_rise_only_once_the_controller_has_confirmed_a_checkpoint() {
+    fn watermarks_rise_only_once_the_controller_has_confirmed_a_checkpoint() {
         let (mut roster, mut history) = started();
         roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50));
-        assert_eq!(floors(&mut roster, 100, 9), (10, 10));
+        assert_eq!(watermarks(&mut roster, 100, 9), (10, 10));
 
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history);
-        assert_eq!(floors(&mut roster, 100, 9), (50, 10));
+        assert_eq!(watermarks(&mut roster, 100, 9), (50, 10));
     }
 
     #[test]
@@ -211,13 +215,13 @@ mod tests {
         let (mut roster, mut history) = started();
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history.clone());
-        assert_eq!(floors(&mut roster, 100, 5), (100, 10));
-        assert_eq!(roster.poll_reports(SETTLE_AFTER, |_| 5), [Report::Settle(ID)]);
+        assert_eq!(watermarks(&mut roster, 100, 5), (100, 10));
+        assert_eq!(roster.poll_reports(SETTLE_AFTER, |_| 5), [Report::DropFallback(ID)]);
 
         history.fallback = None;
         roster.handle_saved(NOW, ID, history);
-        assert_eq!(floors(&mut roster, 200, 5), (200, 200));
-        assert_eq!(floors(&mut roster, 300, 6), (200, 200));
+        assert_eq!(watermarks(&mut roster, 200, 5), (200, 200));
+        assert_eq!(watermarks(&mut roster, 300, 6), (200, 200));
     }
 
     #[test]
@@ -228,13 +232,16 @@ mod tests {
         assert_eq!(roster.poll_reports(NOW, |_| 9), [checkpointed]);
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history.clone());
-        assert_eq!(roster.poll_reports(REPEAT_AFTER, |_| 9), [Report::Absorbed(ID, Position(60))]);
-        assert_eq!(floors(&mut roster, 100, 9), (50, 10));
+        assert_eq!(
+            roster.poll_reports(REPEAT_AFTER, |_| 9),
+            [Report::LongComputation(ID, Position(60))]
+        );
+        assert_eq!(watermarks(&mut roster, 100, 9), (50, 10));
 
-        history.split(Position(60), Floors::default());
+        history.split(Position(60), Watermarks::default());
         roster.handle_saved(NOW, ID, history);
-        assert_eq!(floors(&mut roster, 200, 9), (200, 200));
-        assert_eq!(floors(&mut roster, 300, 10), (200, 200));
+        assert_eq!(watermarks(&mut roster, 200, 9), (200, 200));
+        assert_eq!(watermarks(&mut roster, 300, 10), (200, 200));
     }
 
     #[test]

@@ -137,7 +137,7 @@ impl Shelf {
         let clear_up = async {
             loop {
                 sleep(EMPTY_BIN_EVERY).await;
-                self.auditor.cache.empty_bin().await;
+                self.auditor.cache.delete_discarded().await;
             }
         };
         tokio::join!(self.follow(), clear_up).0

@@ -86,11 +86,11 @@ impl Supervisor {
     pub fn handle_order(&mut self, order: Order) {
         match order {
             Order::Sync(page) => self.sync(page),
-            Order::Surroundings(surroundings) => {
-                self.services.clock.set_format_level(surroundings.format);
-                self.services.journal.set_format_level(surroundings.format);
-                self.connect(surroundings.anchors);
-                self.services.modules.trust(surroundings.code_key);
+            Order::ClusterInfo(cluster_info) => {
+                self.services.clock.set_format_level(cluster_info.format);
+                self.services.journal.set_format_level(cluster_info.format);
+                self.connect(cluster_info.anchors);
+                self.services.modules.trust(cluster_info.code_key);
             }
             Order::Modules(page) => self.preload(page),
             Order::Relay(anchor, ended) => self.relay(anchor, ended),
@@ -152,7 +152,7 @@ impl Supervisor {
         let now = self.now();
         let durable = self.services.log.durable();
         let chunks = |id: Incarnation| self.slots[&id.program].gauges.chunks.get();
-        vitals.floors = self.roster.floors(durable, chunks);
+        vitals.watermarks = self.roster.watermarks(durable, chunks);
         let reports = self.roster.poll_reports(now, chunks);
         self.report(reports);
         self.services.tails.expire();

@@ -20,8 +20,8 @@ use crate::link::Retirement;
 pub use crate::secret::{CodeKey, Secret, UrlKey};
 use crate::stream::Summary;
 use crate::{
-    Boot, Checkpoint, Epoch, Floors, FormatLevel, FormatRange, History, Layer, ModuleHash, Offset,
-    Page, Position, ProgramId, Spec, Term,
+    Boot, Checkpoint, Epoch, FormatLevel, FormatRange, History, Layer, ModuleHash, Offset, Page,
+    Position, ProgramId, Spec, Term, Watermarks,
 };
 
 /// How often each end of a control connection shows that it is alive.
@@ -105,11 +105,11 @@ pub enum Down<M> {
 /// From the controller to an executor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// Once per connection, after the first `Surroundings`: every program that it owns. It forgets
+    /// Once per connection, after the first `ClusterInfo`: every program that it owns. It forgets
     /// all others, every replica and every `Warm`, and reports on these afresh.
     Sync(Page<Assignment>),
     /// Sent whenever they change.
-    Surroundings(Surroundings),
+    ClusterInfo(ClusterInfo),
     /// Every module of an app or a program, to be loaded before a failover needs it. Sent whenever
     /// they change.
     Modules(Page<ModuleHash>),
@@ -117,7 +117,7 @@ pub enum Order {
     Relay(Boot, Vec<Retirement>),
     /// Run this.
     Assign(Assignment),
-    /// The metadata store now holds this history, after `Checkpointed`, `Settle` or `Absorbed`.
+    /// The metadata store now holds this history, after `Checkpointed`, `DropFallback` or `LongComputation`.
     Saved(Incarnation, History),
     /// Stop at a record boundary and report `Released`.
     Release(Incarnation),
@@ -207,7 +207,7 @@ impl Assignment {
 
 /// What every executor needs to know about the rest of the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Surroundings {
+pub struct ClusterInfo {
     /// Every anchor that the metadata store holds as alive. A boot is added before any executor
     /// hears of it and never comes back, so one that is missing here is dead.
     pub anchors: BTreeMap<Boot, AnchorContact>,
@@ -245,10 +245,10 @@ pub enum Report {
     },
     /// The program has been idle for long, so drop its fallback, which pins old logs. Answered by
     /// `Saved`, once the store's copy of the latest checkpoint has been verified.
-    Settle(Incarnation),
+    DropFallback(Incarnation),
     /// The program is deep in a computation, where it cannot be checkpointed, and its records so far
     /// lie before this durable position. [Split](History::split) its spans there. Answered by `Saved`.
-    Absorbed(Incarnation, Position),
+    LongComputation(Incarnation, Position),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
@@ -293,7 +293,7 @@ pub struct Vitals {
     /// Every entry of its log before this is durable.
     pub durable: Position,
     /// Where open spans on its log really start.
-    pub floors: Floors,
+    pub watermarks: Watermarks,
     /// How long ago `durable` last rose. An idle executor appends twice a second.
     pub stalled_ms: u64,
     /// Anchors that it has no working link to, and for how many milliseconds.

@@ -101,10 +101,10 @@ impl Lineage {
 
 /// An executor's word that open spans on its log hold no records before these positions.
 ///
-/// A program that is idle after its checkpoint would otherwise pin the log for ever. Floors never
+/// A program that is idle after its checkpoint would otherwise pin the log for ever. Watermarks never
 /// fall, and they stay true as histories advance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Floors {
+pub struct Watermarks {
     /// For the latest lineages.
     pub latest: Position,
     /// For the fallbacks. Nothing before this is needed by any open span.
@@ -150,11 +150,11 @@ impl History {
 
     /// Ends the running incarnation where `kept`, the untrimmed part of its log, ends.
     ///
-    /// The last entry stays in the span whatever the floors say, because it tells the next
+    /// The last entry stays in the span whatever the watermarks say, because it tells the next
     /// incarnation when this one's clock stopped. But no entry is in two spans of one incarnation.
-    pub fn close(&mut self, kept: Range<Position>, floors: Floors) {
+    pub fn close(&mut self, kept: Range<Position>, watermarks: Watermarks) {
         let last_entry = Position(kept.end.0.saturating_sub(1));
-        for (lineage, floor) in self.lineages_mut().zip([floors.latest, floors.fallback]) {
+        for (lineage, floor) in self.lineages_mut().zip([watermarks.latest, watermarks.fallback]) {
             let split_at = lineage.split_at().unwrap_or_default();
             if let Some(span) = lineage.open_span_mut() {
                 span.from = span.from.max(floor).min(last_entry).max(kept.start).max(split_at);
@@ -165,10 +165,10 @@ impl History {
 
     /// Ends the open spans at `at`, which is durable, and goes on from there in the same incarnation.
     ///
-    /// Floors may then rise past records that no checkpoint covers, since a closed span names them.
-    pub fn split(&mut self, at: Position, floors: Floors) {
+    /// Watermarks may then rise past records that no checkpoint covers, since a closed span names them.
+    pub fn split(&mut self, at: Position, watermarks: Watermarks) {
         let Some(&open) = self.latest.open_span().filter(|span| span.from < at) else { return };
-        self.close(Position(0)..at, floors);
+        self.close(Position(0)..at, watermarks);
         self.open(open.epoch, open.log, at);
     }
 
@@ -204,7 +204,7 @@ mod tests {
         assert!(history.advance(checkpoint(1, 1), Position(50)));
         history.close(
             Position(0)..Position(90),
-            Floors { latest: Position(60), fallback: Position(5) },
+            Watermarks { latest: Position(60), fallback: Position(5) },
         );
         history.open(Epoch(2), Boot(2), Position(7));
 
@@ -241,18 +241,18 @@ mod tests {
         assert!(history.advance(checkpoint(1, 2), Position(50)));
         assert!(!history.advance(checkpoint(1, 2), Position(50)));
         assert!(!history.advance(checkpoint(1, 1), Position(20)));
-        history.close(Position(0)..Position(60), Floors::default());
+        history.close(Position(0)..Position(60), Watermarks::default());
         assert!(!history.advance(checkpoint(1, 3), Position(55)));
     }
 
     #[test]
-    fn what_lies_before_a_split_is_kept_however_far_the_floors_rise() {
+    fn what_lies_before_a_split_is_kept_however_far_the_watermarks_rise() {
         let mut history = History::default();
         history.open(Epoch(1), Boot(1), Position(10));
         history.advance(checkpoint(1, 1), Position(20));
-        (0..2).for_each(|_| history.split(Position(30), Floors::default()));
-        let floors = Floors { latest: Position(80), fallback: Position(80) };
-        history.close(Position(70)..Position(90), floors);
+        (0..2).for_each(|_| history.split(Position(30), Watermarks::default()));
+        let watermarks = Watermarks { latest: Position(80), fallback: Position(80) };
+        history.close(Position(70)..Position(90), watermarks);
         assert_eq!(ranges(&history.latest), [(20, Some(30)), (80, Some(90))]);
         assert_eq!(ranges(history.fallback.as_ref().unwrap()), [(10, Some(30)), (80, Some(90))]);
     }
@@ -261,11 +261,11 @@ mod tests {
     fn no_entry_is_replayed_twice_if_a_log_ends_where_it_was_split() {
         let mut history = History::default();
         history.open(Epoch(1), Boot(1), Position(10));
-        history.split(Position(30), Floors::default());
+        history.split(Position(30), Watermarks::default());
         // The second is a replica's view, from a heartbeat that is older than the split.
         for end in [30, 28] {
             let mut history = history.clone();
-            history.close(Position(0)..Position(end), Floors::default());
+            history.close(Position(0)..Position(end), Watermarks::default());
             assert_eq!(ranges(&history.latest), [(10, Some(30)), (30, Some(30))]);
         }
     }
@@ -276,7 +276,7 @@ mod tests {
         history.open(Epoch(1), Boot(1), Position(0));
         history.close(
             Position(0)..Position(90),
-            Floors { latest: Position(90), fallback: Position(90) },
+            Watermarks { latest: Position(90), fallback: Position(90) },
         );
         assert_eq!(ranges(&history.latest), [(89, Some(90))]);
     }

@@ -24,7 +24,7 @@ const REPAIRED_WITHIN: Duration = Duration::from_secs(11);
 const SCRUBBED_WITHIN: Duration = Duration::from_secs(90);
 /// Outlasts the controller's slowest round of housekeeping.
 const RECLAIMED_WITHIN: Duration = Duration::from_secs(400);
-/// The one being written, a spare, and those that are too recent for the floors to have passed.
+/// The one being written, a spare, and those that are too recent for the watermarks to have passed.
 const LEDGERS_PER_LOG_MAX: usize = 8;
 
 /// What befalls a cluster.

@@ -337,7 +337,7 @@ impl Cluster {
         if let Some(anchor) = self.anchors.values_mut().find(|it| it.name == name) {
             // Whatever it has said so far was said before it heard of this.
             anchor.knows_it_drains = !is_drained;
-            self.tell_surroundings();
+            self.tell_cluster_info();
             self.tell_anchor_settings();
         }
         self.rebalancer.disturb(self.now);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::{
-    ASSIGNMENTS_MAX, Hello, Incarnation, LIST_ITEMS_MAX, Order, QUICK_HEARTBEAT, Report,
-    Surroundings, Vitals,
+    ASSIGNMENTS_MAX, ClusterInfo, Hello, Incarnation, LIST_ITEMS_MAX, Order, QUICK_HEARTBEAT,
+    Report, Vitals,
 };
 use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
@@ -161,18 +161,18 @@ impl Cluster {
                 self.program(incarnation.program).put_off = PutOff { checkpoint, settle: false };
                 self.advance_history(incarnation.program);
             }
-            Report::Settle(incarnation) if self.is_current(boot, incarnation) => {
+            Report::DropFallback(incarnation) if self.is_current(boot, incarnation) => {
                 self.handle_settle(incarnation);
             }
-            Report::Absorbed(incarnation, at) if self.is_current(boot, incarnation) => {
-                let floors = self.executors[&boot].vitals.floors;
-                self.program(incarnation.program).record.history.split(at, floors);
+            Report::LongComputation(incarnation, at) if self.is_current(boot, incarnation) => {
+                let watermarks = self.executors[&boot].vitals.watermarks;
+                self.program(incarnation.program).record.history.split(at, watermarks);
                 self.save_history(incarnation.program, boot);
             }
             Report::Status(..)
             | Report::Checkpointed { .. }
-            | Report::Settle(_)
-            | Report::Absorbed(..) => {}
+            | Report::DropFallback(_)
+            | Report::LongComputation(..) => {}
             Report::Prepared(incarnation, result) => {
                 self.handle_prepared(boot, incarnation, result)
             }
@@ -227,7 +227,7 @@ impl Cluster {
                 orders.push(Order::Release(saved.incarnation(*id)));
             }
         }
-        self.order(boot, Order::Surroundings(self.surroundings()));
+        self.order(boot, Order::ClusterInfo(self.cluster_info()));
         self.module_list().into_iter().for_each(|order| self.order(boot, order));
         for page in Page::split(&assignments, ASSIGNMENTS_MAX) {
             self.order(boot, Order::Sync(page));
@@ -244,8 +244,8 @@ impl Cluster {
         }
     }
 
-    fn surroundings(&self) -> Surroundings {
-        Surroundings {
+    fn cluster_info(&self) -> ClusterInfo {
+        ClusterInfo {
             anchors: self.anchor_contacts(),
             code_key: self.leader.vault.code_key().clone(),
             format: self.saved_format,
@@ -257,8 +257,8 @@ impl Cluster {
         Page::split(&modules, LIST_ITEMS_MAX).map(Order::Modules).collect()
     }
 
-    pub(super) fn tell_surroundings(&mut self) {
-        self.order_all(&[Order::Surroundings(self.surroundings())]);
+    pub(super) fn tell_cluster_info(&mut self) {
+        self.order_all(&[Order::ClusterInfo(self.cluster_info())]);
     }
 
     pub(super) fn tell_modules(&mut self) {

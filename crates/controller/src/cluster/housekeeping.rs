@@ -123,7 +123,7 @@ impl Cluster {
         if self.now >= self.housekeeping.next_round_at && self.housekeeping.queue.is_empty() {
             self.housekeeping.next_round_at = self.now + ROUND_EVERY;
             self.plan_logs();
-            self.raise_floors();
+            self.raise_watermarks();
             self.housekeeping.queue.push_back(Chore::Repair);
             self.plan_sweeps();
             self.plan_listings();
@@ -198,7 +198,7 @@ impl Cluster {
                 Some(saved) => {
                     if saved.ended_at_ms.is_none() {
                         // All that any open span holds or will hold, and the entry before it.
-                        let floor = Position(saved.floors.fallback.0.saturating_sub(1));
+                        let floor = Position(saved.watermarks.fallback.0.saturating_sub(1));
                         keep.push(floor..Position(u64::MAX));
                     }
                     let keep = merged(keep);
@@ -214,13 +214,14 @@ impl Cluster {
 
     /// A floor is saved one round before it is trimmed to. A leader that must close a span without
     /// having heard its executor then knows not to name what may be gone.
-    fn raise_floors(&mut self) {
+    fn raise_watermarks(&mut self) {
         for (boot, executor) in self.executors.iter().filter(|(_, it)| it.presence.is_speaking()) {
             let Some(record) = self.boots.get_mut(boot) else { continue };
-            let mut floors = executor.vitals.floors;
-            floors.fallback = floors.fallback.min(floors.latest).min(executor.vitals.durable);
-            if floors.fallback > record.floors.fallback {
-                record.floors = floors;
+            let mut watermarks = executor.vitals.watermarks;
+            watermarks.fallback =
+                watermarks.fallback.min(watermarks.latest).min(executor.vitals.durable);
+            if watermarks.fallback > record.watermarks.fallback {
+                record.watermarks = watermarks;
                 self.unsaved.routinely(Key::Boot(*boot));
             }
         }

@@ -171,7 +171,7 @@ impl Cluster {
             count_down(&mut executor.standbys, &standby);
         }
         let (name, rack) = (executor.name.clone(), executor.rack.clone());
-        let floors = executor.vitals.floors;
+        let watermarks = executor.vitals.watermarks;
         count_down(&mut self.rack_loads, &rack);
         self.preparing.remove(&id);
 
@@ -180,7 +180,7 @@ impl Cluster {
         (program.recovery, program.slow_replay, program.releasing) = (None, None, None);
         program.put_off = PutOff::default();
         let ProgramRecord { epoch, history, past, .. } = &mut program.record;
-        history.close(kept, floors);
+        history.close(kept, watermarks);
         past.push(PastIncarnation { epoch: *epoch, executor: name, ended_at_ms, ending });
         past.drain(..past.len().saturating_sub(PAST_INCARNATIONS_MAX));
         self.unsaved.urgently(Key::Program(id));
@@ -219,7 +219,7 @@ impl Cluster {
         let mut past = program.assignment(&program.record);
         if let Some(owner) = program.record.owner() {
             let vitals = &self.executors[&owner].vitals;
-            past.history.close(Position(0)..vitals.durable, vitals.floors);
+            past.history.close(Position(0)..vitals.durable, vitals.watermarks);
         }
         past
     }

@@ -203,7 +203,7 @@ impl Cluster {
             if !is_live {
                 self.anchors.remove(&boot);
             }
-            self.tell_surroundings();
+            self.tell_cluster_info();
         }
         true
     }

@@ -111,7 +111,8 @@ impl Cluster {
             Role::Executor => {
                 let mut executor = Executor::new(hello, self.now);
                 (executor.is_saved, executor.is_drained) = (saved.is_some(), is_drained);
-                executor.vitals.floors = saved.map(|saved| saved.floors).unwrap_or_default();
+                executor.vitals.watermarks =
+                    saved.map(|saved| saved.watermarks).unwrap_or_default();
                 self.executors.insert(hello.boot, executor);
                 self.housekeeping.know_log(hello.boot, self.now);
             }

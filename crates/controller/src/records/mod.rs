@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
-use driftwood_protocol::{Boot, Epoch, Floors, FormatRange, History, ProgramId, Spec, Term};
+use driftwood_protocol::{Boot, Epoch, FormatRange, History, ProgramId, Spec, Term, Watermarks};
 use serde::{Deserialize, Serialize};
 
 pub use self::app::{App, AppRecord};
@@ -111,7 +111,7 @@ pub struct BootRecord {
     /// Missing for a log whose executor never joined, or a node that an operator has had forgotten.
     pub hello: Option<Hello>,
     /// The most that any leader may have trimmed by.
-    pub floors: Floors,
+    pub watermarks: Watermarks,
     pub ended_at_ms: Option<u64>,
 }
 

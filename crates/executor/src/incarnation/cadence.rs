@@ -94,7 +94,7 @@ impl Cadence {
     /// A capture must wait for the guest's next host call. Returns whether it has waited so long that
     /// the log should not be kept waiting too.
     ///
-    /// Its span is then split, and a checkpoint from before a split would undo that after floors have
+    /// Its span is then split, and a checkpoint from before a split would undo that after watermarks have
     /// risen. So none may be under way, and none is begun until a capture has succeeded.
     pub fn handle_unsavable(&mut self, now: Duration) -> bool {
         let since = *self.unsavable_since.get_or_insert(now);

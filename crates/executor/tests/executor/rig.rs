@@ -37,7 +37,7 @@ pub struct Rig {
     pub vitals: Vitals,
     /// As the metadata store would hold it.
     pub program: Assignment,
-    surroundings: Surroundings,
+    cluster_info: ClusterInfo,
     anchors: Vec<AbortOnDropHandle<()>>,
     orders: mpsc::UnboundedSender<Order>,
     reports: Inbound,
@@ -84,7 +84,7 @@ impl Rig {
             server,
             boot,
             vitals: Vitals::default(),
-            surroundings: Surroundings::default(),
+            cluster_info: ClusterInfo::default(),
             program: Assignment { spec, epoch: Default::default(), history: History::default() },
             anchors: Vec::new(),
             orders,
@@ -118,20 +118,20 @@ impl Rig {
         let settings = AnchorSettings { executors: vec![self.boot], ..Default::default() };
         let serve = async { anchor.serve_standalone(settings, pending()).await.unwrap() };
         self.anchors.push(AbortOnDropHandle::new(tokio::spawn(serve)));
-        self.surroundings.anchors.insert(boot, AnchorContact { link_address, draining: false });
-        self.order(Order::Surroundings(self.surroundings.clone()));
+        self.cluster_info.anchors.insert(boot, AnchorContact { link_address, draining: false });
+        self.order(Order::ClusterInfo(self.cluster_info.clone()));
         address
     }
 
     pub fn drain_anchors(&mut self) {
-        self.surroundings.anchors.values_mut().for_each(|anchor| anchor.draining = true);
-        self.order(Order::Surroundings(self.surroundings.clone()));
+        self.cluster_info.anchors.values_mut().for_each(|anchor| anchor.draining = true);
+        self.order(Order::ClusterInfo(self.cluster_info.clone()));
     }
 
     pub fn kill_anchors(&mut self) {
         self.anchors.clear();
-        self.surroundings.anchors.clear();
-        self.order(Order::Surroundings(self.surroundings.clone()));
+        self.cluster_info.anchors.clear();
+        self.order(Order::ClusterInfo(self.cluster_info.clone()));
     }
 
     pub fn order(&self, order: Order) {
@@ -176,17 +176,17 @@ impl Rig {
 
     async fn next_report(&mut self) -> Report {
         let Up::Message(report) = self.reports.recv().await.unwrap() else { panic!("it hung up") };
-        let (history, floors) = (&mut self.program.history, self.vitals.floors);
+        let (history, watermarks) = (&mut self.program.history, self.vitals.watermarks);
         let before = history.clone();
         match &report {
             Report::Vitals(vitals) => self.vitals = vitals.clone(),
             Report::Checkpointed { checkpoint, from, .. } => {
                 history.advance(checkpoint.clone(), *from);
             }
-            Report::Settle(_) => history.fallback = None,
-            Report::Absorbed(_, at) => history.split(*at, floors),
+            Report::DropFallback(_) => history.fallback = None,
+            Report::LongComputation(_, at) => history.split(*at, watermarks),
             Report::Status(_, Status::Released(at) | Status::Unreadable(at, _)) => {
-                history.close(Position(0)..*at, floors)
+                history.close(Position(0)..*at, watermarks)
             }
             _ => {}
         }

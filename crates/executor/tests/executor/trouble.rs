@@ -42,10 +42,10 @@ async fn a_program_that_exits_while_its_anchor_is_out_of_reach_has_its_last_word
 async fn a_long_computation_lets_the_log_be_trimmed_and_survives_a_move() {
     let (mut rig, mut user) = Rig::with_user().await;
     user.say(b'c').await;
-    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    rig.until(|report| matches!(report, Report::LongComputation(..))).await;
     user.say(b'a').await;
     let far_beyond = Position(rig.vitals.durable.0 + 20);
-    rig.until(|it| matches!(it, Report::Vitals(it) if it.floors.fallback > far_beyond)).await;
+    rig.until(|it| matches!(it, Report::Vitals(it) if it.watermarks.fallback > far_beyond)).await;
     assert_eq!(rig.program.history.latest.spans.len(), 2, "the computation has ended too soon");
 
     rig.release().await;
@@ -55,7 +55,7 @@ async fn a_long_computation_lets_the_log_be_trimmed_and_survives_a_move() {
     assert!(rig.journal.read(rig.boot, between..between.next()).await.is_err());
 
     rig.assign();
-    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    rig.until(|report| matches!(report, Report::LongComputation(..))).await;
     user.say(b'z').await;
     rig.cables.break_links();
     for byte in *b"caz" {
@@ -68,7 +68,7 @@ async fn a_program_is_saved_between_one_long_computation_and_the_next() {
     let (mut rig, mut user) = Rig::with_user().await;
     user.say(b'c').await;
     user.say(b'c').await;
-    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    rig.until(|report| matches!(report, Report::LongComputation(..))).await;
     rig.until(|report| matches!(report, Report::Checkpointed { .. })).await;
     assert_eq!(user.hear().await, b'c');
     assert!(timeout(Duration::from_secs(1), user.hear()).await.is_err(), "it was saved too late");
@@ -78,7 +78,7 @@ async fn a_program_is_saved_between_one_long_computation_and_the_next() {
 async fn a_program_that_exits_from_a_long_computation_hears_that_its_output_has_arrived() {
     let (mut rig, mut user) = Rig::with_user().await;
     assert_eq!(user.ask(b'q').await, b'q');
-    rig.until(|report| matches!(report, Report::Absorbed(..))).await;
+    rig.until(|report| matches!(report, Report::LongComputation(..))).await;
     rig.during(user.until_closed()).await;
     let ended = rig.until_status(|status| matches!(status, Status::Ended(..)));
     timeout(Duration::from_secs(10), ended).await.expect("it waits for what it has been sent");

@@ -8,7 +8,7 @@ use crate::cluster::{Command, Input, Parting};
 use crate::view::{Drain, NodeState};
 
 fn known_anchors(world: &World) -> usize {
-    world.nodes["e0"].surroundings.anchors.len()
+    world.nodes["e0"].cluster_info.anchors.len()
 }
 
 fn urls(world: &World) -> Vec<String> {
@@ -101,7 +101,7 @@ fn an_anchor_that_restarts_replaces_its_old_boot() {
     let mut world = World::new(1, 1);
     world.boot("a0", "r0");
     world.pass(ms(500));
-    let boots = Vec::from_iter(world.nodes["e0"].surroundings.anchors.keys().copied());
+    let boots = Vec::from_iter(world.nodes["e0"].cluster_info.anchors.keys().copied());
     assert_eq!(boots, [world.nodes["a1"].hello.boot, world.nodes["a0"].hello.boot]);
 }
 
@@ -124,7 +124,7 @@ fn a_draining_anchor_gets_no_new_users_and_is_drained_when_its_last_has_gone() {
     world.ask(drain.clone());
     world.pass(secs(2));
     assert_eq!(urls(&world), ["a1"]);
-    assert!(world.nodes["e0"].surroundings.anchors[&world.nodes["a0"].hello.boot].draining);
+    assert!(world.nodes["e0"].cluster_info.anchors[&world.nodes["a0"].hello.boot].draining);
 
     world.elect();
     let request = world.ask(drain);

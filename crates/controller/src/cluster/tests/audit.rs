@@ -85,7 +85,7 @@ fn the_fallback_stays_until_the_latest_checkpoint_has_been_read() {
     checkpoint(&mut world, "p0", &[1]);
     let layer = checkpoint(&mut world, "p0", &[1, 2]);
     (world.damaged, world.is_damage_silent) = ([layer].into(), true);
-    world.report(&world.owner("p0"), Report::Settle(world.incarnation("p0")));
+    world.report(&world.owner("p0"), Report::DropFallback(world.incarnation("p0")));
     world.pass(secs(3));
     assert_eq!(fallback(&world), Some(vec![1]));
 

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use driftwood_protocol::control::{Order, Report, Status};
-use driftwood_protocol::{Epoch, Floors, FormatRange, Position};
+use driftwood_protocol::{Epoch, FormatRange, Position, Watermarks};
 
 use super::world::*;
 use crate::cluster::{Input, Parting, TICK};
@@ -11,8 +11,8 @@ use crate::view::{NodeState, ProgramState};
 fn a_killed_executors_programs_run_on_their_standbys_before_any_time_passes() {
     let mut world = World::with_programs(4, 2, 8);
     let standby = world.inspect("p0").standby.unwrap();
-    let floors = Floors { latest: Position(70), fallback: Position(70) };
-    world.node("e0").vitals.floors = floors;
+    let watermarks = Watermarks { latest: Position(70), fallback: Position(70) };
+    world.node("e0").vitals.watermarks = watermarks;
     world.pass(ms(100));
     let (end, began_at) = (world.node("e0").vitals.durable, world.now);
     world.commits.clear();
@@ -22,7 +22,10 @@ fn a_killed_executors_programs_run_on_their_standbys_before_any_time_passes() {
     assert_eq!(world.now, began_at);
     assert_eq!((world.state("p0"), world.owner("p0")), (ProgramState::Running, standby));
     let spans = world.inspect("p0").history.latest.spans;
-    assert_eq!((spans[0].from, spans[0].to, spans[1].epoch), (floors.latest, Some(end), Epoch(2)));
+    assert_eq!(
+        (spans[0].from, spans[0].to, spans[1].epoch),
+        (watermarks.latest, Some(end), Epoch(2))
+    );
     assert_eq!(world.commits.len(), 2, "one for the verdict, and one for all its programs");
     let timeline = world.cluster.events_after(0).into_iter().find_map(|it| it.failover).unwrap();
     assert_eq!((timeline.programs, timeline.recovered.len()), (2, 2));

@@ -29,7 +29,7 @@ fn upgraded_except(old: &[&str]) -> World {
 }
 
 fn is_anything_at(world: &World, level: FormatLevel) -> bool {
-    let is_told = world.nodes.values().any(|node| node.surroundings.format == level);
+    let is_told = world.nodes.values().any(|node| node.cluster_info.format == level);
     is_told || world.metadata.values().any(|it| it.starts_with(format!("v{level} ").as_bytes()))
 }
 
@@ -62,7 +62,7 @@ fn the_level_rises_only_by_command_and_nobody_hears_of_it_before_it_is_saved() {
     world.is_metadata_down = false;
     world.wait(raise).unwrap();
     assert_eq!(world.cluster.status().format.unwrap().level, NEXT);
-    assert!(["e0", "e1", "e2"].iter().all(|it| world.nodes[*it].surroundings.format == NEXT));
+    assert!(["e0", "e1", "e2"].iter().all(|it| world.nodes[*it].cluster_info.format == NEXT));
     assert!(world.metadata["cluster/settings"].starts_with(format!("v{NEXT} ").as_bytes()));
 }
 

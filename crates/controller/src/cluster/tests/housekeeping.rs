@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use driftwood_protocol::control::{Outcome, Report};
-use driftwood_protocol::{Boot, Floors, ModuleHash, Position, ProgramId};
+use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Watermarks};
 
 use super::world::*;
 use crate::cluster::{Chore, Command, Finding, Input, Layers};
@@ -16,9 +16,9 @@ fn last_trim(world: &World, log: Boot) -> Vec<Range<Position>> {
     trims.next_back().unwrap()
 }
 
-fn raise_floors(world: &mut World, name: &str) -> Position {
+fn raise_watermarks(world: &mut World, name: &str) -> Position {
     let vitals = &mut world.node(name).vitals;
-    vitals.floors = Floors { latest: vitals.durable, fallback: vitals.durable };
+    vitals.watermarks = Watermarks { latest: vitals.durable, fallback: vitals.durable };
     vitals.durable
 }
 
@@ -29,7 +29,7 @@ fn a_live_log_keeps_closed_spans_and_all_from_its_floor() {
     world.command(migrate("p0", "e1")).unwrap();
     let span = world.inspect("p0").history.latest.spans[0].range();
     world.pass(secs(1));
-    let floor = raise_floors(&mut world, "e0");
+    let floor = raise_watermarks(&mut world, "e0");
     world.pass(secs(11));
     assert_eq!(last_trim(&world, log), [span, Position(floor.0 - 1)..END]);
 }
@@ -41,7 +41,7 @@ fn a_live_log_keeps_what_only_a_fallback_needs() {
     let fallback = world.node("e0").vitals.durable;
     world.pass(secs(1));
     let vitals = &mut world.node("e0").vitals;
-    vitals.floors = Floors { latest: vitals.durable, fallback };
+    vitals.watermarks = Watermarks { latest: vitals.durable, fallback };
     world.pass(secs(11));
     assert_eq!(last_trim(&world, log), [Position(fallback.0 - 1)..END]);
 }
@@ -50,7 +50,7 @@ fn a_live_log_keeps_what_only_a_fallback_needs() {
 fn a_new_leader_closes_no_span_over_what_the_last_may_have_trimmed() {
     let mut world = World::with_programs(2, 2, 1);
     let log = world.node("e0").hello.boot;
-    raise_floors(&mut world, "e0");
+    raise_watermarks(&mut world, "e0");
     world.pass(secs(11));
     let kept_from = last_trim(&world, log)[0].start;
     assert!(kept_from > world.inspect("p0").history.latest.spans[0].from);
@@ -74,7 +74,7 @@ fn a_sealed_log_is_deleted_only_when_not_even_a_fallback_names_it() {
     );
     assert!(!world.chores.contains(&Chore::DeleteLog(log)));
 
-    world.report("e1", Report::Settle(world.incarnation("p0")));
+    world.report("e1", Report::DropFallback(world.incarnation("p0")));
     world.pass(secs(6));
     assert!(world.chores.contains(&Chore::DeleteLog(log)));
 }
@@ -223,7 +223,7 @@ fn a_slow_store_is_asked_for_many_collections_at_once_and_holds_up_no_trimming()
     };
     assert_eq!(collections(&world).len(), 128);
 
-    let (log, floor) = (world.node("e0").hello.boot, raise_floors(&mut world, "e0"));
+    let (log, floor) = (world.node("e0").hello.boot, raise_watermarks(&mut world, "e0"));
     world.pass(secs(11));
     assert_eq!(last_trim(&world, log), [Position(floor.0 - 1)..END]);
 

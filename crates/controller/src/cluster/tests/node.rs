@@ -29,7 +29,7 @@ pub struct Node {
     pub warm: BTreeMap<ProgramId, Vec<Layer>>,
     /// What it has good copies of on disk.
     pub copies: BTreeSet<Object>,
-    pub surroundings: Surroundings,
+    pub cluster_info: ClusterInfo,
     pub modules: Vec<ModuleHash>,
     module_pages: Pages<ModuleHash>,
     assignment_pages: Pages<Assignment>,
@@ -61,7 +61,7 @@ impl Node {
             replicas: BTreeSet::new(),
             warm: BTreeMap::new(),
             copies: BTreeSet::new(),
-            surroundings: Surroundings::default(),
+            cluster_info: ClusterInfo::default(),
             modules: Vec::new(),
             module_pages: Pages::default(),
             assignment_pages: Pages::default(),
@@ -96,7 +96,7 @@ impl Node {
                 let leftovers = Report::Leftovers(leftovers.collect());
                 return kept.into_iter().map(|id| self.adopt(id)).chain([leftovers]).collect();
             }
-            Order::Surroundings(surroundings) => self.surroundings = surroundings,
+            Order::ClusterInfo(cluster_info) => self.cluster_info = cluster_info,
             Order::Modules(page) => {
                 if let Some(modules) = self.module_pages.add(page.clone()) {
                     self.modules = modules;
