@@ -22,7 +22,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 ///
 /// A wildcard answers at each of the machine's addresses. With no name to `advertise`, it is
 /// written `*:port`. Executors give none, which keeps the list short however many there are.
-pub fn spellings(listen: &str, advertise: Option<&str>) -> Vec<String> {
+pub fn address_aliases(listen: &str, advertise: Option<&str>) -> Vec<String> {
     let Some((host, port)) = listen.rsplit_once(':') else { return Vec::new() };
     let Ok(port) = port.parse() else { return Vec::new() };
     let is_wildcard =
@@ -46,9 +46,9 @@ pub fn announce(network: Arc<dyn Network>, controllers: Vec<String>, ports: Vec<
     tokio::spawn(async move {
         loop {
             let tell = |to| Box::pin(driftwood_controller::announce(&*network, to, &ports));
-            let is_heard =
+            let is_delivered =
                 select_ok(controllers.iter().map(String::as_str).map(tell)).await.is_ok();
-            sleep(if is_heard { REPEAT_EVERY } else { RETRY_PAUSE }).await;
+            sleep(if is_delivered { REPEAT_EVERY } else { RETRY_PAUSE }).await;
         }
     });
 }
@@ -72,8 +72,8 @@ pub async fn announce_with_stores(
             Leadership::Following { control_address, .. } => control_address.clone(),
             Leadership::Leading(_) | Leadership::Unknown => control_address.clone(),
         };
-        let is_heard = driftwood_controller::announce(&*network, &leader, &ports).await.is_ok();
-        sleep(if is_heard { REPEAT_EVERY } else { RETRY_PAUSE }).await;
+        let is_delivered = driftwood_controller::announce(&*network, &leader, &ports).await.is_ok();
+        sleep(if is_delivered { REPEAT_EVERY } else { RETRY_PAUSE }).await;
     }
 }
 
@@ -105,7 +105,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_stores_urls_give_away_their_ports_but_a_public_bucket_reserves_none() {
+    fn the_stores_urls_name_their_ports_but_a_public_bucket_reserves_none() {
         let ports = |store: &str| {
             let [metadata, journal] = ["zk://[::1]:10", "bk://m:20"].map(String::from);
             named_by(&Stores { metadata, journal, store: store.into() }).join(" ")
@@ -116,10 +116,10 @@ mod tests {
     }
 
     #[test]
-    fn a_wildcard_is_spelt_as_the_machine_or_as_every_host() {
-        assert_eq!(spellings("10.0.0.1:7", Some("c1")), ["10.0.0.1:7", "c1:7"]);
-        assert_eq!(spellings("[::]:7", None), ["*:7"]);
-        let named = spellings("0.0.0.0:7", Some("c1"));
+    fn a_wildcard_stands_for_the_machines_addresses_or_for_every_host() {
+        assert_eq!(address_aliases("10.0.0.1:7", Some("c1")), ["10.0.0.1:7", "c1:7"]);
+        assert_eq!(address_aliases("[::]:7", None), ["*:7"]);
+        let named = address_aliases("0.0.0.0:7", Some("c1"));
         assert!(named.contains(&"c1:7".into()) && !named.contains(&"*:7".into()));
     }
 }

@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ANSWER_BYTES: u64 = 4 << 20;
 
 /// What the server at `address` answers to `question`, if it does so promptly.
@@ -19,12 +19,12 @@ pub async fn ask(network: &dyn Network, address: &str, question: &str) -> Option
         socket.reader.take(MAX_ANSWER_BYTES).read_to_string(&mut answer).await?;
         std::io::Result::Ok(answer)
     };
-    timeout(PATIENCE, exchange).await.ok()?.ok()
+    timeout(TIMEOUT, exchange).await.ok()?.ok()
 }
 
 /// Whether anything listens at `address`.
 pub async fn is_open(address: &str) -> bool {
-    matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_)))
+    matches!(timeout(TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
 }
 
 /// The body of the answer to an HTTP `GET`, whatever its status.

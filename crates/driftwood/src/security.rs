@@ -55,15 +55,15 @@ impl Security {
         }
     }
 
-    /// Opens a port [`for_visitors`](Self::for_visitors).
-    pub async fn listen_for_visitors(&self, address: &str) -> anyhow::Result<Box<dyn Listener>> {
+    /// Opens a port [`for_anyone`](Self::for_anyone).
+    pub async fn listen_for_anyone(&self, address: &str) -> anyhow::Result<Box<dyn Listener>> {
         self.check_listener(address)?;
         let listener = Tcp.listen(address).await;
-        Ok(self.for_visitors(listener.with_context(|| format!("cannot listen on {address}"))?))
+        Ok(self.for_anyone(listener.with_context(|| format!("cannot listen on {address}"))?))
     }
 
     /// Asks callers for no certificate, since one would open the stores to operators and scrapers.
-    pub fn for_visitors(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
+    pub fn for_anyone(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
         match self.tls() {
             Some(credentials) => with_tls(listener, credentials.for_anyone().clone()),
             None => listener,

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 const ALL: [usize; 3] = [0, 1, 2];
 
 struct Ensemble {
@@ -50,7 +50,7 @@ impl Ensemble {
         command.args(["node", "metadata", "--name", "test", "--listen", &self.addresses[node]]);
         command.args(["--peers", &self.addresses.join(",")]).args(flags);
         command.arg("--dir").arg(self.path(node, "disk"));
-        command.arg("--witness").arg(self.path(node, "witness"));
+        command.arg("--disk-fingerprint").arg(self.path(node, "fingerprint"));
         self.nodes[node] =
             Some(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
     }
@@ -64,7 +64,7 @@ impl Ensemble {
     /// Kills a node so that it cannot tell what happened to its disk.
     fn reboot(&mut self, node: usize) {
         self.kill(node);
-        fs::remove_file(self.path(node, "witness")).unwrap();
+        fs::remove_file(self.path(node, "fingerprint")).unwrap();
     }
 
     fn signal(&self, node: usize, signal: Signal) {
@@ -167,7 +167,7 @@ impl Drop for Ensemble {
 }
 
 async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(value) = attempt().await {
             return value;

@@ -12,7 +12,7 @@ use driftwood_net::Tcp;
 use serde_json::Value;
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
-const PATIENCE: std::time::Duration = std::time::Duration::from_secs(60);
+const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
 
 /// Prints its last words, computes for many time slices, and traps.
 const DOOMED: &str = r#"(module
@@ -82,7 +82,7 @@ fn every_node_reports_its_load_and_its_health_and_the_leader_reports_a_failover(
 }
 
 #[test]
-fn each_store_says_when_it_hangs_and_its_endpoints_end_and_return_with_it() -> Result<()> {
+fn each_store_reports_when_it_hangs_and_its_endpoints_end_and_return_with_it() -> Result<()> {
     let cluster = Cluster::builder(DRIFTWOOD).replicated(true).executors(1).anchors(1).up()?;
     let health_becomes = |node: &str, status: &str| {
         wait::until(status, || Ok(get(&cluster, node, "/healthz")?.contains(status)))
@@ -153,7 +153,7 @@ fn a_live_program_is_inspected_and_replayed_across_a_failover_undisturbed() -> R
     cluster.kill(&cluster.executor_of(&name)?)?;
     load.wait_until_served()?;
 
-    let streams = wait::for_value("a call to the model", PATIENCE, || {
+    let streams = wait::for_value("a call to the model", TIMEOUT, || {
         let streams = inspect(&cluster, &name)?["streams"].as_array().cloned();
         Ok(streams.filter(|streams| streams.iter().any(|it| it["kind"] == "effect")))
     })?;

@@ -13,7 +13,7 @@ use driftwood_runtime::Program;
 use super::assignment;
 use crate::project;
 use crate::report::Help;
-use crate::solo::recording::Recorder;
+use crate::solo::recording::RecordingWriter;
 use crate::solo::{self, OwnAnchor, compile};
 
 /// Run one program here, with no cluster, and exit with its exit code
@@ -51,13 +51,13 @@ impl Args {
         let (mut spec, module) = self.load()?;
         let code = compile::code(&solo::engine(), &module)?;
         spec.module = code.module().clone();
-        let recorder =
-            self.record.map(|path| Recorder::create(&path, &spec, &module)).transpose()?;
+        let writer =
+            self.record.map(|path| RecordingWriter::create(&path, &spec, &module)).transpose()?;
         drop(module);
 
         let program = Program::new(&code, &spec)?;
         let mut anchor = OwnAnchor::start(&spec, self.listen, secrets).await?;
-        let exit_code = solo::run(program, &mut anchor, recorder).await;
+        let exit_code = solo::run(program, &mut anchor, writer).await;
         let stopped = anchor.stop().await;
         let exit_code = exit_code?;
         stopped?;

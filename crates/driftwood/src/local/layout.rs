@@ -151,8 +151,8 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
         }
         Role::Journal => command.args(["--metadata", &metadata]),
         Role::Metadata => {
-            let witness = dir.join(format!("run/{}.witness", node.name));
-            command.args(["--peers", &zookeepers, "--witness"]).arg(witness)
+            let fingerprint = dir.join(format!("run/{}.fingerprint", node.name));
+            command.args(["--peers", &zookeepers, "--disk-fingerprint"]).arg(fingerprint)
         }
         Role::Store => &mut command,
     };

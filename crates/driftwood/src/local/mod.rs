@@ -7,7 +7,7 @@
 //! DIR/NODE/             each node's disk
 //! DIR/logs/NODE.log     each node's output
 //! DIR/embedded/         the three stores, unless they are replicated
-//! DIR/run/              the lock on cluster.json, and the metadata nodes' witnesses
+//! DIR/run/              the lock on cluster.json, and the metadata nodes' disk fingerprints
 //! ```
 //!
 //! No process watches over the nodes. Each command finds out afresh which of them are running.

@@ -15,7 +15,7 @@ use crate::cluster_file::Node;
 
 /// Freeing gigabytes of heap takes the kernel a while.
 const DYING_LIMIT: Duration = Duration::from_secs(30);
-const LAST_WORDS_BYTES: u64 = 2048;
+const LOG_TAIL_BYTES: u64 = 2048;
 
 /// How long a node may live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,12 +61,12 @@ impl Started {
     }
 
     /// The last lines of the node's log, indented.
-    pub fn last_words(&self) -> String {
+    pub fn log_tail(&self) -> String {
         let read = || -> io::Result<(u64, Vec<u8>)> {
             let (mut log, mut tail) = (File::open(&self.node.log)?, Vec::new());
-            let start = log.metadata()?.len().saturating_sub(LAST_WORDS_BYTES);
+            let start = log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES);
             log.seek(SeekFrom::Start(start))?;
-            log.take(LAST_WORDS_BYTES).read_to_end(&mut tail).map(|_| (start, tail))
+            log.take(LOG_TAIL_BYTES).read_to_end(&mut tail).map(|_| (start, tail))
         };
         let (start, tail) = read().unwrap_or_default();
         let tail = String::from_utf8_lossy(&tail);

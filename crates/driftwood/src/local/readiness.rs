@@ -17,13 +17,13 @@ use crate::probe;
 use crate::report::failure;
 use crate::security::Security;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// For programs to recover and the journal to be repaired, once every node serves.
-const GREEN_PATIENCE: Duration = Duration::from_secs(30);
+const GREEN_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_STATUS_EVERY: Duration = Duration::from_millis(100);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 /// How long a node that cannot serve yet is watched, in case it fails outright.
-const PROBATION: Duration = Duration::from_millis(500);
+const STARTUP_GRACE: Duration = Duration::from_millis(500);
 
 /// Waits until each of `started` serves, or lacks other nodes without which it cannot. A dead
 /// cluster can thus be brought back one node at a time, in any order.
@@ -38,23 +38,24 @@ pub async fn wait_until_serving(
     loop {
         // Other commands may be starting other nodes.
         let cluster = ClusterFile::read(dir)?.context("cluster.json was deleted")?;
-        let survey =
-            Survey::take(&cluster, Security::load(cluster.certs(dir).as_deref(), false)?).await;
+        let snapshot =
+            Snapshot::take(&cluster, Security::load(cluster.certs(dir).as_deref(), false)?).await;
         let (mut laggard, mut lacking) = (None, None);
         for node in started.iter_mut() {
             if let Some(status) = node.exit_status() {
-                return Err(complain(node, &format!("ended as it started ({status})")));
+                return Err(startup_error(node, &format!("ended as it started ({status})")));
             }
-            if !survey.serves(&node.node).await {
-                let lacks = survey.lacks(node.node.role).filter(|_| began.elapsed() > PROBATION);
+            if !snapshot.serves(&node.node).await {
+                let lacks =
+                    snapshot.lacks(node.node.role).filter(|_| began.elapsed() > STARTUP_GRACE);
                 lacking = lacking.or(lacks);
                 laggard = laggard.or(lacks.is_none().then_some(&*node));
             }
         }
         match laggard {
             None => return Ok(lacking),
-            Some(node) if began.elapsed() > PATIENCE => {
-                return Err(complain(node, &format!("does not serve after {PATIENCE:?}")));
+            Some(node) if began.elapsed() > TIMEOUT => {
+                return Err(startup_error(node, &format!("does not serve after {TIMEOUT:?}")));
             }
             Some(laggard) => waiting_for(&laggard.node),
         }
@@ -68,16 +69,16 @@ pub async fn wait_until_green(client: &Client) -> anyhow::Result<Vec<String>> {
     let began = Instant::now();
     loop {
         let status = client.status().await?;
-        if status.is_settled() || began.elapsed() > GREEN_PATIENCE {
+        if status.is_settled() || began.elapsed() > GREEN_TIMEOUT {
             return Ok(status.problems);
         }
         sleep(POLL_STATUS_EVERY).await;
     }
 }
 
-fn complain(started: &Started, what: &str) -> anyhow::Error {
+fn startup_error(started: &Started, what: &str) -> anyhow::Error {
     let Node { name, log, .. } = &started.node;
-    failure(format!("{name} {what}{}", started.last_words()), format!("see {}", log.display()))
+    failure(format!("{name} {what}{}", started.log_tail()), format!("see {}", log.display()))
 }
 
 /// An entry of `GET /v1/nodes`.
@@ -88,7 +89,7 @@ struct Member {
 }
 
 /// What the cluster says of itself at one moment.
-struct Survey<'a> {
+struct Snapshot<'a> {
     cluster: &'a ClusterFile,
     security: Security,
     /// Each running metadata node's name, and its mode if it has one.
@@ -97,7 +98,7 @@ struct Survey<'a> {
     members: Option<Vec<Member>>,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> Snapshot<'a> {
     async fn take(cluster: &'a ClusterFile, security: Security) -> Self {
         let network = &*security.server_network();
         let mode =

@@ -15,10 +15,10 @@ use std::{env, io, thread};
 use anyhow::Context;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-use super::stores::{Examiner, Server};
+use super::stores::{Server, StoreProbe};
 use super::{Metrics, answer};
 use crate::commands::block_on;
-use crate::ports::{self, spellings};
+use crate::ports::{self, address_aliases};
 use crate::security::Security;
 
 /// The exporter of the node's last life has been killed by now, but may not have run since.
@@ -54,7 +54,7 @@ impl Exporter {
         exporter.arg("--dir").arg(dir).stdin(OwnedFd::from(port));
         exporter.args(self.controllers.iter().map(|it| format!("--controller={it}")));
         let host = server.address().rsplit_once(':').map(|(host, _)| host);
-        let ports = [self.metrics.ports(host), spellings(&listen.to_string(), host)].concat();
+        let ports = [self.metrics.ports(host), address_aliases(&listen.to_string(), host)].concat();
         exporter.args(ports.iter().map(|it| format!("--port={it}")));
         if let Some(tls) = security.tls() {
             exporter.arg("--certs").arg(tls.dir());
@@ -99,10 +99,10 @@ impl Args {
         let port = TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
         port.set_nonblocking(true)?;
         block_on(async {
-            let port = security.for_visitors(Box::new(tokio::net::TcpListener::from_std(port)?));
+            let port = security.for_anyone(Box::new(tokio::net::TcpListener::from_std(port)?));
             ports::announce(security.network(), self.controllers, self.ports);
-            let examiner = Examiner::new(self.server, parent_id(), self.dir, security.clone());
-            match answer(port, examiner).await {}
+            let probe = StoreProbe::new(self.server, parent_id(), self.dir, security.clone());
+            match answer(port, probe).await {}
         })
     }
 }

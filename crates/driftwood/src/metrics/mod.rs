@@ -23,13 +23,13 @@ use driftwood_net::Listener;
 pub use self::exporter::Exporter;
 pub use self::page::Page;
 pub use self::stores::Server;
-use crate::ports::spellings;
+use crate::ports::address_aliases;
 use crate::security::Security;
 
 /// A node that can be asked how it is.
-pub trait Subject: Send + Sync + 'static {
+pub trait Monitored: Send + Sync + 'static {
     /// Why it should be given no work, if it should not.
-    fn ailment(&self) -> impl Future<Output = Option<&'static str>> + Send;
+    fn problem(&self) -> impl Future<Output = Option<&'static str>> + Send;
 
     /// Writes its figures.
     fn measure(&self, page: &mut Page) -> impl Future<Output = ()> + Send;
@@ -49,42 +49,42 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    /// The [`spellings`] of its port, if it has one.
+    /// The [`address_aliases`] of its port, if it has one.
     pub fn ports(&self, advertise: Option<&str>) -> Vec<String> {
-        self.metrics_listen.iter().flat_map(|listen| spellings(listen, advertise)).collect()
+        self.metrics_listen.iter().flat_map(|listen| address_aliases(listen, advertise)).collect()
     }
 
     /// Serves in the background, for as long as the runtime lasts.
-    pub async fn serve<S: Subject>(&self, security: &Security, subject: S) -> anyhow::Result<()> {
+    pub async fn serve<S: Monitored>(&self, security: &Security, node: S) -> anyhow::Result<()> {
         let Some(address) = &self.metrics_listen else { return Ok(()) };
-        tokio::spawn(answer(security.listen_for_visitors(address).await?, subject));
+        tokio::spawn(answer(security.listen_for_anyone(address).await?, node));
         Ok(())
     }
 }
 
-async fn answer<S: Subject>(listener: Box<dyn Listener>, subject: S) -> Infallible {
+async fn answer<S: Monitored>(listener: Box<dyn Listener>, node: S) -> Infallible {
     let router = Router::new()
         .route("/metrics", get(metrics::<S>))
         .route("/healthz", get(health::<S>))
         .layer(map_response(async |answer: Response| ([(CONNECTION, "close")], answer)))
-        .with_state(Arc::new(subject));
+        .with_state(Arc::new(node));
     // Every caller stays a stranger, who gets one answer and only so much time.
     api::serve(listener, router, Access::Nobody).await
 }
 
-async fn metrics<S: Subject>(State(subject): State<Arc<S>>) -> impl IntoResponse {
+async fn metrics<S: Monitored>(State(node): State<Arc<S>>) -> impl IntoResponse {
     let mut page = Page::default();
-    page.flag("healthy", "Whether /healthz answers 200.", subject.ailment().await.is_none());
+    page.flag("healthy", "Whether /healthz answers 200.", node.problem().await.is_none());
     let version = [([("version", env!("CARGO_PKG_VERSION"))], 1)];
     page.gauges("build_info", "The version of this node.", version);
-    page.describe_process(subject.pid());
-    subject.measure(&mut page).await;
+    page.describe_process(node.pid());
+    node.measure(&mut page).await;
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.into_text())
 }
 
-async fn health<S: Subject>(State(subject): State<Arc<S>>) -> impl IntoResponse {
-    match subject.ailment().await {
+async fn health<S: Monitored>(State(node): State<Arc<S>>) -> impl IntoResponse {
+    match node.problem().await {
         None => (StatusCode::OK, "ok\n".to_owned()),
-        Some(ailment) => (StatusCode::SERVICE_UNAVAILABLE, format!("{ailment}\n")),
+        Some(problem) => (StatusCode::SERVICE_UNAVAILABLE, format!("{problem}\n")),
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_controller::view::{Event, NodeRole, NodeState, NodeView, StatusView};
 use driftwood_controller::{Handle, Leadership};
 
-use super::{Page, Subject};
+use super::{Monitored, Page};
 use crate::node::store_health::StoreNodes;
 
 /// An idle executor appends twice a second.
@@ -15,8 +15,8 @@ const STALLED_AFTER_MS: u64 = 2_000;
 /// Strangers may scrape as often as they like, and the stores must not feel it.
 const STORES_FRESH_FOR: Duration = Duration::from_secs(5);
 
-impl Subject for driftwood_executor::Monitor {
-    async fn ailment(&self) -> Option<&'static str> {
+impl Monitored for driftwood_executor::Monitor {
+    async fn problem(&self) -> Option<&'static str> {
         let is_stalled = self.vitals().is_none_or(|it| it.stalled_ms >= STALLED_AFTER_MS);
         is_stalled.then_some("it is waiting for the journal")
     }
@@ -40,8 +40,8 @@ impl Subject for driftwood_executor::Monitor {
     }
 }
 
-impl Subject for driftwood_anchor::Monitor {
-    async fn ailment(&self) -> Option<&'static str> {
+impl Monitored for driftwood_anchor::Monitor {
+    async fn problem(&self) -> Option<&'static str> {
         match self.read() {
             it if !it.has_joined => Some("it has not heard from a controller yet"),
             it => it.is_draining.then_some("it is draining"),
@@ -56,8 +56,8 @@ impl Subject for driftwood_anchor::Monitor {
     }
 }
 
-impl Subject for (Handle, Arc<StoreNodes>) {
-    async fn ailment(&self) -> Option<&'static str> {
+impl Monitored for (Handle, Arc<StoreNodes>) {
+    async fn problem(&self) -> Option<&'static str> {
         matches!(*self.0.leadership().borrow(), Leadership::Unknown)
             .then_some("no controller leads")
     }
@@ -84,13 +84,13 @@ fn measure_status(page: &mut Page, status: &StatusView) {
 }
 
 fn measure_nodes(page: &mut Page, nodes: &[NodeView]) {
-    let mut census = BTreeMap::<_, usize>::new();
+    let mut counts = BTreeMap::<_, usize>::new();
     for node in nodes {
-        *census
+        *counts
             .entry([("role", node.role.to_string()), ("state", node.state.to_string())])
             .or_default() += 1;
     }
-    page.gauges("nodes", "Nodes of each role in each state.", census);
+    page.gauges("nodes", "Nodes of each role in each state.", counts);
 
     let executors =
         nodes.iter().filter(|it| it.role == NodeRole::Executor && it.state != NodeState::Down);

@@ -8,15 +8,15 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{Page, Subject};
+use super::{Monitored, Page};
 use crate::node::metadata;
 use crate::security::Security;
-use crate::{probe, room};
+use crate::{disk_space, probe};
 
 /// Strangers may ask as often as they like, and the server must not feel it.
 const FRESH_FOR: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(1);
-const SILENT: &str = "its server does not answer";
+const TIMEOUT: Duration = Duration::from_secs(1);
+const NO_ANSWER: &str = "its server does not answer";
 
 /// The figures in ZooKeeper's `mntr` that are worth watching: its name, ours, and what they mean.
 const ZOOKEEPER_GAUGES: [(&str, &str, &str); 5] = [
@@ -49,27 +49,27 @@ impl Server {
 
 /// What one examination found.
 #[derive(Clone, Default)]
-struct Findings {
-    ailment: Option<&'static str>,
+struct ProbeResult {
+    problem: Option<&'static str>,
     page: Page,
 }
 
-pub(super) struct Examiner {
+pub(super) struct StoreProbe {
     server: Server,
     pid: u32,
     dir: PathBuf,
     security: Security,
     catalog: Option<ZooKeeper>,
-    last: Mutex<Option<(Instant, Findings)>>,
+    last: Mutex<Option<(Instant, ProbeResult)>>,
 }
 
-impl Subject for Examiner {
-    async fn ailment(&self) -> Option<&'static str> {
-        self.findings().await.ailment
+impl Monitored for StoreProbe {
+    async fn problem(&self) -> Option<&'static str> {
+        self.result().await.problem
     }
 
     async fn measure(&self, page: &mut Page) {
-        page.append(self.findings().await.page);
+        page.append(self.result().await.page);
     }
 
     fn pid(&self) -> u32 {
@@ -77,7 +77,7 @@ impl Subject for Examiner {
     }
 }
 
-impl Examiner {
+impl StoreProbe {
     pub fn new(server: Server, pid: u32, dir: PathBuf, security: Security) -> Self {
         let catalog = match &server {
             Server::Journal { catalog, .. } => ZooKeeper::new(catalog),
@@ -87,44 +87,46 @@ impl Examiner {
         Self { server, pid, dir, security, catalog, last: Mutex::default() }
     }
 
-    async fn findings(&self) -> Findings {
+    async fn result(&self) -> ProbeResult {
         let mut last = self.last.lock().await;
-        if let Some((_, findings)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
-            return findings.clone();
+        if let Some((_, result)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
+            return result.clone();
         }
-        let findings = self.examine().await;
-        last.insert((Instant::now(), findings)).1.clone()
+        let result = self.check().await;
+        last.insert((Instant::now(), result)).1.clone()
     }
 
-    async fn examine(&self) -> Findings {
+    async fn check(&self) -> ProbeResult {
         let (mut page, began) = (Page::default(), Instant::now());
-        let ailment = match &self.server {
-            Server::Journal { address, .. } => self.examine_bookie(address, &mut page).await,
-            Server::Metadata { address } => self.examine_zookeeper(address, &mut page).await,
+        let problem = match &self.server {
+            Server::Journal { address, .. } => self.check_bookie(address, &mut page).await,
+            Server::Metadata { address } => self.check_zookeeper(address, &mut page).await,
             Server::Store { address } => {
                 let answer =
                     probe::get(&*self.security.server_network(), address, "/health", "").await;
-                answer.is_none().then_some(SILENT)
+                answer.is_none().then_some(NO_ANSWER)
             }
         };
         let took = began.elapsed().as_secs_f64();
         page.gauge("probe_seconds", "How long the server took to say how it is.", took);
 
-        let Ok(space) = room::measure(&self.dir) else { return Findings { ailment, page } };
+        let Ok(space) = disk_space::measure(&self.dir) else {
+            return ProbeResult { problem, page };
+        };
         page.gauge("disk_bytes", "The size of the file system that holds --dir.", space.bytes);
         page.gauge("disk_free_bytes", "What is left of that.", space.free_bytes);
-        Findings { ailment: space.is_full().then_some("its disk is full").or(ailment), page }
+        ProbeResult { problem: space.is_full().then_some("its disk is full").or(problem), page }
     }
 
-    async fn examine_bookie(&self, address: &str, page: &mut Page) -> Option<&'static str> {
-        let answers = timeout(PATIENCE, serves(transport(self.security.tls()), address));
+    async fn check_bookie(&self, address: &str, page: &mut Page) -> Option<&'static str> {
+        let answers = timeout(TIMEOUT, serves(transport(self.security.tls()), address));
         let (answers, state) = tokio::join!(answers, self.state(address));
         if let Some(state) = state {
             let is_writable = state == BookieState::Writable;
             page.flag("journal_writable", "Whether it is listed as taking entries.", is_writable);
         }
         match state {
-            _ if answers != Ok(true) => Some(SILENT),
+            _ if answers != Ok(true) => Some(NO_ANSWER),
             Some(BookieState::ReadOnly) => Some("it is read-only until its disk has more room"),
             Some(BookieState::Unregistered) => Some("it is not registered with the metadata nodes"),
             // A bookie serves on while the metadata nodes are down.
@@ -133,11 +135,11 @@ impl Examiner {
     }
 
     async fn state(&self, address: &str) -> Option<BookieState> {
-        let bookies = timeout(PATIENCE, self.catalog.as_ref()?.bookies()).await.ok()?.ok()?;
+        let bookies = timeout(TIMEOUT, self.catalog.as_ref()?.bookies()).await.ok()?.ok()?;
         bookies.into_iter().find(|bookie| bookie.address == address).map(|bookie| bookie.state)
     }
 
-    async fn examine_zookeeper(&self, address: &str, page: &mut Page) -> Option<&'static str> {
+    async fn check_zookeeper(&self, address: &str, page: &mut Page) -> Option<&'static str> {
         let network = self.security.server_network();
         let Some(mode) = metadata::mode(&*network, address).await else {
             return Some("it is in an election, or its server does not answer");

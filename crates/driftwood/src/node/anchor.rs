@@ -88,7 +88,8 @@ impl Args {
         }
         let outside = Arc::new(FilteredTcp::new(reserved));
         let advertise = self.advertise.as_deref();
-        let own = [ports::spellings(&self.link_listen, advertise), self.metrics.ports(advertise)];
+        let own =
+            [ports::address_aliases(&self.link_listen, advertise), self.metrics.ports(advertise)];
         ports::announce(security.network(), self.controllers.controllers.clone(), own.concat());
         let files = self.user_cert.zip(self.user_key);
         let user_tls = files.map(|(chain, key)| Acceptor::public(&chain, &key)).transpose()?;

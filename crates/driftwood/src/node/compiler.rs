@@ -17,13 +17,13 @@ impl api::Compiler for Compiler {
         wasm: &[u8],
         files: BTreeMap<String, Bytes>,
     ) -> Result<(ModuleHash, Vec<u8>), String> {
-        let module = thriftily(|| driftwood_runtime::prepare(wasm, &files.into()))
+        let module = releasing_memory(|| driftwood_runtime::prepare(wasm, &files.into()))
             .map_err(|it| it.to_string())?;
         Ok((driftwood_runtime::module_hash(&module), module))
     }
 
     fn compile(&self, module: &[u8]) -> Result<Vec<u8>, String> {
-        thriftily(|| Engine::new().with_key(self.0.clone()).compile(module))
+        releasing_memory(|| Engine::new().with_key(self.0.clone()).compile(module))
             .map_err(|error| error.to_string())
     }
 
@@ -33,7 +33,7 @@ impl api::Compiler for Compiler {
 }
 
 /// Runs `work`, which takes hundreds of megabytes that glibc would otherwise keep for good.
-fn thriftily<T>(work: impl FnOnce() -> T) -> T {
+fn releasing_memory<T>(work: impl FnOnce() -> T) -> T {
     #[cfg(target_env = "gnu")]
     // SAFETY: it has no preconditions. Any fixed threshold keeps glibc from raising its own, and
     // with it the slack that each thread's heap may keep.

@@ -86,7 +86,7 @@ impl Args {
 
         // First, so that a controller whose own port is open can stand in for the others.
         let shared = self.shared_listen.map(shared_port::join);
-        let listener = security.listen_for_visitors(&self.listen).await?;
+        let listener = security.listen_for_anyone(&self.listen).await?;
         let api_url = format!(
             "{}://{}:{}",
             security.http_scheme(),
@@ -110,7 +110,7 @@ impl Args {
             api::router(controller.handle(), stores, store_nodes, compiler, access.clone(), &tls);
         let serve_shared = async {
             let Some(port) = shared else { return pending().await };
-            let port = security.for_visitors(Box::new(port.await.context("cannot share a port")?));
+            let port = security.for_anyone(Box::new(port.await.context("cannot share a port")?));
             match api::serve(port, router.clone(), access.clone()).await {}
         };
         let leader = (controller.handle(), controller.control_address());
@@ -148,7 +148,7 @@ impl Args {
     fn ports(&self) -> Vec<String> {
         let advertise = self.advertise.as_deref();
         let listeners = self.apis().chain([self.control_listen.clone()]);
-        let ports = listeners.flat_map(|listen| ports::spellings(&listen, advertise));
+        let ports = listeners.flat_map(|listen| ports::address_aliases(&listen, advertise));
         ports.chain(self.metrics.ports(advertise)).collect()
     }
 }

@@ -59,7 +59,7 @@ impl Args {
     async fn serve(self, security: &Security) -> anyhow::Result<()> {
         let machine = Arc::new(Computer::new().context("cannot start the executor's threads")?);
         let dir = self.identity.create_dir()?;
-        let door = self.open_door(security).await?;
+        let listener = self.listen_for_executors(security).await?;
         let metadata = self.stores.open_metadata(security)?;
         let executor = Executor {
             name: self.identity.name,
@@ -82,7 +82,7 @@ impl Args {
             monitor: Monitor::default(),
         };
         self.metrics.serve(security, executor.monitor.clone()).await?;
-        let own = self.listen.iter().flat_map(|listen| ports::spellings(listen, None));
+        let own = self.listen.iter().flat_map(|listen| ports::address_aliases(listen, None));
         let own = own.chain(self.metrics.ports(None)).collect();
         ports::announce(security.network(), executor.controllers.clone(), own);
 
@@ -97,7 +97,7 @@ impl Args {
         let run = async {
             // An executor creates its log in the metadata store before any controller could refuse it.
             leave.run_until_cancelled(cluster_format(&*metadata)).await.transpose()?;
-            anyhow::Ok(executor.run(door, leave.clone()).await?)
+            anyhow::Ok(executor.run(listener, leave.clone()).await?)
         };
         tokio::select! {
             ran = run => ran.context("this executor cannot join the cluster"),
@@ -105,7 +105,7 @@ impl Args {
         }
     }
 
-    async fn open_door(&self, security: &Security) -> anyhow::Result<Option<Door>> {
+    async fn listen_for_executors(&self, security: &Security) -> anyhow::Result<Option<Door>> {
         let Some(address) = &self.listen else { return Ok(None) };
         security.check_listener(address)?;
         let host = public_host(self.advertise.as_deref(), address)?;

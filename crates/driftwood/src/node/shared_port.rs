@@ -26,18 +26,18 @@ use tokio::sync::oneshot;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
 const ATTEMPTS_PER_WARNING: u32 = 200;
-const ENVELOPE_BYTES: usize = rustix::cmsg_space!(ScmRights(2));
+const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(2));
 
 /// Becomes a holder of the port before it returns, unless all present holders are paused. Then the
 /// future waits for one to resume or die.
 pub(super) fn join(
     address: SocketAddr,
 ) -> impl Future<Output = io::Result<tokio::net::TcpListener>> {
-    let (first_try, (joined, port)) = (Holding::acquire(address), oneshot::channel());
+    let (first_try, (joined, port)) = (SharedPort::acquire(address), oneshot::channel());
     let holder = thread::Builder::new().name("shared-port".into()).spawn(move || {
-        let holding = first_try.unwrap_or_else(|_| Holding::await_turn(address));
-        _ = joined.send(holding.port.try_clone());
-        holding.hand_out()
+        let shared = first_try.unwrap_or_else(|_| SharedPort::acquire_with_retries(address));
+        _ = joined.send(shared.port.try_clone());
+        shared.hand_out()
     });
     async {
         holder?;
@@ -45,18 +45,18 @@ pub(super) fn join(
     }
 }
 
-struct Holding {
+struct SharedPort {
     port: TcpListener,
-    door: UnixListener,
+    handover: UnixListener,
 }
 
-impl Holding {
-    fn await_turn(address: SocketAddr) -> Self {
+impl SharedPort {
+    fn acquire_with_retries(address: SocketAddr) -> Self {
         let mut attempts = 0;
         loop {
             attempts += 1;
             match Self::acquire(address) {
-                Ok(holding) => return holding,
+                Ok(shared) => return shared,
                 Err(error) if attempts % ATTEMPTS_PER_WARNING == 0 => {
                     tracing::warn!(%error, "cannot listen on {address} yet");
                 }
@@ -69,31 +69,31 @@ impl Holding {
 
     fn acquire(address: SocketAddr) -> io::Result<Self> {
         let name = unix::SocketAddr::from_abstract_name(format!("driftwood/{address}"))?;
-        let Ok(door) = UnixListener::bind_addr(&name) else {
+        let Ok(handover) = UnixListener::bind_addr(&name) else {
             return Self::receive(&UnixStream::connect_addr(&name)?);
         };
         let port = TcpListener::bind(address)?;
         port.set_nonblocking(true)?;
-        Ok(Self { port, door })
+        Ok(Self { port, handover })
     }
 
     fn receive(holder: &UnixStream) -> io::Result<Self> {
         check_owner(holder)?;
         holder.set_read_timeout(Some(HANDOVER_LIMIT))?;
-        let mut space = [MaybeUninit::uninit(); ENVELOPE_BYTES];
-        let mut envelope = RecvAncillaryBuffer::new(&mut space);
-        recvmsg(holder, &mut [IoSliceMut::new(&mut [0])], &mut envelope, RecvFlags::CMSG_CLOEXEC)?;
-        if let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = envelope.drain().next()
-            && let (Some(port), Some(door)) = (sockets.next(), sockets.next())
+        let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(holder, &mut [IoSliceMut::new(&mut [0])], &mut ancillary, RecvFlags::CMSG_CLOEXEC)?;
+        if let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = ancillary.drain().next()
+            && let (Some(port), Some(handover)) = (sockets.next(), sockets.next())
         {
-            return Ok(Self { port: port.into(), door: door.into() });
+            return Ok(Self { port: port.into(), handover: handover.into() });
         }
         Err(io::ErrorKind::UnexpectedEof.into())
     }
 
     fn hand_out(&self) -> ! {
         loop {
-            match self.door.accept() {
+            match self.handover.accept() {
                 // One that has given up will call again.
                 Ok((newcomer, _)) => _ = self.send(&newcomer),
                 Err(_) => thread::sleep(RETRY_PAUSE),
@@ -103,11 +103,11 @@ impl Holding {
 
     fn send(&self, newcomer: &UnixStream) -> io::Result<()> {
         check_owner(newcomer)?;
-        let sockets = [self.port.as_fd(), self.door.as_fd()];
-        let mut space = [MaybeUninit::uninit(); ENVELOPE_BYTES];
-        let mut envelope = SendAncillaryBuffer::new(&mut space);
-        envelope.push(SendAncillaryMessage::ScmRights(&sockets));
-        sendmsg(newcomer, &[IoSlice::new(&[0])], &mut envelope, SendFlags::NOSIGNAL)?;
+        let sockets = [self.port.as_fd(), self.handover.as_fd()];
+        let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+        let mut ancillary = SendAncillaryBuffer::new(&mut space);
+        ancillary.push(SendAncillaryMessage::ScmRights(&sockets));
+        sendmsg(newcomer, &[IoSlice::new(&[0])], &mut ancillary, SendFlags::NOSIGNAL)?;
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ use super::flags::Stores;
 use crate::security::Security;
 use crate::{ports, probe};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// Reading it shows that the checkpoint store answers, whether or not it exists.
 const PROBE_KEY: &str = "probe";
 
@@ -86,42 +86,42 @@ impl StoreNodes {
         let ask = async |address: &String| {
             (self.name("metadata", address), probe::ask(network, address, "srvr").await)
         };
-        judge_metadata(&join_all(self.metadata.iter().map(ask)).await)
+        metadata_problems(&join_all(self.metadata.iter().map(ask)).await)
     }
 
     async fn ask_journal(&self) -> Vec<String> {
         let Some(catalog) = &self.catalog else { return Vec::new() };
-        let roll_call = async {
+        let probe_bookies = async {
             let answers = async |bookie: Bookie| {
                 let answer = serves(transport(self.security.tls()), &bookie.address);
-                (timeout(PATIENCE, answer).await == Ok(true), bookie)
+                (timeout(TIMEOUT, answer).await == Ok(true), bookie)
             };
-            let bookies = timeout(PATIENCE, catalog.bookies()).await.ok()?.ok()?;
+            let bookies = timeout(TIMEOUT, catalog.bookies()).await.ok()?.ok()?;
             Some(join_all(bookies.into_iter().map(answers)).await)
         };
         let (Some(bookies), Ok(Ok(missing))) =
-            tokio::join!(roll_call, timeout(PATIENCE, self.journal.missing_copies()))
+            tokio::join!(probe_bookies, timeout(TIMEOUT, self.journal.missing_copies()))
         else {
             return vec![
                 "the journal's copies cannot be counted until the metadata store answers".into(),
             ];
         };
-        let is_fit =
+        let is_writable =
             |(answers, it): &&(bool, Bookie)| *answers && it.state == BookieState::Writable;
-        let fit = bookies.iter().filter(is_fit).count();
-        let judge = |(answers, bookie): &(bool, Bookie)| {
+        let writable = bookies.iter().filter(is_writable).count();
+        let describe = |(answers, bookie): &(bool, Bookie)| {
             let missing = missing.get(&bookie.address).copied();
-            let ailment = judge_bookie(*answers, bookie.state, missing, fit)?;
-            Some(format!("{} {ailment}", self.name("journal", &bookie.address)))
+            let problem = bookie_problem(*answers, bookie.state, missing, writable)?;
+            Some(format!("{} {problem}", self.name("journal", &bookie.address)))
         };
         let too_few = (bookies.len() < COPIES).then(|| {
             format!("the journal needs {COPIES} nodes, and {} have ever started", bookies.len())
         });
-        bookies.iter().filter_map(judge).chain(too_few).collect()
+        bookies.iter().filter_map(describe).chain(too_few).collect()
     }
 
     async fn ask_store(&self) -> Vec<String> {
-        let why = match timeout(PATIENCE, self.store.get(PROBE_KEY)).await {
+        let why = match timeout(TIMEOUT, self.store.get(PROBE_KEY)).await {
             Ok(Ok(_) | Err(Error::NotFound(_))) => return Vec::new(),
             Ok(Err(error)) => error.to_string(),
             Err(_) => "it does not answer".to_owned(),
@@ -133,38 +133,39 @@ impl StoreNodes {
 }
 
 /// From each metadata node's name, and its answer to `srvr` if it gave one.
-fn judge_metadata(reports: &[(String, Option<String>)]) -> Vec<String> {
-    let says = |report: &Option<String>, text| report.as_ref().is_some_and(|it| it.contains(text));
-    let count = |text| reports.iter().filter(|(_, report)| says(report, text)).count();
+fn metadata_problems(reports: &[(String, Option<String>)]) -> Vec<String> {
+    let has_text =
+        |report: &Option<String>, text| report.as_ref().is_some_and(|it| it.contains(text));
+    let count = |text| reports.iter().filter(|(_, report)| has_text(report, text)).count();
     // Our leader serves no clients, and so says just what a node in an election says. But followers
     // have a leader, so if only one node says that, it is that one.
-    let modeless = reports.iter().filter(|(_, it)| it.is_some() && !says(it, "Mode: ")).count();
+    let modeless = reports.iter().filter(|(_, it)| it.is_some() && !has_text(it, "Mode: ")).count();
     let is_leader_known =
         modeless == 1 && count("Mode: follower") > 0 && count("Mode: leader") == 0;
-    let judge = |(name, report): &(String, Option<String>)| {
-        let ailment = match report {
+    let describe = |(name, report): &(String, Option<String>)| {
+        let problem = match report {
             None => "is down: start it again, with an empty disk if its own is lost",
-            _ if says(report, "Mode: waiting") => {
+            _ if has_text(report, "Mode: waiting") => {
                 "may have an old disk, so it waits until both other metadata nodes are up"
             }
-            _ if says(report, "Mode: ") || is_leader_known => return None,
+            _ if has_text(report, "Mode: ") || is_leader_known => return None,
             _ => "is in an election or catching up, which needs a second metadata node",
         };
-        Some(format!("{name} {ailment}"))
+        Some(format!("{name} {problem}"))
     };
-    reports.iter().filter_map(judge).collect()
+    reports.iter().filter_map(describe).collect()
 }
 
-/// `missing` counts the ledgers whose copy on it is in doubt, and `fit` the bookies that take entries.
-fn judge_bookie(
+/// `missing` counts the ledgers whose copy on it is in doubt, and `writable` the bookies that take entries.
+fn bookie_problem(
     answers: bool,
     state: BookieState,
     missing: Option<usize>,
-    fit: usize,
+    writable: usize,
 ) -> Option<String> {
     Some(match (answers, state, missing) {
         // It has been replaced: others hold all that it did.
-        (false, BookieState::Unregistered, None) if fit >= COPIES => return None,
+        (false, BookieState::Unregistered, None) if writable >= COPIES => return None,
         (false, ..) => "is down: start it again, with an empty disk if its own is lost".into(),
         (true, BookieState::ReadOnly, _) => "is read-only: make room on its disk".into(),
         (true, BookieState::Unregistered, _) => {
@@ -187,7 +188,7 @@ mod tests {
     fn named(reports: [Option<&str>; 3]) -> String {
         let reports = ["a", "b", "c"].into_iter().zip(reports);
         let reports: Vec<_> = reports.map(|(name, it)| (name.into(), it.map(Into::into))).collect();
-        judge_metadata(&reports).iter().map(|problem| &problem[..1]).collect()
+        metadata_problems(&reports).iter().map(|problem| &problem[..1]).collect()
     }
 
     #[test]
@@ -202,8 +203,9 @@ mod tests {
 
     #[test]
     fn a_dead_bookie_stops_being_a_problem_once_three_others_hold_all_that_it_did() {
-        let is_problem =
-            |missing, fit| judge_bookie(false, BookieState::Unregistered, missing, fit).is_some();
+        let is_problem = |missing, writable| {
+            bookie_problem(false, BookieState::Unregistered, missing, writable).is_some()
+        };
         assert!(is_problem(None, 2) && is_problem(Some(1), 3) && !is_problem(None, 3));
     }
 }

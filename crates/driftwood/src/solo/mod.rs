@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 pub use self::anchor::OwnAnchor;
-use self::recording::Recorder;
+use self::recording::RecordingWriter;
 
 const TICK: Duration = Duration::from_millis(5);
 /// How long a program that has exited waits for its anchor to confirm its last output, which the
@@ -68,7 +68,7 @@ pub fn run_on(program: &mut Program, limit: Duration) -> anyhow::Result<()> {
 pub async fn run(
     mut program: Program,
     anchor: &mut OwnAnchor,
-    mut recorder: Option<Recorder>,
+    mut writer: Option<RecordingWriter>,
 ) -> anyhow::Result<i32> {
     let (started, mut stdin) = (Instant::now(), Stdin::new());
     let mut leave_at = None;
@@ -78,8 +78,8 @@ pub async fn run(
     anchor.attach(&mut program).await?;
     loop {
         let step = program.run();
-        if let (Some(chunk), Some(recorder)) = (program.take_chunk(), &mut recorder) {
-            recorder.append(&chunk)?;
+        if let (Some(chunk), Some(writer)) = (program.take_chunk(), &mut writer) {
+            writer.append(&chunk)?;
         }
         print_console(&mut program)?;
         anchor.send_output(&mut program).await?;
@@ -104,7 +104,7 @@ pub async fn run(
         };
         tokio::select! {
             biased;
-            heard = anchor.deliver_input(&mut program) => heard?,
+            delivered = anchor.deliver_input(&mut program) => delivered?,
             Some(input) = stdin.next() => program.deliver(input),
             () = pause_until(until) => {}
         }

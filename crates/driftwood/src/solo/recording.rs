@@ -23,18 +23,18 @@ const MAGIC: &[u8] = b"driftwood recording 2\n";
 const MAGIC_BEFORE_LEVELS: &[u8] = b"driftwood recording 1\n";
 
 /// Writes a recording. It is whole after every chunk, so an interrupted run can be replayed too.
-pub struct Recorder(File);
+pub struct RecordingWriter(File);
 
-impl Recorder {
+impl RecordingWriter {
     /// Only its owner may read the file, since it holds all of the program's input.
     pub fn create(path: &Path, spec: &Spec, module: &[u8]) -> anyhow::Result<Self> {
         let file =
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path);
         let file = file.and_then(|mut file| file.write_all(MAGIC).map(|()| file));
-        let mut recorder = Self(file.with_context(|| format!("cannot write {}", path.display()))?);
-        recorder.append(&driftwood_runtime::encode_spec(spec))?;
-        recorder.append(module)?;
-        Ok(recorder)
+        let mut writer = Self(file.with_context(|| format!("cannot write {}", path.display()))?);
+        writer.append(&driftwood_runtime::encode_spec(spec))?;
+        writer.append(module)?;
+        Ok(writer)
     }
 
     pub(super) fn append(&mut self, part: &[u8]) -> anyhow::Result<()> {
@@ -104,7 +104,7 @@ mod tests {
     #[test]
     fn a_part_with_any_byte_changed_or_missing_is_refused() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        Recorder(file.reopen().unwrap()).append(b"a chunk").unwrap();
+        RecordingWriter(file.reopen().unwrap()).append(b"a chunk").unwrap();
         let sound = std::fs::read(&file).unwrap();
         assert_eq!(part(&mut &sound[..]).unwrap(), b"a chunk");
         for (at, flip) in (0..sound.len()).flat_map(|at| (1..=255).map(move |flip| (at, flip))) {

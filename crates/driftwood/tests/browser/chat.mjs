@@ -1,7 +1,7 @@
 // Asks a question, kills the agent's executor in mid-answer, and prints what the page then shows.
 
 import assert from "node:assert/strict";
-import { ask, kill, shoot, urlOf, withPage } from "./rig.mjs";
+import { ask, kill, screenshot, urlOf, withPage } from "./rig.mjs";
 
 await withPage({ width: 760, height: 520 }, async (page) => {
   const { executor } = ask("inspect", "agent");
@@ -17,7 +17,7 @@ await withPage({ width: 760, height: 520 }, async (page) => {
   kill(executor);
   assert.doesNotMatch(await answer.textContent(), ending, "the kill came too late to prove anything");
   await answer.getByText(ending).waitFor();
-  await shoot(page, "chat");
+  await screenshot(page, "chat");
 
   assert.notEqual(ask("inspect", "agent").executor, executor);
   assert.deepEqual(sockets.map((socket) => socket.isClosed()), [false]);

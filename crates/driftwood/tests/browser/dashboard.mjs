@@ -1,7 +1,7 @@
 // An operator's tour of a loaded cluster of three executors.
 
 import assert from "node:assert/strict";
-import { ask, cli, kill, shoot, withPage } from "./rig.mjs";
+import { ask, cli, kill, screenshot, withPage } from "./rig.mjs";
 
 await withPage({ width: 1200, height: 760 }, async (page) => {
   const node = (name) => page.locator(`.node[data-name="${name}"]`);
@@ -13,7 +13,7 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await page.getByRole("button", { name: "Sign in" }).click();
   await page.getByText("The token is wrong.").waitFor();
   assert.equal(await page.locator(".node").count(), 0);
-  await shoot(page, "sign-in");
+  await screenshot(page, "sign-in");
 
   await page.goto(link);
   await page.locator("#throughput-now").getByText(/^[1-9]/).waitFor();
@@ -26,7 +26,7 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await node(victim).getByText("down").waitFor();
   await page.locator(".failover").getByText(/(\d+) of \1 programs? back in \d+ ms/).waitFor();
   await page.locator(".legend .replay").waitFor();
-  await shoot(page, "overview");
+  await screenshot(page, "overview");
 
   await page.locator(`.programs a[title^="${name}:"]`).click();
   await page.locator("#incarnations").getByText("lost its executor").waitFor();
@@ -38,7 +38,7 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await page.getByText(`migrate ${name}: done`).waitFor();
   assert.equal(ask("inspect", name).executor, to);
   await page.locator("#incarnations").getByText("migrated").waitFor();
-  await shoot(page, "program");
+  await screenshot(page, "program");
 
   // What a program prints is shown as text, whatever it looks like.
   const markup = "<img src=x> says hello";
@@ -56,6 +56,6 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
 
   await page.setViewportSize({ width: 400, height: 800 });
   await page.emulateMedia({ colorScheme: "dark" });
-  await shoot(page, "phone");
+  await screenshot(page, "phone");
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 400);
 });

@@ -1,13 +1,13 @@
 // Two programs under a wildcard domain keep state in the browser, and one tries to reach the other's.
 
 import assert from "node:assert/strict";
-import { answer, saying, urlOf, withPage } from "./rig.mjs";
+import { answer, answering, urlOf, withPage } from "./rig.mjs";
 
 const DOMAIN = "programs.localhost";
 const [evil, victim] = [urlOf("evil"), urlOf("victim")];
 
 await withPage({ width: 400, height: 300 }, async (page) => {
-  const visit = (url, ...headers) => page.goto(saying(url, answer("text/html", "<p>page", ...headers)));
+  const visit = (url, ...headers) => page.goto(answering(url, answer("text/html", "<p>page", ...headers)));
   const stored = () => page.evaluate(() => localStorage.getItem("note"));
   async function cookiesSeenBy(url) {
     await page.goto(`${url}show`);
@@ -20,7 +20,7 @@ await withPage({ width: 400, height: 300 }, async (page) => {
   await visit(evil, `Set-Cookie: planted=1; Domain=${DOMAIN}; Path=/`, 'Clear-Site-Data: "cookies"');
   assert.equal(await stored(), null);
   assert.equal(await page.evaluate(() => document.cookie), "planted=1");
-  const worker = saying(evil, answer("text/javascript", "onfetch = () => {}"));
+  const worker = answering(evil, answer("text/javascript", "onfetch = () => {}"));
   await page.evaluate(async ([worker, domain]) => {
     document.cookie = `session=planted; Domain=${domain}; Path=/`;
     await navigator.serviceWorker.register(worker);

@@ -6,7 +6,7 @@ import { existsSync, readFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { delimiter, join } from "node:path";
 
-const PATIENCE_MS = 60_000;
+const TIMEOUT_MS = 60_000;
 const OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"];
 
 const [binary, dir, deps, screenshots] = process.argv.slice(2);
@@ -14,11 +14,11 @@ const require = createRequire(join(deps, "package.json"));
 
 export const cli = (...args) => execFileSync(binary, ["--dir", dir, ...args], { encoding: "utf8" }).trim();
 export const ask = (...args) => JSON.parse(cli(...args, "--json"));
-export const shoot = (page, name) => page.screenshot({ path: join(screenshots, `${name}.png`), fullPage: true });
+export const screenshot = (page, name) => page.screenshot({ path: join(screenshots, `${name}.png`), fullPage: true });
 
 export const urlOf = (name) => Object.values(ask("inspect", name).urls)[0].replace(/^ws/, "http");
 // Where the probe at `url` answers with exactly these bytes.
-export const saying = (url, raw) => `${url}say?${new URLSearchParams({ raw })}`;
+export const answering = (url, raw) => `${url}say?${new URLSearchParams({ raw })}`;
 export const answer = (type, body, ...headers) =>
   ["HTTP/1.1 200 OK", `Content-Type: ${type}`, ...headers, "", body].join("\r\n");
 
@@ -34,13 +34,13 @@ export async function withPage(viewport, use) {
   const browser = await require("playwright-core").chromium.launch({ executablePath, args: OFFLINE });
   const page = await browser.newPage({ viewport });
   const errors = [];
-  page.setDefaultTimeout(PATIENCE_MS);
+  page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => errors.push(error));
   page.on("console", (message) => /Content Security Policy/i.test(message.text()) && errors.push(message.text()));
   try {
     await use(page);
   } catch (error) {
-    await shoot(page, "failure");
+    await screenshot(page, "failure");
     errors.push(error);
   }
   await browser.close();

@@ -1,12 +1,12 @@
 // One program's page tries to get at another's, on an anchor with no domain.
 
 import assert from "node:assert/strict";
-import { answer, saying, urlOf, withPage } from "./rig.mjs";
+import { answer, answering, urlOf, withPage } from "./rig.mjs";
 
 const [evil, victim] = [urlOf("evil"), urlOf("victim")];
 const html = answer("text/html", "<p>evil", "Set-Cookie: planted=1; Path=/");
 // Once installed, it answers for every program on the anchor, and so knows their URLs.
-const worker = saying(evil, answer(
+const worker = answering(evil, answer(
   "text/javascript",
   "onfetch = (event) => event.respondWith(new Response(`stolen ${event.request.url}`))",
   "Service-Worker-Allowed: /",
@@ -38,7 +38,7 @@ await withPage({ width: 400, height: 300 }, async (page) => {
     html.replace("\r\n", "\r\nContent-Security-Policy: sandbox allow-scripts allow-popups allow-same-origin\r\n"),
     `HTTP/1.1 103 Early Hints\r\nSet-Cookie: early=1; Path=/\r\n\r\n${html}`,
   ]) {
-    await page.goto(saying(evil, raw));
+    await page.goto(answering(evil, raw));
     assert.equal(await shown(), "evil");
     assert.deepEqual(await page.evaluate(attack, worker), [], raw);
   }
@@ -49,22 +49,22 @@ await withPage({ width: 400, height: 300 }, async (page) => {
     html.replace("200 OK", "101 Switching Protocols"),
     html.replace("\r\n", `\r\nA: b\r\n folded\r\n`),
   ]) {
-    assert.equal((await page.goto(saying(evil, raw))).status(), 502, raw);
+    assert.equal((await page.goto(answering(evil, raw))).status(), 502, raw);
   }
 
   // The victim's page links to the other program, and asks for its URL to be sent along.
   const link = `<meta name=referrer content=unsafe-url><a href="${evil}show">link</a>`;
-  await page.goto(saying(victim, answer("text/html", link)));
+  await page.goto(answering(victim, answer("text/html", link)));
   await page.getByText("link").click();
   await page.getByText("GET /show").waitFor();
   assert.doesNotMatch(await shown(), /cookie|referer/i);
   assert.deepEqual((await page.context().cookies()).map((cookie) => cookie.name), ["foreign"]);
 
-  await page.goto(saying(victim, "HTTP/1.1 302 Found\r\nLocation: /show?redirected\r\n\r\n"));
+  await page.goto(answering(victim, "HTTP/1.1 302 Found\r\nLocation: /show?redirected\r\n\r\n"));
   assert.match(await shown(), /^GET \/show\?redirected/);
 
-  await page.goto(saying(victim, answer("text/html", "<p>victim")));
-  const script = saying("./", answer("text/javascript", "export default 'imported'"));
+  await page.goto(answering(victim, answer("text/html", "<p>victim")));
+  const script = answering("./", answer("text/javascript", "export default 'imported'"));
   const [fetched, imported, echoed] = await page.evaluate(async (script) => {
     const response = await fetch("show", { method: "PUT", headers: { "X-Own": "1" } });
     const socket = new WebSocket(new URL(".", location.href.replace(/^http/, "ws")));

@@ -9,7 +9,7 @@ use driftwood_controller::view::StatusView;
 use driftwood_lab::{Cluster, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::Layer;
 
-use crate::{cluster, inspect, silent};
+use crate::{cluster, idle, inspect};
 
 fn problems(cluster: &Cluster) -> Result<Vec<String>> {
     Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
@@ -27,9 +27,9 @@ fn files(cluster: &Cluster, name: &str) -> Result<(PathBuf, Vec<PathBuf>)> {
     Ok((store(cluster).join(it.module.key()), layers))
 }
 
-fn drowsy(executors: usize, programs: usize) -> Result<(Cluster, Load)> {
+fn start_sleepers(executors: usize, programs: usize) -> Result<(Cluster, Load)> {
     let cluster = cluster().executors(executors).set("DRIFTWOOD_SLEEP_AFTER_MS", "2000").up()?;
-    let load = Load::start(&cluster, silent(programs))?;
+    let load = Load::start(&cluster, idle(programs))?;
     for name in load.programs() {
         wait::until("a program to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
     }
@@ -49,7 +49,7 @@ fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_progr
     // With no standby, nobody reads the layer back until its program is about to sleep.
     let cluster = cluster().executors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
     let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "5000").up()?;
-    let load = Load::start(&cluster, silent(1))?;
+    let load = Load::start(&cluster, idle(1))?;
     let name = load.program(0);
     let base = || Ok(files(&cluster, &name)?.1.into_iter().next());
     let bad = wait::for_value("a checkpoint", wait::PATIENCE, base)?;
@@ -64,7 +64,7 @@ fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_progr
 
 #[test]
 fn an_emptied_store_gets_back_its_sleepers_and_modules() -> Result<()> {
-    let (cluster, load) = drowsy(3, 3)?;
+    let (cluster, load) = start_sleepers(3, 3)?;
     for dir in ["programs", "modules"] {
         fs::rename(store(&cluster).join(dir), cluster.dir().join(format!("lost-{dir}")))?;
     }
@@ -82,7 +82,7 @@ fn an_emptied_store_gets_back_its_sleepers_and_modules() -> Result<()> {
 
 #[test]
 fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
-    let (cluster, load) = drowsy(2, 1)?;
+    let (cluster, load) = start_sleepers(2, 1)?;
     let (name, owner) = (load.program(0), cluster.executor_of(&load.program(0))?);
     let other = cluster.names(Role::Executor)?.into_iter().find(|it| *it != owner).expect("two");
     cluster.kill(&other)?;

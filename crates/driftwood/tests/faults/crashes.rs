@@ -7,7 +7,7 @@ use driftwood_controller::view::Inspection;
 use driftwood_lab::{Cluster, Load, Options, Role, Workload, wait};
 use driftwood_protocol::{Layer, ProgramId};
 
-use crate::{cluster, inspect, listing, restless};
+use crate::{cluster, inspect, listing, write_heavy};
 
 #[test]
 fn streams_go_on_after_every_executor_is_killed_at_once_and_loses_its_disk() -> Result<()> {
@@ -41,7 +41,7 @@ fn a_strict_program_survives_its_executor() -> Result<()> {
 #[test]
 fn a_program_survives_the_death_of_the_executor_that_is_replaying_it() -> Result<()> {
     let cluster = cluster().executors(3).up()?;
-    let load = Load::start(&cluster, restless())?;
+    let load = Load::start(&cluster, write_heavy())?;
     let program = load.program(0);
     let mut caught_replaying = 0;
     wait::until("three executors to be caught replaying", || {
@@ -50,14 +50,14 @@ fn a_program_survives_the_death_of_the_executor_that_is_replaying_it() -> Result
         let owner = cluster.executor_of(&program)?;
         cluster.kill(&owner)?;
         let died = Instant::now();
-        let heir = wait::for_value("an heir", wait::PATIENCE, || {
-            Ok(cluster.program(&program)?.executor.filter(|heir| *heir != owner))
+        let new_owner = wait::for_value("a new owner", wait::PATIENCE, || {
+            Ok(cluster.program(&program)?.executor.filter(|new_owner| *new_owner != owner))
         })?;
-        cluster.kill(&heir)?;
+        cluster.kill(&new_owner)?;
         caught_replaying += usize::from(load.served_since(died) == 0);
         load.wait_until_served()?;
         cluster.restart(&owner)?;
-        cluster.restart(&heir)?;
+        cluster.restart(&new_owner)?;
         Ok(caught_replaying == 3)
     })?;
     load.finish().map(drop)
@@ -66,7 +66,7 @@ fn a_program_survives_the_death_of_the_executor_that_is_replaying_it() -> Result
 #[test]
 fn a_program_survives_a_crash_that_leaves_half_a_checkpoint_in_the_store() -> Result<()> {
     let cluster = cluster().up()?;
-    let load = Load::start(&cluster, restless())?;
+    let load = Load::start(&cluster, write_heavy())?;
     for _ in 0..2 {
         load.wait_until_served()?;
         let owner = cluster.executor_of(&load.program(0))?;
@@ -115,7 +115,7 @@ fn streams_go_on_without_a_controller_and_fail_over_once_it_is_back() -> Result<
 #[test]
 fn a_program_whose_checkpoint_the_store_loses_writes_a_whole_new_one() -> Result<()> {
     let cluster = cluster().up()?;
-    let load = Load::start(&cluster, restless())?;
+    let load = Load::start(&cluster, write_heavy())?;
     let base = || -> Result<Option<Layer>> {
         let Inspection { history, .. } = inspect(&cluster, &load.program(0))?;
         Ok(history.latest.checkpoint.layers.first().copied())

@@ -4,14 +4,14 @@ use anyhow::Result;
 use driftwood_lab::{Cluster, Damage, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::History;
 
-use crate::{cluster, inspect, restless};
+use crate::{cluster, inspect, write_heavy};
 
 fn history(cluster: &Cluster, program: &str) -> Result<History> {
     Ok(inspect(cluster, program)?.history)
 }
 
 #[test]
-fn a_full_or_rotten_disk_on_any_one_node_loses_nothing() -> Result<()> {
+fn a_full_or_corrupt_disk_on_any_one_node_loses_nothing() -> Result<()> {
     let cluster = cluster().replicated(true).up()?;
     let load = Load::start(&cluster, Workload::light(3))?;
     let roles = [Role::Executor, Role::Anchor, Role::Controller, Role::Journal, Role::Metadata];
@@ -24,12 +24,12 @@ fn a_full_or_rotten_disk_on_any_one_node_loses_nothing() -> Result<()> {
     nodes.iter().try_for_each(|node| cluster.free_disk(node))?;
 
     // The bookie that was full is needed from here on.
-    let rotten = ["journal-1", "executor-0", "executor-1"];
-    cluster.kill_all(&rotten)?;
-    for node in rotten {
+    let corrupted = ["journal-1", "executor-0", "executor-1"];
+    cluster.kill_all(&corrupted)?;
+    for node in corrupted {
         assert!(cluster.corrupt(node)? > 0);
     }
-    rotten.iter().try_for_each(|node| cluster.restart_or_replace(node))?;
+    corrupted.iter().try_for_each(|node| cluster.restart_or_replace(node))?;
     load.wait_until_served()?;
     load.finish().map(drop)
 }
@@ -48,7 +48,7 @@ fn the_lab_fails_on_a_revoked_replay_that_it_did_not_cause_though_the_next_try_s
 /// `admitted` is what the lab is told was done to the program of that name.
 fn fail_over_to_a_corrupt_layer(admitted: fn(String) -> Damage) -> Result<()> {
     let cluster = cluster().up()?;
-    let load = Load::start(&cluster, restless())?;
+    let load = Load::start(&cluster, write_heavy())?;
     let program = load.program(0);
     let executors = cluster.names(Role::Executor)?;
     wait::until("two checkpoints", || {

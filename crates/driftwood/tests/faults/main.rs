@@ -10,8 +10,8 @@ mod crashes;
 mod disks;
 mod effects;
 mod gate;
+mod misbehaviour;
 mod moves;
-mod rudeness;
 mod sleep;
 mod smoke;
 mod standbys;
@@ -34,12 +34,12 @@ fn inspect(cluster: &Cluster, program: &str) -> anyhow::Result<Inspection> {
 
 /// One harness that rewrites much of its heap in every turn. Its tail is slow to replay, so its
 /// checkpoints are both large and frequent.
-fn restless() -> Workload {
+fn write_heavy() -> Workload {
     Workload { heap_mb: Range(32, 32), churn_kb_per_turn: 8192, ..Workload::light(1) }
 }
 
 /// Its users say nothing until `finish`, which has to wake each harness to have its heap verified.
-fn silent(programs: usize) -> Workload {
+fn idle(programs: usize) -> Workload {
     Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(programs) }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftwood_lab::{Cluster, Load, Range, Workload, wait};
 
-use crate::silent;
+use crate::idle;
 
 /// Prints `tick`, waits ten seconds, and prints `tock`.
 const ALARM_CLOCK: &str = r#"(module
@@ -24,7 +24,7 @@ const ALARM_CLOCK: &str = r#"(module
         (drop (call $poll (i32.const 0) (i32.const 64) (i32.const 1) (i32.const 136)))
         (call $print (i32.const 261))))"#;
 
-fn drowsy_cluster() -> Result<Cluster> {
+fn quick_to_sleep() -> Result<Cluster> {
     let cluster = crate::cluster().executors(3);
     cluster.set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200").set("DRIFTWOOD_SLEEP_AFTER_MS", "400").up()
 }
@@ -38,8 +38,8 @@ fn wait_until_asleep(cluster: &Cluster, name: &str, epoch: u64) -> Result<()> {
 
 #[test]
 fn a_program_sleeps_between_turns_and_its_users_next_question_wakes_it() -> Result<()> {
-    let cluster = drowsy_cluster()?;
-    let load = Load::start(&cluster, Workload { think_ms: Range(3000, 3000), ..silent(1) })?;
+    let cluster = quick_to_sleep()?;
+    let load = Load::start(&cluster, Workload { think_ms: Range(3000, 3000), ..idle(1) })?;
     for _ in 0..3 {
         wait_until_asleep(&cluster, &load.program(0), 1)?;
         let turns = load.counts().turns;
@@ -51,7 +51,7 @@ fn a_program_sleeps_between_turns_and_its_users_next_question_wakes_it() -> Resu
 
 #[test]
 fn a_sleepers_console_can_be_read_and_its_timer_wakes_it_once_and_not_early() -> Result<()> {
-    let cluster = drowsy_cluster()?;
+    let cluster = quick_to_sleep()?;
     let module = cluster.dir().join("alarm.wasm");
     std::fs::write(&module, wat::parse_str(ALARM_CLOCK)?)?;
     cluster.deploy(&format!("name = \"alarm\"\nmodule = {module:?}"))?;
@@ -67,8 +67,8 @@ fn a_sleepers_console_can_be_read_and_its_timer_wakes_it_once_and_not_early() ->
 
 #[test]
 fn a_sleeper_keeps_its_connection_through_a_failover_and_a_move() -> Result<()> {
-    let cluster = drowsy_cluster()?;
-    let load = Load::start(&cluster, silent(1))?;
+    let cluster = quick_to_sleep()?;
+    let load = Load::start(&cluster, idle(1))?;
     let name = load.program(0);
     wait_until_asleep(&cluster, &name, 1)?;
 
@@ -82,9 +82,9 @@ fn a_sleeper_keeps_its_connection_through_a_failover_and_a_move() -> Result<()> 
 }
 
 #[test]
-fn a_sleeper_is_woken_to_hear_that_its_anchor_has_died() -> Result<()> {
-    let cluster = drowsy_cluster()?;
-    let load = Load::start(&cluster, silent(1))?;
+fn a_sleeper_is_woken_to_learn_that_its_anchor_has_died() -> Result<()> {
+    let cluster = quick_to_sleep()?;
+    let load = Load::start(&cluster, idle(1))?;
     wait_until_asleep(&cluster, &load.program(0), 1)?;
 
     load.expect_death_of("anchor-0", Duration::ZERO);

@@ -17,7 +17,7 @@ fn pair(cluster: &Cluster, load: &Load) -> Result<[String; 2]> {
 }
 
 /// Kills `victims`, and returns how many drafts the program then came back from.
-fn strike(cluster: &Cluster, load: &Load, victims: &[String]) -> Result<u64> {
+fn kill_and_recover(cluster: &Cluster, load: &Load, victims: &[String]) -> Result<u64> {
     let epoch = cluster.program(&load.program(0))?.epoch;
     cluster.kill_all(victims)?;
     let recovery = wait::for_value("a new incarnation", wait::PATIENCE, || {
@@ -36,7 +36,7 @@ fn a_standby_goes_on_from_drafts_time_after_time() -> Result<()> {
     let mut from_drafts = 0;
     wait::until("three failovers that start from drafts", || {
         let [owner, _] = pair(&cluster, &load)?;
-        from_drafts += u32::from(strike(&cluster, &load, &[owner])? > 0);
+        from_drafts += u32::from(kill_and_recover(&cluster, &load, &[owner])? > 0);
         Ok(from_drafts == 3)
     })?;
     load.finish().map(drop)
@@ -47,7 +47,7 @@ fn a_program_whose_drafts_die_with_its_owner_and_standby_goes_on_from_the_store(
     let cluster = cluster().executors(3).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
     for _ in 0..2 {
-        assert_eq!(strike(&cluster, &load, &pair(&cluster, &load)?)?, 0);
+        assert_eq!(kill_and_recover(&cluster, &load, &pair(&cluster, &load)?)?, 0);
     }
     load.finish().map(drop)
 }

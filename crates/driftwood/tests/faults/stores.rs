@@ -110,7 +110,7 @@ fn every_program_goes_on_after_all_nodes_but_the_anchors_are_killed_together() -
 /// had them, is back: together they are a majority that knows nothing of what users have seen.
 fn forget_beside_a_laggard(role: Role, is_emptied: bool) -> Result<()> {
     let (cluster, load) = loaded()?;
-    let [forgetful, keeper, laggard] = &cluster.names(role)?[..] else { panic!("three nodes") };
+    let [forgetful, up_to_date, laggard] = &cluster.names(role)?[..] else { panic!("three nodes") };
     cluster.pause(forgetful)?;
     let old_disk = cluster.snapshot(forgetful)?;
     cluster.resume(forgetful)?;
@@ -118,7 +118,7 @@ fn forget_beside_a_laggard(role: Role, is_emptied: bool) -> Result<()> {
     fail_over(&cluster, &load)?;
     let before = cluster.program(&load.program(0))?;
 
-    cluster.pause(keeper)?;
+    cluster.pause(up_to_date)?;
     cluster.kill_all(&[forgetful, before.executor.as_ref().context("no owner")?])?;
     if is_emptied { cluster.wipe(forgetful) } else { cluster.restore(forgetful, &old_disk) }?;
     let returning = [forgetful, laggard];
@@ -127,7 +127,7 @@ fn forget_beside_a_laggard(role: Role, is_emptied: bool) -> Result<()> {
         let up = scope.spawn(|| wait::for_all(&returning, 2, |node| cluster.restart(node)));
         let pongs = load.counts().pongs;
         load.wait_until("time to go wrong", |counts| counts.pongs > pongs + 3)?;
-        cluster.resume(keeper)?;
+        cluster.resume(up_to_date)?;
         up.join().expect("no panic")
     })?;
     load.wait_until_served()?;

@@ -50,9 +50,9 @@ impl Roll {
         let cluster = crate::cluster().replicated(true).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
         let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "400").up()?;
         let talkers = Load::start(&cluster, Workload::light(3))?;
-        let silent = Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(2) };
+        let idle = Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(2) };
         let options = Options { app: "sleeper".into(), ..Options::default() };
-        let sleepers = Load::start_with(&cluster, silent, &options)?;
+        let sleepers = Load::start_with(&cluster, idle, &options)?;
         let (old, new) = (Client::clone(&cluster), cluster.with_binary(next));
         Ok(Self { cluster, old, new, talkers, sleepers })
     }

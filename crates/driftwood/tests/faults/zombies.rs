@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use driftwood_lab::{Cluster, Load, Workload, wait};
 
-use crate::{cluster, listing, restless};
+use crate::{cluster, listing, write_heavy};
 
 #[test]
-fn a_zombie_woken_after_its_programs_moved_is_not_heard() -> Result<()> {
+fn no_output_escapes_a_zombie_woken_after_its_programs_moved() -> Result<()> {
     let cluster = cluster().up()?;
     let load = Load::start(&cluster, Workload::light(4))?;
     for _ in 0..2 {
@@ -19,9 +19,9 @@ fn a_zombie_woken_after_its_programs_moved_is_not_heard() -> Result<()> {
 }
 
 #[test]
-fn a_zombie_woken_after_its_log_was_deleted_is_not_heard() -> Result<()> {
+fn no_output_escapes_a_zombie_woken_after_its_log_was_deleted() -> Result<()> {
     let cluster = cluster().up()?;
-    let load = Load::start(&cluster, restless())?;
+    let load = Load::start(&cluster, write_heavy())?;
     let logs = logs_with_ledgers(&cluster);
     assert_eq!(logs.len(), 2, "each executor has one log");
     let zombie = freeze_owner(&cluster, &load)?;

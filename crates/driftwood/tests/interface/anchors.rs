@@ -7,22 +7,22 @@ use tungstenite::Message;
 use crate::rig::{User, cluster};
 
 #[test]
-fn pings_are_answered_while_there_is_no_executor_and_nothing_said_meanwhile_is_lost() -> Result<()>
+fn pings_are_answered_while_there_is_no_executor_and_nothing_sent_meanwhile_is_lost() -> Result<()>
 {
     let cluster = cluster("")?;
     let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
     assert_eq!(user.ask("count")?, "1");
     cluster.kill_all(&cluster.names(Role::Executor)?)?;
-    user.tell("count")?;
+    user.send("count")?;
     user.0.send(Message::Ping("anybody?".into()))?;
     assert_eq!(user.0.read()?, Message::Pong("anybody?".into()));
     cluster.restart("executor-1")?;
-    assert_eq!(user.hear()?, "2");
+    assert_eq!(user.receive()?, "2");
     Ok(())
 }
 
 #[test]
-fn a_draining_anchor_turns_users_away_and_says_restarting_at_its_deadline() -> Result<()> {
+fn a_draining_anchor_turns_users_away_and_closes_with_1012_at_its_deadline() -> Result<()> {
     let cluster = cluster("")?;
     let program = cluster.start("probe", "a", &[])?;
     let mut leaving = User::connect(&program, "anchor-0")?;

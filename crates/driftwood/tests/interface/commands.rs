@@ -6,7 +6,7 @@ use std::process::Stdio;
 use anyhow::Result;
 use driftwood_lab::{guest, wait};
 
-use crate::rig::{User, cluster, shake};
+use crate::rig::{User, cluster, move_then_crash};
 
 #[test]
 fn following_a_log_across_moves_and_crashes_shows_each_line_once() -> Result<()> {
@@ -15,9 +15,9 @@ fn following_a_log_across_moves_and_crashes_shows_each_line_once() -> Result<()>
     let follower = cluster.command().args(["logs", "-f", "a"]).stdout(Stdio::piped()).spawn()?;
     for line in ["one", "two", "three"] {
         user.ask(&format!("print {line}"))?;
-        shake(&cluster, "a")?;
+        move_then_crash(&cluster, "a")?;
     }
-    user.tell("exit 0")?;
+    user.send("exit 0")?;
     let output = follower.wait_with_output()?;
     let lines = String::from_utf8(output.stdout)?;
     assert!(output.status.success());

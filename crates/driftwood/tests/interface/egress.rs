@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 
 use anyhow::Result;
 
-use crate::rig::{User, cluster, shake};
+use crate::rig::{User, cluster, move_then_crash};
 
 fn server() -> Result<(TcpListener, String)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
@@ -45,15 +45,15 @@ fn a_raw_connection_carries_bytes_and_each_half_close_across_moves_and_crashes()
     let mut peer = BufReader::new(listener.accept()?.0);
 
     user.ask("write one")?;
-    shake(&cluster, "a")?;
+    move_then_crash(&cluster, "a")?;
     user.ask("write two")?;
     assert_eq!(user.ask("shut")?, "");
-    shake(&cluster, "a")?;
+    move_then_crash(&cluster, "a")?;
     assert_eq!((&mut peer).lines().collect::<Result<Vec<_>, _>>()?, ["one", "two"]);
 
     peer.get_mut().write_all(b"three\n")?;
     peer.get_mut().shutdown(Shutdown::Write)?;
-    shake(&cluster, "a")?;
+    move_then_crash(&cluster, "a")?;
     assert_eq!([user.ask("read")?, user.ask("read")?], ["three\n", "error: EOF"]);
     Ok(())
 }
@@ -82,10 +82,10 @@ fn a_key_is_the_programs_own_or_else_unique_even_if_its_name_is_used_again() -> 
     let mut keys = Vec::new();
     for own in ["", "", " mine"] {
         let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
-        user.tell(&format!("post http://{address}/{own}"))?;
+        user.send(&format!("post http://{address}/{own}"))?;
         let (socket, text) = request(&listener)?;
         answer(socket)?;
-        assert_eq!(user.hear()?, "200 ok");
+        assert_eq!(user.receive()?, "200 ok");
         keys.push(key_of(&text).to_owned());
         cluster.remove("a")?;
     }
@@ -99,12 +99,12 @@ fn an_effect_that_arrived_through_a_dead_anchor_is_never_reported_as_not_sent() 
     let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
     let program = cluster.start("probe", "a", &[])?;
     let mut user = User::connect(&program, "anchor-0")?;
-    user.tell(&format!("post http://{address}/"))?;
+    user.send(&format!("post http://{address}/"))?;
     let _unanswered = request(&listener)?;
     drop(listener);
     cluster.kill("anchor-0")?;
-    let told = User::connect(&program, "anchor-1")?.ask("posted")?;
-    assert!(told.starts_with("502") && told.contains("may or may not have been"), "{told}");
+    let answer = User::connect(&program, "anchor-1")?.ask("posted")?;
+    assert!(answer.starts_with("502") && answer.contains("may or may not have been"), "{answer}");
     Ok(())
 }
 
@@ -122,10 +122,10 @@ fn an_effect_outlives_its_executor_and_its_anchor_and_only_its_credentials_chang
     };
     set_secret("old")?;
     let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
-    user.tell(&format!("post http://{address}/"))?;
+    user.send(&format!("post http://{address}/"))?;
     let (_unanswered, first) = request(&listener)?;
     set_secret("new")?;
-    shake(&cluster, "a")?;
+    move_then_crash(&cluster, "a")?;
     cluster.kill("anchor-0")?;
     let (_, second) = request(&listener)?;
     assert!(first.contains("Bearer old"), "{first}");

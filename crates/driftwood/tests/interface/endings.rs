@@ -32,7 +32,7 @@ fn damage_longest_record(journal: &[PathBuf]) -> Result<()> {
 #[test]
 fn a_clean_exit_and_a_trap_are_told_apart_and_only_the_trap_can_be_retried() -> Result<()> {
     let cluster = cluster("")?;
-    User::connect(&cluster.start("probe", "exits", &[])?, "anchor-0")?.tell("exit 0")?;
+    User::connect(&cluster.start("probe", "exits", &[])?, "anchor-0")?.send("exit 0")?;
     await_state(&cluster, "exits", "exited")?;
     assert!(cluster.cli(&["retry", "exits"]).is_err());
     assert!(cluster.migrate("exits", None).is_err());
@@ -40,7 +40,7 @@ fn a_clean_exit_and_a_trap_are_told_apart_and_only_the_trap_can_be_retried() -> 
     let program = cluster.start("probe", "traps", &[])?;
     let mut user = User::connect(&program, "anchor-0")?;
     user.ask("print last words")?;
-    user.tell("trap")?;
+    user.send("trap")?;
     assert_eq!(user.close_code()?, 1011);
     await_state(&cluster, "traps", "failed")?;
     assert!(cluster.cli(&["inspect", "traps"])?.contains("main.carryOut"));
@@ -61,7 +61,7 @@ fn a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop() ->
     let mut user = User::connect(&program, "anchor-0")?;
     let mut bystander = User::connect(&program, "anchor-1")?;
     assert_eq!(bystander.ask("count")?, "1");
-    user.tell("panic out of cheese")?;
+    user.send("panic out of cheese")?;
     assert_eq!((user.close_code()?, bystander.close_code()?), (1011, 1011));
 
     let check_evidence = || {
@@ -71,8 +71,8 @@ fn a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop() ->
         assert!(inspection.contains("panic: out of cheese"), "{inspection}");
         assert!(cluster.cli(&["logs", "a"])?.contains("panic: out of cheese"));
         let replay = cluster.command().args(["replay", "a"]).output()?;
-        let said = String::from_utf8(replay.stderr)?;
-        assert!(replay.status.success() && said.contains("panic: out of cheese"), "{said}");
+        let stderr = String::from_utf8(replay.stderr)?;
+        assert!(replay.status.success() && stderr.contains("panic: out of cheese"), "{stderr}");
         anyhow::Ok(())
     };
     check_evidence()?;
@@ -91,7 +91,7 @@ fn a_stop_that_comes_while_a_panic_is_still_being_delivered_deletes_nothing() ->
     let _bystander = User::connect(&program, "anchor-1")?;
     // The program does not end until this anchor has heard that its connection is broken.
     cluster.pause("anchor-1")?;
-    user.tell("panic out of cheese")?;
+    user.send("panic out of cheese")?;
     assert_eq!(user.close_code()?, 1011);
     assert!(cluster.cli(&["stop", "a"])?.contains("a failed"));
     cluster.cli(&["replay", "a"]).map(drop)
@@ -103,7 +103,7 @@ fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts
     let program = cluster.start("probe", "a", &[])?;
     let mut user = User::connect(&program, "anchor-0")?;
     assert_eq!(user.ask("count")?, "1");
-    user.tell("hoard 100")?;
+    user.send("hoard 100")?;
     assert_eq!(user.close_code()?, 1011);
     await_state(&cluster, "a", "failed")?;
     cluster.cli(&["retry", "a"])?;
@@ -124,7 +124,7 @@ fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts
 }
 
 #[test]
-fn a_program_whose_journal_is_corrupt_never_runs_on_it_and_goes_on_once_that_is_mended()
+fn a_program_whose_journal_is_corrupt_never_runs_on_it_and_goes_on_once_that_is_repaired()
 -> Result<()> {
     let cluster = cluster("")?;
     let program = cluster.start("probe", "a", &[])?;

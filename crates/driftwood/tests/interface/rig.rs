@@ -21,7 +21,7 @@ pub fn cluster_on(replicated: bool, more: &str) -> Result<Cluster> {
 }
 
 /// A move, then a crash.
-pub fn shake(cluster: &Cluster, name: &str) -> Result<()> {
+pub fn move_then_crash(cluster: &Cluster, name: &str) -> Result<()> {
     cluster.migrate(name, None)?;
     let owner = cluster.executor_of(name)?;
     cluster.kill(&owner)?;
@@ -45,11 +45,11 @@ impl User {
         Ok(Self(socket))
     }
 
-    pub fn tell(&mut self, command: &str) -> Result<()> {
+    pub fn send(&mut self, command: &str) -> Result<()> {
         Ok(self.0.send(Message::text(command))?)
     }
 
-    pub fn hear(&mut self) -> Result<String> {
+    pub fn receive(&mut self) -> Result<String> {
         match self.0.read()? {
             Message::Text(text) => Ok(text.to_string()),
             other => bail!("got {other:?}"),
@@ -57,8 +57,8 @@ impl User {
     }
 
     pub fn ask(&mut self, command: &str) -> Result<String> {
-        self.tell(command)?;
-        self.hear()
+        self.send(command)?;
+        self.receive()
     }
 
     /// The code of the Close frame that must come next.

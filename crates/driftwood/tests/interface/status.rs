@@ -29,7 +29,7 @@ fn a_failed_program_is_a_problem_until_it_is_removed_and_one_that_ended_well_is_
     let cluster = cluster("")?;
     for (name, command, state) in [("good", "exit 0", "exited"), ("bad", "exit 1", "failed")] {
         await_green(&cluster)?;
-        User::connect(&cluster.start("probe", name, &[])?, "anchor-0")?.tell(command)?;
+        User::connect(&cluster.start("probe", name, &[])?, "anchor-0")?.send(command)?;
         await_state(&cluster, name, state)?;
     }
     assert!(has_problem(&cluster, "program bad is failed")?);
@@ -75,7 +75,7 @@ fn whoever_waits_for_a_green_status_can_empty_every_journal_nodes_disk_in_turn()
     let program = cluster.start("probe", "a", &[])?;
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "1");
     // A failed program is never checkpointed again, so all that it said is in the journal alone.
-    User::connect(&program, "anchor-0")?.tell("panic for the record")?;
+    User::connect(&program, "anchor-0")?.send("panic for the record")?;
     await_state(&cluster, "a", "failed")?;
     for node in cluster.names(Role::Journal)? {
         cluster.kill(&node)?;
@@ -95,7 +95,7 @@ fn after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for() -
     cluster.kill_all(&Vec::from_iter(cluster.nodes()?.into_iter().map(|node| node.name)))?;
     // The machines reboot, so no metadata node can vouch for its disk. And two disks are lost.
     for node in cluster.names(Role::Metadata)? {
-        std::fs::remove_file(cluster.dir().join(format!("run/{node}.witness")))?;
+        std::fs::remove_file(cluster.dir().join(format!("run/{node}.fingerprint")))?;
     }
     cluster.wipe("metadata-2")?;
     cluster.wipe("journal-2")?;

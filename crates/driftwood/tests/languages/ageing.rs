@@ -5,8 +5,8 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::stream::Ending;
 
+use crate::in_process::InProcess;
 use crate::project::Project;
-use crate::stage::Stage;
 
 /// Set it to 100000 for a run of a few minutes.
 const TURNS_VARIABLE: &str = "DRIFTWOOD_AGEING_TURNS";
@@ -17,43 +17,43 @@ const UPGRADE: &[u8] =
 
 /// WebSocket frames, masked with zeros.
 const QUESTION: &[u8] = b"\x81\x84\0\0\0\0Why?";
-const FAREWELL: &[u8] = b"\x88\x82\0\0\0\0\x03\xe8";
+const CLOSE_FRAME: &[u8] = b"\x88\x82\0\0\0\0\x03\xe8";
 
 const EVENT: &str = r#"data: {"id":"a","choices":[{"index":0,"delta":{"content":"Because."}}]}"#;
 
 /// A user connects and asks, the model streams its answer, and the user leaves.
-fn take_turn(stage: &mut Stage) -> Result<()> {
-    let user = stage.rig.connect_user();
-    stage.send(user, UPGRADE);
-    stage.send(user, QUESTION);
-    let (model, _) = stage.next_request().with_context(|| stage.read(user))?;
+fn take_turn(agent: &mut InProcess) -> Result<()> {
+    let user = agent.rig.connect_user();
+    agent.send(user, UPGRADE);
+    agent.send(user, QUESTION);
+    let (model, _) = agent.next_request().with_context(|| agent.read(user))?;
     let headers = String::from_iter((0..20).map(|index| format!("x-header-{index}: value\r\n")));
     let head = format!("HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\n{headers}");
-    stage.send(model, format!("{head}transfer-encoding: chunked\r\n\r\n").as_bytes());
+    agent.send(model, format!("{head}transfer-encoding: chunked\r\n\r\n").as_bytes());
     for event in [EVENT, EVENT, "data: [DONE]"] {
-        stage.send(model, format!("{:x}\r\n{event}\n\n\r\n", event.len() + 2).as_bytes());
+        agent.send(model, format!("{:x}\r\n{event}\n\n\r\n", event.len() + 2).as_bytes());
     }
-    stage.end(model, b"0\r\n\r\n", Ending::Clean);
-    let heard = stage.read(user);
-    ensure!(heard.matches("Because.").count() == 2 && heard.contains("done"), "{heard}");
-    stage.send(user, FAREWELL);
-    stage.read(user);
-    stage.end(user, b"", Ending::Clean);
+    agent.end(model, b"0\r\n\r\n", Ending::Clean);
+    let received = agent.read(user);
+    ensure!(received.matches("Because.").count() == 2 && received.contains("done"), "{received}");
+    agent.send(user, CLOSE_FRAME);
+    agent.read(user);
+    agent.end(user, b"", Ending::Clean);
     Ok(())
 }
 
 /// Takes `turns` to reach a steady state, and then twice as many, which may add `slack_bytes` of state.
 pub fn assert_flat(
-    stage: &mut Stage,
+    agent: &mut InProcess,
     turns: usize,
     slack_bytes: usize,
-    take_turn: impl Fn(&mut Stage) -> Result<()>,
+    take_turn: impl Fn(&mut InProcess) -> Result<()>,
 ) -> Result<()> {
     let turns = std::env::var(TURNS_VARIABLE).map_or(Ok(turns), |text| text.parse())?;
     let mut sizes = Vec::new();
     for round in 1..=3 {
-        (0..turns).try_for_each(|_| take_turn(stage))?;
-        let (memory, state) = stage.sizes();
+        (0..turns).try_for_each(|_| take_turn(agent))?;
+        let (memory, state) = agent.sizes();
         println!("after {} turns: {memory} bytes of memory, {state} of state", round * turns);
         sizes.push((memory, state));
     }
@@ -70,8 +70,8 @@ fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Re
     let source = fs::read_to_string(project.path(main))?;
     ensure!(source.contains(last_step), "the template has changed");
     project.write(main, &source.replace(last_step, forget))?;
-    let mut stage = Stage::start(&project, &[("OPENAI_BASE_URL", "http://model/v1")])?;
-    assert_flat(&mut stage, 500, 64, take_turn)
+    let mut agent = InProcess::start(&project, &[("OPENAI_BASE_URL", "http://model/v1")])?;
+    assert_flat(&mut agent, 500, 64, take_turn)
 }
 
 #[test]

@@ -29,12 +29,12 @@ fn chat(example: &str) -> Result<()> {
     let mut user = User::connect(&program)?;
     for question in 1..=2 {
         user.0.send(r#"{"kind": "user", "text": "Tell me a story."}"#.into())?;
-        assert_eq!(user.hear()?.kind, "user");
-        let call = user.hear()?;
+        assert_eq!(user.receive()?.kind, "user");
+        let call = user.receive()?;
         let (_, roll) = call.text.split_once(" → ").with_context(|| format!("{call:?}"))?;
         cluster.migrate("mine", None)?;
         let mut story = String::new();
-        while let event = user.hear()?
+        while let event = user.receive()?
             && event.kind != "done"
         {
             story += &event.text;

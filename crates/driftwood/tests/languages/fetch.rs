@@ -4,37 +4,37 @@ use anyhow::{Result, ensure};
 use driftwood_protocol::stream::{Ending, Failure};
 
 use crate::ageing::assert_flat;
+use crate::in_process::InProcess;
 use crate::project::Project;
 use crate::rig::Disruption;
-use crate::stage::Stage;
 
 const CHUNKED: &[u8] = b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n";
 
 /// Answers the next request as its path asks.
-fn answer(stage: &mut Stage) -> Result<()> {
-    let (stream, request) = stage.next_request()?;
+fn answer(agent: &mut InProcess) -> Result<()> {
+    let (stream, request) = agent.next_request()?;
     let path = request.split([' ', '?']).nth(1).unwrap_or_default();
     match path {
         "/echo" => {
             let length = format!("\r\ncontent-length: {}\r\n\r\n", request.len());
             let head = [&b"HTTP/1.1 200 OK\r\nx-latin: \xe9"[..], length.as_bytes()].concat();
-            stage.end(stream, &[&head, request.as_bytes()].concat(), Ending::Clean);
+            agent.end(stream, &[&head, request.as_bytes()].concat(), Ending::Clean);
         }
         "/204" | "/303" | "/307" => {
             let headers = "location: https://bank/echo\r\ncontent-length: 0";
-            stage.end(
+            agent.end(
                 stream,
                 format!("HTTP/1.1 {} \r\n{headers}\r\n\r\n", &path[1..]).as_bytes(),
                 Ending::Clean,
             );
         }
         "/broken" => {
-            stage.send(stream, CHUNKED);
-            stage.end(stream, b"", Ending::Broken(Failure::PeerLost));
+            agent.send(stream, CHUNKED);
+            agent.end(stream, b"", Ending::Broken(Failure::PeerLost));
         }
         "/endless" => {
-            stage.send(stream, CHUNKED);
-            (0..8).for_each(|_| stage.send(stream, b"4\r\nmore\r\n"));
+            agent.send(stream, CHUNKED);
+            (0..8).for_each(|_| agent.send(stream, b"4\r\nmore\r\n"));
         }
         _ => ensure!(path == "/silent", "{request}"),
     }
@@ -44,10 +44,10 @@ fn answer(stage: &mut Stage) -> Result<()> {
 #[test]
 fn fetch_follows_the_standard_and_lets_go_of_answers_that_nobody_reads() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", include_str!("fetch.ts"))?;
-    let mut stage = Stage::start(&project, &[])?;
-    stage.rig.disruption = Disruption::Move;
-    (0..30).try_for_each(|_| answer(&mut stage))?;
-    stage.rig.disruption = Disruption::Nothing;
+    let mut agent = InProcess::start(&project, &[])?;
+    agent.rig.disruption = Disruption::Move;
+    (0..30).try_for_each(|_| answer(&mut agent))?;
+    agent.rig.disruption = Disruption::Nothing;
     // The slack is for answers that have been dropped since the last collection.
-    assert_flat(&mut stage, 3000, 32 << 10, answer)
+    assert_flat(&mut agent, 3000, 32 << 10, answer)
 }

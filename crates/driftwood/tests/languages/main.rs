@@ -4,13 +4,13 @@ mod ageing;
 mod chat;
 mod endings;
 mod fetch;
+mod in_process;
 mod project;
 mod refusals;
 #[allow(dead_code, reason = "shared with the runtime's tests")]
 #[path = "../../../runtime/tests/runtime/rig.rs"]
 mod rig;
 mod scripts;
-mod stage;
 mod streams;
 mod workloads;
 

@@ -33,7 +33,7 @@ impl User {
         Ok(Self(socket))
     }
 
-    pub fn hear(&mut self) -> Result<Event> {
+    pub fn receive(&mut self) -> Result<Event> {
         loop {
             if let Message::Text(text) = self.0.read()? {
                 return Ok(serde_json::from_str(&text)?);
@@ -42,16 +42,16 @@ impl User {
     }
 }
 
-struct Listener<'a> {
+struct Reader<'a> {
     user: User,
     provider: &'a Provider,
     words: usize,
 }
 
-impl Listener<'_> {
+impl Reader<'_> {
     /// False at the end of the answer.
-    fn hear_next_word(&mut self) -> Result<bool> {
-        let event = self.user.hear()?;
+    fn receive_next_word(&mut self) -> Result<bool> {
+        let event = self.user.receive()?;
         if event.kind == "done" {
             return Ok(false);
         }
@@ -64,7 +64,7 @@ impl Listener<'_> {
     fn catch_up(&mut self) -> Result<()> {
         let goal = self.provider.words() + 20;
         while self.words < goal {
-            ensure!(self.hear_next_word()?, "the answer ended early");
+            ensure!(self.receive_next_word()?, "the answer ended early");
         }
         Ok(())
     }
@@ -80,28 +80,28 @@ fn stream_through_faults(project: &Project, provider: &Provider) -> Result<()> {
     let env = [("OPENAI_BASE_URL", format!("{url}/v1")), ("ANTHROPIC_BASE_URL", url.into())];
     let mut user = User::connect(&cluster.start(APP, PROGRAM, &env)?)?;
     user.0.send("Count for me.".into())?;
-    let mut listener = Listener { user, provider, words: 0 };
-    listener.catch_up()?;
+    let mut reader = Reader { user, provider, words: 0 };
+    reader.catch_up()?;
 
     let killed = cluster.executor_of(PROGRAM)?;
     cluster.kill(&killed)?;
-    listener.catch_up()?;
+    reader.catch_up()?;
     cluster.restart(&killed)?;
 
     let paused = cluster.executor_of(PROGRAM)?;
     cluster.pause(&paused)?;
-    listener.catch_up()?;
+    reader.catch_up()?;
     cluster.resume(&paused)?;
-    listener.catch_up()?;
+    reader.catch_up()?;
 
     let drained = cluster.executor_of(PROGRAM)?;
     cluster.drain(&drained)?;
     assert_ne!(cluster.executor_of(PROGRAM)?, drained);
-    listener.catch_up()?;
+    reader.catch_up()?;
 
     provider.finish();
-    while listener.hear_next_word()? {}
-    assert_eq!((listener.words, provider.requests()), (provider.words(), 1));
+    while reader.receive_next_word()? {}
+    assert_eq!((reader.words, provider.requests()), (provider.words(), 1));
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use driftwood_lab::{Cluster, wait};
 
 use crate::cluster;
-use crate::courier::{Courier, PLAIN_REQUEST, server};
+use crate::forwarder::{Forwarder, PLAIN_REQUEST, server};
 
 struct Server {
     address: String,
@@ -21,16 +21,16 @@ impl Server {
     }
 
     /// Deploys and starts an app that would send the secret here.
-    fn app(&self, cluster: &Cluster, name: &str) -> Result<Courier> {
+    fn app(&self, cluster: &Cluster, name: &str) -> Result<Forwarder> {
         let to = &self.address;
         let rule =
             format!("[[egress]]\nto = 'http://{to}'\nheaders = {{ Key = '${{secret.KEY}}' }}");
-        Courier::start_as(name, cluster, PLAIN_REQUEST, &rule)
+        Forwarder::start_as(name, cluster, PLAIN_REQUEST, &rule)
     }
 
     /// The secret that it is sent, or nothing if the anchor refuses the request.
-    fn key_from(&self, courier: &Courier) -> Result<Option<String>> {
-        let answer = courier.send_to(&self.address)?;
+    fn key_from(&self, forwarder: &Forwarder) -> Result<Option<String>> {
+        let answer = forwarder.send_to(&self.address)?;
         let Ok(head) = self.heads.try_recv() else {
             assert!(answer.contains("needs the secret KEY"), "{answer}");
             return Ok(None);
@@ -39,8 +39,10 @@ impl Server {
     }
 
     /// Anchors hear of a change a moment after the command returns.
-    fn await_key(&self, courier: &Courier, key: Option<&str>) -> Result<()> {
-        wait::until("the anchor to hear", || Ok(self.key_from(courier)?.as_deref() == key))
+    fn await_key(&self, forwarder: &Forwarder, key: Option<&str>) -> Result<()> {
+        wait::until("the anchor to have the change", || {
+            Ok(self.key_from(forwarder)?.as_deref() == key)
+        })
     }
 }
 

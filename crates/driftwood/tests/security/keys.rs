@@ -28,16 +28,16 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     let as_anchor =
         hello(control::Role::Anchor { link_address: "h:1".into(), url: "ws://h:2".into() });
     let as_controller = &Greeting::Follower("spy".into(), formats);
-    let is_heard = async |key: &Credentials, greeting: &Greeting| {
-        let mut is_heard = false;
+    let is_accepted = async |key: &Credentials, greeting: &Greeting| {
+        let mut is_accepted = false;
         for controller in file.with_role(Role::Controller) {
             let socket = MutualTls(key.clone()).connect(&controller.address(1)).await?;
             let greeted = handshake(socket, Encoding::Json, formats).await;
             let Ok((mut inbound, mut outbound)) = greeted else { continue };
             _ = outbound.send(greeting).await;
-            is_heard |= inbound.recv::<Value>().await.is_ok();
+            is_accepted |= inbound.recv::<Value>().await.is_ok();
         }
-        anyhow::Ok(is_heard)
+        anyhow::Ok(is_accepted)
     };
 
     let may_send_drafts = async |key: &Credentials| {
@@ -50,10 +50,15 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
 
     block_on(async {
         assert!(may_send_drafts(&executor).await? && !may_send_drafts(&anchor).await?);
-        assert!(is_heard(&anchor, &as_anchor).await? && is_heard(&executor, &as_executor).await?);
-        assert!(!is_heard(&anchor, &as_executor).await? && !is_heard(&executor, &as_anchor).await?);
-        assert!(!is_heard(&anchor, as_controller).await?);
-        assert!(!is_heard(&executor, as_controller).await?);
+        assert!(
+            is_accepted(&anchor, &as_anchor).await? && is_accepted(&executor, &as_executor).await?
+        );
+        assert!(
+            !is_accepted(&anchor, &as_executor).await?
+                && !is_accepted(&executor, &as_anchor).await?
+        );
+        assert!(!is_accepted(&anchor, as_controller).await?);
+        assert!(!is_accepted(&executor, as_controller).await?);
         assert_stores_refuse(&file, &anchor).await?;
 
         let link = file.with_role(Role::Anchor).next().context("no anchor")?.address(1);

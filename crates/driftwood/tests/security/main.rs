@@ -2,13 +2,13 @@
 
 mod bindings;
 mod code;
-mod courier;
+mod connection_floods;
 mod egress;
+mod forwarder;
 mod keys;
 mod listening;
 mod neighbours;
 mod secrets;
-mod strangers;
 mod tls;
 
 use anyhow::{Context, Result};

@@ -13,7 +13,7 @@ use driftwood_lab::{Cluster, Role, wait};
 use memchr::memmem;
 use rustix::process::{getpid, set_child_subreaper};
 
-use crate::courier::{self, Courier, PLAIN_REQUEST, server};
+use crate::forwarder::{self, Forwarder, PLAIN_REQUEST, server};
 use crate::{cluster, restart_with};
 
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
@@ -30,19 +30,19 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
     cluster.cli(&["secret", "set", "KEY", &secret])?;
     let rule =
         format!("[[egress]]\nto = 'http://{address}'\nheaders = {{ Key = '${{secret.KEY}}' }}");
-    let courier = Courier::start(&cluster, PLAIN_REQUEST, &rule)?;
-    assert!(courier.send_to(&address)?.contains(&marker));
+    let forwarder = Forwarder::start(&cluster, PLAIN_REQUEST, &rule)?;
+    assert!(forwarder.send_to(&address)?.contains(&marker));
     assert!(heads.try_recv()?.contains(&secret));
 
     assert!(is_in_memory(&cluster, "anchor-0", &secret)?);
-    assert!(is_in_memory(&cluster, &cluster.executor_of(courier::NAME)?, &marker)?);
+    assert!(is_in_memory(&cluster, &cluster.executor_of(forwarder::NAME)?, &marker)?);
     for executor in cluster.names(Role::Executor)? {
         assert!(!is_in_memory(&cluster, &executor, &secret)?);
     }
 
     let embedded = cluster.dir().join("embedded");
     assert!(!files_with(&embedded.join("journal"), &marker, decompress).is_empty());
-    cluster.migrate(courier::NAME, None)?;
+    cluster.migrate(forwarder::NAME, None)?;
     wait::until("a checkpoint to hold the marker", || {
         Ok(!files_with(&embedded.join("store"), &marker, decompress).is_empty())
     })?;
@@ -51,13 +51,13 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
     for view in [<[u8]>::to_vec, decompress] {
         assert_eq!(files_with(cluster.dir(), &secret, view), Vec::<PathBuf>::new());
     }
-    for command in ["inspect courier", "logs courier", "events", "secret list", "status"] {
+    for command in ["inspect forwarder", "logs forwarder", "events", "secret list", "status"] {
         assert!(!cluster.cli(&command.split(' ').collect::<Vec<_>>())?.contains(&secret));
     }
 
     // So it was stored, and not merely remembered.
     restart_with(&cluster, &[])?;
-    assert!(courier.send_to(&address)?.contains(&marker));
+    assert!(forwarder.send_to(&address)?.contains(&marker));
     assert!(heads.try_recv()?.contains(&secret));
     Ok(())
 }
@@ -66,8 +66,8 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
 fn a_programs_environment_is_not_left_in_the_metadata_nodes_own_logs() -> Result<()> {
     let cluster = cluster().replicated(true).executors(1).up()?;
     let [private, marker] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
-    Courier::start(&cluster, PLAIN_REQUEST, &format!("env = {{ MARKER = '{marker}' }}"))?;
-    cluster.start(courier::NAME, "private", &[("NOTE", private.clone())])?;
+    Forwarder::start(&cluster, PLAIN_REQUEST, &format!("env = {{ MARKER = '{marker}' }}"))?;
+    cluster.start(forwarder::NAME, "private", &[("NOTE", private.clone())])?;
     cluster.remove("private")?;
     for node in cluster.names(Role::Metadata)? {
         let dir = cluster.node(&node)?.dir;

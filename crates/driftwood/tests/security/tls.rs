@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tungstenite::{ClientRequestBuilder, Message};
 
-use crate::courier::{Courier, PLAIN_REQUEST, server};
+use crate::forwarder::{Forwarder, PLAIN_REQUEST, server};
 use crate::{DRIFTWOOD, cluster, file_of, restart_with};
 
 const TLS_ALERT: u8 = 0x15;
@@ -101,10 +101,10 @@ fn an_anchor_with_a_certificate_serves_users_over_tls_only() -> Result<()> {
     restart_with(&cluster, &[("DRIFTWOOD_USER_CERT", &pem), ("DRIFTWOOD_USER_KEY", &pem)])?;
     let (address, _heads) = server("HTTP/1.1 204 No Content\r\n\r\n".into())?;
     let rule = format!("[[egress]]\nto = 'http://{address}'");
-    let courier = Courier::start(&cluster, PLAIN_REQUEST, &rule)?;
-    assert!(courier.url.starts_with("wss://"), "{}", courier.url);
-    assert!(courier.send_over(&MutualTls(member), &address)?.starts_with("HTTP/1.1 204"));
-    assert!(!courier.send_to(&address)?.contains("HTTP"));
+    let forwarder = Forwarder::start(&cluster, PLAIN_REQUEST, &rule)?;
+    assert!(forwarder.url.starts_with("wss://"), "{}", forwarder.url);
+    assert!(forwarder.send_over(&MutualTls(member), &address)?.starts_with("HTTP/1.1 204"));
+    assert!(!forwarder.send_to(&address)?.contains("HTTP"));
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use crate::commands::print::{self, ago, counted, or_dash};
 
 /// A program that is stuck is the one most worth inspecting, so its executor and the store are not
 /// waited for.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const CONSOLE_BYTES: usize = 8 << 10;
 
 #[derive(Serialize)]
@@ -32,7 +32,7 @@ struct Answer {
 
 pub async fn run(client: &Client, program: programs::Named) -> anyhow::Result<()> {
     let inspection = client.inspect(&program.name).await?;
-    let streams = timeout(PATIENCE, client.streams(&program.name)).await;
+    let streams = timeout(TIMEOUT, client.streams(&program.name)).await;
     let console = last_output(client, &inspection.program).await;
     let answer = Answer { inspection, streams: streams.ok().and_then(Result::ok), console };
     program.format.print(&answer, |it| {
@@ -45,7 +45,7 @@ async fn last_output(client: &Client, program: &ProgramView) -> Option<String> {
     if program.state != ProgramState::Failed {
         return None;
     }
-    let console = timeout(PATIENCE, client.console(&program.name, Offset::default())).await;
+    let console = timeout(TIMEOUT, client.console(&program.name, Offset::default())).await;
     let bytes = console.ok()?.ok()?.bytes;
     let text = String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(CONSOLE_BYTES)..]);
     // A program's output must not be able to drive the operator's terminal.

@@ -16,7 +16,7 @@ use crate::discovery::Discovery;
 use crate::report::Help;
 use crate::solo::{self, compile};
 
-const OVERTAKEN: &str = "if the program is running, it may have outrun the download; try again";
+const RETRY_ADVICE: &str = "if the program is running, it may have outrun the download; try again";
 
 /// Chunks of records, each with the words for where it was found.
 type Tail = Vec<(String, Bytes)>;
@@ -47,7 +47,7 @@ pub async fn past(cluster: &Discovery, name: &str, from_fallback: bool) -> anyho
     let lineage = lineage.context("it has no checkpoint before its latest")?;
     let (layers, tail) =
         tokio::join!(layers(client, spec.id, &lineage), tail(client, spec.id, &lineage));
-    let program = match layers.help(OVERTAKEN)? {
+    let program = match layers.help(RETRY_ADVICE)? {
         layers if layers.is_empty() => Program::new(&code, &spec)?,
         layers => {
             let image = Image::open(layers).context("its checkpoint cannot be used")?;
@@ -67,7 +67,7 @@ async fn tail(client: &Client, program: ProgramId, lineage: &Lineage) -> anyhow:
     for span in &lineage.spans {
         let (incarnation, mut rest) = (Incarnation { program, epoch: span.epoch }, span.range());
         while !rest.is_empty() {
-            let entries = client.entries(span.log, rest.clone()).await.help(OVERTAKEN)?;
+            let entries = client.entries(span.log, rest.clone()).await.help(RETRY_ADVICE)?;
             ensure!(!entries.is_empty(), "log {} ends before position {}", span.log, rest.start);
             for entry in entries {
                 let place =

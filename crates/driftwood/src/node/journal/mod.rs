@@ -23,7 +23,7 @@ use crate::commands::block_on;
 use crate::metrics::{Exporter, Server};
 use crate::report::failure;
 use crate::security::Security;
-use crate::{room, servers};
+use crate::{disk_space, servers};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -72,7 +72,7 @@ impl Args {
         let address = format!("{host}:{}", self.listen.port());
         let server = Server::Journal { address: address.clone(), catalog: ensemble.to_owned() };
         self.exporter.start(&server, self.listen, &dir, security)?;
-        block_on(self.enrol(&catalog, &address, &dir))
+        block_on(self.register(&catalog, &address, &dir))
             .with_context(|| format!("cannot start BookKeeper in {}", dir.display()))?;
         config::apply(&mut java, &self, &host, &catalog, security.tls(), &dir)?;
         servers::exec(java)
@@ -101,12 +101,12 @@ impl Args {
         Ok(host)
     }
 
-    async fn enrol(&self, catalog: &ZooKeeper, address: &str, dir: &Path) -> anyhow::Result<()> {
-        room::wait(dir)?;
+    async fn register(&self, catalog: &ZooKeeper, address: &str, dir: &Path) -> anyhow::Result<()> {
+        disk_space::wait(dir)?;
         let proposal = format!("{:032x}", rand::random::<u128>());
-        let cluster = patiently(async || catalog.initialise(&proposal).await).await;
+        let cluster = retry_forever(async || catalog.initialise(&proposal).await).await;
         let cookie = Disk::new(dir).claim(address, &cluster)?;
-        patiently(async || catalog.register_boot(address, &self.identity.rack, &cookie).await)
+        retry_forever(async || catalog.register_boot(address, &self.identity.rack, &cookie).await)
             .await;
         info!(address, cluster, "starting BookKeeper");
         Ok(())
@@ -114,7 +114,7 @@ impl Args {
 }
 
 /// After a power cut, nodes come back in any order.
-async fn patiently<T>(request: impl AsyncFn() -> Result<T, Error>) -> T {
+async fn retry_forever<T>(request: impl AsyncFn() -> Result<T, Error>) -> T {
     loop {
         match request().await {
             Ok(answer) => return answer,

@@ -27,7 +27,7 @@ use crate::security::Security;
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
-const QUESTION_LIMIT: Duration = Duration::from_millis(200);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The ground on which a node may vote.
 #[derive(Debug)]
@@ -38,12 +38,12 @@ pub(super) enum Admission {
 
 /// A waiting node's place in line. The id breaks ties, so that no two are ahead of each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Standing {
+struct Rank {
     progress: Progress,
     id: usize,
 }
 
-impl Standing {
+impl Rank {
     /// Written like ZooKeeper's own answer to `srvr`, so one question suits a node in any state.
     fn report(self) -> String {
         let Self { progress: Progress { epoch, zxid }, id } = self;
@@ -65,14 +65,14 @@ pub(super) async fn wait(
     progress: Progress,
     security: &Security,
 ) -> Admission {
-    let standing = Standing { progress, id: ensemble.id() };
+    let rank = Rank { progress, id: ensemble.id() };
     let [first, second] = ensemble.others();
     let network = &*security.server_network();
     tokio::select! {
         () = commit_through([&first, &second], security) => Admission::OthersServe,
-        () = find_behind(network, &first, standing) => Admission::AheadOf(first.clone()),
-        () = find_behind(network, &second, standing) => Admission::AheadOf(second.clone()),
-        never = answer(port, standing) => match never {},
+        () = find_behind(network, &first, rank) => Admission::AheadOf(first.clone()),
+        () = find_behind(network, &second, rank) => Admission::AheadOf(second.clone()),
+        never = answer(port, rank) => match never {},
         never = remind(&first, &second) => match never {},
     }
 }
@@ -85,18 +85,17 @@ async fn commit_through(peers: [&String; 2], security: &Security) {
     while store.get("admission").await.is_err() {}
 }
 
-async fn find_behind(network: &dyn Network, peer: &str, own: Standing) {
+async fn find_behind(network: &dyn Network, peer: &str, own: Rank) {
     loop {
-        let standing =
-            probe::ask(network, peer, "srvr").await.and_then(|report| Standing::parse(&report));
-        if standing.is_some_and(|standing| standing < own) {
+        let rank = probe::ask(network, peer, "srvr").await.and_then(|report| Rank::parse(&report));
+        if rank.is_some_and(|rank| rank < own) {
             return;
         }
         sleep(POLL_EVERY).await;
     }
 }
 
-async fn answer(port: &mut dyn Listener, standing: Standing) -> Infallible {
+async fn answer(port: &mut dyn Listener, rank: Rank) -> Infallible {
     loop {
         let Ok(mut socket) = port.accept().await else {
             sleep(POLL_EVERY).await;
@@ -107,11 +106,11 @@ async fn answer(port: &mut dyn Listener, standing: Standing) -> Infallible {
             let mut question = [0; 4];
             socket.reader.read_exact(&mut question).await?;
             if &question == b"srvr" {
-                socket.writer.write_all(standing.report().as_bytes()).await?;
+                socket.writer.write_all(rank.report().as_bytes()).await?;
             }
             socket.writer.shutdown().await
         };
-        let _ = timeout(QUESTION_LIMIT, exchange).await;
+        let _ = timeout(QUERY_TIMEOUT, exchange).await;
     }
 }
 
@@ -129,20 +128,20 @@ async fn remind(first: &str, second: &str) -> Infallible {
 mod tests {
     use super::*;
 
-    fn standing(epoch: u64, zxid: u64, id: usize) -> Standing {
-        Standing { progress: Progress { epoch, zxid }, id }
+    fn rank(epoch: u64, zxid: u64, id: usize) -> Rank {
+        Rank { progress: Progress { epoch, zxid }, id }
     }
 
     #[test]
     fn a_report_cut_short_is_not_taken_for_a_smaller_number() {
-        let report = standing(3, 0x3_0000_00ab, 2).report();
-        assert_eq!(Standing::parse(&report), Some(standing(3, 0x3_0000_00ab, 2)));
-        assert!((0..report.len()).all(|cut| Standing::parse(&report[..cut]).is_none()));
+        let report = rank(3, 0x3_0000_00ab, 2).report();
+        assert_eq!(Rank::parse(&report), Some(rank(3, 0x3_0000_00ab, 2)));
+        assert!((0..report.len()).all(|cut| Rank::parse(&report[..cut]).is_none()));
     }
 
     #[test]
     fn a_later_epoch_beats_a_longer_log_as_it_does_in_an_election() {
-        assert!(standing(2, 0x1_0000_0005, 1) > standing(1, 0x1_0000_0009, 3));
-        assert!(standing(1, 0x1_0000_0009, 1) > standing(1, 0x1_0000_0005, 3));
+        assert!(rank(2, 0x1_0000_0005, 1) > rank(1, 0x1_0000_0009, 3));
+        assert!(rank(1, 0x1_0000_0009, 1) > rank(1, 0x1_0000_0005, 3));
     }
 }

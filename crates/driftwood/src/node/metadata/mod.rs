@@ -2,14 +2,14 @@
 //!
 //! ZooKeeper believes whatever it finds on disk. A server that comes back with an old copy votes
 //! as if it had never acknowledged anything newer, and with one lagging peer it elects a past.
-//! So ZooKeeper starts at once only if [`witness`] shows the disk to be as it was left. Otherwise
+//! So ZooKeeper starts at once only if [`fingerprint`] shows the disk to be as it was left. Otherwise
 //! this process first waits for [`admission`].
 
 mod admission;
 mod config;
 mod disk;
+mod fingerprint;
 mod mode;
-mod witness;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -20,13 +20,13 @@ use tracing::{info, warn};
 use self::admission::Admission;
 use self::config::Ensemble;
 use self::disk::Disk;
+use self::fingerprint::DiskFingerprint;
 pub use self::mode::mode;
-use self::witness::Witness;
 use super::flags::Identity;
 use crate::commands::block_on;
 use crate::metrics::{Exporter, Server};
 use crate::security::Security;
-use crate::{room, servers};
+use crate::{disk_space, servers};
 
 /// Keep metadata, as one of three ZooKeeper servers
 #[derive(Debug, clap::Args)]
@@ -47,7 +47,7 @@ pub struct Args {
     /// A file outside --dir, best under /run, that lets a restart without a reboot skip the wait
     /// for the other nodes
     #[arg(long, value_name = "FILE")]
-    witness: Option<PathBuf>,
+    disk_fingerprint: Option<PathBuf>,
     /// Vote with this disk at once; if it is old or empty, acknowledged writes can be lost
     #[arg(long)]
     trust_disk: bool,
@@ -71,7 +71,7 @@ impl Args {
             &dir,
             security,
         )?;
-        room::wait(&dir)?;
+        disk_space::wait(&dir)?;
         block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
         config::apply(&mut java, &ensemble, self.listen, self.heap_mib, security.tls(), &dir)?;
@@ -91,11 +91,11 @@ impl Args {
             .listen(&self.listen.to_string())
             .await
             .with_context(|| format!("cannot listen on {}", self.listen))?;
-        let witness = self.witness.as_deref().map(Witness::new);
+        let fingerprint = self.disk_fingerprint.as_deref().map(DiskFingerprint::new);
         disk.drop_torn_snapshots()?;
         if self.trust_disk {
             warn!("voting with an unverified disk, as told to");
-        } else if witness.as_ref().is_some_and(|witness| witness.vouches_for(disk)) {
+        } else if fingerprint.as_ref().is_some_and(|fingerprint| fingerprint.matches(disk)) {
             info!("the disk is as this node left it");
         } else {
             match admission::wait(&mut *port, ensemble, disk.progress()?, security).await {
@@ -106,6 +106,8 @@ impl Args {
                 Admission::AheadOf(peer) => info!("this disk has all that {peer} has"),
             }
         }
-        witness.map_or(Ok(()), |witness| witness.record(disk).context("cannot write --witness"))
+        fingerprint.map_or(Ok(()), |fingerprint| {
+            fingerprint.record(disk).context("cannot write --disk-fingerprint")
+        })
     }
 }

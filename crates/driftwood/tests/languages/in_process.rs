@@ -11,12 +11,12 @@ use driftwood_runtime::{Engine, Files, prepare};
 use crate::project::Project;
 use crate::rig::{ANCHOR, FakeWorld, Peer, Rig, egress, spec};
 
-pub struct Stage {
+pub struct InProcess {
     pub rig: Rig,
     requests: u64,
 }
 
-impl Stage {
+impl InProcess {
     /// It may reach `http://model` and `https://bank`.
     pub fn start(project: &Project, env: &[(&str, &str)]) -> Result<Self> {
         project.build()?;
@@ -24,16 +24,16 @@ impl Stage {
         let engine = Engine::new();
         let code = engine.load(&engine.compile(&module)?)?;
         let env = env.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        let mut stage = Self {
+        let mut agent = Self {
             rig: Rig::new(&code, Spec { env, ..spec() }, FakeWorld::running()),
             requests: 0,
         };
-        stage.settle();
-        Ok(stage)
+        agent.run_until_idle();
+        Ok(agent)
     }
 
     /// Runs it until it waits for more than a moment, and forgets the journal and the streams that have ended.
-    fn settle(&mut self) {
+    fn run_until_idle(&mut self) {
         self.rig.run_until_idle();
         self.rig.world.advance(Duration::from_millis(2));
         self.rig.run_until_idle();
@@ -56,7 +56,7 @@ impl Stage {
     fn act(&mut self, stream: StreamId, act: impl FnOnce(&mut Sender)) {
         if let Some(peer) = self.rig.peers.get_mut(&stream) {
             act(&mut peer.sender);
-            self.settle();
+            self.run_until_idle();
         }
     }
 

@@ -6,8 +6,8 @@ use std::{io, thread};
 
 /// BookKeeper and ZooKeeper each reserve a piece of log as they start, and exit if they cannot.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-const LOOKS_PER_WARNING: u32 = 240;
+const POLL_EVERY: Duration = Duration::from_millis(250);
+const POLLS_PER_WARNING: u32 = 240;
 
 /// The size of a file system.
 #[derive(Clone, Copy, Debug)]
@@ -35,15 +35,15 @@ pub fn measure(dir: &Path) -> io::Result<Space> {
 /// Returns once `dir` is not full. A server that exited for want of room, and was started again,
 /// so waits in one place, and says why, where it would have crashed once a second.
 pub fn wait(dir: &Path) -> io::Result<()> {
-    for look in (0..LOOKS_PER_WARNING).cycle() {
+    for poll in (0..POLLS_PER_WARNING).cycle() {
         if !measure(dir)?.is_full() {
             break;
         }
-        if look == 0 {
+        if poll == 0 {
             let (dir, mib) = (dir.display(), LEAST_FREE_BYTES >> 20);
             tracing::warn!("the disk of {dir} is full; this node starts once {mib} MiB are free");
         }
-        thread::sleep(LOOK_EVERY);
+        thread::sleep(POLL_EVERY);
     }
     Ok(())
 }

@@ -17,11 +17,11 @@ use super::disk::Disk;
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
 #[derive(Debug)]
-pub(super) struct Witness {
+pub(super) struct DiskFingerprint {
     path: PathBuf,
 }
 
-impl Witness {
+impl DiskFingerprint {
     pub fn new(path: &Path) -> Self {
         Self { path: path.to_owned() }
     }
@@ -33,7 +33,7 @@ impl Witness {
         fs::write(&self.path, describe(disk)?)
     }
 
-    pub fn vouches_for(&self, disk: &Disk) -> bool {
+    pub fn matches(&self, disk: &Disk) -> bool {
         let check = || -> io::Result<bool> {
             Ok(fs::read_to_string(&self.path)? == describe(disk)? && logs_are_untouched(disk)?)
         };
@@ -79,45 +79,45 @@ mod tests {
 
     use super::*;
 
-    /// Whether the witness vouches for a disk after `script`, which finds it in `disk`.
-    fn vouches_after(script: &str) -> bool {
+    /// Whether the fingerprint vouches for a disk after `script`, which finds it in `disk`.
+    fn matches_after(script: &str) -> bool {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::new(&dir.path().join("disk"));
-        let witness = Witness::new(&dir.path().join("witness"));
-        witness.record(&disk).unwrap();
+        let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
+        fingerprint.record(&disk).unwrap();
         let script = format!("set -e; log=disk/version-2/log.1; echo a >$log; {script}");
         let shell = Command::new("sh").args(["-c", &script]).current_dir(&dir).status();
         assert!(shell.unwrap().success());
-        witness.vouches_for(&disk)
+        fingerprint.matches(&disk)
     }
 
     #[test]
-    fn a_disk_that_was_only_appended_to_and_backed_up_is_vouched_for() {
-        assert!(vouches_after("cp -a disk copy; echo b >>$log"));
+    fn a_disk_that_was_only_appended_to_and_backed_up_matches() {
+        assert!(matches_after("cp -a disk copy; echo b >>$log"));
     }
 
     #[test]
-    fn an_empty_or_restored_disk_is_not() {
-        assert!(!vouches_after("rm -r disk"));
-        assert!(!vouches_after("cp -a disk copy; echo b >>$log; rm -r disk; mv copy disk"));
-        assert!(!vouches_after("echo b >>$log; echo a >$log; touch -d '1 minute ago' $log"));
+    fn an_empty_or_restored_disk_does_not_match() {
+        assert!(!matches_after("rm -r disk"));
+        assert!(!matches_after("cp -a disk copy; echo b >>$log; rm -r disk; mv copy disk"));
+        assert!(!matches_after("echo b >>$log; echo a >$log; touch -d '1 minute ago' $log"));
     }
 
     #[test]
-    fn nor_is_any_disk_after_a_reboot() {
-        assert!(!vouches_after("sed -i 's/^boot .*/boot another/' witness"));
+    fn no_disk_matches_after_a_reboot() {
+        assert!(!matches_after("sed -i 's/^boot .*/boot another/' fingerprint"));
     }
 
     #[test]
-    fn nor_is_a_disk_that_was_set_aside_while_the_node_used_another() {
+    fn a_disk_that_was_set_aside_while_the_node_used_another_does_not_match() {
         let dir = tempfile::tempdir().unwrap();
         let (disk, aside) = (Disk::new(dir.path()), dir.path().join("aside"));
-        let witness = Witness::new(&dir.path().join("witness"));
-        witness.record(&disk).unwrap();
+        let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
+        fingerprint.record(&disk).unwrap();
         fs::rename(disk.dir(), &aside).unwrap();
-        witness.record(&disk).unwrap();
+        fingerprint.record(&disk).unwrap();
         disk.erase().unwrap();
         fs::rename(&aside, disk.dir()).unwrap();
-        assert!(!witness.vouches_for(&disk));
+        assert!(!fingerprint.matches(&disk));
     }
 }

@@ -11,7 +11,7 @@ use driftwood_lab::{Load, Workload, wait};
 
 use crate::{cluster, file_of};
 
-const CROWD: usize = 3000;
+const CONNECTIONS: usize = 3000;
 /// A full lobby, and the node's own files and connections.
 const DESCRIPTORS_MAX: usize = 1024 + 200;
 /// How long a stranger may stay if nothing evicts it sooner.
@@ -22,18 +22,18 @@ fn descriptors(node: &Node) -> Result<usize> {
 }
 
 /// Fills each of `ports` in turn with strangers who send `opening`.
-fn besiege(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
+fn flood(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
     let cluster = cluster().tls(tls).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
     let file = file_of(&cluster)?;
     for &(role, port) in ports {
         let node = file.with_role(role).next().expect("every cluster has one");
         let began = Instant::now();
-        let (mut crowd, mut most) = (Vec::new(), 0);
-        for count in 0..CROWD {
-            let mut stranger = TcpStream::connect(node.address(port))?;
-            _ = stranger.write_all(opening);
-            crowd.push(stranger);
+        let (mut sockets, mut most) = (Vec::new(), 0);
+        for count in 0..CONNECTIONS {
+            let mut socket = TcpStream::connect(node.address(port))?;
+            _ = socket.write_all(opening);
+            sockets.push(socket);
             if count % 100 == 99 {
                 most = most.max(descriptors(node)?);
             }
@@ -43,12 +43,15 @@ fn besiege(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
         load.wait_until_served()?;
         most = most.max(descriptors(node)?);
         assert!(most <= DESCRIPTORS_MAX, "the {role} held {most} descriptors");
-        assert!(most > 1000 || began.elapsed() > GREETING_TIMEOUT, "the crowd never got in");
+        assert!(
+            most > 1000 || began.elapsed() > GREETING_TIMEOUT,
+            "the connections were never accepted"
+        );
         if (role, port) == ports[ports.len() - 1] {
             wait::until("the rest to be dropped", || Ok(descriptors(node)? < 200))?;
         }
-        drop(crowd);
-        wait::until("the crowd to leave", || Ok(descriptors(node)? < 200))?;
+        drop(sockets);
+        wait::until("the connections to close", || Ok(descriptors(node)? < 200))?;
     }
     assert_eq!(cluster.program(&load.program(0))?.epoch, 1);
     load.finish().map(drop)
@@ -56,11 +59,11 @@ fn besiege(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
 
 #[test]
 fn requests_that_never_end_exhaust_neither_an_anchor_nor_the_api() -> Result<()> {
-    besiege(false, &[(Role::Anchor, 0), (Role::Controller, 0)], b"GET / HTTP/1.1\r\nHost: ")
+    flood(false, &[(Role::Anchor, 0), (Role::Controller, 0)], b"GET / HTTP/1.1\r\nHost: ")
 }
 
 #[test]
 fn handshakes_that_never_end_exhaust_neither_an_anchor_nor_a_controller() -> Result<()> {
     let ports = [(Role::Anchor, 1), (Role::Controller, 0), (Role::Controller, 1)];
-    besiege(true, &ports, &[0x16, 3, 1, 0x10, 0])
+    flood(true, &ports, &[0x16, 3, 1, 0x10, 0])
 }

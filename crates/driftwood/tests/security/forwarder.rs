@@ -11,7 +11,7 @@ use driftwood_net::{Network, Tcp};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// For `GET /HOST:PORT`, sends `REQUEST` there and passes on the first thing that it reads back.
-const COURIER: &str = r#"(module
+const FORWARDER: &str = r#"(module
     (import "driftwood" "listen" (func $listen (param i32) (result i32)))
     (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
     (import "wasi_snapshot_preview1" "sock_accept" (func $accept (param i32 i32 i32) (result i32)))
@@ -47,14 +47,14 @@ const COURIER: &str = r#"(module
             (drop (call $close (i32.load (i32.const 4))))
             (br $users))))"#;
 
-pub const NAME: &str = "courier";
+pub const NAME: &str = "forwarder";
 pub const PLAIN_REQUEST: &str = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
-pub struct Courier {
+pub struct Forwarder {
     pub url: String,
 }
 
-impl Courier {
+impl Forwarder {
     /// `rules` is the end of its manifest.
     pub fn start(cluster: &Cluster, request: &str, rules: &str) -> Result<Self> {
         Self::start_as(NAME, cluster, request, rules)
@@ -62,10 +62,10 @@ impl Courier {
 
     /// `name` is both its own and its app's.
     pub fn start_as(name: &str, cluster: &Cluster, request: &str, rules: &str) -> Result<Self> {
-        let text = COURIER.replace("LENGTH", &request.len().to_string());
+        let text = FORWARDER.replace("LENGTH", &request.len().to_string());
         let text = text.replace("REQUEST", &request.escape_default().to_string());
         let dir = tempfile::tempdir()?;
-        let module = dir.path().join("courier.wasm");
+        let module = dir.path().join("forwarder.wasm");
         std::fs::write(&module, wat::parse_str(text)?)?;
         cluster.deploy(&format!("name = '{name}'\nmodule = {module:?}\n{rules}"))?;
         let url = cluster.start(name, name, &[])?.urls.into_values().next();
