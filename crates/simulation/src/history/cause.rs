@@ -17,6 +17,8 @@ pub enum Cause {
     AnchorUnregistered,
     /// The server hung up.
     ServerHungUp,
+    /// It took no connections.
+    ServerDown,
     /// The program was told to exit, trap or stop. It must then never be heard from again.
     ProgramEnded,
     /// A replay of the program was revoked, which something else has to explain in turn.
@@ -37,6 +39,7 @@ impl Cause {
             Self::AnchorOutOfReach => "excused: the anchor was out of reach for long",
             Self::AnchorUnregistered => "excused: the anchor had reached no controller",
             Self::ServerHungUp => "excused: the server hung up",
+            Self::ServerDown => "excused: the server was down",
             Self::ProgramEnded => "excused: the program had ended",
             Self::ReplayRevoked => "excused: a replay was revoked",
             Self::Damage => "excused: stored state was damaged",

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use super::impairments::overlap;
 use super::{Cause, History, head_length};
 use crate::guest::{Command, Record};
 use crate::world::{Host, Pid, now, tally, violate};
@@ -21,6 +22,7 @@ pub struct Effects {
     keys: BTreeSet<String>,
     /// Those of which the guest was told that they were not sent.
     denied: BTreeSet<EffectId>,
+    model_outages: Vec<Range<Duration>>,
 }
 
 struct Effect {
@@ -49,6 +51,10 @@ pub struct Outcome<'a> {
 }
 
 impl History {
+    pub fn handle_model_outage(&mut self, until: Duration) {
+        self.effects.model_outages.push(now()..until);
+    }
+
     /// A server has got a whole request, with `record` for its body.
     pub fn handle_request(
         &mut self,
@@ -102,6 +108,7 @@ impl History {
         let &Outcome { command, ordered_at, answer, errno } = outcome;
         let is_refusal = answer.starts_with(b"HTTP/1.1 502");
         if is_refusal && String::from_utf8_lossy(answer).contains(NOT_SENT) {
+            tally("effects not sent");
             self.effects.denied.insert(id);
             if !self.attempts(id).is_empty() {
                 violate(format!("false denial: effect {id:x?} arrived, and \"was {NOT_SENT}\""));
@@ -164,6 +171,9 @@ impl History {
 
     /// An effect that may be repeated fails without an answer only once all its tries are used up.
     fn explain_exhaustion(&self, attempts: &[Attempt], time: &Range<Duration>) -> Option<Cause> {
+        if self.effects.model_outages.iter().any(|outage| overlap(outage, time)) {
+            return Some(Cause::ServerDown);
+        }
         let cuts = attempts.iter().filter(|it| it.is_cut).map(|_| Cause::ServerHungUp);
         let losses = self.anchor_processes().filter_map(|anchor| self.explain_resend(anchor, time));
         let mut causes = losses.chain(cuts);

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -10,6 +11,9 @@ use crate::guest::{RECORD_BYTES, Record};
 use crate::history::{Attempt, head_length};
 use crate::world::net::{self, Stream};
 use crate::world::{chance, now, sleep, violate};
+
+/// Outlasts an anchor's attempts to dial.
+const OUTAGE: Duration = Duration::from_secs(7);
 
 /// The guest's rules, in the order of its commands.
 pub const EGRESS: &str = r#"egress = [
@@ -25,10 +29,15 @@ enum Server {
     Raw,
 }
 
+impl Server {
+    fn address(self) -> String {
+        format!("outside:{}", self as u8)
+    }
+}
+
 pub fn start(cluster: &Arc<Cluster>) {
     for server in [Server::Model, Server::Tool, Server::Raw] {
-        let (cluster, mut door) =
-            (cluster.clone(), net::listen(&format!("outside:{}", server as u8)));
+        let (cluster, mut door) = (cluster.clone(), net::listen(&server.address()));
         tokio::spawn(async move {
             loop {
                 tokio::spawn(converse(cluster.clone(), server, door.next().await));
@@ -62,6 +71,11 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
         cluster.history().handle_request(record, &request, key, server == Server::Model, attempt);
         trickle(&mut stream, &answer[..cut.unwrap_or(answer.len())], cluster.tempo_ms).await?;
         if cut.is_some() {
+            // The effect's later tries then fail without being sent, though this one has arrived.
+            if is_cursed && server == Server::Model && chance::one_in(4) {
+                cluster.history().handle_model_outage(now() + OUTAGE);
+                net::refuse(server.address(), now() + OUTAGE);
+            }
             break;
         } else if server == Server::Raw {
             stream.shutdown().await?;

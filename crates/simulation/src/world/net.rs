@@ -26,6 +26,7 @@ struct Wires {
     /// The most that is added to a packet's delay, and until when.
     slowness: BTreeMap<Host, (Duration, Duration)>,
     listeners: BTreeMap<String, (Pid, mpsc::UnboundedSender<Stream>)>,
+    refused_until: BTreeMap<String, Duration>,
     /// Who has listened at each address.
     hosts: BTreeMap<String, Host>,
     /// Every end of a connection that is still held.
@@ -68,6 +69,11 @@ pub fn block(from: Host, to: Host, until: Duration) {
 /// Holds up everything to and from `host`.
 pub fn silence(host: Host, until: Duration) {
     WIRES.with_borrow_mut(|wires| prolong(wires.silent_until.entry(host).or_default(), until));
+}
+
+/// Refuses new connections to an address, as while its server restarts.
+pub fn refuse(address: String, until: Duration) {
+    WIRES.with_borrow_mut(|wires| prolong(wires.refused_until.entry(address).or_default(), until));
 }
 
 /// Delays each of `host`'s packets within the cluster by up to `most`.
@@ -212,7 +218,10 @@ pub async fn connect(address: &str) -> io::Result<Stream> {
     let (pid, host) = (current(), WIRES.with_borrow(|wires| wires.hosts.get(address).copied()));
     let host = host.unwrap_or(pid.host);
     sleep(arrival(pid.host, host) - now()).await;
-    let listener = WIRES.with_borrow(|wires| wires.listeners.get(address).cloned());
+    let listener = WIRES.with_borrow(|wires| {
+        let is_refused = wires.refused_until.get(address).is_some_and(|until| *until > now());
+        wires.listeners.get(address).filter(|_| !is_refused).cloned()
+    });
     let listener = listener.filter(|(peer, _)| peer.is_alive());
     sleep(arrival(host, pid.host) - now()).await;
     let listener = listener.filter(|(peer, _)| peer.is_alive());
