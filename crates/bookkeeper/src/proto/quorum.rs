@@ -203,6 +203,31 @@ mod tests {
     }
 
     #[test]
+    fn one_bookies_word_of_a_fence_ends_the_ledger_whatever_the_others_say_later() {
+        let mut quorum = with_entries(1);
+        answer(&mut quorum, 0, Status::Ok, 0);
+        assert!(!quorum.is_fenced());
+        answer(&mut quorum, 1, Status::Fenced, 0);
+        answer(&mut quorum, 2, Status::Ok, 0);
+        assert!(quorum.is_fenced());
+        let events = [quorum.poll_event(), quorum.poll_event()];
+        assert_eq!(events, [Some(Event::Confirmed(1)), Some(Event::Fenced)]);
+    }
+
+    #[test]
+    fn a_writer_knows_which_bookie_lacks_a_confirmed_entry_and_believes_none_that_was_not_sent() {
+        let mut quorum = with_entries(1);
+        (0..2).for_each(|member| answer(&mut quorum, member, Status::Ok, 0));
+        assert!(quorum.has_all_confirmed(0) && !quorum.is_drained());
+        assert_eq!(quorum.member_without(1), Some(2));
+        answer(&mut quorum, 2, Status::Ok, 0);
+        assert!(quorum.is_drained() && quorum.member_without(1).is_none());
+
+        answer(&mut quorum, 0, Status::Ok, 1);
+        assert!(!quorum.is_live(0));
+    }
+
+    #[test]
     fn a_stopped_bookie_is_given_up_before_much_is_queued_for_it() {
         let mut quorum = with_entries(40);
         for id in 0..40 {

@@ -1,5 +1,4 @@
-use driftwood_protocol::control::Order;
-use driftwood_protocol::control::{AnchorReport, Outcome};
+use driftwood_protocol::control::{AnchorReport, Order, Outcome};
 use driftwood_protocol::link::Retirement;
 use driftwood_protocol::{Epoch, ProgramId};
 
@@ -43,6 +42,16 @@ fn executors_hear_of_an_anchors_birth_and_death_only_once_they_are_saved() {
     world.is_metadata_down = false;
     world.settle();
     assert_eq!(known_anchors(&world), 2);
+}
+
+#[test]
+fn anchors_hear_which_executors_may_link_whenever_one_joins_or_is_sealed() {
+    let mut world = World::new(1, 1);
+    world.boot("e1", "r0");
+    let boots = ["e0", "e1"].map(|name| world.node(name).hello.boot);
+    assert_eq!(world.node("a0").settings.executors, boots);
+    world.kill(&["e0"]);
+    assert_eq!(world.node("a0").settings.executors, boots[1..]);
 }
 
 #[test]
@@ -158,6 +167,21 @@ fn anchors_are_told_of_every_ending_and_may_ask_later() {
     assert_eq!(world.node("a2").retired, [failed, removed]);
 }
 
+/// A retirement is for good, and would lock the users of a living program out of that anchor.
+#[test]
+fn no_anchor_is_told_that_a_program_has_gone_which_may_be_a_successors_or_merely_unreadable() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.metadata.insert("programs/1".into(), "{garbage".into());
+    for (program, is_succeeded) in [(2, false), (1, true)] {
+        if is_succeeded {
+            world.elect();
+        }
+        let session = world.node("a0").session.unwrap();
+        world.input(Input::AnchorReport(session, AnchorReport::Inquire(vec![ProgramId(program)])));
+        assert_eq!(world.node("a0").retired, []);
+    }
+}
+
 #[test]
 fn an_anchor_that_only_the_controller_reaches_is_reported() {
     let mut world = World::with_programs(2, 2, 2);
@@ -184,6 +208,25 @@ fn an_anchor_that_the_leader_cannot_reach_hears_of_an_ending_through_an_executor
         let relay = Order::Relay(world.node("a0").hello.boot, ended);
         assert!(world.node("e1").heard.contains(&relay));
     }
+}
+
+#[test]
+fn anchors_are_told_of_the_ending_of_a_program_that_is_stopped_while_it_has_no_executor() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.kill(&["e0"]);
+    world.command(Command::Stop("p0".into())).unwrap();
+    assert_eq!(world.node("a0").retired, [Retirement { program: ProgramId(1), epoch: Epoch(1) }]);
+}
+
+#[test]
+fn an_ending_is_passed_on_every_second_for_half_a_minute() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.node("a0").is_paused = true;
+    world.pass(secs(1));
+    world.end("p0", Outcome::Exited(0));
+    world.pass(secs(60));
+    let relays = world.node("e0").heard.iter().filter(|order| matches!(order, Order::Relay(..)));
+    assert_eq!(relays.count(), 30);
 }
 
 #[test]

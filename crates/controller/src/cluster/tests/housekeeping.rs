@@ -1,7 +1,7 @@
 use std::ops::Range;
 
-use driftwood_protocol::control::{Outcome, Report};
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Watermarks};
+use driftwood_protocol::control::{Order, Outcome, Report};
 
 use super::world::*;
 use crate::cluster::{Chore, Command, Finding, Input, Layers};
@@ -20,6 +20,23 @@ fn raise_watermarks(world: &mut World, name: &str) -> Position {
     let vitals = &mut world.node(name).vitals;
     vitals.watermarks = Watermarks { latest: vitals.durable, fallback: vitals.durable };
     vitals.durable
+}
+
+/// An executor raises its floors, and drops its copies of old layers, by what it hears is saved.
+#[test]
+fn an_owner_hears_of_a_new_history_once_it_is_saved_and_not_before() {
+    let mut world = World::with_programs(1, 1, 1);
+    let has_heard = |world: &World| {
+        let saved = Order::Saved(world.incarnation("p0"), world.inspect("p0").history);
+        world.nodes["e0"].heard.contains(&saved)
+    };
+    world.is_metadata_down = true;
+    world.checkpoint("p0", &[1]);
+    world.pass(secs(1));
+    assert!(!has_heard(&world));
+    world.is_metadata_down = false;
+    world.pass(secs(1));
+    assert!(has_heard(&world));
 }
 
 #[test]
@@ -77,6 +94,29 @@ fn a_sealed_log_is_deleted_only_when_not_even_a_fallback_names_it() {
     world.report("e1", Report::DropFallback(world.incarnation("p0")));
     world.pass(secs(6));
     assert!(world.chores.contains(&Chore::DeleteLog(log)));
+}
+
+#[test]
+fn a_dead_executors_log_is_left_whole_until_its_spans_are_closed() {
+    let mut world = World::with_programs(2, 2, 1);
+    let log = world.node("e0").hello.boot;
+    world.is_journal_down = true;
+    world.kill(&["e0"]);
+    world.chores.clear();
+    world.pass(secs(30));
+    let is_harmed =
+        |it: &Chore| matches!(it, Chore::DeleteLog(of) | Chore::Trim(of, _) if *of == log);
+    assert!(!world.chores.iter().any(is_harmed), "{:?}", world.chores);
+}
+
+#[test]
+fn a_failed_program_keeps_its_layers_for_a_retry() {
+    let mut world = World::with_programs(1, 1, 1);
+    let named = world.checkpoint("p0", &[1]).into_iter().collect();
+    world.end("p0", Outcome::Failed("trap".into()));
+    world.pass(secs(6));
+    world.chores.retain(|chore| matches!(chore, Chore::Collect(..)));
+    assert_eq!(world.chores, [Chore::Collect(ProgramId(1), Layers::Superseded(named))]);
 }
 
 #[test]
