@@ -212,6 +212,8 @@ The first was found by an independent review, and the others [while fixing it](f
 
 ## Still open
 
+- A leader that is cut off from one bookie and from all executors but one keeps the lease, though it cannot seal the logs of executors that restarted
+  while a second bookie did too. Another controller could. Users wait until the partition ends. One seed in 4,000 showed it, in a storm during a siege.
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.

@@ -101,6 +101,9 @@ The third played 48,000 new seeds, or 287 simulated hours, with the faults that 
 on a shared 32-core VM while the code changed. The first 29,000 [found three bugs](bugs.md). The last 19,000 came after those
 were fixed, and one of them fails: see below.
 
+With [narrower excuses](excuses.md), 6,800 seeds found three bugs. After those were fixed, 10,000 new seeds ran while the code changed, and
+[one fails](bugs.md#still-open).
+
 ## What it leaves open
 
 **An anchor that no executor can reach** can serve nobody. If the controller hears it, it is not declared dead, since that
