@@ -1,7 +1,7 @@
 use std::ops::Range;
 
-use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Watermarks};
 use driftwood_protocol::control::{Order, Outcome, Report};
+use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Watermarks};
 
 use super::world::*;
 use crate::cluster::{Chore, Command, Finding, Input, Layers};
@@ -22,7 +22,7 @@ fn raise_watermarks(world: &mut World, name: &str) -> Position {
     vitals.durable
 }
 
-/// An executor raises its floors, and drops its copies of old layers, by what it hears is saved.
+/// An executor raises its watermarks, and drops its copies of old layers, by what it hears is saved.
 #[test]
 fn an_owner_hears_of_a_new_history_once_it_is_saved_and_not_before() {
     let mut world = World::with_programs(1, 1, 1);
