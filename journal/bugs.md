@@ -30,7 +30,7 @@ With those faults back, new seeds found three more.
 | Symptom | Cause | Fix |
 |---|---|---|
 | A program exited while no executor reached its user's anchor, and the user lost its last words (seed 4008601). | It waited 30 s for its output to be acknowledged, whether or not there was a link. | Only time with a link counts: `a_program_that_exits_while_its_anchor_is_out_of_reach_has_its_last_word` |
-| A deposed leader kept the only anchor from its successor for the whole of a partition (seed 3008736). | It was cut off before any follower had greeted it, so it took itself for the only controller, which never resigns. | Executors say how many controllers they were given: `a_leader_that_is_cut_off_before_it_has_met_its_rival_resigns_all_the_same` |
+| A deposed leader kept the only anchor from its successor for the whole of a partition (seed 3008736). | It was cut off before any follower had greeted it, so it took itself for the only controller, which never resigns. | Executors say how many controllers they were given: `a_leader_that_is_cut_off_before_it_has_met_the_other_controller_resigns_all_the_same` |
 | Programs were moved *to* an executor whose link to an anchor worked in one direction only (seed 4007180). | Users' frames kept arriving, so it took the link for sound until the anchor hung up after 10 s. | The anchor hangs up after 3 s. |
 
 ## Found by a review from outside

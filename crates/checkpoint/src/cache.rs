@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as Turn, OwnedMutexGuard, Semaphore, oneshot};
+use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::files::Files;
@@ -39,8 +39,9 @@ pub struct Cache {
 /// What is known about a copy's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
-    /// They were sound when they were downloaded, and nothing has written to their file. Only what is
-    /// used is read from the disk, whose own faults are then still to be looked out for.
+    /// They were verified when they were downloaded, and nothing has written to their file since.
+    /// Only the pages that are used get read, so the reader must still check those for disk
+    /// corruption.
     Verified,
     /// They may be anything.
     Unknown,
@@ -62,12 +63,12 @@ impl Copy {
 struct Local {
     disk: Box<dyn Disk>,
     inventory: Mutex<Inventory>,
-    /// Keys found on disk at the start, whose files a power cut may have spoiled.
+    /// Keys found on disk at the start, whose files a power cut may have corrupted.
     inherited: Mutex<BTreeSet<String>>,
     /// Keys that have been discarded, but whose files are still there.
-    bin: Mutex<Vec<String>>,
+    discarded: Mutex<Vec<String>>,
     /// Keys being written or downloaded.
-    busy: Mutex<BTreeMap<String, Weak<Turn<()>>>>,
+    busy: Mutex<BTreeMap<String, Weak<KeyLock<()>>>>,
     downloads: Semaphore,
 }
 
@@ -83,11 +84,11 @@ impl Cache {
             disk: Box::new(disk),
             inventory: Mutex::new(Inventory::new(budget_bytes)),
             inherited: Mutex::default(),
-            bin: Mutex::default(),
+            discarded: Mutex::default(),
             busy: Mutex::default(),
             downloads: Semaphore::new(DOWNLOADS_MAX),
         };
-        let found = local.disk.survey().unwrap_or_else(|error| {
+        let found = local.disk.list().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the checkpoint cache");
             Vec::new()
         });
@@ -138,7 +139,7 @@ impl Cache {
     /// not count as a use, so a scrub does not change which copies make room for others.
     pub async fn verify(&self, key: &str) -> Option<Bytes> {
         let local = self.local.as_ref()?;
-        let _turn = local.turn(key).await;
+        let _guard = local.lock_key(key).await;
         if !self.contains(key) {
             return None;
         }
@@ -166,9 +167,9 @@ impl Cache {
         is_sound: impl FnOnce(Bytes) -> bool + Send + 'static,
     ) -> Result<(), Error> {
         let Some(local) = &self.local else { return Ok(()) };
-        // Before the turn, which readers wait for.
+        // Acquired before the key's lock, so that readers do not wait for a queued download.
         let _download = local.downloads.acquire().await;
-        let turn = local.turn(key).await;
+        let key_lock = local.lock_key(key).await;
         if local.on_disk(key, Local::holds).await {
             return Ok(());
         }
@@ -177,7 +178,7 @@ impl Cache {
             if !is_sound(object.clone()) {
                 return Err(Error::Corrupt(key.to_owned()));
             }
-            local.write(key, &object, true, turn);
+            local.write(key, &object, true, key_lock);
             Ok(())
         };
         local.on_disk(key, write).await
@@ -186,11 +187,11 @@ impl Cache {
     /// Puts a copy on disk. It does not write to the store.
     pub async fn insert(&self, key: &str, object: Bytes) {
         let Some(local) = &self.local else { return };
-        let turn = local.turn(key).await;
-        local.on_disk(key, move |local, key| local.write(key, &object, false, turn)).await;
+        let key_lock = local.lock_key(key).await;
+        local.on_disk(key, move |local, key| local.write(key, &object, false, key_lock)).await;
     }
 
-    /// Takes no copy under `prefix` for [`Trust::Verified`] any more.
+    /// Stops treating the copies under `prefix` as [`Trust::Verified`].
     pub fn distrust(&self, prefix: &str) {
         self.local.iter().for_each(|local| local.inventory.lock().distrust(prefix));
     }
@@ -200,7 +201,7 @@ impl Cache {
     pub fn retain(&self, prefix: &str, keep: impl Fn(&str) -> bool) {
         if let Some(local) = &self.local {
             let unwanted = local.inventory.lock().retain(prefix, keep);
-            local.bin.lock().extend(unwanted);
+            local.discarded.lock().extend(unwanted);
         }
     }
 
@@ -208,15 +209,15 @@ impl Cache {
     /// deleting as writing.
     pub async fn delete_discarded(&self) {
         let Some(local) = &self.local else { return };
-        let bin = std::mem::take(&mut *local.bin.lock());
-        if !bin.is_empty() {
+        let discarded = std::mem::take(&mut *local.discarded.lock());
+        if !discarded.is_empty() {
             let remove = |local: &Local, key: &str| {
                 if !local.inventory.lock().contains(key) {
                     local.disk.remove(key);
                 }
             };
             let remove_all = move |local: &Local| {
-                bin.iter().for_each(|key| local.disk.throttle(&|| remove(local, key)));
+                discarded.iter().for_each(|key| local.disk.throttle(&|| remove(local, key)));
             };
             local.run(remove_all).await;
         }
@@ -234,7 +235,7 @@ impl Cache {
         let mut held = Vec::new();
         for key in keys {
             // A download that is under way will finish sooner than a new one.
-            drop(local.turn(key).await);
+            drop(local.lock_key(key).await);
             held.push(local.inventory.lock().touch(key).then(|| key.clone()));
         }
         let read_all = move |local: &Local| {
@@ -246,15 +247,15 @@ impl Cache {
 
 impl Local {
     /// Waits until nobody else is writing or downloading `key`.
-    async fn turn(&self, key: &str) -> OwnedMutexGuard<()> {
-        let turn = {
+    async fn lock_key(&self, key: &str) -> OwnedMutexGuard<()> {
+        let key_lock = {
             let mut busy = self.busy.lock();
-            busy.retain(|_, turn| turn.strong_count() > 0);
-            let turn = busy.get(key).and_then(Weak::upgrade).unwrap_or_default();
-            busy.insert(key.to_owned(), Arc::downgrade(&turn));
-            turn
+            busy.retain(|_, key_lock| key_lock.strong_count() > 0);
+            let key_lock = busy.get(key).and_then(Weak::upgrade).unwrap_or_default();
+            busy.insert(key.to_owned(), Arc::downgrade(&key_lock));
+            key_lock
         };
-        turn.lock_owned().await
+        key_lock.lock_owned().await
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -308,8 +309,8 @@ impl Local {
         self.disk.exists(key)
     }
 
-    /// Takes the turn, so that it lasts as long as the write even if the caller gives up.
-    fn write(&self, key: &str, object: &[u8], is_sound: bool, turn: OwnedMutexGuard<()>) {
+    /// Owns the key's lock, so that it is held until the write ends even if the caller gives up.
+    fn write(&self, key: &str, object: &[u8], is_sound: bool, key_lock: OwnedMutexGuard<()>) {
         if !self.make_room(key, (object.len() + CHECKSUM_BYTES) as u64) {
             return;
         }
@@ -317,8 +318,8 @@ impl Local {
             // It was evicted meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),
             Ok(stamp) => {
-                self.inventory.lock().vouch(key, stamp.filter(|_| is_sound));
-                drop(turn);
+                self.inventory.lock().set_verified(key, stamp.filter(|_| is_sound));
+                drop(key_lock);
                 self.disk.write_back(key);
             }
             Err(error) => {

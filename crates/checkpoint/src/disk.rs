@@ -12,13 +12,13 @@ pub struct Stamp(pub u128);
 
 /// Files by key. Nothing is synced, so a file may be lost or hold anything.
 ///
-/// Every call may block, so all but [`Disk::survey`] are made from a job given to [`Disk::run`].
+/// Every call may block, so all but [`Disk::list`] are made from a job given to [`Disk::run`].
 pub trait Disk: Send + Sync + 'static {
     /// Runs `job` where it holds up no task.
     fn run(&self, job: Box<dyn FnOnce() + Send>);
 
     /// The key and size of every file.
-    fn survey(&self) -> io::Result<Vec<(String, u64)>>;
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
     /// A file's contents, which are [`Trust::Verified`] if it still has the stamp `verified`.
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Bytes, Trust)>;

@@ -10,12 +10,12 @@ use memmap2::{Advice, Mmap};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::trickle::{gently, trickle};
+use crate::write_back::{throttled, write_back_slowly};
 use crate::{Disk, Stamp, Trust};
 
 /// Dots are escaped, so only an unfinished file's name starts with one.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
-/// Populating holds the lock on the address space, which every guest needs now and then.
+/// Populating holds `mmap_lock`, which guests need too, so it is done in pieces of this size.
 const POPULATE_BYTES: usize = 4 << 20;
 const UNFINISHED: &str = ".unfinished-";
 
@@ -39,7 +39,7 @@ impl Disk for Files {
     }
 
     /// Also clears away unfinished files.
-    fn survey(&self) -> io::Result<Vec<(String, u64)>> {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
         fs::create_dir_all(&self.dir)?;
         let mut found = Vec::new();
         for entry in fs::read_dir(&self.dir)? {
@@ -79,7 +79,7 @@ impl Disk for Files {
     }
 
     fn write_back(&self, key: &str) {
-        File::open(self.path(key)).iter().for_each(trickle);
+        File::open(self.path(key)).iter().for_each(write_back_slowly);
     }
 
     fn exists(&self, key: &str) -> bool {
@@ -87,12 +87,12 @@ impl Disk for Files {
     }
 
     fn remove(&self, key: &str) {
-        // At worst the file stays, and is counted again by the next survey.
+        // At worst the file stays, and is counted again by the next listing.
         let _ = fs::remove_file(self.path(key));
     }
 
     fn throttle(&self, work: &dyn Fn()) {
-        gently(work);
+        throttled(work);
     }
 }
 
@@ -102,7 +102,7 @@ fn stamp(file: &File) -> Option<Stamp> {
     Some(Stamp(xxh3_128(facts.map(u64::to_le_bytes).as_flattened())))
 }
 
-/// A read error met through a mapping is a `SIGBUS`, so meet it here instead.
+/// Reads every page in now. A read error on a later access through the mapping would be a `SIGBUS`.
 fn populate(map: &Mmap) -> io::Result<()> {
     (0..map.len()).step_by(POPULATE_BYTES).try_for_each(|offset| {
         let bytes = POPULATE_BYTES.min(map.len() - offset);

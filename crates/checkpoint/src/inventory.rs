@@ -15,7 +15,7 @@ pub(crate) struct Inventory {
 struct Entry {
     bytes: u64,
     last_use: u64,
-    /// Its file as it was when its bytes were known to be sound.
+    /// Its file's stamp from when its bytes were verified.
     verified: Option<Stamp>,
 }
 
@@ -62,7 +62,7 @@ impl Inventory {
         }
     }
 
-    pub fn vouch(&mut self, key: &str, stamp: Option<Stamp>) {
+    pub fn set_verified(&mut self, key: &str, stamp: Option<Stamp>) {
         if let Some(entry) = self.entries.get_mut(key) {
             entry.verified = stamp;
         }

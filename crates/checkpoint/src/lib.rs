@@ -11,7 +11,7 @@ mod disk;
 mod files;
 mod inventory;
 mod store;
-mod trickle;
+mod write_back;
 
 pub use cache::{Cache, Trust};
 pub use disk::{Disk, Stamp};

@@ -14,8 +14,8 @@ use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreEx
 
 use crate::backend;
 
-/// How long the store may stay silent.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// How long to wait for a response, or for the next part of one.
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An upload shows no progress, so it is given the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_MS: u64 = 1000;
@@ -87,7 +87,7 @@ impl Store {
     /// Writes an object, which is durable on return.
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
         let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        match within(PATIENCE + upload, key, self.0.put(&path(key)?, contents.into())).await {
+        match within(TIMEOUT + upload, key, self.0.put(&path(key)?, contents.into())).await {
             Err(Error::NotFound(_)) => Err(unavailable(key, "its bucket does not exist")),
             result => result.map(drop),
         }
@@ -95,7 +95,7 @@ impl Store {
 
     /// Reads a whole object.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
-        let first = within(PATIENCE, key, self.0.get(&path(key)?)).await?;
+        let first = within(TIMEOUT, key, self.0.get(&path(key)?)).await?;
         let meta = first.meta.clone();
         let size = usize::try_from(meta.size).ok().filter(|size| *size <= MAX_OBJECT_BYTES);
         let size = size.ok_or_else(|| unavailable(key, "it is too large to be ours"))?;
@@ -126,7 +126,7 @@ impl Store {
             Some(response) => response,
             None => {
                 let options = GetOptions::new().with_range(Some(range.clone()));
-                within(PATIENCE, key, self.0.get_opts(&meta.location, options)).await?
+                within(TIMEOUT, key, self.0.get_opts(&meta.location, options)).await?
             }
         };
         if (response.meta.size, &response.meta.e_tag) != (meta.size, &meta.e_tag) {
@@ -147,7 +147,7 @@ impl Store {
 
     /// Deletes an object, if it exists.
     pub async fn delete(&self, key: &str) -> Result<(), Error> {
-        match within(PATIENCE, key, self.0.delete(&path(key)?)).await {
+        match within(TIMEOUT, key, self.0.delete(&path(key)?)).await {
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
         }
@@ -190,7 +190,7 @@ async fn next<T>(
     key: &str,
     items: &mut (impl Stream<Item = object_store::Result<T>> + Unpin),
 ) -> Result<Option<T>, Error> {
-    within(PATIENCE, key, items.try_next()).await
+    within(TIMEOUT, key, items.try_next()).await
 }
 
 async fn within<T>(

@@ -105,7 +105,7 @@ async fn verifying_reads_every_byte_of_the_local_copy_and_never_the_store() {
 }
 
 #[tokio::test]
-async fn warming_repairs_a_copy_that_a_power_cut_spoiled() {
+async fn warming_repairs_a_copy_that_a_power_cut_corrupted() {
     let (dir, store, _) = warmed().await;
     fs::write(files(dir.path()).remove(0), [0; 18]).unwrap();
     let cache = Cache::open(dir.path(), store.clone(), 1000);

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Leader};
 use crate::election::Candidate;
+use crate::leader_term::{Clock, LeaderTerm};
 use crate::records::{Contact, Records};
-use crate::reign::{Clock, Reign};
 use crate::{Handle, Leadership, Policy, Unreadable, Vault};
 
 /// Who a controller is.
@@ -93,19 +93,19 @@ impl Controller {
         let (metadata, network) = (self.stores.metadata.clone(), self.config.network.clone());
         let mut candidate = Candidate::new(contact, metadata, network, self.leadership.clone());
         loop {
-            let (mut archive, predecessor) = tokio::select! {
+            let (mut writer, predecessor) = tokio::select! {
                 biased;
                 won = candidate.campaign(&mut self.config.rng) => won?,
                 never = hang_up_on_all(&mut *self.listener) => match never {},
             };
             self.leadership.send_replace(Leadership::Unknown);
-            let Ok(values) = archive.load().await else { continue };
+            let Ok(values) = writer.load().await else { continue };
             let records = Records::decode(&values, &self.config.vault)?;
             drop(values);
             let leader = Leader {
                 name: self.config.name.clone(),
-                term: archive.term(),
-                format: archive.format(),
+                term: writer.term(),
+                format: writer.format(),
                 formats: FormatRange::SUPPORTED,
                 policy: self.config.policy,
                 vault: self.config.vault.clone(),
@@ -113,11 +113,12 @@ impl Controller {
             };
             let cluster = Cluster::new(leader, records, self.clock.now());
             let network = self.config.network.clone();
-            let mut reign = Reign::new(cluster, archive, self.stores.clone(), network, self.clock);
+            let mut leader_term =
+                LeaderTerm::new(cluster, writer, self.stores.clone(), network, self.clock);
             if let Some(predecessor) = predecessor {
-                reign.depose(predecessor.control_address);
+                leader_term.depose(predecessor.control_address);
             }
-            let Err(why) = reign.run(&mut *self.listener, &self.leadership).await;
+            let Err(why) = leader_term.run(&mut *self.listener, &self.leadership).await;
             self.leadership.send_replace(Leadership::Unknown);
             tracing::warn!("no longer leading: {why}");
         }

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::archive::{Archive, CALL_TIMEOUT, cluster_format, within};
+use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, cluster_format, within};
 use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
 use crate::{Leadership, Unreadable};
 
@@ -30,14 +30,14 @@ pub struct Candidate {
     metadata: Arc<dyn Metadata>,
     network: Arc<dyn Network>,
     leadership: watch::Sender<Leadership>,
-    /// Whether a lease in our own name is one that nobody uses: our last process's, or a claim of
-    /// unknown fate. Otherwise we gave it up, and others go first.
+    /// Whether a lease in our own name is one that nobody uses: our last process's, or a claim
+    /// whose answer was lost. Otherwise we gave it up, and others go first.
     may_reclaim: bool,
 }
 
-/// What has been seen of one reign.
+/// What has been seen of the lease during one leader's term.
 #[derive(Default)]
-struct Vigil {
+struct LeaseWatch {
     term: Term,
     version: Version,
     unchanged_polls: u32,
@@ -60,8 +60,8 @@ impl Candidate {
     pub async fn campaign(
         &mut self,
         rng: &mut StdRng,
-    ) -> Result<(Archive, Option<Contact>), Unreadable> {
-        let mut vigil = Vigil::default();
+    ) -> Result<(MetadataWriter, Option<Contact>), Unreadable> {
+        let mut lease_watch = LeaseWatch::default();
         let mut is_in_outage = false;
         loop {
             let read = within(CALL_TIMEOUT, self.metadata.get(LEASE_KEY)).await;
@@ -77,31 +77,31 @@ impl Candidate {
                         None => (None, cluster_format(&*self.metadata).await?),
                     };
                     let format = format.unwrap_or(FormatLevel::NEWEST);
-                    if found.as_ref().is_none_or(|found| self.is_vacant(found, &mut vigil))
-                        && let Some(archive) =
-                            self.claim(found.as_ref(), format, rng.random()).await
+                    if found.as_ref().is_none_or(|found| self.is_vacant(found, &mut lease_watch))
+                        && let Some(writer) = self.claim(found.as_ref(), format, rng.random()).await
                     {
                         let predecessor = found.map(|(lease, _)| lease.holder);
-                        return Ok((
-                            archive,
-                            predecessor.filter(|it| it.name != self.contact.name),
-                        ));
+                        return Ok((writer, predecessor.filter(|it| it.name != self.contact.name)));
                     }
                 }
-                Err(_) => vigil.unchanged_polls = 0,
+                Err(_) => lease_watch.unchanged_polls = 0,
             }
             tokio::select! {
                 biased;
-                Some(_) = vigil.watcher.join_next() => vigil.is_gone = true,
+                Some(_) = lease_watch.watcher.join_next() => lease_watch.is_gone = true,
                 () = sleep(POLL_EVERY) => {}
             }
         }
     }
 
-    fn is_vacant(&mut self, (lease, version): &(Lease, Version), vigil: &mut Vigil) -> bool {
+    fn is_vacant(
+        &mut self,
+        (lease, version): &(Lease, Version),
+        lease_watch: &mut LeaseWatch,
+    ) -> bool {
         let is_ours = lease.holder.name == self.contact.name;
-        if lease.term != vigil.term {
-            *vigil = Vigil { term: lease.term, ..Vigil::default() };
+        if lease.term != lease_watch.term {
+            *lease_watch = LeaseWatch { term: lease.term, ..LeaseWatch::default() };
             let Contact { name, control_address, api_url } = lease.holder.clone();
             if is_ours {
                 self.leadership.send_replace(Leadership::Unknown);
@@ -113,15 +113,16 @@ impl Candidate {
                     control_address: control_address.clone(),
                 });
                 let (network, name) = (self.network.clone(), self.contact.name.clone());
-                vigil.watcher.spawn(watch_leader(network, control_address, name));
+                lease_watch.watcher.spawn(watch_leader(network, control_address, name));
             }
         }
-        let is_unchanged = std::mem::replace(&mut vigil.version, *version) == *version;
-        vigil.unchanged_polls = if is_unchanged { vigil.unchanged_polls + 1 } else { 0 };
+        let is_unchanged = std::mem::replace(&mut lease_watch.version, *version) == *version;
+        lease_watch.unchanged_polls =
+            if is_unchanged { lease_watch.unchanged_polls + 1 } else { 0 };
         if is_ours {
-            self.may_reclaim || vigil.unchanged_polls >= 2 * UNCHANGED_POLLS_MAX
+            self.may_reclaim || lease_watch.unchanged_polls >= 2 * UNCHANGED_POLLS_MAX
         } else {
-            vigil.is_gone || vigil.unchanged_polls >= UNCHANGED_POLLS_MAX
+            lease_watch.is_gone || lease_watch.unchanged_polls >= UNCHANGED_POLLS_MAX
         }
     }
 
@@ -130,7 +131,7 @@ impl Candidate {
         old: Option<&(Lease, Version)>,
         format: FormatLevel,
         nonce: u64,
-    ) -> Option<Archive> {
+    ) -> Option<MetadataWriter> {
         let term = old.map_or(Term(0), |(lease, _)| lease.term).next();
         let lease = Lease { term, holder: self.contact.clone(), nonce, serial: 0 };
         let expect = old.map(|&(_, version)| version).into();
@@ -142,7 +143,7 @@ impl Candidate {
             Err(_) => self.may_reclaim,
         };
         let version = *outcome.ok()?.first()?;
-        Some(Archive::new(self.metadata.clone(), lease, format, version))
+        Some(MetadataWriter::new(self.metadata.clone(), lease, format, version))
     }
 }
 
@@ -152,52 +153,53 @@ fn decode(found: &Versioned) -> Result<((Lease, Version), FormatLevel), Unreadab
     Ok(((records::decode(&found.value).map_err(unreadable)?, found.version), format))
 }
 
-/// Returns once a leader that we have heard turns us away. One that was never heard may just be
-/// behind a firewall, and taking over from it would start a tug of war.
+/// Returns once a leader that has answered before rejects our connection. One that never answered
+/// may just be behind a firewall, and the two of us would then take the lease from each other in
+/// turn.
 async fn watch_leader(network: Arc<dyn Network>, address: String, name: String) {
-    let mut has_heard = false;
+    let mut has_answered = false;
     loop {
-        match attend(&*network, &address, &name).await {
-            Visit::Heard => has_heard = true,
-            Visit::TurnedAway if has_heard => return,
-            Visit::TurnedAway | Visit::Unanswered => sleep(POLL_EVERY).await,
+        match follow(&*network, &address, &name).await {
+            FollowOutcome::Answered => has_answered = true,
+            FollowOutcome::Rejected if has_answered => return,
+            FollowOutcome::Rejected | FollowOutcome::Unanswered => sleep(POLL_EVERY).await,
         }
     }
 }
 
-enum Visit {
-    Heard,
-    TurnedAway,
+enum FollowOutcome {
+    Answered,
+    Rejected,
     Unanswered,
 }
 
 /// Answers the leader's heartbeats for as long as they come.
-async fn attend(network: &dyn Network, address: &str, name: &str) -> Visit {
+async fn follow(network: &dyn Network, address: &str, name: &str) -> FollowOutcome {
     let socket = match timeout(LEADER_TIMEOUT, network.connect(address)).await {
         Ok(Ok(socket)) => socket,
         Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
-            return Visit::TurnedAway;
+            return FollowOutcome::Rejected;
         }
-        _ => return Visit::Unanswered,
+        _ => return FollowOutcome::Unanswered,
     };
     let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED);
     let (mut inbound, mut outbound) = match timeout(LEADER_TIMEOUT, greeted).await {
         Ok(Ok(channel)) => channel,
-        Ok(Err(_)) => return Visit::TurnedAway,
-        Err(_) => return Visit::Unanswered,
+        Ok(Err(_)) => return FollowOutcome::Rejected,
+        Err(_) => return FollowOutcome::Unanswered,
     };
     outbound.push(&Greeting::Follower(name.to_owned(), FormatRange::SUPPORTED));
-    let mut has_heard = false;
+    let mut has_answered = false;
     loop {
-        let beat = async {
+        let heartbeat = async {
             outbound.flush().await?;
             inbound.recv::<Down<()>>().await
         };
-        match timeout(LEADER_TIMEOUT, beat).await {
-            Ok(Ok(_)) => has_heard = true,
-            _ if has_heard => return Visit::Heard,
-            Ok(Err(_)) => return Visit::TurnedAway,
-            Err(_) => return Visit::Unanswered,
+        match timeout(LEADER_TIMEOUT, heartbeat).await {
+            Ok(Ok(_)) => has_answered = true,
+            _ if has_answered => return FollowOutcome::Answered,
+            Ok(Err(_)) => return FollowOutcome::Rejected,
+            Err(_) => return FollowOutcome::Unanswered,
         }
         outbound.push(&Up::Message(()));
     }

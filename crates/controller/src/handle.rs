@@ -24,7 +24,7 @@ pub enum Leadership {
     Leading(Calls),
 }
 
-/// The way in to one reign.
+/// Sends calls to the leader of one term.
 #[derive(Clone, Debug)]
 pub struct Calls(pub(crate) mpsc::Sender<Call>);
 
@@ -56,18 +56,18 @@ impl Handle {
 
     /// Every program, by name.
     pub async fn programs(&self) -> Result<Vec<ProgramView>, Refusal> {
-        let (mut programs, entrances) = self.read(|it| (it.programs(), it.entrances())).await?;
-        programs.iter_mut().for_each(|program| entrances.fill_in(program));
+        let (mut programs, url_builder) = self.read(|it| (it.programs(), it.url_builder())).await?;
+        programs.iter_mut().for_each(|program| url_builder.fill_in(program));
         Ok(programs)
     }
 
     /// One program in full.
     pub async fn inspect(&self, name: &str) -> Result<Inspection, Refusal> {
         let name = name.to_owned();
-        let (inspection, entrances) =
-            self.read(move |it| (it.inspect(&name), it.entrances())).await?;
+        let (inspection, url_builder) =
+            self.read(move |it| (it.inspect(&name), it.url_builder())).await?;
         let mut inspection = inspection?;
-        entrances.fill_in(&mut inspection.program);
+        url_builder.fill_in(&mut inspection.program);
         Ok(inspection)
     }
 

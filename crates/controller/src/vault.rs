@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 /// A key that every controller holds and the metadata store does not.
 #[derive(Clone, Debug)]
 pub struct Vault {
-    sealing: LessSafeKey,
+    key: LessSafeKey,
     code_key: CodeKey,
 }
 
@@ -18,7 +18,7 @@ impl Vault {
         let key = UnboundKey::new(&CHACHA20_POLY1305, &Sha256::digest(material));
         let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, material), b"compiled code");
         Self {
-            sealing: LessSafeKey::new(key.expect("a SHA-256 is as long as a key")),
+            key: LessSafeKey::new(key.expect("a SHA-256 is as long as a key")),
             code_key: CodeKey(Secret(hex::encode(derived))),
         }
     }
@@ -29,18 +29,16 @@ impl Vault {
     }
 
     /// The nonce, then the ciphertext, then the tag.
-    pub(crate) fn seal(&self, nonce: [u8; NONCE_LEN], mut text: Vec<u8>) -> Vec<u8> {
+    pub(crate) fn encrypt(&self, nonce: [u8; NONCE_LEN], mut text: Vec<u8>) -> Vec<u8> {
         let unique = Nonce::assume_unique_for_key(nonce);
-        self.sealing
-            .seal_in_place_append_tag(unique, Aad::empty(), &mut text)
-            .expect("it is short");
+        self.key.seal_in_place_append_tag(unique, Aad::empty(), &mut text).expect("it is short");
         [&nonce[..], &text].concat()
     }
 
-    /// Undoes [`seal`](Self::seal), unless the key is another or a byte has changed.
-    pub(crate) fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
-        let (nonce, text) = sealed.split_first_chunk()?;
+    /// Undoes [`encrypt`](Self::encrypt), unless the key is another or a byte has changed.
+    pub(crate) fn decrypt(&self, encrypted: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, text) = encrypted.split_first_chunk()?;
         let (nonce, mut text) = (Nonce::assume_unique_for_key(*nonce), text.to_vec());
-        self.sealing.open_in_place(nonce, Aad::empty(), &mut text).ok().map(|text| text.to_vec())
+        self.key.open_in_place(nonce, Aad::empty(), &mut text).ok().map(|text| text.to_vec())
     }
 }

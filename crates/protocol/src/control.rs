@@ -26,7 +26,8 @@ use crate::{
 
 /// How often each end of a control connection shows that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
-/// An executor shows it more often, since its silence is most of its users' stall.
+/// An executor's heartbeats are more frequent, because detecting its failure takes most of the time
+/// for which its users stall.
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(25);
 
 /// The most ids, hashes or retirements in one message.
@@ -49,7 +50,8 @@ pub enum Greeting {
     Follower(String, FormatRange),
     /// From the controller that has taken over.
     Successor(Term),
-    /// From any node: some of the cluster's own ports. It hangs up once it has heard who leads.
+    /// From any node: some of the cluster's own ports. It disconnects once it has received
+    /// `Leading`.
     Ports(Vec<String>),
 }
 
@@ -71,9 +73,9 @@ pub struct Hello {
 /// What a node does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// Runs programs: says [`Report`]s, hears [`Order`]s.
+    /// Runs programs. It sends [`Report`]s and receives [`Order`]s.
     Executor,
-    /// Holds sockets: says [`AnchorReport`]s, hears [`AnchorOrder`]s.
+    /// Holds sockets. It sends [`AnchorReport`]s and receives [`AnchorOrder`]s.
     Anchor {
         /// Where executors dial it.
         link_address: String,
@@ -83,22 +85,22 @@ pub enum Role {
     },
 }
 
-/// What a node says after [`Hello`].
+/// What a node sends after [`Hello`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Up<M> {
-    /// Something of its role's.
+    /// A report, of the type that goes with its role.
     Message(M),
     /// It is alive and hanging up on purpose, to look for the leader. A connection that drops
     /// without this means that the process is gone.
     Goodbye,
 }
 
-/// What the leading controller says.
+/// What the leading controller sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down<M> {
-    /// It leads in this term. Sent first, then every [`HEARTBEAT`]. Nodes shun lower terms.
+    /// It leads in this term. Sent first, then every [`HEARTBEAT`]. Nodes reject lower terms.
     Leading(Term),
-    /// Something for the node's role.
+    /// An order, of the type that goes with the node's role.
     Message(M),
 }
 
@@ -113,7 +115,7 @@ pub enum Order {
     /// Every module of an app or a program, to be loaded before a failover needs it. Sent whenever
     /// they change.
     Modules(Page<ModuleHash>),
-    /// Pass these on to an anchor that the controller cannot tell.
+    /// Pass these on to an anchor that the controller cannot reach.
     Relay(Boot, Vec<Retirement>),
     /// Run this.
     Assign(Assignment),
@@ -209,7 +211,7 @@ impl Assignment {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterInfo {
     /// Every anchor that the metadata store holds as alive. A boot is added before any executor
-    /// hears of it and never comes back, so one that is missing here is dead.
+    /// is told of it and never comes back, so one that is missing here is dead.
     pub anchors: BTreeMap<Boot, AnchorContact>,
     /// Signs modules' machine code, which comes from disks and a store that others may write to.
     pub code_key: CodeKey,
@@ -246,8 +248,9 @@ pub enum Report {
     /// The program has been idle for long, so drop its fallback, which pins old logs. Answered by
     /// `Saved`, once the store's copy of the latest checkpoint has been verified.
     DropFallback(Incarnation),
-    /// The program is deep in a computation, where it cannot be checkpointed, and its records so far
-    /// lie before this durable position. [Split](History::split) its spans there. Answered by `Saved`.
+    /// The program is in a long computation, where it cannot be checkpointed, and its records so
+    /// far lie before this durable position. [Split](History::split) its spans there. Answered by
+    /// `Saved`.
     LongComputation(Incarnation, Position),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
@@ -292,7 +295,7 @@ pub struct Vitals {
     pub address: Option<String>,
     /// Every entry of its log before this is durable.
     pub durable: Position,
-    /// Where open spans on its log really start.
+    /// The positions in its log before which no open span has records.
     pub watermarks: Watermarks,
     /// How long ago `durable` last rose. An idle executor appends twice a second.
     pub stalled_ms: u64,
@@ -353,7 +356,7 @@ pub struct Recovery {
     pub read_us: u64,
     /// Replaying it.
     pub replay_us: u64,
-    /// Agreeing with the anchors.
+    /// Attaching to the anchors.
     pub attach_us: u64,
     /// How much of all that was done before `Assign`, on suspicion or for a planned move.
     pub ahead_us: u64,
@@ -415,7 +418,7 @@ pub enum AnchorReport {
     Vitals {
         /// How many users' connections, raw connections and effects it holds.
         connections: u64,
-        /// Whether it has heard that it is draining, so that the count can only fall.
+        /// Whether it knows that it is draining, so that the count can only fall.
         draining: bool,
     },
     /// Have any of these ended? Asked about programs that users wait for, and after connecting

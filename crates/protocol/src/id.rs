@@ -50,7 +50,7 @@ counter! {
 }
 
 counter! {
-    /// Which reign of a leading controller.
+    /// One controller's period as the leader. It rises with every election.
     Term
 }
 

@@ -1,7 +1,7 @@
-//! The words that Driftwood's nodes share: ids, messages and the resumable byte stream.
+//! The types that Driftwood's nodes share: ids, messages and the resumable byte stream.
 //!
-//! Everything here is plain data or a plain state machine. This crate must not know about
-//! sockets, clocks, disks or WebAssembly.
+//! Everything here is plain data or a plain state machine. This crate must not know about sockets,
+//! clocks, disks or WebAssembly.
 
 pub mod audit;
 mod binding;

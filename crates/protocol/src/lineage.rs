@@ -99,10 +99,10 @@ impl Lineage {
     }
 }
 
-/// An executor's word that open spans on its log hold no records before these positions.
+/// The low watermarks of an executor's log: its open spans hold no records before these positions.
 ///
-/// A program that is idle after its checkpoint would otherwise pin the log for ever. Watermarks never
-/// fall, and they stay true as histories advance.
+/// A program that is idle after its checkpoint would otherwise pin the log for ever. Watermarks
+/// never fall, and they stay true as histories advance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermarks {
     /// For the latest lineages.
@@ -154,10 +154,12 @@ impl History {
     /// incarnation when this one's clock stopped. But no entry is in two spans of one incarnation.
     pub fn close(&mut self, kept: Range<Position>, watermarks: Watermarks) {
         let last_entry = Position(kept.end.0.saturating_sub(1));
-        for (lineage, floor) in self.lineages_mut().zip([watermarks.latest, watermarks.fallback]) {
+        for (lineage, watermark) in
+            self.lineages_mut().zip([watermarks.latest, watermarks.fallback])
+        {
             let split_at = lineage.split_at().unwrap_or_default();
             if let Some(span) = lineage.open_span_mut() {
-                span.from = span.from.max(floor).min(last_entry).max(kept.start).max(split_at);
+                span.from = span.from.max(watermark).min(last_entry).max(kept.start).max(split_at);
                 span.to = Some(kept.end.max(split_at));
             }
         }
@@ -172,8 +174,8 @@ impl History {
         self.open(open.epoch, open.log, at);
     }
 
-    /// Adopts a checkpoint of the running incarnation, whose later records start at `from`.
-    /// Returns whether it was news.
+    /// Adopts a checkpoint of the running incarnation, whose later records start at `from`. Returns
+    /// whether it was newer than the latest.
     pub fn advance(&mut self, checkpoint: Checkpoint, from: Position) -> bool {
         let Some(&span) = self.latest.open_span() else { return false };
         if checkpoint.layers.iter().max() <= self.latest.checkpoint.layers.iter().max() {

@@ -57,8 +57,8 @@ pub enum FromAnchor {
         program: ProgramId,
         /// The incarnation that asked.
         epoch: Epoch,
-        /// The last word on what peers saw: every stream that the anchor still holds and that the
-        /// program has heard of. Those in `holdings` that it has forgotten get a `Reset` next.
+        /// What peers have really seen: every stream that the anchor still holds and that the
+        /// program knows of. Those in `holdings` that it has forgotten get a `Reset` next.
         seen: Vec<Seen>,
     },
     /// A frame of one of an attached program's streams.

@@ -94,7 +94,7 @@ pub struct EgressRule {
     pub headers: BTreeMap<String, String>,
 }
 
-/// What to do with an effect whose fate is unknown.
+/// What to do with an effect that may or may not have reached its server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Retry {

@@ -9,13 +9,13 @@ use sha2::{Digest, Sha256};
 
 use crate::view::{Refusal, RefusalKind};
 
-/// What a caller must show. Being on the same machine counts for nothing: so are its other users,
-/// the pages in their browsers, and whoever comes through a reverse proxy.
+/// What a caller must present. Being on the same machine is not enough, because that also holds for
+/// its other users, the pages in their browsers, and whoever comes through a reverse proxy.
 #[derive(Clone, Debug)]
 pub enum Access {
     /// This bearer token.
     Token(Secret),
-    /// Nothing will do, so that only routes which are open to all can be used.
+    /// No token is accepted, so only the routes that need none can be used.
     Nobody,
 }
 

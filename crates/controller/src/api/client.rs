@@ -1,4 +1,5 @@
-//! Calls the API through whichever controller answers, and repeats a call until its fate is known.
+//! Calls the API through whichever controller answers, and repeats a call until its result is
+//! known.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use http::{Method, Request, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::evidence::ENTRIES_MAX;
+use super::replay::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
 use super::{ENDED_HEADER, OFFSET_HEADER, Upload};
 use crate::check_name;
@@ -23,13 +24,13 @@ use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
 use crate::view::{AppView, Drain, Event, Inspection, Migrate, NodeView, ProgramView, SecretView};
 use crate::view::{Refusal, Retry, Start, StatusView, StreamView};
 
-/// How long to go on when nothing listens at all, when there is no leader, and when work is slow.
+/// How long to retry when no controller listens, when none leads, and when a command is pending.
 const ABSENT_FOR_MAX: Duration = Duration::from_secs(3);
 const UNAVAILABLE_FOR_MAX: Duration = Duration::from_secs(30);
 const PENDING_FOR_MAX: Duration = Duration::from_secs(300);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-const PULSE_EVERY: Duration = Duration::from_millis(500);
-const PULSE_TIMEOUT: Duration = Duration::from_secs(3);
+const HEALTH_CHECK_EVERY: Duration = Duration::from_millis(500);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A client of one cluster's controllers.
 #[derive(Clone, Debug)]
@@ -57,7 +58,7 @@ impl Client {
         Self { apis, token, transport: Transport::new(&Connector::default()) }
     }
 
-    /// Judges `https://` controllers by `tls`. Without it, none is trusted.
+    /// Verifies the certificates of `https://` controllers with `tls`. Without it, none is trusted.
     #[must_use]
     pub fn with_tls(self, tls: &Connector) -> Self {
         Self { transport: Transport::new(tls), ..self }
@@ -296,40 +297,41 @@ impl Client {
         })
     }
 
-    /// A call may rightly take minutes, so a paused controller is told by its pulse instead.
+    /// A call may take minutes and so has no timeout. A paused controller is detected by polling
+    /// `/healthz` meanwhile.
     async fn exchange_while_alive(
         &self,
         api: &str,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, Broken> {
-        let flatline = async {
-            sleep(PULSE_EVERY).await;
-            while self.has_pulse(api).await {
-                sleep(PULSE_EVERY).await;
+        let silence = async {
+            sleep(HEALTH_CHECK_EVERY).await;
+            while self.answers_health_check(api).await {
+                sleep(HEALTH_CHECK_EVERY).await;
             }
         };
         tokio::select! {
             biased;
             answer = self.transport.exchange(request) => answer,
-            () = flatline => Err(Broken { is_in_doubt: true, why: "it does not answer".into() }),
+            () = silence => Err(Broken { is_in_doubt: true, why: "it does not answer".into() }),
         }
     }
 
-    async fn has_pulse(&self, api: &str) -> bool {
+    async fn answers_health_check(&self, api: &str) -> bool {
         let Ok(request) = self.request(&Method::GET, api, "/healthz", Bytes::new()) else {
             return false;
         };
-        matches!(timeout(PULSE_TIMEOUT, self.transport.exchange(request)).await, Ok(Ok(_)))
+        matches!(timeout(HEALTH_CHECK_TIMEOUT, self.transport.exchange(request)).await, Ok(Ok(_)))
     }
 
     async fn first_to_answer(&self) -> usize {
         if self.apis.len() == 1 {
             return 0;
         }
-        let pulses = self.apis.iter().enumerate().map(|(index, api)| {
-            Box::pin(async move { self.has_pulse(api).await.then_some(index).ok_or(()) })
+        let checks = self.apis.iter().enumerate().map(|(index, api)| {
+            Box::pin(async move { self.answers_health_check(api).await.then_some(index).ok_or(()) })
         });
-        select_ok(pulses).await.map_or(0, |(index, _)| index)
+        select_ok(checks).await.map_or(0, |(index, _)| index)
     }
 }
 

@@ -44,9 +44,9 @@ pub(super) async fn deploy(State(api): State<Api>, body: Bytes) -> Result<Json<A
         .map_err(|error| RefusalKind::Invalid.because(format!("this is not an upload: {error}")))?;
     drop(body);
     let manifest: Manifest = manifest.parse()?;
-    // A task of its own keeps the workshop locked, and the result, if the caller goes away.
-    let stocked = tokio::spawn(stock(api.clone(), wasm, files)).await;
-    let module = stocked.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
+    // A separate task keeps the lock and stores the result even if the caller disconnects.
+    let stored = tokio::spawn(store_module(api.clone(), wasm, files)).await;
+    let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
 
     let view = AppView { name: manifest.name.clone(), module: module.clone() };
     api.handle.command(Command::Deploy(App { manifest, module })).await?;
@@ -54,12 +54,12 @@ pub(super) async fn deploy(State(api): State<Api>, body: Bytes) -> Result<Json<A
 }
 
 /// Puts the module in the store, and its machine code unless that is there.
-async fn stock(
+async fn store_module(
     api: Api,
     wasm: Bytes,
     files: BTreeMap<String, Bytes>,
 ) -> Result<ModuleHash, Refusal> {
-    let _workshop = api.workshop.lock().await;
+    let _compiling = api.compile_lock.lock().await;
     let compiler = api.compiler.clone();
     let (hash, module) = off_thread(move || compiler.prepare(&wasm, files)).await?;
     let module = Bytes::from(module);
@@ -74,7 +74,7 @@ async fn stock(
         let artifact = off_thread(move || compiler.compile(&module)).await?;
         api.store.put(&artifact_key, artifact.into()).await.map_err(unavailable)?;
     }
-    // Even if it is there, so that deploying again mends a damaged copy.
+    // Written even if it is there, so that deploying again repairs a corrupt copy.
     api.store.put(&hash.key(), module).await.map_err(unavailable)?;
     Ok(hash)
 }
@@ -84,6 +84,6 @@ async fn off_thread<T: Send + 'static>(
 ) -> Result<T, Refusal> {
     let outcome = tokio::task::spawn_blocking(work).await;
     let outcome =
-        outcome.unwrap_or_else(|error| Err(format!("the compiler gave up on it: {error}")));
+        outcome.unwrap_or_else(|error| Err(format!("the compiler crashed on it: {error}")));
     outcome.map_err(|error| RefusalKind::Invalid.because(error))
 }

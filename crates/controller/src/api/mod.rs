@@ -20,8 +20,8 @@ mod access;
 mod client;
 mod dashboard;
 mod deploy;
-mod evidence;
 mod forward;
+mod replay;
 mod routes;
 mod server;
 mod status;
@@ -60,8 +60,9 @@ struct Api {
     journal: Journal,
     store_health: Arc<dyn StoreHealth>,
     compiler: Arc<dyn Compiler>,
-    /// Held while compiling, which takes every core. Whoever waits may find its work done.
-    workshop: Arc<tokio::sync::Mutex<()>>,
+    /// Held while compiling, which takes every core. A deploy that waited for it may find that its
+    /// module has been compiled meanwhile.
+    compile_lock: Arc<tokio::sync::Mutex<()>>,
     transport: Transport,
 }
 
@@ -81,7 +82,7 @@ pub fn router(
         journal,
         store_health,
         compiler,
-        workshop: Arc::default(),
+        compile_lock: Arc::default(),
         transport: Transport::new(tls),
     };
     let upload = post(deploy::deploy).layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));
@@ -97,9 +98,9 @@ pub fn router(
         .route("/v1/programs/{name}/retry", post(routes::retry))
         .route("/v1/programs/{name}/logs", get(routes::logs))
         .route("/v1/programs/{name}/streams", get(routes::streams))
-        .route("/v1/programs/{name}/past", get(evidence::past))
-        .route("/v1/objects/{*key}", get(evidence::object))
-        .route("/v1/journal/{log}", get(evidence::entries))
+        .route("/v1/programs/{name}/past", get(replay::past))
+        .route("/v1/objects/{*key}", get(replay::object))
+        .route("/v1/journal/{log}", get(replay::entries))
         .route("/v1/nodes", get(routes::nodes))
         .route("/v1/nodes/{name}", delete(routes::forget))
         .route("/v1/nodes/{name}/drain", post(routes::drain))

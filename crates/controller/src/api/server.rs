@@ -1,4 +1,4 @@
-//! Serves HTTP so that callers without the token can hold only so much, for only so long.
+//! Serves HTTP, and bounds the memory and time that callers without the token can take up.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -25,12 +25,13 @@ const IDLE_MAX: Duration = Duration::from_secs(120);
 pub async fn serve(listener: Box<dyn Listener>, router: Router, access: Access) -> Infallible {
     let mut pre_auth = PreAuthQueue::new(listener, |socket| {
         let admitted = Arc::new(Notify::new());
-        let mut talk = Box::pin(converse(socket, router.clone(), access.clone(), admitted.clone()));
+        let mut connection =
+            Box::pin(serve_connection(socket, router.clone(), access.clone(), admitted.clone()));
         async move {
             tokio::select! {
                 biased;
-                () = &mut talk => None,
-                () = admitted.notified() => Some(talk),
+                () = &mut connection => None,
+                () = admitted.notified() => Some(connection),
             }
         }
     });
@@ -41,7 +42,7 @@ pub async fn serve(listener: Box<dyn Listener>, router: Router, access: Access) 
     }
 }
 
-async fn converse(socket: Socket, router: Router, access: Access, admitted: Arc<Notify>) {
+async fn serve_connection(socket: Socket, router: Router, access: Access, admitted: Arc<Notify>) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|request| {
         if access.admit(&request).is_ok() {

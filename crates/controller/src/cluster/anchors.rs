@@ -1,4 +1,4 @@
-//! What the leader knows of each anchor, and the conversation with it.
+//! What the leader knows of each anchor, and the messages that it exchanges with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +17,7 @@ pub struct Anchor {
     pub link_address: String,
     pub url: String,
     pub presence: Presence,
-    /// Whether the metadata store knows this boot. No executor hears of it before.
+    /// Whether this boot is in the metadata store. Executors are not told of it until then.
     pub is_saved: bool,
     /// Whether its last connection dropped without a goodbye.
     pub has_dropped: bool,
@@ -49,14 +49,14 @@ impl Anchor {
 
 impl Cluster {
     pub(super) fn handle_anchor_report(&mut self, session: SessionId, report: AnchorReport) {
-        let boot = self.speaker(session).or_else(|| {
+        let boot = self.admitted_boot(session).or_else(|| {
             let boot = self.admit(session, true)?;
             let settings = self.anchor_settings(&self.anchors[&boot]);
             self.outputs.push_back(Output::AnchorOrder(session, AnchorOrder::Settings(settings)));
             Some(boot)
         });
         let Some(anchor) = boot.and_then(|boot| self.anchors.get_mut(&boot)) else { return };
-        anchor.presence.hear(self.now);
+        anchor.presence.record_contact(self.now);
         anchor.has_dropped = false;
         match report {
             AnchorReport::Vitals { connections, draining } => {
@@ -66,10 +66,13 @@ impl Cluster {
         }
     }
 
-    /// Declares an anchor dead. Executors hear of it once that is saved.
-    pub(super) fn bury_anchor(&mut self, boot: Boot, cause: Cause) {
+    /// Executors are told once the end of its boot is saved.
+    pub(super) fn declare_anchor_dead(&mut self, boot: Boot, cause: Cause) {
         if self.boots[&boot].ended_at_ms.is_none() {
-            self.note(self.anchors[&boot].name.clone(), format!("was declared dead: {cause}"));
+            self.record_event(
+                self.anchors[&boot].name.clone(),
+                format!("was declared dead: {cause}"),
+            );
             self.end_boot(boot);
         }
     }
@@ -96,7 +99,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn tell_anchor_settings(&mut self) {
+    pub(super) fn send_anchor_settings(&mut self) {
         for anchor in self.anchors.values() {
             if let Some(session) = anchor.presence.session {
                 let order = AnchorOrder::Settings(self.anchor_settings(anchor));

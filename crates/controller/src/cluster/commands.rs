@@ -142,7 +142,7 @@ impl Cluster {
                 self.release_module(&old.module);
             }
             self.unsaved.urgently(Key::App(name.clone()));
-            self.note(name.clone(), format!("was deployed as module {:.12}", module.0));
+            self.record_event(name.clone(), format!("was deployed as module {:.12}", module.0));
         }
         self.audit.reconsider(Subject::Module(module), self.now);
         Ok(Goal::Deployed(name))
@@ -158,7 +158,7 @@ impl Cluster {
                 .help("choose another name, or free this one with `driftwood stop` and `rm`"));
         }
         let spec = self.specify(&start)?;
-        let owner = self.best_executor(&spec.module, None, |_, it| it.is_welcoming());
+        let owner = self.best_executor(&spec.module, None, |_, it| it.accepts_new_programs());
         let owner = owner.ok_or_else(|| self.why_no_room())?;
 
         let id = spec.id;
@@ -204,7 +204,7 @@ impl Cluster {
 
     fn why_no_room(&self) -> Refusal {
         let mut staying = self.executors.values().filter(|it| !it.is_retiring());
-        if self.executors.values().any(Executor::is_refuge) {
+        if self.executors.values().any(Executor::is_eligible) {
             Overloaded
                 .because("every executor is overloaded, so no program can be started")
                 .help("add executors, stop some programs, or try again later")
@@ -246,9 +246,9 @@ impl Cluster {
 
     fn retry(&mut self, name: &str, from_epoch: Option<Epoch>) -> Result<ProgramId, Refusal> {
         let id = self.program_named(name)?;
-        let is_homeless = self.homeless.contains_key(&id);
+        let is_unassigned = self.unassigned.contains_key(&id);
         let program = self.program(id);
-        if from_epoch.is_some_and(|seen| seen < program.record.epoch || is_homeless) {
+        if from_epoch.is_some_and(|seen| seen < program.record.epoch || is_unassigned) {
             return Ok(id);
         }
         if program.record.outcome.is_none() || !program.needs_module() || program.removed {
@@ -257,7 +257,7 @@ impl Cluster {
         program.record.outcome = None;
         self.raise_memory_limit(id);
         self.unsaved.urgently(Key::Program(id));
-        self.rehouse(id, None);
+        self.reassign(id, None);
         Ok(id)
     }
 
@@ -267,7 +267,7 @@ impl Cluster {
         let spec = &self.programs[&id].spec;
         let deployed = self.apps.get(&spec.app).map(|app| app.manifest.memory_bytes);
         let Some(bytes) = deployed.filter(|bytes| *bytes > spec.memory_bytes) else { return };
-        self.note(spec.name.clone(), format!("may now use {} MiB of memory", bytes >> 20));
+        self.record_event(spec.name.clone(), format!("may now use {} MiB of memory", bytes >> 20));
         let program = self.program(id);
         Arc::make_mut(&mut program.spec).memory_bytes = bytes;
         program.is_spec_dirty = true;
@@ -297,7 +297,7 @@ impl Cluster {
         self.settings.controllers.remove(name);
         self.settings.drained.remove(name);
         self.unsaved.urgently(Key::Settings);
-        self.note(name.to_owned(), "was forgotten");
+        self.record_event(name.to_owned(), "was forgotten");
         Ok(())
     }
 
@@ -335,14 +335,15 @@ impl Cluster {
             executor.departed.clear();
         }
         if let Some(anchor) = self.anchors.values_mut().find(|it| it.name == name) {
-            // Whatever it has said so far was said before it heard of this.
+            // Its earlier reports predate this change, so assume the opposite until it reports
+            // again.
             anchor.knows_it_drains = !is_drained;
-            self.tell_cluster_info();
-            self.tell_anchor_settings();
+            self.send_cluster_info();
+            self.send_anchor_settings();
         }
-        self.rebalancer.disturb(self.now);
+        self.rebalancer.restart_wait(self.now);
         self.unsaved.urgently(Key::Settings);
-        self.note(name.to_owned(), text);
+        self.record_event(name.to_owned(), text);
     }
 
     fn ask_owner(

@@ -36,18 +36,18 @@ impl Cluster {
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
         let last_reason = why.replace('\n', "; ");
         let text = format!("{} could not read it: {last_reason}", self.executors[&owner].name);
-        self.note(self.programs[&id].spec.name.clone(), text);
+        self.record_event(self.programs[&id].spec.name.clone(), text);
 
         let earlier = self.program(id).refusals.take().into_iter().flat_map(|it| it.by);
         let by = earlier.filter(|boot| self.executors.contains_key(boot)).chain([owner]).collect();
         self.program(id).refusals = Some(Box::new(Refusals { by, last_reason }));
-        self.rehouse(id, None);
+        self.reassign(id, None);
     }
 
     /// What `status` says of programs that wait because they have been refused.
     pub(super) fn compatibility_problem(&self) -> Option<String> {
-        let homeless = self.homeless.keys().map(|id| &self.programs[id]);
-        let mut refused = homeless.filter_map(|it| Some((&it.spec.name, it.refusals.as_ref()?)));
+        let unassigned = self.unassigned.keys().map(|id| &self.programs[id]);
+        let mut refused = unassigned.filter_map(|it| Some((&it.spec.name, it.refusals.as_ref()?)));
         let (name, refusals) = refused.next()?;
         Some(format!(
             "{} for an executor of another version, and nothing is lost; `{name}` was refused because {}",

@@ -1,7 +1,7 @@
-//! Decides who is dead. A wrong verdict costs time, never correctness.
+//! Decides who is dead. A wrong decision costs time, never correctness.
 //!
-//! Silence is counted in our own ticks, so time during which we did not run is held against
-//! nobody. When the evidence points at us rather than at the nodes, we turn *wary* and wait longer.
+//! Silence is counted in our own ticks, so time during which we did not run is held against nobody.
+//! When the evidence points at us rather than at the nodes, we suspect ourselves and wait longer.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,28 +11,28 @@ use driftwood_protocol::control::Vitals;
 
 use super::executors::Executor;
 use super::presence::Presence;
-use super::{Cluster, Output, Parting};
+use super::{Cluster, DisconnectReason, Output};
 use crate::view::Cause;
 
 pub const TICK: Duration = Duration::from_millis(50);
 
-const EVICT_WARILY_AFTER: Duration = Duration::from_secs(10);
+const SELF_SUSPICION_EVICT_AFTER: Duration = Duration::from_secs(10);
 /// A failover's survivors are at their busiest, and some have just lost their own standbys. For this
 /// long after it, those that have spoken since may be silent for longer.
-const AFTERMATH: Duration = Duration::from_secs(3);
-const AFTERMATH_PATIENCE: Duration = Duration::from_millis(500);
-/// Guests that build heaps keep the lock on their executor's address space busy, and its heart needs
-/// that now and then. One whose memory has grown this much between two reports is waited for, too.
-const GROWTH_SPURT_BYTES: u64 = 48 << 20;
-const GROWTH_PATIENCE: Duration = Duration::from_secs(1);
+const EXTRA_TIMEOUT_LASTS: Duration = Duration::from_secs(3);
+const FAILOVER_EXTRA_TIMEOUT: Duration = Duration::from_millis(500);
+/// Heap growth holds `mmap_lock`, which can block an executor's heartbeat thread. One whose memory
+/// has grown this much between two reports gets a longer timeout too.
+const FAST_GROWTH_BYTES: u64 = 48 << 20;
+const GROWTH_EXTRA_TIMEOUT: Duration = Duration::from_secs(1);
 /// Outlasts a node's attempt to greet us, so that all that can come back have.
-const WARY_FOR: Duration = Duration::from_millis(2_500);
+const SELF_SUSPICION_LASTS: Duration = Duration::from_millis(2_500);
 /// A gap between ticks that may have made nodes hang up on us.
 const OWN_PAUSE: Duration = Duration::from_millis(700);
 /// How long one executor may lack what others have: a working journal, or a link to an anchor.
 const LAG_MAX: Duration = Duration::from_secs(5);
 /// Executors hear of a store's outage up to this long apart.
-const STORE_NEWS_LAG: Duration = Duration::from_secs(1);
+const STORE_OUTAGE_SKEW: Duration = Duration::from_secs(1);
 /// An anchor's death resets its connections, so a pause is waited out for most of the allowed stall.
 const ANCHOR_SILENCE_MAX: Duration = Duration::from_secs(20);
 const PROBE_EVERY_TICKS: u32 = 10;
@@ -41,7 +41,7 @@ const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 
 pub struct Detector {
     last_tick_at: Duration,
-    wary_until: Duration,
+    self_suspicion_until: Duration,
     /// When programs last lost their executor.
     pub(super) failed_over_at: Option<Duration>,
     /// For how many ticks no node at all has spoken.
@@ -51,22 +51,23 @@ pub struct Detector {
     /// When we or some executor last wrote to the checkpoint store.
     pub store_written_at: Duration,
     /// For how many ticks no executor has spoken, once one has.
-    unattended_ticks: Option<u32>,
-    /// For how many ticks a log that we condemned has stayed unsealed though the journal works.
+    no_executor_ticks: Option<u32>,
+    /// For how many ticks the log of an executor that we evicted has stayed unsealed though the
+    /// journal works.
     unsealed_ticks: u32,
 }
 
 impl Detector {
-    /// A new leader starts wary, which gives the nodes time to find it.
+    /// A new leader starts out suspecting itself, which gives the nodes time to find it.
     pub fn new(now: Duration) -> Self {
         Self {
             last_tick_at: now,
-            wary_until: now + WARY_FOR,
+            self_suspicion_until: now + SELF_SUSPICION_LASTS,
             failed_over_at: None,
             alone_ticks: 0,
             journal_ticks: 0,
             store_written_at: Duration::ZERO,
-            unattended_ticks: None,
+            no_executor_ticks: None,
             unsealed_ticks: 0,
         }
     }
@@ -77,12 +78,12 @@ impl Cluster {
         if self.since(self.detector.last_tick_at) > OWN_PAUSE {
             self.detector.last_tick_at = self.now;
             self.doubt_connections();
-            self.detector.wary_until = self.now + WARY_FOR;
+            self.detector.self_suspicion_until = self.now + SELF_SUSPICION_LASTS;
         }
     }
 
-    fn is_wary(&self) -> bool {
-        self.now < self.detector.wary_until
+    fn suspects_itself(&self) -> bool {
+        self.now < self.detector.self_suspicion_until
     }
 
     fn doubt_connections(&mut self) {
@@ -95,16 +96,16 @@ impl Cluster {
         executors.map(|executor| &mut executor.presence).chain(anchors)
     }
 
-    pub(super) fn hear_executor(&mut self, boot: Boot) {
+    pub(super) fn record_contact(&mut self, boot: Boot) {
         let now = self.now;
         let executor = self.executor(boot);
         let gap = now.saturating_sub(executor.presence.heard_at);
-        if gap > executor.presence.punctual() {
+        if gap > executor.presence.normal_gap() {
             tracing::debug!(executor = executor.name, gap_us = gap.as_micros(), "a late heartbeat");
         }
-        executor.presence.hear(now);
+        executor.presence.record_contact(now);
         if std::mem::take(&mut executor.is_suspect) {
-            self.acquit(boot);
+            self.clear_suspicion(boot);
         }
     }
 
@@ -114,7 +115,7 @@ impl Cluster {
         let has_written = vitals.checkpoint_bytes > executor.vitals.checkpoint_bytes;
         let lost_at = executor.store_lost_at.filter(|_| !has_written).unwrap_or(now);
         executor.store_lost_at = vitals.store_down.then_some(lost_at);
-        if vitals.memory_bytes.saturating_sub(executor.vitals.memory_bytes) >= GROWTH_SPURT_BYTES {
+        if vitals.memory_bytes.saturating_sub(executor.vitals.memory_bytes) >= FAST_GROWTH_BYTES {
             executor.grew_at = Some(now);
         }
         executor.vitals = vitals;
@@ -123,12 +124,12 @@ impl Cluster {
         }
     }
 
-    pub(super) fn lose_connection(&mut self, boot: Boot, parting: Parting) {
-        let is_wary = self.is_wary();
+    pub(super) fn lose_connection(&mut self, boot: Boot, reason: DisconnectReason) {
+        let suspects_itself = self.suspects_itself();
         let Some(presence) = self.presence(boot) else { return };
         presence.session = None;
         // A node that gave up on us has said goodbye, but a reset can overtake that.
-        if parting == Parting::Deliberate || (is_wary && presence.is_doubtful) {
+        if reason == DisconnectReason::Deliberate || (suspects_itself && presence.is_doubtful) {
             return;
         }
         match self.anchors.get_mut(&boot) {
@@ -148,82 +149,88 @@ impl Cluster {
     pub(super) fn handle_refused(&mut self, boot: Boot) {
         let Some(anchor) = self.anchors.get(&boot) else { return };
         let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
-        let is_missed = !is_reached && (anchor.has_dropped || self.has_witness());
+        let is_missed = !is_reached && (anchor.has_dropped || self.has_responsive_executor());
         if anchor.presence.session.is_none() && is_missed {
-            self.bury_anchor(boot, Cause::Dropped);
+            self.declare_anchor_dead(boot, Cause::Dropped);
         }
     }
 
-    fn has_witness(&self) -> bool {
-        self.executors.values().any(|executor| executor.presence.is_speaking())
+    fn has_responsive_executor(&self) -> bool {
+        self.executors.values().any(|executor| executor.presence.is_responsive())
     }
 
     pub(super) fn detect_failures(&mut self) {
         self.detector.last_tick_at = self.now;
         self.presences().for_each(Presence::handle_tick);
         let nodes = self.presences().count();
-        let speaking = self.presences().filter(|presence| presence.is_speaking()).count();
+        let responsive = self.presences().filter(|presence| presence.is_responsive()).count();
 
-        if speaking * 2 < nodes && !self.is_one_rack_silent() {
-            if !self.is_wary() {
+        if responsive * 2 < nodes && !self.is_one_rack_silent() {
+            if !self.suspects_itself() {
                 self.doubt_connections();
             }
-            self.detector.wary_until = self.now + WARY_FOR;
+            self.detector.self_suspicion_until = self.now + SELF_SUSPICION_LASTS;
         }
-        let is_alone = speaking == 0 && nodes > 0;
-        self.detector.alone_ticks = streak(self.detector.alone_ticks, is_alone);
+        let is_alone = responsive == 0 && nodes > 0;
+        self.detector.alone_ticks = consecutive_ticks(self.detector.alone_ticks, is_alone);
         if is_alone {
             // Hearing nobody says nothing about any one of them.
-            self.presences().for_each(Presence::excuse_tick);
+            self.presences().for_each(Presence::discount_tick);
         } else {
-            self.judge_anchors();
-            self.judge_executors();
+            self.check_anchors();
+            self.check_executors();
         }
         self.consider_resigning();
     }
 
     /// Whether the silent executors share a rack, and one in another rack speaks.
     fn is_one_rack_silent(&self) -> bool {
-        let racks = |speaking: bool| -> BTreeSet<&str> {
+        let racks = |responsive: bool| -> BTreeSet<&str> {
             let live = self.executors.values().filter(|it| it.eviction.is_none());
-            live.filter(|it| it.presence.is_speaking() == speaking).map(|it| &*it.rack).collect()
+            live.filter(|it| it.presence.is_responsive() == responsive)
+                .map(|it| &*it.rack)
+                .collect()
         };
         let silent = racks(false);
         silent.len() == 1 && !racks(true).is_subset(&silent)
     }
 
-    fn judge_executors(&mut self) {
+    fn check_executors(&mut self) {
         let journal_works = self.executors.values().any(Executor::is_healthy);
-        self.detector.journal_ticks = streak(self.detector.journal_ticks, journal_works);
+        self.detector.journal_ticks = consecutive_ticks(self.detector.journal_ticks, journal_works);
         let others_can_write = TICK * self.detector.journal_ticks > LAG_MAX;
         self.find_the_cut_off();
-        let has_refuge = self.executors.values().any(Executor::is_refuge);
-        let is_wary = self.is_wary();
+        let has_eligible_executor = self.executors.values().any(Executor::is_eligible);
+        let suspects_itself = self.suspects_itself();
         let mut limit = self.leader.policy.evict_after;
-        if is_wary {
-            limit = limit.max(EVICT_WARILY_AFTER);
+        if suspects_itself {
+            limit = limit.max(SELF_SUSPICION_EVICT_AFTER);
         }
 
-        let (mut verdicts, mut suspects) = (Vec::new(), Vec::new());
+        let (mut dead, mut suspects) = (Vec::new(), Vec::new());
         for (&boot, executor) in self.executors.iter_mut().filter(|(_, it)| it.eviction.is_none()) {
             let is_stalled = Duration::from_millis(executor.vitals.stalled_ms) > LAG_MAX;
             // With nowhere to go, its programs' best hope is that it comes back.
-            let is_expendable = has_refuge || executor.owned.is_empty();
-            let is_survivor = |at| executor.presence.heard_at > at && self.now < at + AFTERMATH;
+            let may_evict = has_eligible_executor || executor.owned.is_empty();
+            let is_survivor =
+                |at| executor.presence.heard_at > at && self.now < at + EXTRA_TIMEOUT_LASTS;
             let is_survivor = self.detector.failed_over_at.is_some_and(is_survivor);
-            let is_growing = executor.grew_at.is_some_and(|at| self.now < at + AFTERMATH);
-            let patience =
-                (AFTERMATH_PATIENCE * is_survivor.into()).max(GROWTH_PATIENCE * is_growing.into());
-            if is_expendable && executor.presence.has_outstayed(limit + patience, self.now) {
-                verdicts.push((boot, Cause::Silent));
-            } else if is_expendable && is_stalled && others_can_write {
-                verdicts.push((boot, Cause::Stalled));
-            } else if executor.presence.is_late(self.now) && !is_wary && !executor.is_suspect {
+            let is_growing = executor.grew_at.is_some_and(|at| self.now < at + EXTRA_TIMEOUT_LASTS);
+            let extra = (FAILOVER_EXTRA_TIMEOUT * is_survivor.into())
+                .max(GROWTH_EXTRA_TIMEOUT * is_growing.into());
+            if may_evict && executor.presence.has_timed_out(limit + extra, self.now) {
+                dead.push((boot, Cause::Silent));
+            } else if may_evict && is_stalled && others_can_write {
+                dead.push((boot, Cause::Stalled));
+            } else if executor.presence.is_late(self.now)
+                && !suspects_itself
+                && !executor.is_suspect
+            {
                 executor.is_suspect = true;
                 suspects.push(boot);
             }
         }
-        verdicts.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
+        dead.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
         suspects.into_iter().for_each(|boot| self.suspect(boot));
     }
 
@@ -237,9 +244,9 @@ impl Cluster {
         }
         for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
             let others_can_store =
-                |lost_at| self.detector.store_written_at > lost_at + STORE_NEWS_LAG;
+                |lost_at| self.detector.store_written_at > lost_at + STORE_OUTAGE_SKEW;
             let lags = most_reach_store && executor.store_lost_at.is_some_and(others_can_store);
-            executor.store_lag_ticks = streak(executor.store_lag_ticks, lags);
+            executor.store_lag_ticks = consecutive_ticks(executor.store_lag_ticks, lags);
             executor.is_cut_off = TICK * executor.store_lag_ticks > LAG_MAX;
             executor.is_cut_off |= executor.vitals.unreachable.iter().any(|(anchor, &for_ms)| {
                 let reached = self.anchors.get(anchor).map_or(0, |anchor| anchor.reached_ticks);
@@ -248,25 +255,28 @@ impl Cluster {
         }
     }
 
-    fn judge_anchors(&mut self) {
-        let has_witness = self.has_witness();
-        let mut verdicts = Vec::new();
+    fn check_anchors(&mut self) {
+        let has_responsive_executor = self.has_responsive_executor();
+        let mut dead = Vec::new();
         for (&boot, anchor) in &mut self.anchors {
             let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
             let is_just_missed = !is_reached && anchor.reached_ticks > 0;
-            anchor.reached_ticks = streak(anchor.reached_ticks, is_reached);
+            anchor.reached_ticks = consecutive_ticks(anchor.reached_ticks, is_reached);
             let Presence { session, silent_ticks, .. } = anchor.presence;
             let is_probe_due = is_just_missed || silent_ticks.is_multiple_of(PROBE_EVERY_TICKS);
-            if !is_reached && has_witness && anchor.presence.silence() > ANCHOR_SILENCE_MAX {
-                verdicts.push(boot);
+            if !is_reached
+                && has_responsive_executor
+                && anchor.presence.silence() > ANCHOR_SILENCE_MAX
+            {
+                dead.push(boot);
             } else if session.is_none() && is_probe_due {
                 self.outputs.push_back(Output::Probe(boot, anchor.link_address.clone()));
             }
         }
-        verdicts.into_iter().for_each(|boot| self.bury_anchor(boot, Cause::Silent));
+        dead.into_iter().for_each(|boot| self.declare_anchor_dead(boot, Cause::Silent));
     }
 
-    pub(super) fn hears_follower(&self, name: &str) -> bool {
+    pub(super) fn is_follower_up(&self, name: &str) -> bool {
         self.followers.get(name).is_some_and(|&at| self.since(at) < FOLLOWER_SILENCE_MAX)
     }
 
@@ -274,36 +284,37 @@ impl Cluster {
     /// another controller may have been deposed, and be keeping the nodes from its successor.
     fn consider_resigning(&mut self) {
         let is_alone = TICK * self.detector.alone_ticks > RESIGN_AFTER;
-        let is_marooned = self.metadata_outage().is_some_and(|outage| outage > RESIGN_AFTER)
-            && !self.followers.keys().any(|name| self.hears_follower(name));
-        let is_helpless = TICK * self.count_helpless_ticks() > RESIGN_AFTER;
-        let has_rival = || {
+        let is_isolated = self.metadata_outage().is_some_and(|outage| outage > RESIGN_AFTER)
+            && !self.followers.keys().any(|name| self.is_follower_up(name));
+        let cannot_fail_over = TICK * self.count_blocked_ticks() > RESIGN_AFTER;
+        let has_other_controller = || {
             self.settings.controllers.len() > 1
                 || self.executors.values().any(|executor| executor.vitals.controllers > 1)
         };
-        if (is_alone || is_marooned || is_helpless) && has_rival() {
+        if (is_alone || is_isolated || cannot_fail_over) && has_other_controller() {
             self.outputs.push_back(Output::Resign);
         }
     }
 
     /// A leader that has lost all executors, or the journal, can finish no failover, though another
     /// might. What it inherited does not count, or controllers would take turns through an outage.
-    fn count_helpless_ticks(&mut self) -> u32 {
+    fn count_blocked_ticks(&mut self) -> u32 {
         let is_ours =
             |it: &Executor| it.eviction.is_some_and(|(cause, _)| cause != Cause::Inherited);
         let is_unsealed = self.executors.values().any(is_ours)
             && self.executors.values().any(Executor::is_healthy);
-        let (has_witness, detector) = (self.has_witness(), &mut self.detector);
-        detector.unsealed_ticks = streak(detector.unsealed_ticks, is_unsealed);
-        detector.unattended_ticks = match detector.unattended_ticks {
-            _ if has_witness => Some(0),
+        let (has_responsive_executor, detector) =
+            (self.has_responsive_executor(), &mut self.detector);
+        detector.unsealed_ticks = consecutive_ticks(detector.unsealed_ticks, is_unsealed);
+        detector.no_executor_ticks = match detector.no_executor_ticks {
+            _ if has_responsive_executor => Some(0),
             ticks => ticks.map(|ticks| ticks.saturating_add(1)),
         };
-        detector.unsealed_ticks.max(detector.unattended_ticks.unwrap_or(0))
+        detector.unsealed_ticks.max(detector.no_executor_ticks.unwrap_or(0))
     }
 }
 
 /// Counts the ticks for which something has held without a break.
-fn streak(ticks: u32, holds: bool) -> u32 {
+fn consecutive_ticks(ticks: u32, holds: bool) -> u32 {
     if holds { ticks.saturating_add(1) } else { 0 }
 }

@@ -1,4 +1,4 @@
-//! Moves that nobody asked for one by one: emptying an executor, and evening out the load.
+//! Moves that the leader decides on by itself: to empty an executor, and to even out the load.
 
 use std::time::Duration;
 
@@ -12,26 +12,27 @@ use super::{Cluster, millis};
 use crate::view::Ending;
 
 const MOVES_PER_SOURCE_MAX: usize = 16;
-/// A restore takes a core, which the destination's own programs must not miss.
+/// Each restore takes a core away from the destination's own programs.
 const MOVES_PER_DESTINATION_MAX: usize = 4;
 
 /// How long the set of executors must have been the same.
-const CALM_FOR: Duration = Duration::from_secs(60);
+const STABLE_FOR: Duration = Duration::from_secs(60);
 const REBALANCE_EVERY: Duration = Duration::from_secs(2);
 const MIGRATION_HOLDS_FOR: Duration = Duration::from_secs(3_600);
 
 pub struct Rebalancer {
     next_at: Duration,
-    /// Once at work it goes on to a smaller difference than it takes to start it.
-    is_at_work: bool,
+    /// Rebalancing starts at a large difference in load, and once active continues to a smaller
+    /// one.
+    is_active: bool,
 }
 
 impl Rebalancer {
     pub fn new(now: Duration) -> Self {
-        Self { next_at: now + CALM_FOR, is_at_work: false }
+        Self { next_at: now + STABLE_FOR, is_active: false }
     }
 
-    pub fn disturb(&mut self, now: Duration) {
+    pub fn restart_wait(&mut self, now: Duration) {
         *self = Self::new(now);
     }
 }
@@ -41,9 +42,9 @@ impl Cluster {
         let unwanted = self.executors.iter().filter(|(_, it)| it.is_retiring() || it.is_cut_off);
         for boot in unwanted.map(|(&boot, _)| boot).collect::<Vec<_>>() {
             self.move_some_off(boot);
-            self.recall_stranded(boot);
+            self.release_blocked_restores(boot);
             if self.executors[&boot].is_retiring() {
-                self.relieve(boot);
+                self.remove_duties(boot);
             }
         }
     }
@@ -60,7 +61,7 @@ impl Cluster {
             if room == 0 || !self.may_move_now(id) {
                 continue;
             }
-            // If there is none for one program there is none for any, and looking is not cheap.
+            // If one program has no destination then none has, and searching is expensive.
             let Some(to) = self.destination(id) else { return };
             if self.executors[&to].replicas.len() < MOVES_PER_DESTINATION_MAX {
                 self.build_replica(id, to, Purpose::Move(Ending::Evacuated));
@@ -69,16 +70,17 @@ impl Cluster {
         }
     }
 
-    /// Programs that it is rebuilding would wait for as long as it lacks the checkpoint store.
-    fn recall_stranded(&mut self, boot: Boot) {
+    /// Takes back the programs that an executor is restoring while it cannot reach the checkpoint
+    /// store, since they would wait for as long as that lasts.
+    fn release_blocked_restores(&mut self, boot: Boot) {
         let source = &self.executors[&boot];
         if !source.is_cut_off || source.store_lost_at.is_none() {
             return;
         }
         for id in &source.owned & &source.assigned {
             let program = &self.programs[&id];
-            let is_stranded = program.activity == Activity::Dormant && program.releasing.is_none();
-            if is_stranded && self.destination(id).is_some() {
+            let is_blocked = program.activity == Activity::NotLive && program.releasing.is_none();
+            if is_blocked && self.destination(id).is_some() {
                 let release = Order::Release(program.incarnation());
                 self.program(id).releasing = Some(Ending::Evacuated);
                 self.order(boot, release);
@@ -88,11 +90,12 @@ impl Cluster {
 
     fn may_move_now(&self, id: ProgramId) -> bool {
         let program = &self.programs[&id];
-        program.is_movable() && !program.setback.as_ref().is_some_and(|it| it.is_fresh(self.now))
+        program.is_movable()
+            && !program.placement_failure.as_ref().is_some_and(|it| it.is_fresh(self.now))
     }
 
-    /// Takes away its duties to other executors' programs, and dismisses it if it is leaving.
-    fn relieve(&mut self, boot: Boot) {
+    /// Takes away an executor's standby duties and replicas, and dismisses it if it is leaving.
+    fn remove_duties(&mut self, boot: Boot) {
         for id in self.executors[&boot].standing_by.clone() {
             self.set_standby(id, None);
             self.reviews.request(id);
@@ -105,7 +108,7 @@ impl Cluster {
             .retain(|id| self.programs.get(id).is_some_and(|it| !it.is_live() && !it.has_ended()));
         self.executor(boot).departed = departed;
 
-        if self.executors[&boot].departure == Departure::Leaving && self.is_dispensable(boot) {
+        if self.executors[&boot].departure == Departure::Leaving && self.is_safe_to_remove(boot) {
             self.executor(boot).departure = Departure::Dismissed;
             self.order(boot, Order::Dismissed);
         }
@@ -119,8 +122,8 @@ impl Cluster {
             .all(|programs| programs.is_empty())
     }
 
-    /// Whether, besides, nothing would be lost with a retiring executor's disk.
-    pub(super) fn is_dispensable(&self, boot: Boot) -> bool {
+    /// Whether a retiring executor is empty, and its disk has nothing that the store may lack.
+    pub(super) fn is_safe_to_remove(&self, boot: Boot) -> bool {
         self.is_empty(boot) && self.audit.can_do_without(boot)
     }
 
@@ -130,21 +133,21 @@ impl Cluster {
             return;
         }
         self.rebalancer.next_at = self.now + REBALANCE_EVERY;
-        let settled = self.executors.iter().filter(|(_, it)| it.is_refuge() && !it.is_cut_off);
-        let mut loads: Vec<_> = settled.map(|(&boot, it)| (it.load(), boot)).collect();
+        let eligible = self.executors.iter().filter(|(_, it)| it.is_eligible() && !it.is_cut_off);
+        let mut loads: Vec<_> = eligible.map(|(&boot, it)| (it.load(), boot)).collect();
         loads.sort_unstable();
         let mean = loads.iter().map(|(load, _)| load).sum::<usize>() / loads.len().max(1);
         let tolerated =
-            if self.rebalancer.is_at_work { (mean / 10).max(1) } else { (mean / 3).max(4) };
+            if self.rebalancer.is_active { (mean / 10).max(1) } else { (mean / 3).max(4) };
 
-        self.rebalancer.is_at_work = false;
+        self.rebalancer.is_active = false;
         for (&(low, to), &(high, from)) in loads.iter().zip(loads.iter().rev()) {
             if high <= low + tolerated {
                 break;
             }
-            self.rebalancer.is_at_work = true;
+            self.rebalancer.is_active = true;
             let destination = &self.executors[&to];
-            if destination.is_welcoming()
+            if destination.accepts_new_programs()
                 && destination.replicas.is_empty()
                 && let Some(id) = self.easiest_to_move(from, to)
             {
@@ -164,7 +167,7 @@ impl Cluster {
         let free = owned.filter(|id| self.may_move_now(*id) && !was_put_here(id));
         free.min_by_key(|id| {
             let program = &self.programs[id];
-            (program.setback.is_some(), program.record.standby != Some(to))
+            (program.placement_failure.is_some(), program.record.standby != Some(to))
         })
     }
 }

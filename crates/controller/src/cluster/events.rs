@@ -1,4 +1,4 @@
-//! The recent past, for people. It lives in the leader's memory and in its log.
+//! Recent events, for operators. They are kept in the leader's memory and written to its log.
 
 use std::collections::VecDeque;
 
@@ -23,7 +23,7 @@ impl Cluster {
         self.events.ring.iter().filter(|event| event.serial > serial).cloned().collect()
     }
 
-    pub(super) fn note(&mut self, subject: String, text: impl Into<String>) {
+    pub(super) fn record_event(&mut self, subject: String, text: impl Into<String>) {
         self.push_event(subject, text.into(), None);
     }
 
@@ -39,7 +39,7 @@ impl Cluster {
         serial
     }
 
-    pub(super) fn note_eviction(&mut self, boot: Boot, cause: Cause) -> u64 {
+    pub(super) fn record_eviction(&mut self, boot: Boot, cause: Cause) -> u64 {
         let executor = &self.executors[&boot];
         if executor.departure == Departure::Dismissed {
             return self.push_event(executor.name.clone(), "has shut down".to_owned(), None);
@@ -64,20 +64,20 @@ impl Cluster {
         Some((failover, elapsed_ms))
     }
 
-    pub(super) fn note_sealed(&mut self, serial: u64) {
+    pub(super) fn record_sealed(&mut self, serial: u64) {
         if let Some((failover, elapsed_ms)) = self.timeline(serial) {
             failover.sealed_ms = Some(elapsed_ms);
         }
     }
 
-    pub(super) fn note_committed(&mut self, id: ProgramId) {
+    pub(super) fn record_committed(&mut self, id: ProgramId) {
         let serial = self.programs[&id].failover;
         if let Some((failover, elapsed_ms)) = serial.and_then(|serial| self.timeline(serial)) {
             failover.committed_ms = Some(elapsed_ms);
         }
     }
 
-    pub(super) fn note_recovered(&mut self, owner: Boot, id: ProgramId) {
+    pub(super) fn record_recovered(&mut self, owner: Boot, id: ProgramId) {
         let executor = self.executors[&owner].name.clone();
         let program = self.program(id);
         let (name, recovery) = (program.spec.name.clone(), program.recovery.unwrap_or_default());
@@ -89,9 +89,9 @@ impl Cluster {
             }
             (None, Some(last)) => {
                 let text = format!("runs on {executor}, was on {}: {}", last.executor, last.ending);
-                self.note(name, text);
+                self.record_event(name, text);
             }
-            (None, None) => self.note(name, format!("started on {executor}")),
+            (None, None) => self.record_event(name, format!("started on {executor}")),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What the leader knows of each executor, and the conversation with it.
+//! What the leader knows of each executor, and the messages that it exchanges with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use driftwood_protocol::control::{
 use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
 use super::presence::Presence;
-use super::program::PutOff;
+use super::program::Deferred;
 use super::{Answer, Cluster, Output, RequestId, SessionId};
 use crate::view::Cause;
 
@@ -41,9 +41,9 @@ pub struct Executor {
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Cause, u64)>,
 
-    /// Its programs, as decided.
+    /// Its programs according to the leader's latest decisions, which may not be saved yet.
     pub owned: BTreeSet<ProgramId>,
-    /// Its programs, as saved.
+    /// Its programs according to the metadata store. It has been told only of these.
     pub assigned: BTreeSet<ProgramId>,
     /// Programs that were moved off it, and may not be live again yet.
     pub departed: BTreeSet<ProgramId>,
@@ -89,13 +89,13 @@ impl Executor {
         }
     }
 
-    /// Whether it speaks and its log moves.
+    /// Whether its heartbeats arrive and its log grows.
     pub fn is_healthy(&self) -> bool {
-        self.presence.is_speaking() && self.vitals.stalled_ms < STALLED_MS
+        self.presence.is_responsive() && self.vitals.stalled_ms < STALLED_MS
     }
 
     pub fn reaches(&self, anchor: Boot) -> bool {
-        self.presence.is_speaking() && !self.vitals.unreachable.contains_key(&anchor)
+        self.presence.is_responsive() && !self.vitals.unreachable.contains_key(&anchor)
     }
 
     /// Whether it has been, or is about to be, declared safe to kill.
@@ -104,18 +104,18 @@ impl Executor {
     }
 
     /// Whether a program that needs an owner may come here.
-    pub fn is_refuge(&self) -> bool {
+    pub fn is_eligible(&self) -> bool {
         self.is_saved && self.is_healthy() && !self.is_retiring()
     }
 
     /// Whether a program that could also stay where it is may come here.
-    pub fn is_welcoming(&self) -> bool {
-        self.is_refuge() && !self.is_cut_off && !self.vitals.overloaded
+    pub fn accepts_new_programs(&self) -> bool {
+        self.is_eligible() && !self.is_cut_off && !self.vitals.overloaded
     }
 
     /// Whether it can be the standby of others' programs.
     pub fn may_stand_by(&self) -> bool {
-        self.is_refuge() && !self.is_cut_off
+        self.is_eligible() && !self.is_cut_off
     }
 
     pub fn load(&self) -> usize {
@@ -129,7 +129,7 @@ impl Cluster {
         self.executors.get_mut(&boot).expect("an index named an executor that is gone")
     }
 
-    /// An order to an executor that is not connected is dropped: `Sync` will stand for it.
+    /// An order to an executor that is not connected is dropped, because `Sync` will restate it.
     pub(super) fn order(&mut self, boot: Boot, order: Order) {
         if let Some(session) = self.executors.get(&boot).and_then(|it| it.presence.session) {
             self.outputs.push_back(Output::Order(session, order));
@@ -137,18 +137,18 @@ impl Cluster {
     }
 
     pub(super) fn handle_report(&mut self, session: SessionId, report: Report) {
-        let Some(boot) = self.speaker(session) else {
-            // A zombie whose record is long gone shows itself by a log that stands still.
+        let Some(boot) = self.admitted_boot(session) else {
+            // A zombie whose boot record has been deleted is recognised by its stalled log.
             if let Report::Vitals(vitals) = report
                 && let Some(boot) = self.admit(session, vitals.stalled_ms < STALLED_MS)
             {
                 self.executor(boot).vitals = vitals;
-                self.hear_executor(boot);
+                self.record_contact(boot);
                 self.sync(boot);
             }
             return;
         };
-        self.hear_executor(boot);
+        self.record_contact(boot);
         match report {
             Report::Vitals(vitals) => self.handle_vitals(boot, vitals),
             Report::Status(incarnation, status) if self.is_current(boot, incarnation) => {
@@ -158,11 +158,12 @@ impl Cluster {
                 if self.is_current(boot, incarnation) =>
             {
                 let checkpoint = Some((checkpoint, from));
-                self.program(incarnation.program).put_off = PutOff { checkpoint, settle: false };
+                self.program(incarnation.program).deferred =
+                    Deferred { checkpoint, drop_fallback: false };
                 self.advance_history(incarnation.program);
             }
             Report::DropFallback(incarnation) if self.is_current(boot, incarnation) => {
-                self.handle_settle(incarnation);
+                self.handle_drop_fallback(incarnation);
             }
             Report::LongComputation(incarnation, at) if self.is_current(boot, incarnation) => {
                 let watermarks = self.executors[&boot].vitals.watermarks;
@@ -180,11 +181,11 @@ impl Cluster {
                 let name = self.programs.get(&program).map(|it| it.spec.name.clone());
                 let executor = &self.executors[&boot].name;
                 let text = format!("had a replay revoked in epoch {epoch} on {executor}: {text}");
-                self.note(name.unwrap_or_else(|| program.to_string()), text);
+                self.record_event(name.unwrap_or_else(|| program.to_string()), text);
             }
             Report::RefusedCode(module, why) => {
                 let text = format!("refused machine code for module {:.12}: {why}", module.0);
-                self.note(self.executors[&boot].name.clone(), text);
+                self.record_event(self.executors[&boot].name.clone(), text);
             }
             Report::Damaged(object) => self.handle_damaged(&[object]),
             Report::Audited(subject, findings) => self.handle_audited(boot, subject, findings),
@@ -204,7 +205,7 @@ impl Cluster {
             }
             Report::Leaving => {
                 self.executor(boot).departure = Departure::Leaving;
-                self.note(self.executors[&boot].name.clone(), "is shutting down");
+                self.record_event(self.executors[&boot].name.clone(), "is shutting down");
             }
         }
     }
@@ -237,7 +238,7 @@ impl Cluster {
             self.warm(id);
         }
         for id in &self.executors[&boot].standing_by | &self.executors[&boot].assigned {
-            self.introduce_standby(id);
+            self.send_standby_address(id);
         }
         if self.executors[&boot].departure == Departure::Dismissed {
             self.order(boot, Order::Dismissed);
@@ -257,11 +258,11 @@ impl Cluster {
         Page::split(&modules, LIST_ITEMS_MAX).map(Order::Modules).collect()
     }
 
-    pub(super) fn tell_cluster_info(&mut self) {
+    pub(super) fn send_cluster_info(&mut self) {
         self.order_all(&[Order::ClusterInfo(self.cluster_info())]);
     }
 
-    pub(super) fn tell_modules(&mut self) {
+    pub(super) fn send_modules(&mut self) {
         // A new leader comes here once for each module, before any node has connected.
         if !self.sessions.is_empty() {
             self.order_all(&self.module_list());

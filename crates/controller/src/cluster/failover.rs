@@ -1,7 +1,7 @@
 //! Takes an executor's programs from it.
 //!
 //! ```text
-//!   silent ──▶ suspect: standbys build replicas ──▶ speaks again: they drop them
+//!   silent ──▶ suspect: standbys build replicas ──▶ responds again: they drop them
 //!                 │
 //!   dropped ──▶ evicted ──▶ log sealed ──▶ spans closed, new ones opened ──▶ commit ──▶ Assign
 //! ```
@@ -18,7 +18,7 @@ use super::{Cluster, Output};
 use crate::view::{Cause, Ending};
 
 impl Cluster {
-    /// Spends the wait for a verdict, and for the seal, on the slow part of recovery.
+    /// Has the slow part of recovery begin now, so that it overlaps the timeout and the seal.
     pub(super) fn suspect(&mut self, boot: Boot) {
         let executor = &self.executors[&boot];
         tracing::warn!(executor = executor.name, "suspected; preparing its programs elsewhere");
@@ -27,15 +27,16 @@ impl Cluster {
             // Nobody is waiting for a sleeper, and most suspicions come to nothing.
             if program.activity == Activity::Running
                 && program.is_movable()
-                && let Some(heir) = self.heir(id, Some(boot)).filter(|&heir| heir != boot)
+                && let Some(target) =
+                    self.failover_target(id, Some(boot)).filter(|&target| target != boot)
             {
-                self.build_replica(id, heir, Purpose::Suspicion);
+                self.build_replica(id, target, Purpose::Suspicion);
             }
         }
     }
 
-    pub(super) fn acquit(&mut self, boot: Boot) {
-        self.note(self.executors[&boot].name.clone(), "was silent for a moment");
+    pub(super) fn clear_suspicion(&mut self, boot: Boot) {
+        self.record_event(self.executors[&boot].name.clone(), "was silent for a moment");
         for id in self.executors[&boot].owned.clone() {
             let replica = self.programs[&id].replica.as_ref();
             if replica.is_some_and(|replica| replica.purpose == Purpose::Suspicion) {
@@ -45,11 +46,11 @@ impl Cluster {
     }
 
     pub(super) fn evict(&mut self, boot: Boot, cause: Cause) {
-        // The seal does the fencing, so it need not wait for the verdict to be saved.
+        // The seal does the fencing, so it need not wait for the eviction to be saved.
         self.outputs.push_back(Output::Seal(boot));
         self.end_boot(boot);
         self.audit.handle_eviction(boot, self.now);
-        let event = self.note_eviction(boot, cause);
+        let event = self.record_eviction(boot, cause);
         let executor = self.executor(boot);
         executor.eviction = Some((cause, event));
         let (owned, replicas) = (executor.owned.clone(), executor.replicas.clone());
@@ -62,7 +63,7 @@ impl Cluster {
         for id in owned {
             self.preparing.remove(&id);
             let program = self.program(id);
-            (program.activity, program.failover) = (Activity::Dormant, Some(event));
+            (program.activity, program.failover) = (Activity::NotLive, Some(event));
         }
         for id in replicas {
             self.abandon_replica(id);
@@ -71,15 +72,15 @@ impl Cluster {
             self.set_standby(id, None);
             self.reviews.request(id);
         }
-        self.rebalancer.disturb(self.now);
+        self.rebalancer.restart_wait(self.now);
     }
 
     pub(super) fn handle_sealed(&mut self, boot: Boot, kept: Range<Position>) {
         let (cause, event) = self.executors[&boot].eviction.expect("only the evicted are sealed");
-        self.note_sealed(event);
+        self.record_sealed(event);
         for id in self.executors[&boot].owned.clone() {
             self.end_incarnation(id, kept.clone(), Ending::Lost(cause));
-            self.rehouse(id, None);
+            self.reassign(id, None);
         }
         self.executors.remove(&boot);
     }

@@ -48,8 +48,11 @@ impl Cluster {
 
     pub(super) fn format_saved(&mut self, level: FormatLevel) {
         if std::mem::replace(&mut self.saved_format, level) != level {
-            self.note(self.leader.name.clone(), format!("raised the format level to {level}"));
-            self.tell_cluster_info();
+            self.record_event(
+                self.leader.name.clone(),
+                format!("raised the format level to {level}"),
+            );
+            self.send_cluster_info();
         }
     }
 }

@@ -12,9 +12,10 @@ use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
 use crate::view::{Ending, Refusal};
 
 const WAITERS_MAX: usize = 1_024;
-/// Callers who still care ask again, so those who have gone cost nothing for long.
-const PATIENCE: Duration = Duration::from_secs(20);
-const READING_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a command waits before it is answered with `Pending`. Callers then ask again, so one
+/// that has disconnected does not hold its slot for long.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Waiter {
     goal: Goal,
@@ -68,13 +69,13 @@ impl Cluster {
         }
     }
 
-    pub(super) fn pursue_goals(&mut self) {
+    pub(super) fn check_goals(&mut self) {
         let mut waiters = std::mem::take(&mut self.waiters);
         waiters.retain(|&request, waiter| {
-            let patience = if waiter.goal.is_reading() { READING_PATIENCE } else { PATIENCE };
-            let reply = self.pursue(waiter);
+            let timeout = if waiter.goal.is_reading() { READ_TIMEOUT } else { COMMAND_TIMEOUT };
+            let reply = self.check_goal(waiter);
             let is_pending = reply.as_ref().is_err_and(|refusal| refusal.kind == Pending);
-            let waits_on = is_pending && self.since(waiter.since) < patience;
+            let waits_on = is_pending && self.since(waiter.since) < timeout;
             if !waits_on {
                 self.outputs.push_back(Output::Reply(request, reply));
             }
@@ -84,7 +85,7 @@ impl Cluster {
     }
 
     /// The reply if it had to be given now.
-    fn pursue(&mut self, waiter: &Waiter) -> Result<Answer, Refusal> {
+    fn check_goal(&mut self, waiter: &Waiter) -> Result<Answer, Refusal> {
         match &waiter.goal {
             Goal::Saved(key) => self.check_saved(key)?,
             Goal::Reserved(module) => {
@@ -100,7 +101,7 @@ impl Cluster {
                 require(program.is_live() || program.has_ended(), || self.describe(program))?;
             }
             Goal::Moved { id, from_epoch, to } => {
-                self.pursue_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
+                self.advance_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
             }
             &Goal::Ended(id) => self.check_ended(id)?,
             Goal::Gone(id) => require(!self.programs.contains_key(id), || "it is being removed")?,
@@ -141,15 +142,15 @@ impl Cluster {
         self.check_saved(&Key::Secrets)?;
         self.check_saved(&Key::App(app.to_owned()))?;
         let module = &self.apps[app].module;
-        let mut speaking = self.executors.values().filter(|it| it.presence.is_speaking());
-        match speaking.find(|executor| !executor.modules.contains(module)) {
+        let mut responsive = self.executors.values().filter(|it| it.presence.is_responsive());
+        match responsive.find(|executor| !executor.modules.contains(module)) {
             Some(slow) => Err(Pending.because(format!("{} has not loaded the module", slow.name))),
             None => Ok(()),
         }
     }
 
     /// Starts the move whenever the program is free to, so it outlasts failovers and other moves.
-    fn pursue_move(
+    fn advance_move(
         &mut self,
         id: ProgramId,
         from_epoch: Epoch,
@@ -168,8 +169,10 @@ impl Cluster {
         {
             return Ok(());
         }
-        if let Some(setback) = program.setback.as_ref().filter(|setback| setback.at >= since) {
-            return Err(cannot(&setback.text).help("it runs on where it was"));
+        if let Some(failure) =
+            program.placement_failure.as_ref().filter(|failure| failure.at >= since)
+        {
+            return Err(cannot(&failure.text).help("it runs on where it was"));
         }
         let destination = match to {
             Some(to) => {
@@ -180,7 +183,7 @@ impl Cluster {
                 if self.executors[&boot].is_retiring() {
                     return Err(cannot(&format!("`{to}` is drained")).help("undrain it first"));
                 }
-                Some(boot).filter(|boot| self.executors[boot].is_refuge())
+                Some(boot).filter(|boot| self.executors[boot].is_eligible())
             }
             None => {
                 let check = owner.map_or(Ok(()), |owner| self.check_somewhere_to_go(&owner.name));
@@ -198,7 +201,7 @@ impl Cluster {
     fn check_undrained(&self, name: &str) -> Result<(), Refusal> {
         self.check_saved(&Key::Settings)?;
         let mut named = self.anchors.values().filter(|it| it.name == name);
-        let lags = named.any(|it| it.presence.is_speaking() && it.knows_it_drains);
+        let lags = named.any(|it| it.presence.is_responsive() && it.knows_it_drains);
         let is_drained_again = self.settings.drained.contains_key(name);
         require(!lags || is_drained_again, || format!("`{name}` still turns users away"))
     }
@@ -211,11 +214,12 @@ impl Cluster {
         self.check_somewhere_to_go(name)?;
         for (&boot, executor) in self.executors.iter().filter(|(_, it)| it.name == name) {
             require(self.is_empty(boot), || {
-                let mut setbacks = executor.owned.iter().flat_map(|id| &self.programs[id].setback);
-                let why = setbacks.next().map(|it| format!("; {}", it.text)).unwrap_or_default();
+                let mut failures =
+                    executor.owned.iter().flat_map(|id| &self.programs[id].placement_failure);
+                let why = failures.next().map(|it| format!("; {}", it.text)).unwrap_or_default();
                 format!("`{name}` still has {} programs{why}", executor.owned.len())
             })?;
-            require(self.is_dispensable(boot), || {
+            require(self.is_safe_to_remove(boot), || {
                 format!("`{name}` keeps copies until those in the checkpoint store are verified")
             })?;
         }

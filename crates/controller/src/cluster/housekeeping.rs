@@ -1,8 +1,8 @@
 //! Deletes what no history names: parts of logs, whole logs, layers and machine code.
 //!
-//! The stores cannot fence a deposed leader, so a chore must be harmless however late it runs.
-//! Each therefore rests on something *saved* that no later leader can undo: a boot's end, a floor,
-//! a newer checkpoint, an id that is never used again.
+//! The stores cannot fence a deposed leader, so a job must be harmless however late it runs. Each
+//! therefore rests on something *saved* that no later leader can undo: a boot's end, a watermark, a
+//! newer checkpoint, an id that is never used again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -11,22 +11,22 @@ use std::time::Duration;
 use driftwood_protocol::control::Role;
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId};
 
-use super::chores::{Chore, Finding, Layers};
+use super::jobs::{Finding, Job, Layers};
 use super::{Cluster, Output};
 use crate::records::{Key, ProgramRecord};
 
-/// Most of a round's chores go to the metadata store, where a seal may have to wait behind them.
-const ROUND_CHORES_AT_ONCE: usize = 16;
-/// Tidying a program takes two calls to the checkpoint store, and 40,000 busy ones need it about a
-/// thousand times a second.
-const TIDYINGS_AT_ONCE: usize = 128;
+/// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
+const ROUND_JOBS_AT_ONCE: usize = 16;
+/// Cleaning up after a program takes two calls to the checkpoint store, and 40,000 busy ones need
+/// it about a thousand times a second.
+const CLEANUPS_AT_ONCE: usize = 128;
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 const LIST_LOGS_EVERY: Duration = Duration::from_secs(30);
-const SURVEY_EVERY: Duration = Duration::from_secs(300);
+const SCAN_STORE_EVERY: Duration = Duration::from_secs(300);
 const TRY_STORE_EVERY: Duration = Duration::from_secs(1);
 /// How long an executor may take from creating its log to joining.
 const ORPHAN_GRACE: Duration = Duration::from_secs(120);
-/// Lets one look at a program do for several of its checkpoints.
+/// Lets one cleanup cover several of a program's checkpoints.
 const COLLECT_DELAY: Duration = Duration::from_secs(5);
 const PURGE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const MODULE_GRACE: Duration = Duration::from_secs(900);
@@ -37,18 +37,19 @@ const ENDED_BOOTS_MAX: usize = 2_000;
 pub struct Housekeeping {
     next_round_at: Duration,
     next_listing_at: Duration,
-    next_survey_at: Duration,
+    next_scan_at: Duration,
     next_store_trial_at: Duration,
     logs: BTreeMap<Boot, Log>,
-    /// Programs whose objects need a look, by when.
-    untidy: BTreeSet<(Duration, ProgramId)>,
-    /// Who is in `untidy` because of layers. One look does for any number of them.
-    littering: BTreeSet<ProgramId>,
+    /// Programs that may have objects to delete, by when their cleanup is due.
+    cleanups: BTreeSet<(Duration, ProgramId)>,
+    /// The programs that are in `cleanups` because of superseded layers, so that each is queued
+    /// once.
+    collecting: BTreeSet<ProgramId>,
     /// When each module that may be unused was last wanted.
     modules: BTreeMap<ModuleHash, Duration>,
     /// What is left of this round.
-    queue: VecDeque<Chore>,
-    running: Vec<Chore>,
+    queue: VecDeque<Job>,
+    running: Vec<Job>,
     pub degraded_ledgers: usize,
 }
 
@@ -62,11 +63,11 @@ impl Housekeeping {
         Self {
             next_round_at: now + ROUND_EVERY,
             next_listing_at: now,
-            next_survey_at: now,
+            next_scan_at: now,
             next_store_trial_at: now,
             logs: BTreeMap::new(),
-            untidy: BTreeSet::new(),
-            littering: BTreeSet::new(),
+            cleanups: BTreeSet::new(),
+            collecting: BTreeSet::new(),
             modules: BTreeMap::new(),
             queue: VecDeque::new(),
             running: Vec::new(),
@@ -83,14 +84,14 @@ impl Housekeeping {
     }
 
     pub fn collect_soon(&mut self, id: ProgramId, now: Duration) {
-        if self.littering.insert(id) {
-            self.untidy.insert((now + COLLECT_DELAY, id));
+        if self.collecting.insert(id) {
+            self.cleanups.insert((now + COLLECT_DELAY, id));
         }
     }
 
     pub fn is_deleting(&self, module: &ModuleHash) -> bool {
-        let mut chores = self.running.iter().chain(&self.queue);
-        chores.any(|chore| matches!(chore, Chore::DeleteMachineCode(doomed) if doomed == module))
+        let mut jobs = self.running.iter().chain(&self.queue);
+        jobs.any(|job| matches!(job, Job::DeleteMachineCode(target) if target == module))
     }
 }
 
@@ -110,12 +111,13 @@ impl Cluster {
         }
     }
 
-    /// Twice, because a zombie may be in the middle of an upload. Surveys catch still later ones.
+    /// Purges twice, because a zombie may be in the middle of an upload. Scans of the store find
+    /// uploads that are later still.
     pub(super) fn purge_soon(&mut self, id: ProgramId) {
-        self.housekeeping.untidy.extend([(self.now, id), (self.now + PURGE_AGAIN_AFTER, id)]);
+        self.housekeeping.cleanups.extend([(self.now, id), (self.now + PURGE_AGAIN_AFTER, id)]);
     }
 
-    pub(super) fn keep_house(&mut self) {
+    pub(super) fn run_housekeeping(&mut self) {
         // What an unreadable record names is unknown, so nothing is known to be unnamed.
         if !self.unreadable.is_empty() || self.metadata_outage().is_some() {
             return;
@@ -124,53 +126,55 @@ impl Cluster {
             self.housekeeping.next_round_at = self.now + ROUND_EVERY;
             self.plan_logs();
             self.raise_watermarks();
-            self.housekeeping.queue.push_back(Chore::Repair);
+            self.housekeeping.queue.push_back(Job::Repair);
             self.plan_sweeps();
             self.plan_listings();
             self.plan_modules();
             self.forget_old_boots();
         }
-        self.launch_chores();
+        self.launch_jobs();
     }
 
     /// In a quiet cluster, no checkpoint would show that the store is up.
     pub(super) fn try_store(&mut self) {
-        let house = &mut self.housekeeping;
-        if self.now >= house.next_store_trial_at && !house.running.contains(&Chore::TryStore) {
-            house.next_store_trial_at = self.now + TRY_STORE_EVERY;
-            house.running.push(Chore::TryStore);
-            self.outputs.push_back(Output::Chore(Chore::TryStore));
+        let housekeeping = &mut self.housekeeping;
+        if self.now >= housekeeping.next_store_trial_at
+            && !housekeeping.running.contains(&Job::TryStore)
+        {
+            housekeeping.next_store_trial_at = self.now + TRY_STORE_EVERY;
+            housekeeping.running.push(Job::TryStore);
+            self.outputs.push_back(Output::Job(Job::TryStore));
         }
     }
 
-    fn launch_chores(&mut self) {
-        while let Some(chore) = self.next_chore() {
-            if !self.housekeeping.running.contains(&chore) {
-                self.housekeeping.running.push(chore.clone());
-                self.outputs.push_back(Output::Chore(chore));
+    fn launch_jobs(&mut self) {
+        while let Some(job) = self.next_job() {
+            if !self.housekeeping.running.contains(&job) {
+                self.housekeeping.running.push(job.clone());
+                self.outputs.push_back(Output::Job(job));
             }
         }
     }
 
-    fn next_chore(&mut self) -> Option<Chore> {
+    fn next_job(&mut self) -> Option<Job> {
         let Housekeeping { running, queue, .. } = &mut self.housekeeping;
-        let tidyings = running.iter().filter(|chore| chore.is_tidying()).count();
-        let of_round = queue.pop_front_if(|_| running.len() - tidyings < ROUND_CHORES_AT_ONCE);
-        of_round.or_else(|| (tidyings < TIDYINGS_AT_ONCE).then(|| self.next_tidying())?)
+        let cleanups = running.iter().filter(|job| job.is_cleanup()).count();
+        let of_round = queue.pop_front_if(|_| running.len() - cleanups < ROUND_JOBS_AT_ONCE);
+        of_round.or_else(|| (cleanups < CLEANUPS_AT_ONCE).then(|| self.next_cleanup())?)
     }
 
-    fn next_tidying(&mut self) -> Option<Chore> {
+    fn next_cleanup(&mut self) -> Option<Job> {
         loop {
-            self.housekeeping.untidy.first().filter(|(due, _)| *due <= self.now)?;
-            let (_, id) = self.housekeeping.untidy.pop_first()?;
-            self.housekeeping.littering.remove(&id);
-            let Some(program) = self.programs.get(&id) else { return Some(Chore::Purge(id)) };
+            self.housekeeping.cleanups.first().filter(|(due, _)| *due <= self.now)?;
+            let (_, id) = self.housekeeping.cleanups.pop_first()?;
+            self.housekeeping.collecting.remove(&id);
+            let Some(program) = self.programs.get(&id) else { return Some(Job::Purge(id)) };
             if program.has_ended() && !program.needs_module() {
-                return Some(Chore::Collect(id, Layers::All));
+                return Some(Job::Collect(id, Layers::All));
             }
             if let Some(saved) = &program.saved {
                 let named = saved.history.layers().copied().collect();
-                return Some(Chore::Collect(id, Layers::Superseded(named)));
+                return Some(Job::Collect(id, Layers::Superseded(named)));
             }
         }
     }
@@ -193,17 +197,17 @@ impl Cluster {
                 None => {}
                 Some(saved) if saved.ended_at_ms.is_some() && open.contains(&boot) => {}
                 Some(saved) if saved.ended_at_ms.is_some() && keep.is_empty() => {
-                    self.housekeeping.queue.push_back(Chore::DeleteLog(boot));
+                    self.housekeeping.queue.push_back(Job::DeleteLog(boot));
                 }
                 Some(saved) => {
                     if saved.ended_at_ms.is_none() {
                         // All that any open span holds or will hold, and the entry before it.
-                        let floor = Position(saved.watermarks.fallback.0.saturating_sub(1));
-                        keep.push(floor..Position(u64::MAX));
+                        let watermark = Position(saved.watermarks.fallback.0.saturating_sub(1));
+                        keep.push(watermark..Position(u64::MAX));
                     }
                     let keep = merged(keep);
                     if log.trimmed_to.as_ref() != Some(&keep) {
-                        self.housekeeping.queue.push_back(Chore::Trim(boot, keep));
+                        self.housekeeping.queue.push_back(Job::Trim(boot, keep));
                     }
                 }
             }
@@ -212,10 +216,11 @@ impl Cluster {
         orphans.into_iter().for_each(|boot| self.end_boot(boot));
     }
 
-    /// A floor is saved one round before it is trimmed to. A leader that must close a span without
-    /// having heard its executor then knows not to name what may be gone.
+    /// A watermark is saved one round before the log is trimmed to it. A leader that must close a
+    /// span without a report from its executor then does not name entries that may be gone.
     fn raise_watermarks(&mut self) {
-        for (boot, executor) in self.executors.iter().filter(|(_, it)| it.presence.is_speaking()) {
+        for (boot, executor) in self.executors.iter().filter(|(_, it)| it.presence.is_responsive())
+        {
             let Some(record) = self.boots.get_mut(boot) else { continue };
             let mut watermarks = executor.vitals.watermarks;
             watermarks.fallback =
@@ -227,9 +232,9 @@ impl Cluster {
         }
     }
 
-    /// Sweeps go with surveys.
+    /// Sweeps run whenever a scan of the store is due.
     fn plan_sweeps(&mut self) {
-        if self.now < self.housekeeping.next_survey_at {
+        if self.now < self.housekeeping.next_scan_at {
             return;
         }
         let is_recent = |at_ms| self.now < Duration::from_millis(at_ms) + ZOMBIES_LAST;
@@ -237,18 +242,18 @@ impl Cluster {
             let had_log = it.hello.as_ref().is_none_or(|hello| hello.role == Role::Executor);
             had_log && it.ended_at_ms.is_some_and(is_recent)
         });
-        self.housekeeping.queue.extend(ended.map(|(&boot, _)| Chore::SweepLog(boot)));
+        self.housekeeping.queue.extend(ended.map(|(&boot, _)| Job::SweepLog(boot)));
     }
 
     fn plan_listings(&mut self) {
-        let house = &mut self.housekeeping;
-        for (due, every, chore) in [
-            (&mut house.next_listing_at, LIST_LOGS_EVERY, Chore::ListLogs),
-            (&mut house.next_survey_at, SURVEY_EVERY, Chore::Survey),
+        let housekeeping = &mut self.housekeeping;
+        for (due, every, job) in [
+            (&mut housekeeping.next_listing_at, LIST_LOGS_EVERY, Job::ListLogs),
+            (&mut housekeeping.next_scan_at, SCAN_STORE_EVERY, Job::ScanStore),
         ] {
             if self.now >= *due {
                 *due = self.now + every;
-                house.queue.push_back(chore);
+                housekeeping.queue.push_back(job);
             }
         }
     }
@@ -259,7 +264,7 @@ impl Cluster {
             let is_unused = !self.module_users.contains_key(module);
             let is_stale = self.now > *wanted_at + MODULE_GRACE;
             if is_unused && is_stale {
-                queue.push_back(Chore::DeleteMachineCode(module.clone()));
+                queue.push_back(Job::DeleteMachineCode(module.clone()));
             }
             is_unused && !is_stale
         });
@@ -280,40 +285,49 @@ impl Cluster {
         }
     }
 
-    pub(super) fn handle_chore_done(&mut self, chore: &Chore, finding: Option<Finding>) {
-        let house = &mut self.housekeeping;
-        house.running.retain(|running| running != chore);
-        match (chore, finding) {
+    pub(super) fn handle_job_done(&mut self, job: &Job, finding: Option<Finding>) {
+        let housekeeping = &mut self.housekeeping;
+        housekeeping.running.retain(|running| running != job);
+        match (job, finding) {
             (_, Some(Finding::Logs(logs))) => {
                 let logs = BTreeSet::from_iter(logs);
-                house
+                housekeeping
                     .logs
                     .retain(|boot, _| logs.contains(boot) || self.executors.contains_key(boot));
-                logs.into_iter().for_each(|boot| house.know_log(boot, self.now));
+                logs.into_iter().for_each(|boot| housekeeping.know_log(boot, self.now));
             }
-            (_, Some(Finding::Objects(layers, modules))) => self.handle_survey(layers, modules),
-            (_, Some(Finding::Degraded(count))) => house.degraded_ledgers = count,
-            (Chore::Trim(boot, keep), Some(_)) => {
-                house.logs.entry(*boot).and_modify(|log| log.trimmed_to = Some(keep.clone()));
+            (_, Some(Finding::Objects(layers, modules))) => self.handle_store_scan(layers, modules),
+            (_, Some(Finding::Degraded(count))) => housekeeping.degraded_ledgers = count,
+            (Job::Trim(boot, keep), Some(_)) => {
+                housekeeping
+                    .logs
+                    .entry(*boot)
+                    .and_modify(|log| log.trimmed_to = Some(keep.clone()));
             }
-            (Chore::TryStore, Some(_)) => self.detector.store_written_at = self.now,
-            (Chore::DeleteLog(boot), Some(_)) => _ = house.logs.remove(boot),
-            (Chore::Survey | Chore::Collect(..) | Chore::Purge(_), None) => {
-                // A survey finds whatever was left undone, without a queue that grows in an outage.
-                house.next_survey_at = house.next_survey_at.min(self.now + PURGE_AGAIN_AFTER);
+            (Job::TryStore, Some(_)) => self.detector.store_written_at = self.now,
+            (Job::DeleteLog(boot), Some(_)) => _ = housekeeping.logs.remove(boot),
+            (Job::ScanStore | Job::Collect(..) | Job::Purge(_), None) => {
+                // The next scan finds whatever was left undone, so no queue of retries grows during
+                // an outage.
+                housekeeping.next_scan_at =
+                    housekeeping.next_scan_at.min(self.now + PURGE_AGAIN_AFTER);
             }
             _ => {}
         }
-        self.launch_chores();
+        self.launch_jobs();
     }
 
-    fn handle_survey(&mut self, layers: BTreeMap<ProgramId, usize>, modules: BTreeSet<ModuleHash>) {
+    fn handle_store_scan(
+        &mut self,
+        layers: BTreeMap<ProgramId, usize>,
+        modules: BTreeSet<ModuleHash>,
+    ) {
         for (id, stored) in layers {
-            let is_untidy = match self.programs.get(&id) {
+            let needs_cleanup = match self.programs.get(&id) {
                 Some(it) => stored > it.record.history.layers().collect::<BTreeSet<_>>().len(),
                 None => id < self.next_id,
             };
-            if is_untidy {
+            if needs_cleanup {
                 self.housekeeping.collect_soon(id, self.now);
             }
         }

@@ -12,7 +12,6 @@
 
 mod anchors;
 mod audit;
-mod chores;
 mod commands;
 mod compatibility;
 mod detection;
@@ -23,6 +22,7 @@ mod failover;
 mod format_level;
 mod goals;
 mod housekeeping;
+mod jobs;
 mod moves;
 mod placement;
 mod ports;
@@ -54,7 +54,6 @@ use serde::Serialize;
 
 use self::anchors::Anchor;
 use self::audit::Audit;
-pub use self::chores::{Chore, Finding, Layers};
 pub use self::commands::{Answer, Command};
 use self::detection::Detector;
 pub use self::detection::TICK;
@@ -63,13 +62,14 @@ use self::events::Events;
 use self::executors::Executor;
 use self::goals::Waiter;
 use self::housekeeping::Housekeeping;
+pub use self::jobs::{Finding, Job, Layers};
 use self::program::Program;
 use self::retirements::Retirements;
 use self::saving::Unsaved;
 use self::sessions::Session;
 use self::standbys::Reviews;
 use crate::Vault;
-use crate::records::{App, BootRecord, Key, Records, Secrets, Settings, Write, seal};
+use crate::records::{App, BootRecord, Key, Records, Secrets, Settings, Write, encrypt};
 use crate::view::{Cause, Refusal};
 
 /// What an operator may tune.
@@ -102,7 +102,7 @@ pub enum Input {
     Connected(SessionId, Hello),
     Report(SessionId, Report),
     AnchorReport(SessionId, AnchorReport),
-    Disconnected(SessionId, Parting),
+    Disconnected(SessionId, DisconnectReason),
     /// The controller of this name is ready to take over.
     Follower(String, FormatRange),
     /// These are some of the cluster's own ports.
@@ -112,15 +112,15 @@ pub enum Input {
     Sealed(Boot, Range<Position>),
     /// A probe found nothing listening at this anchor's address.
     Refused(Boot),
-    /// Nothing is found by a chore that failed.
-    ChoreDone(Chore, Option<Finding>),
+    /// A job has ended, with no finding if it failed.
+    JobDone(Job, Option<Finding>),
     /// The answer to `FindMissing`, in the same order, unless the store gave none.
     Missing(Option<Vec<Object>>),
 }
 
 /// How a connection ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Parting {
+pub enum DisconnectReason {
     /// One end hung up on purpose.
     Deliberate,
     Dropped,
@@ -138,7 +138,7 @@ pub enum Output {
     Seal(Boot),
     /// Dial this anchor's link address.
     Probe(Boot, String),
-    Chore(Chore),
+    Job(Job),
     /// List the checkpoint store, to see which of these it lacks.
     FindMissing(Vec<Object>),
     /// Another controller may be better placed, so let it lead.
@@ -159,15 +159,15 @@ pub struct Leader {
 }
 
 impl Leader {
-    fn seal(&mut self, record: &impl Serialize) -> Bytes {
-        seal(self.format, record, &self.vault, self.rng.random())
+    fn encrypt(&mut self, record: &impl Serialize) -> Bytes {
+        encrypt(self.format, record, &self.vault, self.rng.random())
     }
 }
 
 /// The cluster as its leader sees it.
 pub struct Cluster {
     leader: Leader,
-    /// Time since 1970, by a clock that never jumps during a reign.
+    /// Time since 1970, by a clock that never jumps during a term.
     now: Duration,
     elected_at: Duration,
     outputs: VecDeque<Output>,
@@ -184,22 +184,22 @@ pub struct Cluster {
     unsaved: Unsaved,
 
     sessions: BTreeMap<SessionId, Session>,
-    /// Each stays until its log is sealed.
+    /// An evicted executor stays here until its log is sealed.
     executors: BTreeMap<Boot, Executor>,
-    /// Each stays until its death is saved.
+    /// A dead anchor stays here until the end of its boot is saved.
     anchors: BTreeMap<Boot, Anchor>,
     /// When each other controller was last heard.
     followers: BTreeMap<String, Duration>,
-    /// When each of the cluster's ports was last announced in this reign.
+    /// When each of the cluster's ports was last announced in this term.
     ports_heard: BTreeMap<String, Duration>,
 
     names: BTreeMap<String, ProgramId>,
     module_users: BTreeMap<ModuleHash, usize>,
     rack_loads: BTreeMap<String, usize>,
     /// Programs that have no owner, and when to look for one.
-    homeless: BTreeMap<ProgramId, Duration>,
+    unassigned: BTreeMap<ProgramId, Duration>,
     /// Until then, more executors are expected to join.
-    gather_until: Duration,
+    await_executors_until: Duration,
     /// Programs whose move awaits a `Prepared`.
     preparing: BTreeSet<ProgramId>,
     waiters: BTreeMap<RequestId, Waiter>,
@@ -247,8 +247,8 @@ impl Cluster {
             names: BTreeMap::new(),
             module_users: BTreeMap::new(),
             rack_loads: BTreeMap::new(),
-            homeless: BTreeMap::new(),
-            gather_until: now,
+            unassigned: BTreeMap::new(),
+            await_executors_until: now,
             preparing: BTreeSet::new(),
             waiters: BTreeMap::new(),
             progressed: false,
@@ -265,7 +265,7 @@ impl Cluster {
     }
 
     fn take_over(&mut self, programs: impl Iterator<Item = Program>) {
-        self.note(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
+        self.record_event(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
         self.unsaved.urgently(Key::Secrets);
         self.unsaved.urgently(Key::Settings);
         self.know_controller(self.leader.name.clone(), self.leader.formats);
@@ -305,14 +305,14 @@ impl Cluster {
             Input::Connected(session, hello) => self.handle_connected(session, hello),
             Input::Report(session, report) => self.handle_report(session, report),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
-            Input::Disconnected(session, parting) => self.handle_disconnected(session, parting),
+            Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name, formats) => self.handle_follower(name, formats),
             Input::Ports(ports) => self.handle_ports(ports),
             Input::Command(request, command) => self.handle_command(request, command),
             Input::Committed => self.handle_committed(),
             Input::Sealed(boot, kept) => self.handle_sealed(boot, kept),
             Input::Refused(boot) => self.handle_refused(boot),
-            Input::ChoreDone(chore, finding) => self.handle_chore_done(&chore, finding),
+            Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),
         }
     }
@@ -321,7 +321,7 @@ impl Cluster {
     pub fn poll_output(&mut self) -> Option<Output> {
         if self.outputs.is_empty() {
             if std::mem::take(&mut self.progressed) {
-                self.pursue_goals();
+                self.check_goals();
             }
             self.begin_commit();
         }
@@ -331,12 +331,12 @@ impl Cluster {
     fn tick(&mut self) {
         self.detect_failures();
         self.relay_retirements();
-        self.house_the_homeless();
+        self.assign_waiting_programs();
         self.time_out_moves();
         self.evacuate();
         self.rebalance();
         self.review_standbys();
-        self.keep_house();
+        self.run_housekeeping();
         self.audit_store();
         self.unsaved.tick();
         self.progressed = true;

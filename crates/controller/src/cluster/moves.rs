@@ -42,14 +42,14 @@ pub enum Purpose {
 }
 
 /// The last time that an executor could not take or keep the program.
-pub struct Setback {
+pub struct PlacementFailure {
     pub at: Duration,
     pub executor: Boot,
     pub text: String,
     pub given_up: u32,
 }
 
-impl Setback {
+impl PlacementFailure {
     pub fn is_fresh(&self, now: Duration) -> bool {
         now < self.at + BACK_OFF
     }
@@ -119,24 +119,25 @@ impl Cluster {
         }
         let text = format!("{} could not run it", executor.name);
         if asked.is_some() || self.programs[&id].record.stopping {
-            self.program(id).setback = None;
-            return self.rehouse(id, Some(owner));
+            self.program(id).placement_failure = None;
+            return self.reassign(id, Some(owner));
         }
 
         // No executor is to blame for that, and the module may be restored or deployed again.
         if self.audit.lacks_module(&self.programs[&id].spec.module) {
-            return self.rehouse_after(id, BACK_OFF);
+            return self.reassign_after(id, BACK_OFF);
         }
 
         let now = self.now;
         let program = self.program(id);
-        let given_up = program.setback.take().map_or(0, |last| last.given_up) + 1;
-        program.setback = Some(Setback { at: now, executor: owner, text: text.clone(), given_up });
+        let given_up = program.placement_failure.take().map_or(0, |last| last.given_up) + 1;
+        program.placement_failure =
+            Some(PlacementFailure { at: now, executor: owner, text: text.clone(), given_up });
         let name = program.spec.name.clone();
-        self.note(name, text.clone());
+        self.record_event(name, text.clone());
         match given_up {
-            1 => self.rehouse(id, Some(owner)),
-            ..GIVEN_UP_MAX => self.rehouse_after(id, BACK_OFF),
+            1 => self.reassign(id, Some(owner)),
+            ..GIVEN_UP_MAX => self.reassign_after(id, BACK_OFF),
             _ => {
                 let text = format!("{text}, after {} other tries; see its log", given_up - 1);
                 self.end_program(id, Outcome::Failed(text));
@@ -157,9 +158,9 @@ impl Cluster {
     fn fail_replica(&mut self, id: ProgramId, why: &str) {
         let Some(host) = self.programs[&id].replica.as_ref().map(|it| it.host) else { return };
         let text = format!("{} could not take it over: {why}", self.executors[&host].name);
-        self.note(self.programs[&id].spec.name.clone(), text.clone());
-        self.program(id).setback =
-            Some(Setback { at: self.now, executor: host, text, given_up: 0 });
+        self.record_event(self.programs[&id].spec.name.clone(), text.clone());
+        self.program(id).placement_failure =
+            Some(PlacementFailure { at: self.now, executor: host, text, given_up: 0 });
         self.abandon_replica(id);
     }
 
@@ -189,17 +190,17 @@ impl Cluster {
     /// Where a program should go if it may go anywhere. Its standby has a head start.
     pub(super) fn destination(&self, id: ProgramId) -> Option<Boot> {
         let program = &self.programs[&id];
-        let avoid = program.setback.as_ref().map(|setback| setback.executor);
+        let avoid = program.placement_failure.as_ref().map(|failure| failure.executor);
         let owner = program.record.owner();
         let is_warm = |boot: &Boot| {
             Some(*boot) != avoid
                 && !program.is_refused_by(*boot)
-                && self.executors[boot].is_welcoming()
+                && self.executors[boot].accepts_new_programs()
         };
         program.record.standby.filter(is_warm).or_else(|| {
             self.best_executor(&program.spec.module, avoid, |boot, it| {
                 Some(boot) != owner
-                    && it.is_refuge()
+                    && it.is_eligible()
                     && !it.is_cut_off
                     && !program.is_refused_by(boot)
             })

@@ -31,10 +31,10 @@ impl Cluster {
     }
 
     /// Who could run the program soonest: whoever has it in memory, else whoever has it on disk.
-    pub(super) fn heir(&self, id: ProgramId, avoid: Option<Boot>) -> Option<Boot> {
+    pub(super) fn failover_target(&self, id: ProgramId, avoid: Option<Boot>) -> Option<Boot> {
         let program = &self.programs[&id];
         let module = &program.spec.module;
-        let may_take = |boot, it: &Executor| it.is_refuge() && !program.is_refused_by(boot);
+        let may_take = |boot, it: &Executor| it.is_eligible() && !program.is_refused_by(boot);
         let is_ready = |boot: &Boot| {
             let it = &self.executors[boot];
             Some(*boot) != avoid
@@ -50,45 +50,48 @@ impl Cluster {
     }
 
     /// Finds an owner for a program that has none, now or as soon as there is one.
-    pub(super) fn rehouse(&mut self, id: ProgramId, avoid: Option<Boot>) {
+    pub(super) fn reassign(&mut self, id: ProgramId, avoid: Option<Boot>) {
         if self.programs[&id].record.stopping {
             return self.end_program(id, Outcome::Stopped);
         }
-        let heir = self.heir(id, avoid).or_else(|| self.last_resort(id));
-        match heir.filter(|_| !self.is_gathering()) {
-            Some(heir) => self.begin_incarnation(id, heir),
-            None => self.rehouse_after(id, Duration::ZERO),
+        let target = self.failover_target(id, avoid).or_else(|| self.last_resort(id));
+        match target.filter(|_| !self.awaits_more_executors()) {
+            Some(target) => self.begin_incarnation(id, target),
+            None => self.reassign_after(id, Duration::ZERO),
         }
     }
 
-    /// An executor that is retiring, but that nobody has been told is safe to kill. It cannot go
-    /// before there is a refuge, so until then it may as well run one more program.
+    /// An executor that is retiring, but has not been declared safe to kill. It cannot leave until
+    /// another is eligible for its programs, so until then it may as well run one more.
     fn last_resort(&self, id: ProgramId) -> Option<Boot> {
-        let is_detained =
+        let cannot_leave_yet =
             |boot, it: &Executor| it.departure != Departure::Dismissed && !self.is_empty(boot);
         let mut healthy = self.executors.iter().filter(|(_, it)| it.is_healthy());
         healthy
-            .find(|(boot, it)| is_detained(**boot, it) && !self.programs[&id].is_refused_by(**boot))
+            .find(|(boot, it)| {
+                cannot_leave_yet(**boot, it) && !self.programs[&id].is_refused_by(**boot)
+            })
             .map(|(&boot, _)| boot)
     }
 
     /// Whether executors are still arriving, so that the first would get more than its share.
-    fn is_gathering(&self) -> bool {
-        self.now < self.gather_until || !self.is_acquainted()
+    fn awaits_more_executors(&self) -> bool {
+        self.now < self.await_executors_until || !self.knows_node_states()
     }
 
-    pub(super) fn rehouse_after(&mut self, id: ProgramId, delay: Duration) {
-        self.homeless.insert(id, self.now + delay);
+    pub(super) fn reassign_after(&mut self, id: ProgramId, delay: Duration) {
+        self.unassigned.insert(id, self.now + delay);
     }
 
-    pub(super) fn house_the_homeless(&mut self) {
-        if self.is_gathering() || !self.executors.values().any(Executor::is_healthy) {
+    pub(super) fn assign_waiting_programs(&mut self) {
+        if self.awaits_more_executors() || !self.executors.values().any(Executor::is_healthy) {
             return;
         }
-        let due = self.homeless.iter().filter(|(_, at)| **at <= self.now);
+        let due = self.unassigned.iter().filter(|(_, at)| **at <= self.now);
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let avoid = self.programs[&id].setback.as_ref().map(|setback| setback.executor);
-            self.rehouse(id, avoid);
+            let avoid =
+                self.programs[&id].placement_failure.as_ref().map(|failure| failure.executor);
+            self.reassign(id, avoid);
         }
     }
 }

@@ -33,7 +33,7 @@ impl Cluster {
         }
         if self.settings.ports != before {
             self.unsaved.urgently(Key::Settings);
-            self.tell_anchor_settings();
+            self.send_anchor_settings();
         }
     }
 }

@@ -6,27 +6,28 @@ use driftwood_protocol::control::QUICK_HEARTBEAT;
 
 use super::{SessionId, TICK};
 
-/// The longest that a quick heart seems silent while all is well: a beat, a tick, and a little more.
-const PUNCTUAL: Duration = Duration::from_millis(100);
+/// The longest that an executor seems silent while all is well: a heartbeat, a tick, and a little
+/// more.
+const NORMAL_GAP: Duration = Duration::from_millis(100);
 /// An executor that has been late is given this many times as long again...
 const GRACE_PER_LATENESS: u32 = 3;
 const GRACE_MAX: Duration = Duration::from_millis(1_500);
 /// ...until it has gone this long without being as late.
 const GRACE_LASTS: Duration = Duration::from_secs(20);
-/// A node that has been silent for longer is no witness to anything.
-/// It is less than any timeout, so that we doubt ourselves before we evict everybody.
-const SPEAKING_WITHIN: Duration = Duration::from_millis(150);
+/// The reports of a node that has been silent for longer are not relied on. It is less than any
+/// timeout, so that we suspect ourselves before we evict everybody.
+const RESPONSIVE_WITHIN: Duration = Duration::from_millis(150);
 
 /// Whether a node is there.
 pub struct Presence {
     pub session: Option<SessionId>,
     pub heard_at: Duration,
     pub silent_ticks: u32,
-    /// How much longer its beats are than a quick heart's.
+    /// How much longer its heartbeat interval is than an executor's.
     slowness: Duration,
-    /// Whether the connection was already open when we last turned wary.
+    /// Whether the connection was already open when we last began to suspect ourselves.
     pub is_doubtful: bool,
-    /// Extra patience with a node on a struggling machine, and when it was last earned.
+    /// An extra timeout for a node on a struggling machine, and when it was last granted.
     grace: (Duration, Duration),
 }
 
@@ -48,7 +49,7 @@ impl Presence {
         *self = Self { session: Some(session), ..awaited };
     }
 
-    pub fn hear(&mut self, now: Duration) {
+    pub fn record_contact(&mut self, now: Duration) {
         let earned = GRACE_MAX.min(self.lateness() * GRACE_PER_LATENESS);
         if earned >= self.grace(now) {
             self.grace = (earned, now);
@@ -61,12 +62,12 @@ impl Presence {
     }
 
     /// Takes the last tick back, unless it is needed to count the node as no longer speaking.
-    pub fn excuse_tick(&mut self) {
-        self.silent_ticks -= u32::from(self.silence() > self.allow(SPEAKING_WITHIN) + TICK);
+    pub fn discount_tick(&mut self) {
+        self.silent_ticks -= u32::from(self.silence() > self.allow(RESPONSIVE_WITHIN) + TICK);
     }
 
-    pub fn is_speaking(&self) -> bool {
-        self.session.is_some() && self.silence() <= self.allow(SPEAKING_WITHIN)
+    pub fn is_responsive(&self) -> bool {
+        self.session.is_some() && self.silence() <= self.allow(RESPONSIVE_WITHIN)
     }
 
     /// Whether it is later than it has been known to be.
@@ -74,8 +75,8 @@ impl Presence {
         self.lateness() > self.grace(now)
     }
 
-    /// Whether its silence is beyond a `limit` that is meant for a quick heart with no grace.
-    pub fn has_outstayed(&self, limit: Duration, now: Duration) -> bool {
+    /// Whether its silence exceeds a `limit` that is meant for an executor with no grace.
+    pub fn has_timed_out(&self, limit: Duration, now: Duration) -> bool {
         self.silence() > self.allow(limit) + self.grace(now)
     }
 
@@ -84,18 +85,18 @@ impl Presence {
         if now < earned_at + GRACE_LASTS { grace } else { Duration::ZERO }
     }
 
-    /// What a quick heart's `limit` comes to for this one, which may also miss a beat.
+    /// What an executor's `limit` comes to for this node, which may also miss a heartbeat.
     fn allow(&self, limit: Duration) -> Duration {
         limit + self.slowness * 2
     }
 
     fn lateness(&self) -> Duration {
-        self.silence().saturating_sub(self.punctual())
+        self.silence().saturating_sub(self.normal_gap())
     }
 
     /// The longest gap between beats that is no cause for concern.
-    pub fn punctual(&self) -> Duration {
-        PUNCTUAL + self.slowness
+    pub fn normal_gap(&self) -> Duration {
+        NORMAL_GAP + self.slowness
     }
 
     pub fn silence(&self) -> Duration {

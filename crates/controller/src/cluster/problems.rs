@@ -36,17 +36,17 @@ impl Cluster {
             )
         });
         let unreadable = Names::from_iter(&self.unreadable)
-            .are("unreadable in the metadata store: nothing is cleaned up until that is mended");
+            .are("unreadable in the metadata store: nothing is cleaned up until that is repaired");
         outage.into_iter().chain(unreadable).collect()
     }
 
     fn executor_problems(&self) -> Vec<String> {
-        let speaking = || self.executors.values().filter(|it| it.presence.is_speaking());
+        let responsive = || self.executors.values().filter(|it| it.presence.is_responsive());
         let those = |is_affected: fn(&Executor) -> bool, what: &str| {
             let names =
-                Names::from_iter(speaking().filter(|it| is_affected(it)).map(|it| &it.name));
+                Names::from_iter(responsive().filter(|it| is_affected(it)).map(|it| &it.name));
             match names.count {
-                1.. if names.count == speaking().count() => {
+                1.. if names.count == responsive().count() => {
                     Some(format!("every executor is {what}"))
                 }
                 _ => names.are(what),
@@ -105,13 +105,16 @@ impl Cluster {
                 unprotected.push(&spec.name);
             }
         }
-        let homeless = (!self.homeless.is_empty()).then(|| {
-            format!("{} for an executor: start or undrain one", programs_wait(self.homeless.len()))
+        let unassigned = (!self.unassigned.is_empty()).then(|| {
+            format!(
+                "{} for an executor: start or undrain one",
+                programs_wait(self.unassigned.len())
+            )
         });
         let unwell = by_state.into_iter().filter_map(|(state, names)| {
             names.programs_are(&format!("{state}: {}", advice(state)?))
         });
-        let causes = [homeless, self.compatibility_problem(), self.slow_replays()];
+        let causes = [unassigned, self.compatibility_problem(), self.slow_replays()];
         let unprotected = unprotected.programs_are("without a standby, until one has been chosen");
         causes.into_iter().flatten().chain(unwell).chain(unprotected).collect()
     }

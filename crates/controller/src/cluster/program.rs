@@ -9,7 +9,7 @@ use driftwood_protocol::{
 };
 
 use super::compatibility::Refusals;
-use super::moves::{Replica, Setback};
+use super::moves::{PlacementFailure, Replica};
 use super::{Cluster, count_down};
 use crate::records::{Key, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
@@ -21,7 +21,7 @@ pub struct Program {
     pub spec: Arc<Spec>,
     /// Whether `spec` has to be written along with the record.
     pub is_spec_dirty: bool,
-    /// As decided.
+    /// The leader's latest decisions, which may not be saved yet.
     pub record: ProgramRecord,
     /// As the metadata store holds it.
     pub saved: Option<ProgramRecord>,
@@ -33,29 +33,30 @@ pub struct Program {
     pub replica: Option<Replica>,
     /// Why `Release` was sent. It cannot be taken back.
     pub releasing: Option<Ending>,
-    /// Put off while there is a replica, which a new checkpoint would make useless.
-    pub put_off: PutOff,
-    pub setback: Option<Setback>,
+    /// Changes to its history that wait while it has a replica, which a new checkpoint would make
+    /// useless.
+    pub deferred: Deferred,
+    pub placement_failure: Option<PlacementFailure>,
     pub refusals: Option<Box<Refusals>>,
     /// The event of the failover that it is recovering in.
     pub failover: Option<u64>,
 }
 
-/// What its owner last said of the decided incarnation.
+/// What its owner last reported of the current incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {
-    /// Nothing, to this leader.
+    /// It has reported nothing to this leader.
     Unknown,
     /// It is being rebuilt, or has no owner that could run it.
-    Dormant,
+    NotLive,
     Running,
     Sleeping,
 }
 
 #[derive(Default)]
-pub struct PutOff {
+pub struct Deferred {
     pub checkpoint: Option<(Checkpoint, Position)>,
-    pub settle: bool,
+    pub drop_fallback: bool,
 }
 
 impl Program {
@@ -66,20 +67,20 @@ impl Program {
             record,
             saved: None,
             removed: false,
-            activity: Activity::Dormant,
+            activity: Activity::NotLive,
             recovery: None,
             slow_replay: None,
             replica: None,
             releasing: None,
-            put_off: PutOff::default(),
-            setback: None,
+            deferred: Deferred::default(),
+            placement_failure: None,
             refusals: None,
             failover: None,
         }
     }
 
     pub fn found(spec: Spec, saved: ProgramRecord) -> Self {
-        let activity = if saved.owner().is_some() { Activity::Unknown } else { Activity::Dormant };
+        let activity = if saved.owner().is_some() { Activity::Unknown } else { Activity::NotLive };
         Self {
             saved: Some(saved.clone()),
             is_spec_dirty: false,
@@ -131,7 +132,7 @@ impl Cluster {
         self.names.insert(program.spec.name.clone(), id);
         let (owner, standby) = (program.record.owner(), program.record.standby.take());
         if owner.is_none() && program.record.outcome.is_none() {
-            self.homeless.insert(id, self.now);
+            self.unassigned.insert(id, self.now);
         }
         self.programs.insert(id, program);
         if let Some(owner) = owner {
@@ -156,12 +157,13 @@ impl Cluster {
         let record = &mut self.program(id).record;
         record.epoch = record.epoch.next();
         record.history.open(record.epoch, owner, from);
-        self.homeless.remove(&id);
+        self.unassigned.remove(&id);
         self.index_owner(id, owner);
         self.unsaved.urgently(Key::Program(id));
     }
 
-    /// Closes the open span. `kept` comes from a seal, or from the owner's durable last word.
+    /// Closes the open span. `kept` comes from a seal, or from the durable position in the owner's
+    /// final status.
     pub(super) fn end_incarnation(&mut self, id: ProgramId, kept: Range<Position>, ending: Ending) {
         let owner = self.programs[&id].record.owner().expect("only an owner ends an incarnation");
         let (ended_at_ms, standby) = (self.now_ms(), self.programs[&id].record.standby);
@@ -176,9 +178,9 @@ impl Cluster {
         self.preparing.remove(&id);
 
         let program = self.program(id);
-        program.activity = Activity::Dormant;
+        program.activity = Activity::NotLive;
         (program.recovery, program.slow_replay, program.releasing) = (None, None, None);
-        program.put_off = PutOff::default();
+        program.deferred = Deferred::default();
         let ProgramRecord { epoch, history, past, .. } = &mut program.record;
         history.close(kept, watermarks);
         past.push(PastIncarnation { epoch: *epoch, executor: name, ended_at_ms, ending });
@@ -190,7 +192,7 @@ impl Cluster {
     pub(super) fn end_program(&mut self, id: ProgramId, mut outcome: Outcome) {
         self.abandon_replica(id);
         self.set_standby(id, None);
-        self.homeless.remove(&id);
+        self.unassigned.remove(&id);
         if let Outcome::Failed(text) | Outcome::Diverged(text) = &mut outcome {
             text.truncate(text.floor_char_boundary(OUTCOME_BYTES_MAX));
         }
@@ -204,13 +206,13 @@ impl Cluster {
         let program = self.program(id);
         program.record.outcome = Some(outcome);
         program.record.stopping = false;
-        (program.failover, program.setback) = (None, None);
+        (program.failover, program.placement_failure) = (None, None);
         let spec = program.spec.clone();
         if !program.needs_module() {
             program.record.history = History::default();
             self.release_module(&spec.module);
         }
-        self.note(spec.name.clone(), text);
+        self.record_event(spec.name.clone(), text);
         self.unsaved.urgently(Key::Program(id));
     }
 
@@ -235,10 +237,10 @@ impl Cluster {
         self.progressed = true;
         self.program(id).slow_replay = None;
         match status {
-            Status::Restoring => self.program(id).activity = Activity::Dormant,
+            Status::Restoring => self.program(id).activity = Activity::NotLive,
             Status::SlowReplay(place) => {
                 let program = self.program(id);
-                (program.activity, program.slow_replay) = (Activity::Dormant, Some(place));
+                (program.activity, program.slow_replay) = (Activity::NotLive, Some(place));
             }
             Status::Running(recovery) => {
                 self.program(id).recovery = Some(recovery);
@@ -261,10 +263,10 @@ impl Cluster {
     }
 
     fn went_live(&mut self, owner: Boot, id: ProgramId, activity: Activity) {
-        if std::mem::replace(&mut self.program(id).activity, activity) == Activity::Dormant {
-            self.note_recovered(owner, id);
+        if std::mem::replace(&mut self.program(id).activity, activity) == Activity::NotLive {
+            self.record_recovered(owner, id);
             self.reviews.request(id);
-            self.introduce_standby(id);
+            self.send_standby_address(id);
         }
     }
 
@@ -272,31 +274,30 @@ impl Cluster {
     pub(super) fn advance_history(&mut self, id: ProgramId) {
         let program = self.program(id);
         let (Some(owner), None) = (program.record.owner(), &program.replica) else { return };
-        let PutOff { checkpoint, settle } = std::mem::take(&mut program.put_off);
-        if checkpoint.is_none() && !settle {
+        let Deferred { checkpoint, drop_fallback } = std::mem::take(&mut program.deferred);
+        if checkpoint.is_none() && !drop_fallback {
             return;
         }
         let History { latest, fallback } = &self.programs[&id].record.history;
         let is_damaged = |lineage: &Lineage| self.audit.is_damaged(id, &lineage.checkpoint);
         // A damaged checkpoint must not take a good one's place as the fallback.
         let spared = fallback.as_ref().filter(|it| is_damaged(latest) && !is_damaged(it)).cloned();
-        let may_settle = settle && !is_damaged(latest);
+        let may_drop_fallback = drop_fallback && !is_damaged(latest);
         let history = &mut self.program(id).record.history;
-        let is_news =
-            checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
-        if may_settle || spared.is_some() {
+        let is_new = checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
+        if may_drop_fallback || spared.is_some() {
             history.fallback = spared;
         }
-        if let Some(setback) = self.program(id).setback.as_mut().filter(|_| is_news) {
-            setback.given_up = 0;
+        if let Some(failure) = self.program(id).placement_failure.as_mut().filter(|_| is_new) {
+            failure.given_up = 0;
         }
         self.save_history(id, owner);
-        if is_news {
+        if is_new {
             self.warm(id);
         }
     }
 
-    /// The owner hears `Saved` even if nothing has changed.
+    /// The owner is sent `Saved` even if nothing has changed.
     pub(super) fn save_history(&mut self, id: ProgramId, owner: Boot) {
         let program = &self.programs[&id];
         if program.saved.as_ref().is_some_and(|saved| saved.history == program.record.history) {
@@ -311,14 +312,14 @@ impl Cluster {
         let users = self.module_users.entry(module.clone()).or_default();
         *users += 1;
         if *users == 1 {
-            self.tell_modules();
+            self.send_modules();
         }
     }
 
     pub(super) fn release_module(&mut self, module: &ModuleHash) {
         if count_down(&mut self.module_users, module) {
             self.housekeeping.touch_module(module, self.now);
-            self.tell_modules();
+            self.send_modules();
         }
     }
 }

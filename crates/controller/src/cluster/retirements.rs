@@ -1,7 +1,7 @@
-//! Tells anchors that programs have ended, so that their users are closed.
+//! Tells anchors that programs have ended, so that their users' connections are closed.
 //!
-//! A program's executor says so itself, but it may be dead or cut off. So does the leader, and where
-//! it is cut off too, it has an executor that still reaches the anchor pass the word on.
+//! A program's executor does that itself, but it may be dead or cut off. So the leader does it too,
+//! and if it cannot reach an anchor either, it relays the message through an executor that can.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use super::{Cluster, Output, SessionId};
 /// An anchor that has been out of everybody's reach for longer has been declared dead.
 const RECENT_FOR: Duration = Duration::from_secs(30);
 const RECENT_MAX: usize = 10_000;
-/// Nothing confirms that the word has arrived, so it is repeated.
+/// A relayed message is not acknowledged, so it is repeated.
 const RELAY_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl Cluster {
     pub(super) fn retire(&mut self, retirements: &[Retirement]) {
         let sessions = self.anchors.values().filter_map(|anchor| anchor.presence.session);
         for session in sessions.collect::<Vec<_>>() {
-            self.tell_retirements(session, retirements);
+            self.send_retirements(session, retirements);
         }
         let recent = &mut self.retirements.recent;
         recent.extend(retirements.iter().map(|&retirement| (self.now, retirement)));
@@ -45,7 +45,7 @@ impl Cluster {
 
     pub(super) fn handle_inquiry(&mut self, session: SessionId, programs: &[ProgramId]) {
         let ended: Vec<_> = programs.iter().filter_map(|&id| self.retirement(id)).collect();
-        self.tell_retirements(session, &ended);
+        self.send_retirements(session, &ended);
     }
 
     pub(super) fn relay_retirements(&mut self) {
@@ -57,18 +57,17 @@ impl Cluster {
         *relay_at = self.now + RELAY_EVERY;
 
         let ended: Vec<_> = recent.iter().map(|&(_, retirement)| retirement).collect();
-        let silent = self.anchors.iter().filter(|(_, it)| !it.presence.is_speaking());
+        let silent = self.anchors.iter().filter(|(_, it)| !it.presence.is_responsive());
         for anchor in silent.map(|(&boot, _)| boot).collect::<Vec<_>>() {
-            if let Some((&messenger, _)) = self.executors.iter().find(|(_, it)| it.reaches(anchor))
-            {
+            if let Some((&relay, _)) = self.executors.iter().find(|(_, it)| it.reaches(anchor)) {
                 for ended in ended.chunks(LIST_ITEMS_MAX) {
-                    self.order(messenger, Order::Relay(anchor, ended.to_vec()));
+                    self.order(relay, Order::Relay(anchor, ended.to_vec()));
                 }
             }
         }
     }
 
-    fn tell_retirements(&mut self, session: SessionId, ended: &[Retirement]) {
+    fn send_retirements(&mut self, session: SessionId, ended: &[Retirement]) {
         let orders = ended.chunks(LIST_ITEMS_MAX).map(|ended| AnchorOrder::Retire(ended.to_vec()));
         self.outputs.extend(orders.map(|order| Output::AnchorOrder(session, order)));
     }

@@ -15,7 +15,7 @@ use driftwood_protocol::{Boot, Epoch, FormatLevel, ProgramId};
 use super::{Cluster, Output};
 use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, spec_path};
 
-/// Leaves room for the record that crosses the line, and for the lease.
+/// Leaves room for the last record, which may exceed this limit, and for the lease.
 const URGENT_BYTES: usize = MAX_COMMIT_BYTES / 2;
 const ROUTINE_BYTES: usize = 64 << 10;
 const WRITE_OVERHEAD_BYTES: usize = 400;
@@ -99,7 +99,8 @@ impl Unsaved {
 }
 
 impl Cluster {
-    /// For how long the metadata store has failed to answer, if that is remarkable.
+    /// For how long the metadata store has failed to answer, if that is long enough to be an
+    /// outage.
     pub(super) fn metadata_outage(&self) -> Option<Duration> {
         let waited = self.since(self.unsaved.last_begun_at);
         (self.unsaved.in_flight.is_some() && waited > UNAVAILABLE_AFTER).then_some(waited)
@@ -137,7 +138,7 @@ impl Cluster {
     fn write(&mut self, key: &Key, writes: &mut Vec<Write>) -> Copy {
         let format = self.leader.format;
         let (value, copy) = match key {
-            Key::Secrets => (Some(self.leader.seal(&self.secrets)), Copy::Unneeded),
+            Key::Secrets => (Some(self.leader.encrypt(&self.secrets)), Copy::Unneeded),
             Key::NextId => (Some(encode(format, &self.next_id)), Copy::Unneeded),
             Key::Settings => (Some(encode(format, &self.settings)), Copy::Format(format)),
             Key::App(name) => {
@@ -152,7 +153,7 @@ impl Cluster {
                 let Some(program) = self.programs.get_mut(&id) else { return Copy::Unneeded };
                 let record = (!program.removed).then_some(&program.record);
                 if std::mem::take(&mut program.is_spec_dirty) || program.removed {
-                    let value = record.map(|_| self.leader.seal(&program.spec));
+                    let value = record.map(|_| self.leader.encrypt(&program.spec));
                     writes.push(Write { path: spec_path(id), value });
                 }
                 (record.map(|it| encode(format, it)), Copy::Program(id, record.cloned()))
@@ -179,7 +180,7 @@ impl Cluster {
             }
         }
         if membership_changed {
-            self.tell_anchor_settings();
+            self.send_anchor_settings();
         }
         self.retire(&retirements);
     }
@@ -203,7 +204,7 @@ impl Cluster {
             if !is_live {
                 self.anchors.remove(&boot);
             }
-            self.tell_cluster_info();
+            self.send_cluster_info();
         }
         true
     }
@@ -212,32 +213,33 @@ impl Cluster {
     fn program_saved(&mut self, id: ProgramId, new: ProgramRecord) -> Option<Retirement> {
         let old = self.program(id).saved.replace(new.clone()).unwrap_or_default();
         let incarnation = new.incarnation(id);
-        let is_same_life = (old.epoch, old.owner()) == (new.epoch, new.owner());
+        let is_same_incarnation = (old.epoch, old.owner()) == (new.epoch, new.owner());
 
-        if !is_same_life && let Some(owner) = old.owner() {
+        if !is_same_incarnation && let Some(owner) = old.owner() {
             if let Some(executor) = self.executors.get_mut(&owner) {
                 executor.assigned.remove(&id);
             }
             self.order(owner, Order::Forget(old.incarnation(id)));
-            self.leave_copies(owner, Subject::Program(id));
+            self.discard_once_verified(owner, Subject::Program(id));
         }
         if let Some(owner) = new.owner() {
-            if !is_same_life {
+            if !is_same_incarnation {
                 if let Some(executor) = self.executors.get_mut(&owner) {
                     executor.assigned.insert(id);
                 }
                 self.order(owner, Order::Assign(self.programs[&id].assignment(&new)));
-                self.note_committed(id);
+                self.record_committed(id);
             } else if old.history != new.history {
                 self.order(owner, Order::Saved(incarnation, new.history.clone()));
             }
-            if new.stopping && !(is_same_life && old.stopping) {
+            if new.stopping && !(is_same_incarnation && old.stopping) {
                 self.order(owner, Order::Stop(incarnation));
             }
         }
         self.collect_layers_soon(id, &old, &new);
         self.audit.reconsider(Subject::Program(id), self.now);
-        let has_just_ended = new.outcome.is_some() && (old.outcome.is_none() || !is_same_life);
+        let has_just_ended =
+            new.outcome.is_some() && (old.outcome.is_none() || !is_same_incarnation);
         has_just_ended.then_some(Retirement { program: id, epoch: new.epoch })
     }
 
@@ -249,7 +251,7 @@ impl Cluster {
         }
         self.purge_soon(id);
         self.audit.reconsider(Subject::Program(id), self.now);
-        self.note(program.spec.name.clone(), "was removed");
+        self.record_event(program.spec.name.clone(), "was removed");
         Retirement { program: id, epoch: Epoch(u64::MAX) }
     }
 }

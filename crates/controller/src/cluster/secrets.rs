@@ -86,7 +86,7 @@ impl Cluster {
         if secrets != self.secrets {
             self.secrets = secrets;
             self.unsaved.urgently(Key::Secrets);
-            self.tell_anchor_settings();
+            self.send_anchor_settings();
         }
         Ok(())
     }

@@ -8,20 +8,20 @@ use driftwood_protocol::control::{AnchorOrder, Hello, Order, Role};
 use super::anchors::Anchor;
 use super::executors::Executor;
 use super::presence::Presence;
-use super::{Cluster, Output, Parting, SessionId};
+use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::records::{BootRecord, Key};
 use crate::view::Cause;
 
 /// When a whole fleet restarts, the first executor back must not be given everything.
-const GATHER_FOR: Duration = Duration::from_millis(500);
+const AWAIT_EXECUTORS_FOR: Duration = Duration::from_millis(500);
 
 pub struct Session {
     hello: Hello,
-    standing: Standing,
+    state: SessionState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum SessionState {
     /// Only a heartbeat admits a node. A `Hello` alone may have lain in the listener's backlog
     /// while its sender gave up and dialled again.
     Waiting,
@@ -31,32 +31,32 @@ enum Standing {
 
 impl Cluster {
     pub(super) fn handle_connected(&mut self, session: SessionId, hello: Hello) {
-        self.sessions.insert(session, Session { hello, standing: Standing::Waiting });
+        self.sessions.insert(session, Session { hello, state: SessionState::Waiting });
     }
 
-    /// The boot that speaks through `session`, if it has been admitted.
-    pub(super) fn speaker(&self, session: SessionId) -> Option<Boot> {
+    /// The boot at the other end of `session`, if it has been admitted.
+    pub(super) fn admitted_boot(&self, session: SessionId) -> Option<Boot> {
         let session = self.sessions.get(&session)?;
-        (session.standing == Standing::Admitted).then_some(session.hello.boot)
+        (session.state == SessionState::Admitted).then_some(session.hello.boot)
     }
 
     /// Tries to admit a session that waits. A boot that is not known yet must be `fit`.
     pub(super) fn admit(&mut self, session: SessionId, fit: bool) -> Option<Boot> {
-        let waiting = self.sessions.get(&session).filter(|s| s.standing == Standing::Waiting)?;
+        let waiting = self.sessions.get(&session).filter(|s| s.state == SessionState::Waiting)?;
         let hello = waiting.hello.clone();
         if !self.is_compatible(hello.formats) {
             // Its next handshake tells it why.
-            self.set_standing(session, Standing::Over);
+            self.set_session_state(session, SessionState::Over);
             self.outputs.push_back(Output::HangUp(session));
             return None;
         }
         match self.boots.get(&hello.boot).cloned() {
             Some(known) if known.ended_at_ms.is_some() || known.hello.as_ref() != Some(&hello) => {
-                self.turn_away(session);
+                self.reject_session(session);
                 return None;
             }
             Some(_) => {}
-            None if fit && self.claim_name(&hello) => self.enrol(&hello),
+            None if fit && self.claim_name(&hello) => self.register_boot(&hello),
             None => return None,
         }
 
@@ -69,39 +69,40 @@ impl Cluster {
                 older
             }
         };
-        self.set_standing(session, Standing::Admitted);
+        self.set_session_state(session, SessionState::Admitted);
         if let Some(stale) = stale {
-            self.set_standing(stale, Standing::Over);
+            self.set_session_state(stale, SessionState::Over);
             self.outputs.push_back(Output::HangUp(stale));
         }
-        self.speaker(session)
+        self.admitted_boot(session)
     }
 
-    /// Ends the boot that had this name. If that one still speaks, the newcomer has to wait: two
-    /// processes under one name would otherwise evict each other for ever.
+    /// Ends the boot that had this name. If that one is still responsive, the new one has to wait:
+    /// two processes under one name would otherwise evict each other for ever.
     fn claim_name(&mut self, hello: &Hello) -> bool {
         let Some(old) = self.boot_named(&hello.name) else { return true };
-        if self.presence(old).is_some_and(|presence| presence.is_speaking()) {
+        if self.presence(old).is_some_and(|presence| presence.is_responsive()) {
             return false;
         }
         if self.executors.contains_key(&old) {
             self.evict(old, Cause::Rebooted);
         } else {
-            self.bury_anchor(old, Cause::Rebooted);
+            self.declare_anchor_dead(old, Cause::Rebooted);
         }
         true
     }
 
-    fn enrol(&mut self, hello: &Hello) {
+    fn register_boot(&mut self, hello: &Hello) {
         if hello.role == Role::Executor && !self.executors.values().any(Executor::is_healthy) {
-            self.gather_until = self.gather_until.max(self.now + GATHER_FOR);
+            self.await_executors_until =
+                self.await_executors_until.max(self.now + AWAIT_EXECUTORS_FOR);
         }
         let record = BootRecord { hello: Some(hello.clone()), ..BootRecord::default() };
         self.boots.insert(hello.boot, record);
         self.unsaved.urgently(Key::Boot(hello.boot));
         self.add_node(hello);
-        self.rebalancer.disturb(self.now);
-        self.note(hello.name.clone(), format!("joined as boot {}", hello.boot));
+        self.rebalancer.restart_wait(self.now);
+        self.record_event(hello.name.clone(), format!("joined as boot {}", hello.boot));
     }
 
     pub(super) fn add_node(&mut self, hello: &Hello) {
@@ -130,28 +131,28 @@ impl Cluster {
         self.boots.entry(boot).or_default().ended_at_ms.get_or_insert(now_ms);
         self.unsaved.urgently(Key::Boot(boot));
         if let Some(session) = self.presence(boot).and_then(|presence| presence.session.take()) {
-            self.turn_away(session);
+            self.reject_session(session);
         }
     }
 
-    fn turn_away(&mut self, session: SessionId) {
-        self.set_standing(session, Standing::Over);
+    fn reject_session(&mut self, session: SessionId) {
+        self.set_session_state(session, SessionState::Over);
         self.outputs.push_back(match self.sessions[&session].hello.role {
             Role::Executor => Output::Order(session, Order::Evicted),
             Role::Anchor { .. } => Output::AnchorOrder(session, AnchorOrder::Evicted),
         });
     }
 
-    pub(super) fn handle_disconnected(&mut self, session: SessionId, parting: Parting) {
-        let speaker = self.speaker(session);
+    pub(super) fn handle_disconnected(&mut self, session: SessionId, reason: DisconnectReason) {
+        let admitted_boot = self.admitted_boot(session);
         self.sessions.remove(&session);
-        if let Some(boot) = speaker {
-            self.lose_connection(boot, parting);
+        if let Some(boot) = admitted_boot {
+            self.lose_connection(boot, reason);
         }
     }
 
-    fn set_standing(&mut self, session: SessionId, standing: Standing) {
-        self.sessions.entry(session).and_modify(|session| session.standing = standing);
+    fn set_session_state(&mut self, session: SessionId, state: SessionState) {
+        self.sessions.entry(session).and_modify(|session| session.state = state);
     }
 
     pub(super) fn presence(&mut self, boot: Boot) -> Option<&mut Presence> {

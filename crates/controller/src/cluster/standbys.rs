@@ -1,7 +1,7 @@
-//! Gives each program a successor in another rack, which keeps its checkpoint on disk and its drafts
+//! Gives each program a standby in another rack, which keeps its checkpoint on disk and its drafts
 //! in memory.
 //!
-//! A failover then reads local disks instead of storming the store. Every successor reads the dead
+//! A failover then reads local disks instead of flooding the store. Every standby reads the dead
 //! executor's log, so one executor's programs share a few of them.
 
 use std::collections::BTreeSet;
@@ -44,7 +44,7 @@ impl Reviews {
 
 impl Cluster {
     pub(super) fn review_standbys(&mut self) {
-        if self.now < self.reviews.not_before || !self.is_acquainted() {
+        if self.now < self.reviews.not_before || !self.knows_node_states() {
             return;
         }
         for _ in 0..REQUESTED_PER_TICK {
@@ -88,7 +88,7 @@ impl Cluster {
         let old = self.unlink_standby(id);
         if let Some(old) = old {
             self.order(old, Order::Warm(id, Vec::new()));
-            self.leave_copies(old, Subject::Program(id));
+            self.discard_once_verified(old, Subject::Program(id));
         }
         if let Some(standby) = standby {
             self.link_standby(id, standby);
@@ -97,12 +97,12 @@ impl Cluster {
         if old != standby {
             // Saved so that a new leader does not shuffle the whole fleet's disks.
             self.unsaved.routinely(Key::Program(id));
-            self.introduce_standby(id);
+            self.send_standby_address(id);
         }
     }
 
     /// Tells the owner where to send drafts.
-    pub(super) fn introduce_standby(&mut self, id: ProgramId) {
+    pub(super) fn send_standby_address(&mut self, id: ProgramId) {
         let record = &self.programs[&id].record;
         let address = |boot| self.executors.get(&boot).and_then(|it| it.vitals.address.clone());
         let Some(owner) = record.owner().filter(|&owner| address(owner).is_some()) else { return };
@@ -146,8 +146,8 @@ impl Cluster {
         Some(standby)
     }
 
-    /// Tells the standby which layers a failover would start from. That is as decided, not as
-    /// saved: in a large fleet, pointers wait for their commit for longer than they last.
+    /// Tells the standby which layers a failover would start from. It does not wait for them to be
+    /// saved: in a large fleet, a checkpoint is often superseded before its record is committed.
     pub(super) fn warm(&mut self, id: ProgramId) {
         let record = &self.programs[&id].record;
         let layers = &record.history.latest.checkpoint.layers;

@@ -16,16 +16,16 @@ use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView, Se
 use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
 use crate::view::{StreamKind, StreamView};
 
-const ACQUAINTED_AFTER: Duration = Duration::from_millis(500);
+const NODES_RECONNECT_WITHIN: Duration = Duration::from_millis(500);
 
 /// What it takes to make programs' URLs, which is too slow to do for a whole fleet in the
 /// state machine.
-pub struct Entrances {
+pub struct UrlBuilder {
     key: UrlKey,
     anchors: BTreeMap<String, String>,
 }
 
-impl Entrances {
+impl UrlBuilder {
     pub fn fill_in(&self, program: &mut ProgramView) {
         let urls =
             self.anchors.iter().map(|(name, url)| (name.clone(), self.key.url(url, program.id)));
@@ -35,21 +35,21 @@ impl Entrances {
 
 impl Cluster {
     /// Whether the nodes have had their chance to tell a new leader how they are.
-    pub fn is_acquainted(&self) -> bool {
+    pub fn knows_node_states(&self) -> bool {
         let executors = self.executors.values().filter(|it| it.eviction.is_none());
         let executors = executors.map(|executor| &executor.presence);
         let mut all = executors.chain(self.anchors.values().map(|anchor| &anchor.presence));
-        self.since(self.elected_at) >= ACQUAINTED_AFTER || all.all(|it| it.session.is_some())
+        self.since(self.elected_at) >= NODES_RECONNECT_WITHIN || all.all(|it| it.session.is_some())
     }
 
-    pub fn entrances(&self) -> Entrances {
+    pub fn url_builder(&self) -> UrlBuilder {
         let open = self.anchors.values().filter(|anchor| {
             anchor.is_saved
                 && !anchor.has_dropped
                 && !self.settings.drained.contains_key(&anchor.name)
         });
         let anchors = open.map(|anchor| (anchor.name.clone(), anchor.url.clone())).collect();
-        Entrances { key: self.secrets.url_key.clone(), anchors }
+        UrlBuilder { key: self.secrets.url_key.clone(), anchors }
     }
 
     /// By name, and without their URLs.
@@ -134,12 +134,12 @@ impl Cluster {
             (Activity::Unknown, _) if owner.is_some_and(Executor::is_healthy) => {
                 ProgramState::Running
             }
-            (Activity::Dormant, None) => ProgramState::Starting,
+            (Activity::NotLive, None) => ProgramState::Starting,
             (
-                Activity::Dormant,
+                Activity::NotLive,
                 Some(Ending::Migrated | Ending::Evacuated | Ending::Rebalanced),
             ) => ProgramState::Moving,
-            (Activity::Dormant | Activity::Unknown, _) => ProgramState::Recovering,
+            (Activity::NotLive | Activity::Unknown, _) => ProgramState::Recovering,
         }
     }
 
@@ -164,7 +164,7 @@ impl Cluster {
         let latest: BTreeMap<_, _> = hellos.map(|hello| (&hello.name, hello)).collect();
 
         let controllers = self.settings.controllers.iter().map(|(name, &formats)| {
-            let is_up = *name == self.leader.name || self.hears_follower(name);
+            let is_up = *name == self.leader.name || self.is_follower_up(name);
             let state = if is_up { NodeState::Up } else { NodeState::Down };
             NodeView { state, ..absent(name, NodeRole::Controller, formats) }
         });
@@ -186,7 +186,7 @@ impl Cluster {
         let (presence, is_retiring, is_empty) = if let Some(it) = self.executors.get(boot) {
             (node.programs, node.standby_for) = (it.owned.len(), it.standing_by.len());
             node.vitals = Some(it.vitals.clone());
-            (&it.presence, it.is_retiring(), self.is_dispensable(*boot))
+            (&it.presence, it.is_retiring(), self.is_safe_to_remove(*boot))
         } else if let Some(it) = self.anchors.get(boot) {
             node.connections = it.connections;
             (&it.presence, self.settings.drained.contains_key(name), it.is_empty())
@@ -196,7 +196,7 @@ impl Cluster {
         node.state = match () {
             () if self.boots[boot].ended_at_ms.is_some() => NodeState::Down,
             () if !self.saved_boots.contains_key(boot) => NodeState::Joining,
-            () if !presence.is_speaking() => NodeState::Suspect,
+            () if !presence.is_responsive() => NodeState::Suspect,
             () if is_retiring && is_empty => NodeState::Drained,
             () if is_retiring => NodeState::Draining,
             () => NodeState::Up,

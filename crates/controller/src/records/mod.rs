@@ -2,16 +2,16 @@
 //!
 //! ```text
 //!   cluster/leader      Lease, rewritten by every commit. Its format level is the cluster's.
-//!   cluster/secrets     Secrets, sealed
+//!   cluster/secrets     Secrets, encrypted
 //!   cluster/next-id     the first ProgramId that was never used
 //!   cluster/settings    Settings
 //!   boots/BOOT          BootRecord
 //!   apps/NAME           AppRecord
-//!   specs/ID            Spec, sealed; written and deleted in the same commit as
+//!   specs/ID            Spec, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //! ```
 //!
-//! Specs are sealed because the store's own logs keep them after they are deleted.
+//! Specs are encrypted because the store's own logs keep them after they are deleted.
 //!
 //! These types and all that they contain are a stored format: `tests/fixtures` has a sample of each.
 
@@ -26,7 +26,7 @@ use driftwood_protocol::{Boot, Epoch, FormatRange, History, ProgramId, Spec, Ter
 use serde::{Deserialize, Serialize};
 
 pub use self::app::{App, AppRecord};
-pub use self::value::{decode, encode, seal, split_level, to_json, unseal};
+pub use self::value::{decode, decrypt, encode, encrypt, split_level, to_json};
 use crate::Vault;
 use crate::view::PastIncarnation;
 
@@ -110,7 +110,7 @@ pub struct Settings {
 pub struct BootRecord {
     /// Missing for a log whose executor never joined, or a node that an operator has had forgotten.
     pub hello: Option<Hello>,
-    /// The most that any leader may have trimmed by.
+    /// The highest watermarks that any leader may have trimmed its log to.
     pub watermarks: Watermarks,
     pub ended_at_ms: Option<u64>,
 }
@@ -126,7 +126,7 @@ pub struct ProgramRecord {
     pub outcome: Option<Outcome>,
     pub past: Vec<PastIncarnation>,
     pub started_at_ms: u64,
-    /// What the caller of `start` called its request.
+    /// The caller's id for its `start` request, by which a repeat is recognised.
     pub request: Option<String>,
 }
 
@@ -149,11 +149,11 @@ pub struct Records {
     pub boots: BTreeMap<Boot, BootRecord>,
     pub apps: BTreeMap<String, App>,
     pub programs: Vec<(Spec, ProgramRecord)>,
-    /// Records that make no sense. The rest of the cluster can do without them.
+    /// Records that cannot be decoded. The rest of the cluster can do without them.
     pub unreadable: Vec<String>,
 }
 
-/// A record without which no controller can lead makes no sense.
+/// A record without which no controller can lead cannot be decoded.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot read `{path}` in the metadata store: {problem}")]
 pub struct Unreadable {
@@ -184,7 +184,7 @@ impl Records {
         vault: &Vault,
     ) -> Result<(), String> {
         match path.split_once('/').unwrap_or_default() {
-            ("cluster", "secrets") => self.secrets = Some(unseal(value, vault)?),
+            ("cluster", "secrets") => self.secrets = Some(decrypt(value, vault)?),
             ("cluster", "next-id") => self.next_id = Some(decode(value)?),
             ("cluster", "settings") => self.settings = decode(value)?,
             ("boots", boot) => {
@@ -196,7 +196,7 @@ impl Records {
             }
             ("programs", id) => {
                 let spec = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
-                self.programs.push((unseal(spec, vault)?, decode(value)?));
+                self.programs.push((decrypt(spec, vault)?, decode(value)?));
             }
             _ => {}
         }
@@ -233,22 +233,23 @@ mod tests {
         .into();
         let secrets = Secrets { values, ..Secrets::default() };
         let vault = Vault::new(b"one");
-        let stored = seal(FormatLevel::V1, &secrets, &vault, [7; 12]);
+        let stored = encrypt(FormatLevel::V1, &secrets, &vault, [7; 12]);
 
         assert!(!stored.windows(7).any(|window| window == b"hunter2"));
-        assert_eq!(unseal::<Secrets>(&stored, &vault).as_ref(), Ok(&secrets));
-        assert!(unseal::<Secrets>(&stored, &Vault::new(b"two")).is_err());
+        assert_eq!(decrypt::<Secrets>(&stored, &vault).as_ref(), Ok(&secrets));
+        assert!(decrypt::<Secrets>(&stored, &Vault::new(b"two")).is_err());
     }
 
     proptest! {
         #[test]
         fn changed_or_shortened_secrets_are_refused(at in 0..60usize, flip in 1..=u8::MAX) {
             let vault = Vault::new(b"one");
-            let mut stored = seal(FormatLevel::V1, &Secrets::default(), &vault, [7; 12]).to_vec();
+            let stored = encrypt(FormatLevel::V1, &Secrets::default(), &vault, [7; 12]);
+            let mut stored = stored.to_vec();
             let at = at % stored.len();
-            prop_assert!(unseal::<Secrets>(&stored[..at], &vault).is_err());
+            prop_assert!(decrypt::<Secrets>(&stored[..at], &vault).is_err());
             stored[at] ^= flip;
-            prop_assert!(unseal::<Secrets>(&stored, &vault).is_err());
+            prop_assert!(decrypt::<Secrets>(&stored, &vault).is_err());
         }
 
         #[test]

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   v1 {"epoch":3,…}                   the format level that wrote it, a space, and JSON
-//!   v1 nonce │ ciphertext │ tag        the same JSON, sealed
+//!   v1 nonce │ ciphertext │ tag        the same JSON, encrypted
 //! ```
 //!
 //! The part up to the space is the same at every level, so any version can tell a value that is too
@@ -19,16 +19,21 @@ pub fn encode(level: FormatLevel, record: &impl Serialize) -> Bytes {
     with_level(level, &to_json(record))
 }
 
-pub fn seal(level: FormatLevel, record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {
-    with_level(level, &vault.seal(nonce, to_json(record).into()))
+pub fn encrypt(
+    level: FormatLevel,
+    record: &impl Serialize,
+    vault: &Vault,
+    nonce: [u8; 12],
+) -> Bytes {
+    with_level(level, &vault.encrypt(nonce, to_json(record).into()))
 }
 
 pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, String> {
     from_json(split_level(value)?.1)
 }
 
-pub fn unseal<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String> {
-    from_json(&vault.open(split_level(value)?.1).ok_or(
+pub fn decrypt<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String> {
+    from_json(&vault.decrypt(split_level(value)?.1).ok_or(
         "it is encrypted with a key that this controller lacks\n\
          help: give every controller the same --secrets-key-file",
     )?)

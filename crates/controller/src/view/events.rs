@@ -1,12 +1,12 @@
-//! What has happened during a reign.
+//! What has happened during a leader's term.
 
 use driftwood_protocol::control::Recovery;
 use serde::{Deserialize, Serialize};
 
-/// Something that happened during the present leader's reign.
+/// Something that happened during the present leader's term.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
-    /// Counts from 1 in each reign.
+    /// Counts from 1 in each term.
     pub serial: u64,
     /// When.
     pub at_ms: u64,
@@ -18,12 +18,12 @@ pub struct Event {
     pub failover: Option<Failover>,
 }
 
-/// Where a failover's time went. All is counted from the last word of the lost executor.
+/// Where a failover's time went. All is counted from the last message of the lost executor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failover {
-    /// When that word came.
+    /// When that message arrived.
     pub last_heard_at_ms: u64,
-    /// Until the verdict.
+    /// Until it was evicted.
     pub detected_ms: u64,
     /// Until its log was sealed.
     pub sealed_ms: Option<u64>,
@@ -44,6 +44,6 @@ pub struct Recovered {
     pub executor: String,
     /// Until it was live.
     pub running_ms: u64,
-    /// The new owner's account.
+    /// The new owner's timings.
     pub recovery: Recovery,
 }

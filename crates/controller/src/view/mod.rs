@@ -39,7 +39,7 @@ display_as_json!(ProgramState, NodeRole, NodeState, StreamKind);
 pub struct StatusView {
     /// The controller that leads. If none does, nothing is known but the problems.
     pub leader: Option<String>,
-    /// Its reign.
+    /// Its term.
     pub term: Term,
     /// The format level, and whether it can be raised.
     pub format: Option<FormatView>,
@@ -55,7 +55,7 @@ pub struct StatusView {
 
 impl StatusView {
     /// Whether nothing is wrong, except for programs that have failed or diverged. Each of those
-    /// two states is one problem, which no amount of waiting mends.
+    /// two states is one problem, which no amount of waiting solves.
     pub fn is_settled(&self) -> bool {
         let lasting = [ProgramState::Failed, ProgramState::Diverged];
         self.problems.len() == lasting.iter().filter(|it| self.programs.contains_key(it)).count()

@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 #[derive(Default)]
-pub struct Wires(Mutex<BTreeMap<String, mpsc::UnboundedSender<Socket>>>);
+pub struct MemoryNetwork(Mutex<BTreeMap<String, mpsc::UnboundedSender<Socket>>>);
 
 struct Port(mpsc::UnboundedReceiver<Socket>);
 
 #[async_trait]
-impl Network for Wires {
+impl Network for MemoryNetwork {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
         let (near, far) = tokio::io::duplex(1 << 16);
         let taken = self.0.lock().get(address).and_then(|port| port.send(Socket::new(far)).ok());
@@ -42,8 +42,8 @@ impl Listener for Port {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Mood {
-    Honest,
+pub enum Fault {
+    None,
     Unreachable,
     /// Reports every commit as failed, having applied it.
     LosesAnswers,
@@ -52,19 +52,19 @@ pub enum Mood {
 }
 
 /// One controller's view of the shared store.
-pub struct Moody {
+pub struct FaultyMetadata {
     store: Memory,
-    pub mood: Mutex<Mood>,
+    pub fault: Mutex<Fault>,
     late: Mutex<Option<Vec<Op>>>,
 }
 
-impl Moody {
+impl FaultyMetadata {
     pub fn new(store: Memory) -> Arc<Self> {
-        Arc::new(Self { store, mood: Mutex::new(Mood::Honest), late: Mutex::default() })
+        Arc::new(Self { store, fault: Mutex::new(Fault::None), late: Mutex::default() })
     }
 
-    fn reach(&self) -> Result<Mood, Error> {
-        Some(*self.mood.lock()).filter(|mood| *mood != Mood::Unreachable).ok_or_else(lost)
+    fn reach(&self) -> Result<Fault, Error> {
+        Some(*self.fault.lock()).filter(|fault| *fault != Fault::Unreachable).ok_or_else(lost)
     }
 }
 
@@ -73,7 +73,7 @@ fn lost() -> Error {
 }
 
 #[async_trait]
-impl Metadata for Moody {
+impl Metadata for FaultyMetadata {
     async fn get(&self, key: &str) -> Result<Option<Versioned>, Error> {
         self.reach()?;
         self.store.get(key).await
@@ -91,11 +91,11 @@ impl Metadata for Moody {
                 _ = self.store.commit(late).await;
                 self.store.commit(ops).await
             }
-            (Mood::AppliesLate, None) => {
+            (Fault::AppliesLate, None) => {
                 *self.late.lock() = Some(ops);
                 Err(lost())
             }
-            (Mood::LosesAnswers, None) => self.store.commit(ops).await.and(Err(lost())),
+            (Fault::LosesAnswers, None) => self.store.commit(ops).await.and(Err(lost())),
             (_, None) => self.store.commit(ops).await,
         }
     }

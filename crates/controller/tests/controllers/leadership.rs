@@ -9,7 +9,7 @@ use driftwood_protocol::control::Secret;
 use driftwood_protocol::{Boot, Epoch, ModuleHash, Term};
 use tokio::time::{Instant, sleep};
 
-use crate::fakes::Mood;
+use crate::fakes::Fault;
 use crate::rig::{Rig, until};
 
 fn start(name: &str) -> Command {
@@ -52,13 +52,13 @@ async fn a_leader_cut_off_from_metadata_is_replaced_and_its_decisions_are_void()
     let _executor = rig.executor(1);
     prepare(&first.handle, 1).await;
 
-    *first.metadata.mood.lock() = Mood::Unreachable;
+    *first.metadata.fault.lock() = Fault::Unreachable;
     let refusal = first.handle.command(start("lost")).await.unwrap_err();
     assert_eq!(refusal.kind, RefusalKind::Unavailable);
     until("the follower leads", async || second.leads()).await;
     second.handle.command(start("kept")).await.unwrap();
 
-    *first.metadata.mood.lock() = Mood::Honest;
+    *first.metadata.fault.lock() = Fault::None;
     until("the old leader follows", async || first.follows()).await;
     let programs = second.handle.programs().await.unwrap();
     assert_eq!(Vec::from_iter(programs.iter().map(|it| &it.name)), ["kept"]);
@@ -68,12 +68,12 @@ async fn a_leader_cut_off_from_metadata_is_replaced_and_its_decisions_are_void()
 async fn a_deposed_leader_that_nobody_told_cannot_write() {
     let rig = Rig::new();
     let old = rig.controller("c0", "").await;
-    *old.metadata.mood.lock() = Mood::Unreachable;
+    *old.metadata.fault.lock() = Fault::Unreachable;
     // A controller takes its own name's lease at once, and warns nobody.
     let new = rig.controller("c0", "").await;
     assert!(old.leads() && new.leads());
 
-    *old.metadata.mood.lock() = Mood::Honest;
+    *old.metadata.fault.lock() = Fault::None;
     let before = rig.metadata.get("cluster/secrets").await.unwrap();
     let set = Command::SetSecret("KEY".into(), Secret("value".into()), Default::default());
     old.handle.command(set).await.unwrap_err();
@@ -86,7 +86,7 @@ async fn a_deposed_leader_does_not_call_a_command_done_because_it_has_nothing_to
     let old = rig.controller("c0", "").await;
     let _executor = rig.executor(1);
     prepare(&old.handle, 1).await;
-    *old.metadata.mood.lock() = Mood::Unreachable;
+    *old.metadata.fault.lock() = Fault::Unreachable;
     let new = rig.controller("c0", "").await;
     new.handle.command(Command::Drain("e1".into(), Drain::default())).await.unwrap();
     assert!(old.leads());
@@ -101,22 +101,22 @@ async fn an_outage_of_the_metadata_store_deposes_nobody() {
     let _executor = rig.executor(1);
     prepare(&both[0].handle, 1).await;
 
-    both.iter().for_each(|it| *it.metadata.mood.lock() = Mood::Unreachable);
+    both.iter().for_each(|it| *it.metadata.fault.lock() = Fault::Unreachable);
     sleep(Duration::from_secs(30)).await;
     let status = both[0].handle.status().await.unwrap();
     assert!(status.executors_up == 1 && status.problems[0].contains("metadata store"));
 
-    both.iter().for_each(|it| *it.metadata.mood.lock() = Mood::Honest);
+    both.iter().for_each(|it| *it.metadata.fault.lock() = Fault::None);
     sleep(Duration::from_secs(10)).await;
     assert_eq!(both[0].handle.status().await.unwrap().term, Term(1));
 }
 
 #[tokio::test(start_paused = true)]
-async fn commits_of_unknown_fate_are_applied_once_and_cost_no_election() {
-    for mood in [Mood::LosesAnswers, Mood::AppliesLate] {
+async fn commits_whose_answers_are_lost_are_applied_once_and_cost_no_election() {
+    for fault in [Fault::LosesAnswers, Fault::AppliesLate] {
         let rig = Rig::new();
         let controller = rig.controller("c0", "").await;
-        *controller.metadata.mood.lock() = mood;
+        *controller.metadata.fault.lock() = fault;
         let (handle, _executor) = (&controller.handle, rig.executor(1));
         prepare(handle, 1).await;
         let (stop, remove) = (Command::Stop("p".into()), Command::Remove("p".into()));

@@ -18,10 +18,10 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use crate::fakes::{Moody, Wires};
+use crate::fakes::{FaultyMetadata, MemoryNetwork};
 
 pub struct Rig {
-    wires: Arc<Wires>,
+    network: Arc<MemoryNetwork>,
     pub metadata: Memory,
     pub journal: Journal,
     pub store: Store,
@@ -29,7 +29,7 @@ pub struct Rig {
 
 pub struct Running {
     pub handle: Handle,
-    pub metadata: Arc<Moody>,
+    pub metadata: Arc<FaultyMetadata>,
     pub task: JoinHandle<()>,
 }
 
@@ -53,11 +53,11 @@ impl Rig {
         let metadata = Memory::new();
         let ledgers = Arc::new(driftwood_journal::Memory::new());
         let journal = Journal::new(ledgers, Arc::new(metadata.clone()));
-        Self { wires: Arc::default(), metadata, journal, store: Store::memory() }
+        Self { network: Arc::default(), metadata, journal, store: Store::memory() }
     }
 
     /// Makes `c0` or `c1`, and its view of the metadata store.
-    pub async fn bind(&self, name: &str, api_url: &str) -> (Controller, Arc<Moody>) {
+    pub async fn bind(&self, name: &str, api_url: &str) -> (Controller, Arc<FaultyMetadata>) {
         let config = Config {
             name: name.into(),
             control_listen: format!("{name}:1"),
@@ -65,11 +65,11 @@ impl Rig {
             api_url: api_url.into(),
             policy: Policy::default(),
             vault: Vault::new(b"key"),
-            network: self.wires.clone(),
+            network: self.network.clone(),
             rng: StdRng::seed_from_u64(name.bytes().map(u64::from).sum()),
             wall: Duration::ZERO,
         };
-        let metadata = Moody::new(self.metadata.clone());
+        let metadata = FaultyMetadata::new(self.metadata.clone());
         let stores = Stores { metadata: metadata.clone(), ..self.stores() };
         (Controller::bind(config, stores).await.unwrap(), metadata)
     }
@@ -92,7 +92,7 @@ impl Rig {
     ) -> (mpsc::UnboundedSender<Report>, mpsc::Receiver<UplinkEvent<Order>>, JoinSet<()>) {
         let name = format!("e{boot}");
         let uplink = Uplink {
-            network: self.wires.clone(),
+            network: self.network.clone(),
             controllers: vec!["c0:1".into(), "c1:1".into()],
             hello: Hello {
                 rack: name.clone(),

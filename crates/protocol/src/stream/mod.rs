@@ -183,7 +183,7 @@ pub enum Violation {
     Contradiction { offset: Offset, ours: Digest, theirs: Digest },
 }
 
-/// Drops the first `count` bytes, and the allocation too if it has become mostly air.
+/// Drops the first `count` bytes, and the allocation too if it is now mostly unused.
 fn discard(buffer: &mut bytes::BytesMut, count: usize) {
     const IDLE_BYTES_MAX: usize = 2 << 10;
     const WORTH_FREEING_BYTES: usize = 2 * ACK_BYTES;
@@ -192,7 +192,8 @@ fn discard(buffer: &mut bytes::BytesMut, count: usize) {
     if allocated > WORTH_FREEING_BYTES && buffer.len() < allocated / 8 {
         *buffer = bytes::BytesMut::from(&buffer[..]);
     } else if buffer.is_empty() && buffer.try_reclaim(IDLE_BYTES_MAX + 1) {
-        // The stream may now be idle for days, and one long message must not be remembered so long.
+        // The stream may now be idle for days, and must not keep one long message's buffer all that
+        // time.
         *buffer = bytes::BytesMut::new();
     }
 }

@@ -8,7 +8,7 @@ use crate::sabotage::Safeguard;
 
 /// Drops what it has seen before, holds the rest until it is consumed, and acknowledges that.
 ///
-/// What it said on the current link is not part of its saved state.
+/// What it has sent on the current link is not part of its saved state.
 #[derive(Clone, Debug, Default)]
 pub struct Receiver {
     received: Progress,
@@ -16,11 +16,11 @@ pub struct Receiver {
     unread: BytesMut,
     ending: Option<Ending>,
     stopped: bool,
-    said: Said,
+    sent: Sent,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Said {
+struct Sent {
     ack: Offset,
     stop: bool,
     /// Whether `ack` may have been lost.
@@ -39,13 +39,13 @@ pub struct ReceiverState {
 impl Receiver {
     /// A copy of its state.
     pub fn state(&self) -> ReceiverState {
-        let Self { received, ref unread, ending, stopped, said: _ } = *self;
+        let Self { received, ref unread, ending, stopped, sent: _ } = *self;
         ReceiverState { received, unread: Bytes::copy_from_slice(unread), ending, stopped }
     }
 
     /// The receiver in that state.
     pub fn restore(ReceiverState { received, unread, ending, stopped }: ReceiverState) -> Self {
-        Self { received, unread: unread.into(), ending, stopped, said: Said::default() }
+        Self { received, unread: unread.into(), ending, stopped, sent: Sent::default() }
     }
 
     /// What the sender must [rewind](super::Sender::rewind) to.
@@ -122,27 +122,28 @@ impl Receiver {
         self.stopped
     }
 
-    /// Says again whatever may have been lost with a link, and nothing new: a program has to journal
-    /// news, and a sleeping one would then be loaded for a checkpoint.
+    /// Resends the `Ack` or `Stop` that may have been lost with a link, but acknowledges nothing
+    /// new. A program must journal a new `Ack`, and a sleeping one would then be loaded for a
+    /// checkpoint.
     pub fn repeat(&mut self) {
-        self.said = Said { is_in_doubt: true, stop: false, ..self.said };
+        self.sent = Sent { is_in_doubt: true, stop: false, ..self.sent };
     }
 
     /// The next `Ack` or `Stop` that is due.
     pub fn poll_frame(&mut self) -> Option<Frame> {
         if self.stopped {
-            return (!std::mem::replace(&mut self.said.stop, true)).then_some(Frame::Stop);
+            return (!std::mem::replace(&mut self.sent.stop, true)).then_some(Frame::Stop);
         }
         let ending_unread = self.ending.is_some() && !self.unread.is_empty();
         let unconsumed = self.unread.len() + usize::from(ending_unread);
         let consumed = Offset(self.received.offset.0.saturating_sub(unconsumed as u64));
 
         let has_read_all = self.ending.is_some() && !ending_unread;
-        let is_news = consumed.since(self.said.ack) >= if has_read_all { 1 } else { ACK_BYTES };
-        if is_news {
-            self.said.ack = consumed;
+        let is_new = consumed.since(self.sent.ack) >= if has_read_all { 1 } else { ACK_BYTES };
+        if is_new {
+            self.sent.ack = consumed;
         }
-        let is_repeated = std::mem::take(&mut self.said.is_in_doubt) && self.said.ack > Offset(0);
-        (is_news || is_repeated).then_some(Frame::Ack(self.said.ack))
+        let is_repeated = std::mem::take(&mut self.sent.is_in_doubt) && self.sent.ack > Offset(0);
+        (is_new || is_repeated).then_some(Frame::Ack(self.sent.ack))
     }
 }

@@ -53,7 +53,7 @@ impl Disk for CacheDisk {
         });
     }
 
-    fn survey(&self) -> io::Result<Vec<(String, u64)>> {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let files = self.files.lock();
         Ok(files.iter().map(|(key, file)| (key.clone(), file.contents.len() as u64)).collect())
     }

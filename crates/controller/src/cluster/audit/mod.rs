@@ -9,7 +9,7 @@
 //! Executors do the reading and writing. Nothing here is saved: a new leader lists the store, and
 //! executors tell it what they are keeping.
 
-mod case;
+mod object_states;
 mod problems;
 mod repair;
 mod schedule;
@@ -22,16 +22,17 @@ use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{Boot, Checkpoint, ModuleHash, Position, ProgramId};
 
-use self::case::Case;
+use self::object_states::ObjectStates;
 use self::schedule::Schedule;
 use super::Cluster;
 use crate::view::Ending;
 
 pub struct Audit {
-    inquiries: BTreeMap<Subject, Inquiry>,
+    tasks: BTreeMap<Subject, AuditTask>,
     /// When to look at each that awaits no answer.
     due: BTreeSet<(Duration, Subject)>,
-    /// What each executor has been asked about, from when it has said which leftovers it has.
+    /// The unanswered audits of each executor. An executor appears here only once it has reported
+    /// its `Leftovers`.
     asked: BTreeMap<Boot, BTreeSet<Subject>>,
     /// Retiring executors whose modules are, or have been, being verified.
     retiring: BTreeSet<Boot>,
@@ -39,19 +40,19 @@ pub struct Audit {
     scrubbing: BTreeSet<Subject>,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
-    /// When an executor was last lost, for all that this leader knows.
+    /// When an executor was last evicted, or else when this leader was elected.
     evicted_at: Duration,
 }
 
-/// A case, and what waits for it.
+/// The audit of one subject, and whatever waits for its result.
 #[derive(Default)]
-struct Inquiry {
-    case: Case,
+struct AuditTask {
+    states: ObjectStates,
     due_at: Option<Duration>,
     /// Whom to ask first, because its own copies are to be scrubbed.
     first: Option<Boot>,
-    /// Its owner wants to drop the fallback, and rest on this checkpoint alone.
-    settling: Option<(Incarnation, Checkpoint)>,
+    /// Its owner has asked to drop the fallback, which would leave only this checkpoint.
+    dropping_fallback: Option<(Incarnation, Checkpoint)>,
     /// Why the program could not be restored. It has no owner meanwhile.
     unrestorable: Option<String>,
     has_retried_fallback: bool,
@@ -60,7 +61,7 @@ struct Inquiry {
 impl Audit {
     pub fn new(now: Duration, scrubbed: Option<Subject>) -> Self {
         Self {
-            inquiries: BTreeMap::new(),
+            tasks: BTreeMap::new(),
             due: BTreeSet::new(),
             asked: BTreeMap::new(),
             retiring: BTreeSet::new(),
@@ -71,35 +72,36 @@ impl Audit {
         }
     }
 
-    /// The inquiry into `subject`, which is looked at by `at`.
-    fn open(&mut self, subject: Subject, at: Duration) -> &mut Inquiry {
-        let inquiry = self.inquiries.entry(subject.clone()).or_default();
-        if inquiry.due_at.is_none_or(|due_at| at < due_at) {
-            if let Some(later) = inquiry.due_at.replace(at) {
+    /// The task for `subject`, created if there is none, and due no later than `at`.
+    fn open(&mut self, subject: Subject, at: Duration) -> &mut AuditTask {
+        let task = self.tasks.entry(subject.clone()).or_default();
+        if task.due_at.is_none_or(|due_at| at < due_at) {
+            if let Some(later) = task.due_at.replace(at) {
                 self.due.remove(&(later, subject.clone()));
             }
             self.due.insert((at, subject));
         }
-        inquiry
+        task
     }
 
-    /// Looks again at a subject that has changed, if there is an inquiry into it.
+    /// Makes the task for a subject that has changed due now, if there is one.
     pub fn reconsider(&mut self, subject: Subject, now: Duration) {
-        if self.inquiries.contains_key(&subject) {
+        if self.tasks.contains_key(&subject) {
             self.open(subject, now);
         }
     }
 
-    /// Whatever `executor` was asked will not be answered, and it has yet to say what it keeps.
+    /// `executor` has reconnected or gone, so its audits will not be answered, and it must report
+    /// its `Leftovers` again.
     pub fn handle_hang_up(&mut self, executor: Boot, now: Duration) {
         for subject in self.asked.remove(&executor).unwrap_or_default() {
-            self.open(subject, now).case.handle_hang_up(executor);
+            self.open(subject, now).states.handle_hang_up(executor);
         }
     }
 
     pub fn handle_eviction(&mut self, executor: Boot, now: Duration) {
         self.handle_hang_up(executor, now);
-        self.inquiries.values_mut().for_each(|it| it.case.handle_eviction(executor));
+        self.tasks.values_mut().for_each(|it| it.states.handle_eviction(executor));
         self.retiring.remove(&executor);
         self.evicted_at = now;
     }
@@ -108,29 +110,29 @@ impl Audit {
     pub fn can_do_without(&self, executor: Boot) -> bool {
         self.asked.contains_key(&executor)
             && self.retiring.contains(&executor)
-            && !self.inquiries.values().any(|it| it.case.leavers().contains(&executor))
+            && !self.tasks.values().any(|it| it.states.former_holders().contains(&executor))
     }
 
     /// Whether the store is known to lack a good copy of some layer of `checkpoint`.
     pub fn is_damaged(&self, id: ProgramId, checkpoint: &Checkpoint) -> bool {
-        let inquiry = self.inquiries.get(&Subject::Program(id));
-        let mut damaged = inquiry.into_iter().flat_map(|it| it.case.damaged());
+        let task = self.tasks.get(&Subject::Program(id));
+        let mut damaged = task.into_iter().flat_map(|it| it.states.damaged());
         damaged.any(|it| matches!(it, Object::Layer(_, layer) if checkpoint.layers.contains(layer)))
     }
 
     pub fn lacks_module(&self, module: &ModuleHash) -> bool {
-        let inquiry = self.inquiries.get(&Subject::Module(module.clone()));
-        inquiry.is_some_and(|it| it.case.is_damaged())
+        let task = self.tasks.get(&Subject::Module(module.clone()));
+        task.is_some_and(|it| it.states.is_damaged())
     }
 }
 
 impl Cluster {
     pub(super) fn audit_store(&mut self) {
-        if self.is_acquainted() {
+        if self.knows_node_states() {
             self.list_store();
             self.scrub_store();
             self.verify_modules_of_the_retiring();
-            self.pursue_inquiries();
+            self.advance_audit_tasks();
         }
     }
 
@@ -157,9 +159,9 @@ impl Cluster {
             Subject::Program(id) => {
                 let record = self.programs.get(id).map(|program| &program.record);
                 let keepers = record.into_iter().flat_map(|it| [it.owner(), it.standby]).flatten();
-                let inquiry = self.audit.inquiries.get(subject);
+                let task = self.audit.tasks.get(subject);
                 keepers
-                    .chain(inquiry.into_iter().flat_map(|it| it.case.leavers().clone()))
+                    .chain(task.into_iter().flat_map(|it| it.states.former_holders().clone()))
                     .collect()
             }
         };
@@ -167,11 +169,12 @@ impl Cluster {
         holders
     }
 
-    /// `executor` has no more duty to `subject`, but keeps its files until the store's are verified.
-    pub(super) fn leave_copies(&mut self, executor: Boot, subject: Subject) {
+    /// `executor` no longer needs its copies of `subject`. It may delete them once the store's
+    /// copies have been verified.
+    pub(super) fn discard_once_verified(&mut self, executor: Boot, subject: Subject) {
         if self.executors.get(&executor).is_some_and(|it| it.eviction.is_none()) {
             let named = self.named(&subject).into_iter().collect();
-            self.audit.open(subject, self.now).case.handle_leaver(executor, named);
+            self.audit.open(subject, self.now).states.handle_former_holder(executor, named);
         }
     }
 
@@ -180,16 +183,16 @@ impl Cluster {
         for id in programs {
             let (it, subject) = (&self.executors[&executor], Subject::Program(id));
             let has_duty = it.assigned.contains(&id) || it.standing_by.contains(&id);
-            let inquiry = self.audit.inquiries.get(&subject);
-            let is_known = inquiry.is_some_and(|it| it.case.leavers().contains(&executor));
+            let task = self.audit.tasks.get(&subject);
+            let is_known = task.is_some_and(|it| it.states.former_holders().contains(&executor));
             // What an unreadable record names is unknown, so it cannot be verified.
             let may_be_unreadable = !self.unreadable.is_empty() && !self.programs.contains_key(&id);
             if !(has_duty || is_known || may_be_unreadable) {
-                self.leave_copies(executor, subject);
+                self.discard_once_verified(executor, subject);
             }
         }
         self.verify_modules_of_the_retiring();
-        self.pursue_inquiries();
+        self.advance_audit_tasks();
     }
 
     fn verify_modules_of_the_retiring(&mut self) {
@@ -197,22 +200,22 @@ impl Cluster {
         let retiring: BTreeSet<_> = retiring.map(|(&boot, _)| boot).collect();
         for executor in &retiring - &self.audit.retiring {
             for module in self.module_users.keys().cloned().collect::<Vec<_>>() {
-                self.leave_copies(executor, Subject::Module(module));
+                self.discard_once_verified(executor, Subject::Module(module));
             }
         }
         self.audit.retiring = retiring;
     }
 
     /// The fallback is dropped once the layers that replace its part of the journal are verified.
-    pub(super) fn handle_settle(&mut self, incarnation: Incarnation) {
+    pub(super) fn handle_drop_fallback(&mut self, incarnation: Incarnation) {
         let id = incarnation.program;
         let history = &self.programs[&id].record.history;
         let shared = history.fallback.as_ref().map(|fallback| &fallback.checkpoint.layers);
         let latest = &history.latest.checkpoint;
         let new = latest.layers.iter().filter(|it| shared.is_some_and(|old| !old.contains(it)));
-        let inquiry = self.audit.open(Subject::Program(id), self.now);
-        inquiry.case.verify(new.map(|layer| Object::Layer(id, *layer)));
-        inquiry.settling = Some((incarnation, latest.clone()));
+        let task = self.audit.open(Subject::Program(id), self.now);
+        task.states.verify(new.map(|layer| Object::Layer(id, *layer)));
+        task.dropping_fallback = Some((incarnation, latest.clone()));
     }
 
     /// The program waits, without an owner, until its layers are repaired or known to be lost.
@@ -220,12 +223,12 @@ impl Cluster {
         let owner = self.programs[&id].record.owner();
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
         if self.programs[&id].record.stopping {
-            return self.rehouse(id, owner);
+            return self.reassign(id, owner);
         }
         let subject = Subject::Program(id);
         let named = self.named(&subject);
-        let inquiry = self.audit.open(subject, self.now);
-        inquiry.case.verify(named);
-        inquiry.unrestorable = Some(why);
+        let task = self.audit.open(subject, self.now);
+        task.states.verify(named);
+        task.unrestorable = Some(why);
     }
 }

@@ -11,12 +11,13 @@ use crate::cluster::problems::Names;
 const STORE: &str = "the checkpoint store";
 
 impl Cluster {
-    /// One event tells of all damage until the store is whole again: there may be 40,000 cases.
+    /// One event covers all damage until everything is repaired, since 40,000 programs may be
+    /// affected.
     pub(super) fn notice_damage(&mut self) {
         self.audit.schedule.handle_damage();
         if self.audit.repaired.is_none() {
             self.audit.repaired = Some(0);
-            self.note(STORE.to_owned(), "has lost or corrupted objects");
+            self.record_event(STORE.to_owned(), "has lost or corrupted objects");
         }
     }
 
@@ -24,20 +25,20 @@ impl Cluster {
         self.audit.repaired.iter_mut().for_each(|repaired| *repaired += count);
     }
 
-    pub(super) fn notice_wholeness(&mut self) {
-        let is_whole = |_: &mut _| !self.audit.inquiries.values().any(|it| it.case.is_damaged());
+    pub(super) fn notice_all_repaired(&mut self) {
+        let is_whole = |_: &mut _| !self.audit.tasks.values().any(|it| it.states.is_damaged());
         if let Some(repaired) = self.audit.repaired.take_if(is_whole) {
             let text =
                 format!("is whole again: {} restored or replaced", count(repaired, "object"));
-            self.note(STORE.to_owned(), text);
+            self.record_event(STORE.to_owned(), text);
         }
     }
 
     pub(in crate::cluster) fn store_problems(&self) -> Vec<String> {
         let (mut lost_programs, mut lost_modules) = (Names::default(), BTreeSet::new());
         let (mut programs, mut modules, mut objects) = (0, 0, 0);
-        for (subject, inquiry) in self.audit.inquiries.iter().filter(|it| it.1.case.is_damaged()) {
-            let is_lost = inquiry.case.is_lost(&self.holders(subject));
+        for (subject, task) in self.audit.tasks.iter().filter(|it| it.1.states.is_damaged()) {
+            let is_lost = task.states.is_lost(&self.holders(subject));
             match subject {
                 Subject::Module(module) if is_lost => {
                     lost_modules.insert(module);
@@ -53,7 +54,7 @@ impl Cluster {
                     _ => programs += 1,
                 },
             }
-            objects += inquiry.case.damaged().count();
+            objects += task.states.damaged().count();
         }
         let repairs = (objects > 0).then(|| {
             format!(

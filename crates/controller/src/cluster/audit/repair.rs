@@ -1,4 +1,5 @@
-//! Takes each inquiry a step further: asks the next executor, or acts on what all have said.
+//! Advances each audit task: asks the next executor, or acts on the answers once all have been
+//! asked.
 
 use std::time::Duration;
 
@@ -6,31 +7,31 @@ use driftwood_protocol::audit::{Condition, Object, Subject};
 use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::{Boot, History, ProgramId};
 
-use super::Inquiry;
+use super::AuditTask;
 use crate::cluster::{Cluster, TICK};
 use crate::records::Key;
 use crate::view::{NodeRole, NodeState};
 
-/// Each holds one object in memory, and shares the store with restores.
+/// Each audit holds one object in memory, and competes with restores for the store.
 const AUDITS_PER_EXECUTOR_MAX: usize = 2;
 const INQUIRIES_PER_TICK: usize = 256;
 const ROUND_EVERY: Duration = Duration::from_secs(2);
-/// For what is lost, and may yet be put back by an operator.
+/// The slower pace for objects that are lost, which an operator may yet put back.
 const LOST_ROUND_EVERY: Duration = Duration::from_secs(30);
 /// How long a program waits for an executor that is down, whose disk may have the last good copy.
 /// After that its users are told, though a copy that turns up later is still put back for `retry`.
 const RESTART_WITHIN: Duration = Duration::from_secs(60);
 
 impl Cluster {
-    pub(super) fn pursue_inquiries(&mut self) {
+    pub(super) fn advance_audit_tasks(&mut self) {
         for _ in 0..INQUIRIES_PER_TICK {
             let Some((_, subject)) = self.audit.due.first().filter(|(at, _)| *at <= self.now)
             else {
                 break;
             };
-            self.pursue_inquiry(&subject.clone());
+            self.advance_audit_task(&subject.clone());
         }
-        self.notice_wholeness();
+        self.notice_all_repaired();
     }
 
     pub(in crate::cluster) fn handle_audited(
@@ -45,55 +46,55 @@ impl Cluster {
         }
         let named = self.named(&subject);
         let unnamed = findings.extract_if(.., |(object, _)| !named.contains(object));
-        let has_revived_garbage = unnamed.filter(|it| it.1 == Condition::Restored).count() > 0;
-        if let (Subject::Program(id), true) = (&subject, has_revived_garbage) {
+        let has_restored_garbage = unnamed.filter(|it| it.1 == Condition::Restored).count() > 0;
+        if let (Subject::Program(id), true) = (&subject, has_restored_garbage) {
             self.housekeeping.collect_soon(*id, self.now);
         }
 
-        let case = &mut self.audit.open(subject.clone(), self.now).case;
-        let damaged_before = case.damaged().count();
-        let repaired = case.handle_answer(executor, findings);
-        if case.damaged().count() + repaired > damaged_before {
+        let states = &mut self.audit.open(subject.clone(), self.now).states;
+        let damaged_before = states.damaged().count();
+        let repaired = states.handle_answer(executor, findings);
+        if states.damaged().count() + repaired > damaged_before {
             self.notice_damage();
         }
         self.count_repairs(repaired);
-        self.pursue_inquiry(&subject);
+        self.advance_audit_task(&subject);
     }
 
-    fn inquiry(&mut self, subject: &Subject) -> &mut Inquiry {
-        self.audit.inquiries.get_mut(subject).expect("only an open inquiry is pursued")
+    fn audit_task(&mut self, subject: &Subject) -> &mut AuditTask {
+        self.audit.tasks.get_mut(subject).expect("only an open audit task is advanced")
     }
 
-    fn pursue_inquiry(&mut self, subject: &Subject) {
-        if let Some(due_at) = self.inquiry(subject).due_at.take() {
+    fn advance_audit_task(&mut self, subject: &Subject) {
+        if let Some(due_at) = self.audit_task(subject).due_at.take() {
             self.audit.due.remove(&(due_at, subject.clone()));
         }
         let named = self.named(subject);
-        let replaced = self.inquiry(subject).case.retain(&named);
+        let replaced = self.audit_task(subject).states.retain(&named);
         self.count_repairs(replaced);
-        for leaver in self.inquiry(subject).case.poll_released() {
+        for former_holder in self.audit_task(subject).states.poll_released() {
             self.progressed = true;
             if let Subject::Program(id) = subject {
-                self.order(leaver, Order::Discard(*id));
+                self.order(former_holder, Order::Discard(*id));
             }
         }
 
-        let case = &self.audit.inquiries[subject].case;
-        if case.is_awaiting() {
+        let states = &self.audit.tasks[subject].states;
+        if states.is_awaiting() {
             return;
         }
-        if case.is_verified() && !case.is_damaged() {
-            return self.close_inquiry(subject);
+        if states.is_verified() && !states.is_damaged() {
+            return self.close_audit_task(subject);
         }
         // Mere verifying must not compete with the program's restore.
-        let must_yield = !case.is_damaged() && self.is_being_restored(subject);
+        let must_yield = !states.is_damaged() && self.is_being_restored(subject);
         let is_busy = |it: &Boot| self.audit.asked[it].len() >= AUDITS_PER_EXECUTOR_MAX;
         match self.next_to_ask(subject) {
             Some(next) if must_yield || is_busy(&next) => {
                 self.audit.open(subject.clone(), self.now + TICK);
             }
             Some(next) => {
-                let objects = self.inquiry(subject).case.ask(next);
+                let objects = self.audit_task(subject).states.ask(next);
                 self.audit.asked.entry(next).or_default().insert(subject.clone());
                 self.order(next, Order::Audit(subject.clone(), objects));
             }
@@ -108,16 +109,17 @@ impl Cluster {
 
     /// Holders go first, since they can repair what they find. But anybody can verify.
     fn next_to_ask(&self, subject: &Subject) -> Option<Boot> {
-        let Inquiry { case, first, .. } = &self.audit.inquiries[subject];
+        let AuditTask { states, first, .. } = &self.audit.tasks[subject];
         let may_ask = |boot: &Boot| {
-            let is_able = |boot| self.executors[boot].presence.is_speaking();
-            self.audit.asked.contains_key(boot) && is_able(boot) && !case.asked().contains(boot)
+            let is_able = |boot| self.executors[boot].presence.is_responsive();
+            self.audit.asked.contains_key(boot) && is_able(boot) && !states.asked().contains(boot)
         };
         let holders = self.holders(subject);
         let holder = first.iter().chain(&holders).copied().filter(may_ask);
         holder.min_by_key(|boot| self.executors[boot].is_cut_off).or_else(|| {
-            let has_asked_other = case.asked().iter().any(|boot| !holders.contains(boot));
-            let is_needed = !has_asked_other && (case.asked().is_empty() || !case.is_verified());
+            let has_asked_other = states.asked().iter().any(|boot| !holders.contains(boot));
+            let is_needed =
+                !has_asked_other && (states.asked().is_empty() || !states.is_verified());
             let others = self.audit.asked.iter().filter(|(boot, _)| is_needed && may_ask(boot));
             let best = others.min_by_key(|(boot, it)| (self.executors[boot].is_cut_off, it.len()));
             best.map(|(&boot, _)| boot)
@@ -125,30 +127,30 @@ impl Cluster {
     }
 
     /// The store has a good copy of all that was in doubt.
-    fn close_inquiry(&mut self, subject: &Subject) {
-        let inquiry = self.audit.inquiries.remove(subject).expect("it was open");
+    fn close_audit_task(&mut self, subject: &Subject) {
+        let task = self.audit.tasks.remove(subject).expect("it was open");
         let &Subject::Program(id) = subject else { return };
         let Some(program) = self.programs.get_mut(&id) else { return };
-        let resting_on = (program.incarnation(), program.record.history.latest.checkpoint.clone());
-        if inquiry.settling == Some(resting_on) && program.put_off.checkpoint.is_none() {
-            program.put_off.settle = true;
+        let latest = (program.incarnation(), program.record.history.latest.checkpoint.clone());
+        if task.dropping_fallback == Some(latest) && program.deferred.checkpoint.is_none() {
+            program.deferred.drop_fallback = true;
             self.advance_history(id);
         }
-        if inquiry.unrestorable.is_some() && self.awaits_repair(id) {
-            self.rehouse(id, None);
+        if task.unrestorable.is_some() && self.awaits_repair(id) {
+            self.reassign(id, None);
         }
     }
 
     /// An operator may have stopped it, and even retried it, since it was found to be unrestorable.
     fn awaits_repair(&self, id: ProgramId) -> bool {
         let record = &self.programs[&id].record;
-        record.owner().is_none() && record.outcome.is_none() && !self.homeless.contains_key(&id)
+        record.owner().is_none() && record.outcome.is_none() && !self.unassigned.contains_key(&id)
     }
 
     /// Everybody who could help has been asked, and something is still in doubt.
     fn end_round(&mut self, subject: &Subject) {
-        let is_lost = self.audit.inquiries[subject].case.is_lost(&self.holders(subject));
-        self.inquiry(subject).case.end_round();
+        let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
+        self.audit_task(subject).states.end_round();
         let is_final = match *subject {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
@@ -166,13 +168,13 @@ impl Cluster {
         let History { latest, fallback } = &program.record.history;
         let has_good_fallback =
             fallback.as_ref().is_some_and(|it| !self.audit.is_damaged(id, &it.checkpoint));
-        let Inquiry { case, unrestorable, has_retried_fallback, .. } =
-            &self.audit.inquiries[&subject];
-        let newest_damaged = case.damaged().rev().find_map(|object| match object {
+        let AuditTask { states, unrestorable, has_retried_fallback, .. } =
+            &self.audit.tasks[&subject];
+        let newest_damaged = states.damaged().rev().find_map(|object| match object {
             Object::Layer(_, layer) => latest.checkpoint.layers.contains(layer).then_some(*layer),
             Object::Module(_) => None,
         });
-        let is_waiting = unrestorable.is_some() && case.is_verified() && self.awaits_repair(id);
+        let is_waiting = unrestorable.is_some() && states.is_verified() && self.awaits_repair(id);
 
         match (newest_damaged, program.record.owner()) {
             (None, _) if is_lost && fallback.is_some() && !has_good_fallback => {
@@ -184,12 +186,12 @@ impl Cluster {
             }
             // The fallback may have been repaired only after it was tried.
             (Some(_), None) if is_waiting && has_good_fallback && !has_retried_fallback => {
-                let inquiry = self.inquiry(&subject);
-                (inquiry.unrestorable, inquiry.has_retried_fallback) = (None, true);
-                self.rehouse(id, None);
+                let task = self.audit_task(&subject);
+                (task.unrestorable, task.has_retried_fallback) = (None, true);
+                self.reassign(id, None);
             }
-            (Some(_), None) if is_waiting && is_lost && !self.may_a_disk_return() => {
-                let why = self.inquiry(&subject).unrestorable.take().unwrap_or_default();
+            (Some(_), None) if is_waiting && is_lost && !self.may_an_executor_restart() => {
+                let why = self.audit_task(&subject).unrestorable.take().unwrap_or_default();
                 let why = format!("no good copy of its checkpoint is left on any executor: {why}");
                 self.end_program(id, Outcome::Diverged(why));
             }
@@ -197,7 +199,7 @@ impl Cluster {
         }
     }
 
-    fn may_a_disk_return(&self) -> bool {
+    fn may_an_executor_restart(&self) -> bool {
         let is_unheard = |node: &crate::view::NodeView| {
             let has_reported = node.boot.is_some_and(|boot| self.audit.asked.contains_key(&boot));
             node.role == NodeRole::Executor && (node.state == NodeState::Down || !has_reported)

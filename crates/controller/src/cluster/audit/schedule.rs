@@ -10,7 +10,7 @@ use driftwood_protocol::audit::Subject;
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const LIST_ALL_EVERY: Duration = Duration::from_secs(300);
 const LIST_ALL_GAP_MIN: Duration = Duration::from_secs(10);
-/// A new leader has failovers to see to first.
+/// Leaves the store to any failovers that a new leader has to finish first.
 const SCRUB_DELAY: Duration = Duration::from_secs(10);
 /// A small cluster would otherwise read the same few objects without a break.
 const SCRUB_PASS_MIN: Duration = Duration::from_secs(60);

@@ -1,4 +1,4 @@
-//! How damage comes to light: listings, the scrub, and executors that stumble on it.
+//! How damage is found: by listings, by the scrub, and by executors that fail to read an object.
 
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -56,8 +56,8 @@ impl Cluster {
         let Some(subject) = objects.first().map(Object::subject) else { return };
         let named = self.named(&subject);
         for object in objects.iter().filter(|object| named.contains(object)) {
-            let inquiry = self.audit.inquiries.entry(subject.clone()).or_default();
-            if inquiry.case.handle_damage(object.clone()) {
+            let task = self.audit.tasks.entry(subject.clone()).or_default();
+            if task.states.handle_damage(object.clone()) {
                 self.audit.open(subject.clone(), self.now);
                 self.notice_damage();
             }
@@ -65,8 +65,8 @@ impl Cluster {
     }
 
     pub(super) fn scrub_store(&mut self) {
-        let super::Audit { schedule, scrubbing, inquiries, .. } = &mut self.audit;
-        scrubbing.retain(|subject| inquiries.get(subject).is_some_and(|it| !it.case.is_verified()));
+        let super::Audit { schedule, scrubbing, tasks, .. } = &mut self.audit;
+        scrubbing.retain(|subject| tasks.get(subject).is_some_and(|it| !it.states.is_verified()));
         let is_behind = scrubbing.len() > self.executors.len() / EXECUTORS_PER_SCRUB;
         if is_behind || !schedule.is_scrub_due(self.now) {
             return;
@@ -85,8 +85,8 @@ impl Cluster {
         self.audit.scrubbing.insert(subject.clone());
         // Whoever reads the store's copy reads its own too, so the holders take turns.
         let turn = self.audit.schedule.passes.checked_rem(holders.len());
-        let inquiry = self.audit.open(subject, self.now);
-        inquiry.first = turn.map(|turn| holders[turn]);
-        inquiry.case.verify(named);
+        let task = self.audit.open(subject, self.now);
+        task.first = turn.map(|turn| holders[turn]);
+        task.states.verify(named);
     }
 }

@@ -3,7 +3,7 @@ use driftwood_protocol::link::Retirement;
 use driftwood_protocol::{Epoch, ProgramId};
 
 use super::world::*;
-use crate::cluster::{Command, Input, Parting};
+use crate::cluster::{Command, DisconnectReason, Input};
 use crate::view::{Drain, NodeState};
 
 fn known_anchors(world: &World) -> usize {
@@ -12,7 +12,7 @@ fn known_anchors(world: &World) -> usize {
 
 fn urls(world: &World) -> Vec<String> {
     let mut program = world.inspect("p0").program;
-    world.cluster.entrances().fill_in(&mut program);
+    world.cluster.url_builder().fill_in(&mut program);
     program.urls.into_keys().collect()
 }
 
@@ -22,14 +22,14 @@ fn cut_link(world: &mut World, executor: &str, anchor: &str) {
 }
 
 #[test]
-fn executors_hear_of_an_anchors_birth_and_death_only_once_they_are_saved() {
+fn executors_learn_of_an_anchors_start_and_end_only_once_they_are_saved() {
     let mut world = World::new(1, 1);
     world.is_metadata_down = true;
     world.boot("a2", "r0");
     world.ask(deployment("two"));
     assert_eq!(known_anchors(&world), 2);
     world.is_metadata_down = false;
-    world.settle();
+    world.run_until_idle();
     assert_eq!(known_anchors(&world), 3);
     world.pass(ms(100));
 
@@ -40,7 +40,7 @@ fn executors_hear_of_an_anchors_birth_and_death_only_once_they_are_saved() {
     world.ask(deployment("three"));
     assert_eq!(known_anchors(&world), 3);
     world.is_metadata_down = false;
-    world.settle();
+    world.run_until_idle();
     assert_eq!(known_anchors(&world), 2);
 }
 
@@ -74,7 +74,7 @@ fn a_paused_anchor_lives_until_its_users_would_have_stalled_too_long() {
 #[test]
 fn an_anchor_that_executors_reach_lives_whatever_the_controller_hears() {
     let mut world = World::new(2, 2);
-    world.disconnect("a0", Parting::Dropped);
+    world.disconnect("a0", DisconnectReason::Dropped);
     world.pass(secs(60));
     let boot = world.node("a0").hello.boot;
     world.input(Input::Refused(boot));
@@ -89,7 +89,7 @@ fn an_anchor_that_executors_reach_lives_whatever_the_controller_hears() {
 #[test]
 fn a_reset_connection_does_not_shorten_the_wait_for_an_anchor_that_may_live() {
     let mut world = World::new(2, 2);
-    world.disconnect("a0", Parting::Dropped);
+    world.disconnect("a0", DisconnectReason::Dropped);
     cut_link(&mut world, "e0", "a0");
     cut_link(&mut world, "e1", "a0");
     world.pass(secs(19));
@@ -206,7 +206,7 @@ fn an_anchor_that_the_leader_cannot_reach_hears_of_an_ending_through_an_executor
         world.pass(secs(2));
         let ended = vec![Retirement { program: ProgramId(1), epoch: Epoch(1) }];
         let relay = Order::Relay(world.node("a0").hello.boot, ended);
-        assert!(world.node("e1").heard.contains(&relay));
+        assert!(world.node("e1").received.contains(&relay));
     }
 }
 
@@ -225,7 +225,7 @@ fn an_ending_is_passed_on_every_second_for_half_a_minute() {
     world.pass(secs(1));
     world.end("p0", Outcome::Exited(0));
     world.pass(secs(60));
-    let relays = world.node("e0").heard.iter().filter(|order| matches!(order, Order::Relay(..)));
+    let relays = world.node("e0").received.iter().filter(|order| matches!(order, Order::Relay(..)));
     assert_eq!(relays.count(), 30);
 }
 

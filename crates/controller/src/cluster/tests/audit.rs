@@ -41,13 +41,13 @@ fn an_emptied_store_is_noticed_by_sampling_and_refilled_from_standbys() {
         world.node(&world.inspect(&name).standby.unwrap()).copies.insert(layer);
     }
     world.damaged = world.nodes.values().flat_map(|node| node.copies.clone()).collect();
-    world.nodes.values_mut().for_each(|node| node.is_hesitant = true);
+    world.nodes.values_mut().for_each(|node| node.defers_orders = true);
     world.pass(secs(3));
     assert!(world.has_problem("200 objects, of 200 programs"), "{:?}", world.cluster.status());
-    world.nudge("e0");
+    world.handle_deferred_orders("e0");
     assert!(world.has_problem(LACKS));
 
-    world.nodes.values_mut().for_each(|node| node.is_hesitant = false);
+    world.nodes.values_mut().for_each(|node| node.defers_orders = false);
     world.pass(secs(5));
     assert_eq!((world.damaged.len(), world.cluster.status().problems), (0, Vec::new()));
 }
@@ -70,8 +70,8 @@ fn a_layer_that_nobody_has_is_replaced_from_memory_and_never_becomes_the_fallbac
     world.damaged.insert(layer.clone());
     world.report(&standby(&world), Report::Damaged(layer));
     world.pass(secs(1));
-    let heard = &world.nodes[&world.owner("p0")].heard;
-    assert!(heard.iter().any(|it| matches!(it, Order::Rebase(_, layer) if layer.serial == 2)));
+    let received = &world.nodes[&world.owner("p0")].received;
+    assert!(received.iter().any(|it| matches!(it, Order::Rebase(_, layer) if layer.serial == 2)));
     assert!(world.has_problem(LACKS) && !world.has_problem(LOST));
 
     checkpoint(&mut world, "p0", &[3]);

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::world::*;
-use crate::cluster::{Command, Parting, TICK};
+use crate::cluster::{Command, DisconnectReason, TICK};
 use crate::view::{Drain, ProgramState, Retry};
 
 const NODES: [&str; 7] = ["e0", "e1", "e2", "e3", "e4", "a0", "a1"];
@@ -20,15 +20,15 @@ fn disturb_node(world: &mut World, name: &str, rng: &mut StdRng) {
         0 => world.kill(&[name]),
         1 => world.boot(name, "r0"),
         2 => node.is_paused = true,
-        3 | 4 => node.is_hesitant = true,
+        3 | 4 => node.defers_orders = true,
         5 => node.fails_replicas = true,
         6 => node.gives_programs_up = true,
-        7 => world.disconnect(name, Parting::Deliberate),
+        7 => world.disconnect(name, DisconnectReason::Deliberate),
         8 => world.connect(name),
         9 if node.is_executor() && node.session.is_some() => world.report(name, Report::Leaving),
         10 => _ = world.ask(Command::Drain(name.into(), Drain::default())),
         _ => {
-            (node.is_paused, node.is_hesitant) = (false, false);
+            (node.is_paused, node.defers_orders) = (false, false);
             (node.fails_replicas, node.gives_programs_up) = (false, false);
             world.ask(Command::Undrain(name.into()));
         }
@@ -64,7 +64,7 @@ fn calm(world: &mut World) {
                 world.boot(name, "r1");
             }
             let node = world.node(name);
-            (node.is_paused, node.is_hesitant) = (false, false);
+            (node.is_paused, node.defers_orders) = (false, false);
             (node.fails_replicas, node.gives_programs_up) = (false, false);
             if node.session.is_none() {
                 world.connect(name);

@@ -64,7 +64,7 @@ fn a_reused_name_gets_a_new_identity_and_its_own_environment() {
     let start = Start { app: "chat".into(), name: "p0".into(), env, request: None };
     world.command(Command::Start(start)).unwrap();
 
-    let assigned = world.nodes["e0"].heard.iter().filter_map(|order| match order {
+    let assigned = world.nodes["e0"].received.iter().filter_map(|order| match order {
         Order::Assign(assignment) => Some(&assignment.spec),
         _ => None,
     });
@@ -76,12 +76,12 @@ fn a_reused_name_gets_a_new_identity_and_its_own_environment() {
 #[test]
 fn a_deployment_waits_for_live_executors_and_leaves_programs_their_module() {
     let mut world = World::with_programs(3, 3, 1);
-    world.node("e1").is_hesitant = true;
+    world.node("e1").defers_orders = true;
     world.node("e2").is_paused = true;
     let request = world.ask(deployment("two"));
     world.pass(ms(500));
     assert!(!world.replies.contains_key(&request));
-    world.nudge("e1");
+    world.handle_deferred_orders("e1");
     assert!(world.replies[&request].is_ok());
 
     assert_eq!(world.node("e0").modules.len(), 2);
@@ -113,7 +113,7 @@ fn a_failed_program_keeps_its_history_for_a_retry_and_an_exited_one_does_not() {
 #[test]
 fn a_stop_succeeds_though_the_owner_dies_or_there_is_none() {
     let mut world = World::with_programs(1, 1, 2);
-    world.node("e0").is_hesitant = true;
+    world.node("e0").defers_orders = true;
     let request = world.ask(Command::Stop("p0".into()));
     world.kill(&["e0"]);
     world.wait(request).unwrap();

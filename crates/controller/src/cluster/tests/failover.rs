@@ -4,7 +4,7 @@ use driftwood_protocol::control::{Order, Report, Status};
 use driftwood_protocol::{Epoch, FormatRange, Position, Watermarks};
 
 use super::world::*;
-use crate::cluster::{Input, Parting, TICK};
+use crate::cluster::{DisconnectReason, Input, TICK};
 use crate::view::{NodeState, ProgramState};
 
 #[test]
@@ -26,7 +26,7 @@ fn a_killed_executors_programs_run_on_their_standbys_before_any_time_passes() {
         (spans[0].from, spans[0].to, spans[1].epoch),
         (watermarks.latest, Some(end), Epoch(2))
     );
-    assert_eq!(world.commits.len(), 2, "one for the verdict, and one for all its programs");
+    assert_eq!(world.commits.len(), 2, "one for the eviction, and one for all its programs");
     let timeline = world.cluster.events_after(0).into_iter().find_map(|it| it.failover).unwrap();
     assert_eq!((timeline.programs, timeline.recovered.len()), (2, 2));
     assert!(timeline.sealed_ms.is_some() && timeline.committed_ms.is_some());
@@ -43,7 +43,7 @@ fn a_silent_executor_is_replicated_and_then_evicted() {
     assert_eq!(world.owner("p0"), "e0");
     world.pass(ms(150));
     assert_eq!(world.owner("p0"), standby);
-    assert!(!world.node(&standby).heard.contains(&Order::Abandon(id)));
+    assert!(!world.node(&standby).received.contains(&Order::Abandon(id)));
 
     world.node("e0").is_paused = false;
     world.pass(TICK);
@@ -51,7 +51,7 @@ fn a_silent_executor_is_replicated_and_then_evicted() {
 }
 
 #[test]
-fn a_suspect_that_speaks_again_keeps_its_programs() {
+fn a_suspect_that_responds_again_keeps_its_programs() {
     let mut world = World::with_programs(3, 3, 3);
     world.node("e0").is_paused = true;
     world.pass(ms(200));
@@ -103,7 +103,7 @@ fn an_executor_whose_guests_are_building_heaps_is_waited_for_but_not_for_ever() 
 }
 
 #[test]
-fn a_leader_that_stops_hearing_all_quick_hearts_at_once_evicts_nobody() {
+fn a_leader_that_misses_every_executors_heartbeats_at_once_evicts_nobody() {
     let mut world = World::with_programs(3, 3, 3);
     let executors = ["e0", "e1", "e2"];
     world.pass(secs(1));
@@ -154,7 +154,7 @@ fn a_new_boot_ends_the_silent_one_of_its_name_even_when_all_are_silent() {
 }
 
 #[test]
-fn a_second_process_cannot_take_the_name_of_one_that_speaks() {
+fn a_second_process_cannot_take_the_name_of_one_that_is_responsive() {
     let mut world = World::with_programs(2, 2, 2);
     let mut hello = world.node("e0").hello.clone();
     hello.boot.0 = 999;
@@ -172,7 +172,7 @@ fn a_controller_that_was_paused_evicts_nobody() {
     let mut world = World::with_programs(4, 2, 8);
     world.now += secs(30);
     let names = ["e0", "e1", "e2", "e3", "a0", "a1"];
-    names.iter().for_each(|name| world.disconnect(name, Parting::Dropped));
+    names.iter().for_each(|name| world.disconnect(name, DisconnectReason::Dropped));
     for name in names {
         world.pass(ms(300));
         world.connect(name);
@@ -250,7 +250,7 @@ fn nothing_is_assigned_before_the_seal_and_the_commit() {
     world.pass(secs(1));
     assert_eq!(world.load("e1"), 0);
     world.is_metadata_down = false;
-    world.settle();
+    world.run_until_idle();
     assert_eq!(world.load("e1"), 1);
 }
 
@@ -263,10 +263,10 @@ fn a_failover_overtakes_a_backlog_of_checkpoints() {
     world.kill(&["e0"]);
     world.commits.clear();
     world.is_metadata_down = false;
-    world.settle();
+    world.run_until_idle();
 
     assert!(world.commits[0].len() < 100, "the batch that was in flight is small");
-    assert_eq!(world.commits[1].len(), 1 + 200, "the verdict and the new owners");
+    assert_eq!(world.commits[1].len(), 1 + 200, "the eviction and the new owners");
 }
 
 #[test]

@@ -4,13 +4,13 @@ use driftwood_protocol::control::{Order, Outcome, Report};
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Watermarks};
 
 use super::world::*;
-use crate::cluster::{Chore, Command, Finding, Input, Layers};
+use crate::cluster::{Command, Finding, Input, Job, Layers};
 
 const END: Position = Position(u64::MAX);
 
 fn last_trim(world: &World, log: Boot) -> Vec<Range<Position>> {
-    let mut trims = world.chores.iter().filter_map(|chore| match chore {
-        Chore::Trim(trimmed, keep) if *trimmed == log => Some(keep.clone()),
+    let mut trims = world.jobs.iter().filter_map(|job| match job {
+        Job::Trim(trimmed, keep) if *trimmed == log => Some(keep.clone()),
         _ => None,
     });
     trims.next_back().unwrap()
@@ -26,29 +26,29 @@ fn raise_watermarks(world: &mut World, name: &str) -> Position {
 #[test]
 fn an_owner_hears_of_a_new_history_once_it_is_saved_and_not_before() {
     let mut world = World::with_programs(1, 1, 1);
-    let has_heard = |world: &World| {
+    let has_received = |world: &World| {
         let saved = Order::Saved(world.incarnation("p0"), world.inspect("p0").history);
-        world.nodes["e0"].heard.contains(&saved)
+        world.nodes["e0"].received.contains(&saved)
     };
     world.is_metadata_down = true;
     world.checkpoint("p0", &[1]);
     world.pass(secs(1));
-    assert!(!has_heard(&world));
+    assert!(!has_received(&world));
     world.is_metadata_down = false;
     world.pass(secs(1));
-    assert!(has_heard(&world));
+    assert!(has_received(&world));
 }
 
 #[test]
-fn a_live_log_keeps_closed_spans_and_all_from_its_floor() {
+fn a_live_log_keeps_closed_spans_and_all_from_its_watermark() {
     let mut world = World::with_programs(2, 2, 1);
     let log = world.node("e0").hello.boot;
     world.command(migrate("p0", "e1")).unwrap();
     let span = world.inspect("p0").history.latest.spans[0].range();
     world.pass(secs(1));
-    let floor = raise_watermarks(&mut world, "e0");
+    let watermark = raise_watermarks(&mut world, "e0");
     world.pass(secs(11));
-    assert_eq!(last_trim(&world, log), [span, Position(floor.0 - 1)..END]);
+    assert_eq!(last_trim(&world, log), [span, Position(watermark.0 - 1)..END]);
 }
 
 #[test]
@@ -89,11 +89,11 @@ fn a_sealed_log_is_deleted_only_when_not_even_a_fallback_names_it() {
         last_trim(&world, log),
         [world.inspect("p0").history.fallback.unwrap().spans[0].range()]
     );
-    assert!(!world.chores.contains(&Chore::DeleteLog(log)));
+    assert!(!world.jobs.contains(&Job::DeleteLog(log)));
 
     world.report("e1", Report::DropFallback(world.incarnation("p0")));
     world.pass(secs(6));
-    assert!(world.chores.contains(&Chore::DeleteLog(log)));
+    assert!(world.jobs.contains(&Job::DeleteLog(log)));
 }
 
 #[test]
@@ -102,11 +102,10 @@ fn a_dead_executors_log_is_left_whole_until_its_spans_are_closed() {
     let log = world.node("e0").hello.boot;
     world.is_journal_down = true;
     world.kill(&["e0"]);
-    world.chores.clear();
+    world.jobs.clear();
     world.pass(secs(30));
-    let is_harmed =
-        |it: &Chore| matches!(it, Chore::DeleteLog(of) | Chore::Trim(of, _) if *of == log);
-    assert!(!world.chores.iter().any(is_harmed), "{:?}", world.chores);
+    let is_harmed = |it: &Job| matches!(it, Job::DeleteLog(of) | Job::Trim(of, _) if *of == log);
+    assert!(!world.jobs.iter().any(is_harmed), "{:?}", world.jobs);
 }
 
 #[test]
@@ -115,22 +114,22 @@ fn a_failed_program_keeps_its_layers_for_a_retry() {
     let named = world.checkpoint("p0", &[1]).into_iter().collect();
     world.end("p0", Outcome::Failed("trap".into()));
     world.pass(secs(6));
-    world.chores.retain(|chore| matches!(chore, Chore::Collect(..)));
-    assert_eq!(world.chores, [Chore::Collect(ProgramId(1), Layers::Superseded(named))]);
+    world.jobs.retain(|job| matches!(job, Job::Collect(..)));
+    assert_eq!(world.jobs, [Job::Collect(ProgramId(1), Layers::Superseded(named))]);
 }
 
 #[test]
 fn a_dead_executors_log_is_swept_for_a_day_in_case_it_was_only_asleep() {
     let mut world = World::new(2, 2);
-    let sweep = Chore::SweepLog(world.node("e0").hello.boot);
+    let sweep = Job::SweepLog(world.node("e0").hello.boot);
     world.kill(&["e0"]);
     world.pass(secs(620));
-    assert!(world.chores.iter().filter(|chore| **chore == sweep).count() >= 2);
+    assert!(world.jobs.iter().filter(|job| **job == sweep).count() >= 2);
 
-    world.chores.clear();
+    world.jobs.clear();
     world.now += secs(86_400);
     world.pass(secs(310));
-    assert!(!world.chores.contains(&sweep));
+    assert!(!world.jobs.contains(&sweep));
 }
 
 #[test]
@@ -140,12 +139,12 @@ fn a_log_that_nobody_claims_is_barred_for_good_before_it_is_deleted() {
     world.unlisted_logs.push(orphan);
     world.pass(secs(100));
     assert!(!world.metadata.contains_key(&format!("boots/{orphan}")));
-    while !world.chores.contains(&Chore::DeleteLog(orphan)) {
+    while !world.jobs.contains(&Job::DeleteLog(orphan)) {
         assert!(world.cluster.since(world.cluster.elected_at) < secs(200));
         world.pass(ms(50));
     }
     world.elect();
-    world.disconnect("e0", crate::cluster::Parting::Deliberate);
+    world.disconnect("e0", crate::cluster::DisconnectReason::Deliberate);
     world.node("e0").hello.boot = orphan;
     world.connect("e0");
     assert!(world.node("e0").is_evicted);
@@ -155,8 +154,8 @@ fn a_log_that_nobody_claims_is_barred_for_good_before_it_is_deleted() {
 fn layers_are_collected_a_while_after_the_last_history_that_names_them() {
     let mut world = World::with_programs(1, 1, 1);
     let collections = |world: &World| {
-        let chores = world.chores.iter().filter(|chore| matches!(chore, Chore::Collect(..)));
-        chores.cloned().collect::<Vec<_>>()
+        let jobs = world.jobs.iter().filter(|job| matches!(job, Job::Collect(..)));
+        jobs.cloned().collect::<Vec<_>>()
     };
     world.checkpoint("p0", &[1]);
     world.checkpoint("p0", &[2]);
@@ -165,18 +164,18 @@ fn layers_are_collected_a_while_after_the_last_history_that_names_them() {
     world.pass(secs(4));
     assert_eq!(collections(&world), []);
     world.pass(secs(2));
-    assert_eq!(collections(&world), [Chore::Collect(ProgramId(1), Layers::Superseded(named))]);
+    assert_eq!(collections(&world), [Job::Collect(ProgramId(1), Layers::Superseded(named))]);
 
     world.end("p0", Outcome::Exited(0));
     world.pass(secs(6));
-    assert_eq!(collections(&world)[1], Chore::Collect(ProgramId(1), Layers::All));
+    assert_eq!(collections(&world)[1], Job::Collect(ProgramId(1), Layers::All));
 }
 
 #[test]
 fn layers_that_a_lost_incarnation_may_have_left_are_collected_once_the_next_has_a_checkpoint() {
     let mut world = World::with_programs(2, 2, 1);
     let collections =
-        |world: &World| world.chores.iter().filter(|it| matches!(it, Chore::Collect(..))).count();
+        |world: &World| world.jobs.iter().filter(|it| matches!(it, Job::Collect(..))).count();
     world.kill(&["e0"]);
     world.pass(secs(10));
     assert_eq!(collections(&world), 0);
@@ -195,37 +194,37 @@ fn a_trim_or_a_deletion_that_has_succeeded_is_not_repeated_and_one_that_has_fail
     let [live, dead] = ["e0", "e1"].map(|name| world.node(name).hello.boot);
     world.kill(&["e1"]);
     world.pass(secs(20));
-    let count = |world: &World, is_it: &dyn Fn(&Chore) -> bool| {
-        world.chores.iter().filter(|chore| is_it(chore)).count()
+    let count = |world: &World, is_it: &dyn Fn(&Job) -> bool| {
+        world.jobs.iter().filter(|job| is_it(job)).count()
     };
-    assert_eq!(count(&world, &|it| matches!(it, Chore::Trim(log, _) if *log == live)), 1);
-    assert_eq!(count(&world, &|it| *it == Chore::DeleteLog(dead)), 1);
+    assert_eq!(count(&world, &|it| matches!(it, Job::Trim(log, _) if *log == live)), 1);
+    assert_eq!(count(&world, &|it| *it == Job::DeleteLog(dead)), 1);
 
-    world.chores.clear();
-    world.input(Input::ChoreDone(Chore::Purge(ProgramId(9)), None));
+    world.jobs.clear();
+    world.input(Input::JobDone(Job::Purge(ProgramId(9)), None));
     world.pass(secs(20));
-    assert_eq!(count(&world, &|it| *it == Chore::Survey), 0);
+    assert_eq!(count(&world, &|it| *it == Job::ScanStore), 0);
     world.pass(secs(20));
-    assert_eq!(count(&world, &|it| *it == Chore::Survey), 1);
+    assert_eq!(count(&world, &|it| *it == Job::ScanStore), 1);
 }
 
 #[test]
-fn a_survey_has_layers_collected_only_if_more_are_stored_than_are_named() {
+fn a_scan_has_layers_collected_only_if_more_are_stored_than_are_named() {
     let mut world = World::with_programs(1, 1, 3);
     (0..3).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[1, 2]));
     world.pass(secs(10));
-    world.chores.clear();
+    world.jobs.clear();
     let stored = [(ProgramId(1), 1), (ProgramId(2), 2), (ProgramId(3), 3)].into();
-    world.input(Input::ChoreDone(Chore::Survey, Some(Finding::Objects(stored, [].into()))));
+    world.input(Input::JobDone(Job::ScanStore, Some(Finding::Objects(stored, [].into()))));
     world.pass(secs(6));
-    world.chores.retain(|chore| matches!(chore, Chore::Collect(..)));
-    assert!(matches!(world.chores[..], [Chore::Collect(ProgramId(3), _)]), "{:?}", world.chores);
+    world.jobs.retain(|job| matches!(job, Job::Collect(..)));
+    assert!(matches!(world.jobs[..], [Job::Collect(ProgramId(3), _)]), "{:?}", world.jobs);
 }
 
 #[test]
 fn a_journal_that_is_short_of_copies_is_reported() {
     let mut world = World::new(1, 1);
-    world.input(Input::ChoreDone(Chore::Repair, Some(Finding::Degraded(3))));
+    world.input(Input::JobDone(Job::Repair, Some(Finding::Degraded(3))));
     assert!(world.has_problem("3 "), "{:?}", world.cluster.status().problems);
 }
 
@@ -259,38 +258,38 @@ fn a_slow_store_is_asked_for_many_collections_at_once_and_holds_up_no_trimming()
     }
     world.pass(secs(6));
     let collections = |world: &World| -> Vec<_> {
-        world.chores.iter().filter(|chore| matches!(chore, Chore::Collect(..))).cloned().collect()
+        world.jobs.iter().filter(|job| matches!(job, Job::Collect(..))).cloned().collect()
     };
     assert_eq!(collections(&world).len(), 128);
 
-    let (log, floor) = (world.node("e0").hello.boot, raise_watermarks(&mut world, "e0"));
+    let (log, watermark) = (world.node("e0").hello.boot, raise_watermarks(&mut world, "e0"));
     world.pass(secs(11));
-    assert_eq!(last_trim(&world, log), [Position(floor.0 - 1)..END]);
+    assert_eq!(last_trim(&world, log), [Position(watermark.0 - 1)..END]);
 
     world.is_store_stuck = false;
-    for chore in collections(&world) {
-        world.input(Input::ChoreDone(chore, Some(Finding::Nothing)));
+    for job in collections(&world) {
+        world.input(Input::JobDone(job, Some(Finding::Nothing)));
     }
     assert_eq!(collections(&world).len(), 200, "one for each program, whatever it has left");
 }
 
 #[test]
-fn a_removed_program_is_purged_again_and_a_survey_finds_what_is_left() {
+fn a_removed_program_is_purged_again_and_a_scan_finds_what_is_left() {
     let mut world = World::with_programs(1, 1, 2);
     world.command(Command::Stop("p0".into())).unwrap();
     world.pass(secs(10));
     world.command(Command::Remove("p0".into())).unwrap();
     world.pass(secs(31));
-    let purge = Chore::Purge(ProgramId(1));
-    assert_eq!(world.chores.iter().filter(|chore| **chore == purge).count(), 2);
+    let purge = Job::Purge(ProgramId(1));
+    assert_eq!(world.jobs.iter().filter(|job| **job == purge).count(), 2);
 
     world.elect();
-    world.chores.clear();
+    world.jobs.clear();
     let objects = [1, 2, 3].map(|id| (ProgramId(id), 0)).into();
-    world.input(Input::ChoreDone(Chore::Survey, Some(Finding::Objects(objects, [].into()))));
+    world.input(Input::JobDone(Job::ScanStore, Some(Finding::Objects(objects, [].into()))));
     world.pass(secs(6));
-    world.chores.retain(|chore| matches!(chore, Chore::Purge(_)));
-    assert_eq!(world.chores, [purge], "2 runs, and 3 may be a successor's");
+    world.jobs.retain(|job| matches!(job, Job::Purge(_)));
+    assert_eq!(world.jobs, [purge], "2 runs, and 3 may be a successor's");
 }
 
 #[test]
@@ -301,10 +300,10 @@ fn machine_code_is_deleted_long_after_it_was_last_wanted() {
     world.pass(secs(600));
     world.command(Command::Reserve(ModuleHash("two".into()))).unwrap();
     world.pass(secs(600));
-    assert!(!world.chores.iter().any(|chore| matches!(chore, Chore::DeleteMachineCode(_))));
+    assert!(!world.jobs.iter().any(|job| matches!(job, Job::DeleteMachineCode(_))));
     world.pass(secs(600));
-    world.chores.retain(|chore| matches!(chore, Chore::DeleteMachineCode(_)));
-    assert_eq!(world.chores, [Chore::DeleteMachineCode(ModuleHash("two".into()))]);
+    world.jobs.retain(|job| matches!(job, Job::DeleteMachineCode(_)));
+    assert_eq!(world.jobs, [Job::DeleteMachineCode(ModuleHash("two".into()))]);
 }
 
 /// Its code would otherwise be uploaded, and then lost to the deletion that is under way.
@@ -315,14 +314,14 @@ fn a_module_cannot_be_reserved_while_its_machine_code_is_being_deleted() {
     world.is_store_stuck = true;
     world.now += secs(1_000);
     world.pass(secs(6));
-    let deletion = Chore::DeleteMachineCode(ModuleHash("one".into()));
-    assert!(world.chores.contains(&deletion));
+    let deletion = Job::DeleteMachineCode(ModuleHash("one".into()));
+    assert!(world.jobs.contains(&deletion));
 
     world.command(Command::Reserve(ModuleHash("three".into()))).unwrap();
     let request = world.ask(Command::Reserve(ModuleHash("one".into())));
     world.pass(secs(1));
     assert!(!world.replies.contains_key(&request));
-    world.input(Input::ChoreDone(deletion, Some(Finding::Nothing)));
+    world.input(Input::JobDone(deletion, Some(Finding::Nothing)));
     world.wait(request).unwrap();
 }
 
@@ -331,8 +330,8 @@ fn an_unreadable_record_is_reported_and_stops_all_deleting() {
     let mut world = World::with_programs(1, 1, 2);
     world.metadata.insert("programs/1".into(), "{garbage".into());
     world.elect();
-    world.chores.clear();
+    world.jobs.clear();
     world.pass(secs(60));
-    assert!(world.has_problem("`programs/1`") && world.chores.is_empty());
+    assert!(world.has_problem("`programs/1`") && world.jobs.is_empty());
     assert_eq!(world.load("e0"), 1);
 }

@@ -2,7 +2,7 @@ use driftwood_protocol::Epoch;
 use driftwood_protocol::control::{Order, Report};
 
 use super::world::*;
-use crate::cluster::{Command, Parting, TICK};
+use crate::cluster::{Command, DisconnectReason, TICK};
 use crate::view::{Drain, Ending, Migrate, NodeState, ProgramState, RefusalKind};
 
 fn drain(node: &str) -> Command {
@@ -16,20 +16,20 @@ fn count(orders: &[Order], which: fn(&Order) -> bool) -> usize {
 #[test]
 fn the_source_is_released_only_after_a_quick_round() {
     let mut world = World::with_programs(2, 2, 1);
-    world.node("e1").is_hesitant = true;
+    world.node("e1").defers_orders = true;
     let request = world.ask(migrate("p0", "e1"));
     for _ in 0..2 {
         world.pass(ms(300));
-        world.nudge("e1");
+        world.handle_deferred_orders("e1");
         assert_eq!((world.load("e0"), world.state("p0")), (1, ProgramState::Moving));
     }
-    world.nudge("e1");
+    world.handle_deferred_orders("e1");
     assert_eq!(world.load("e0"), 0);
     assert!(!world.replies.contains_key(&request));
-    world.nudge("e1");
+    world.handle_deferred_orders("e1");
 
     world.wait(request).unwrap();
-    assert_eq!(count(&world.node("e1").heard, |it| matches!(it, Order::Prepare(_))), 3);
+    assert_eq!(count(&world.node("e1").received, |it| matches!(it, Order::Prepare(_))), 3);
     assert_eq!(
         (world.owner("p0"), world.inspect("p0").past[0].ending),
         ("e1".into(), Ending::Migrated)
@@ -40,17 +40,17 @@ fn the_source_is_released_only_after_a_quick_round() {
 #[test]
 fn a_checkpoint_waits_while_there_is_a_replica() {
     let mut world = World::with_programs(2, 2, 1);
-    world.node("e1").is_hesitant = true;
+    world.node("e1").defers_orders = true;
     world.ask(migrate("p0", "e1"));
     let layers = world.checkpoint("p0", &[1]);
     world.pass(secs(1));
     assert_eq!(world.inspect("p0").history.layers().count(), 0);
 
     world.node("e1").fails_replicas = true;
-    world.nudge("e1");
+    world.handle_deferred_orders("e1");
     world.pass(TICK);
     assert_eq!(world.inspect("p0").history.latest.checkpoint.layers, layers);
-    assert_eq!(count(&world.node("e0").heard, |it| matches!(it, Order::Saved(..))), 1);
+    assert_eq!(count(&world.node("e0").received, |it| matches!(it, Order::Saved(..))), 1);
 }
 
 #[test]
@@ -67,10 +67,10 @@ fn a_destination_that_cannot_take_the_program_leaves_it_running() {
 #[test]
 fn a_program_whose_destination_dies_after_the_release_goes_back() {
     let mut world = World::with_programs(2, 2, 1);
-    world.node("e0").is_hesitant = true;
+    world.node("e0").defers_orders = true;
     let request = world.ask(migrate("p0", "e1"));
     world.kill(&["e1"]);
-    world.node("e0").is_hesitant = false;
+    world.node("e0").defers_orders = false;
     assert_eq!(world.wait(request).unwrap_err().kind, RefusalKind::Conflict);
     assert_eq!((world.load("e0"), world.incarnation("p0").epoch), (1, Epoch(2)));
 }
@@ -78,7 +78,7 @@ fn a_program_whose_destination_dies_after_the_release_goes_back() {
 #[test]
 fn a_program_whose_source_dies_goes_to_the_replica() {
     let mut world = World::with_programs(3, 2, 1);
-    world.node("e0").is_hesitant = true;
+    world.node("e0").defers_orders = true;
     let request = world.ask(migrate("p0", "e2"));
     world.kill(&["e0"]);
     world.wait(request).unwrap();
@@ -88,10 +88,10 @@ fn a_program_whose_source_dies_goes_to_the_replica() {
 #[test]
 fn a_release_that_was_lost_with_its_connection_is_ordered_again() {
     let mut world = World::with_programs(2, 2, 1);
-    world.node("e0").is_hesitant = true;
+    world.node("e0").defers_orders = true;
     let request = world.ask(migrate("p0", "e1"));
-    world.disconnect("e0", Parting::Deliberate);
-    world.node("e0").is_hesitant = false;
+    world.disconnect("e0", DisconnectReason::Deliberate);
+    world.node("e0").defers_orders = false;
     world.connect("e0");
     world.wait(request).unwrap();
 }
@@ -176,13 +176,13 @@ fn a_drained_executor_holds_nothing_until_it_is_undrained_even_if_it_restarts() 
 #[test]
 fn a_drain_moves_several_at_once_and_gets_past_a_destination_that_fails() {
     let mut world = World::with_programs(3, 3, 60);
-    world.node("e1").is_hesitant = true;
+    world.node("e1").defers_orders = true;
     world.node("e1").fails_replicas = true;
     let request = world.ask(drain("e0"));
     world.pass(secs(1));
     assert_eq!(count(&world.node("e1").unread, |it| matches!(it, Order::Prepare(_))), 4);
     assert_eq!(world.node_state("e0"), NodeState::Draining);
-    world.node("e1").is_hesitant = false;
+    world.node("e1").defers_orders = false;
     world.wait(request).unwrap();
     assert_eq!(world.load("e2"), 40);
 }
@@ -198,13 +198,13 @@ fn the_last_executor_cannot_be_drained() {
 #[test]
 fn an_executor_that_leaves_is_dismissed_once_empty_and_its_next_boot_takes_work() {
     let mut world = World::with_programs(2, 2, 10);
-    world.node("e1").is_hesitant = true;
+    world.node("e1").defers_orders = true;
     world.report("e0", Report::Leaving);
     world.pass(secs(1));
-    assert!(!world.node("e0").heard.contains(&Order::Dismissed));
-    world.node("e1").is_hesitant = false;
+    assert!(!world.node("e0").received.contains(&Order::Dismissed));
+    world.node("e1").defers_orders = false;
     world.pass(secs(1));
-    assert_eq!((world.load("e1"), world.node("e0").heard.last()), (10, Some(&Order::Dismissed)));
+    assert_eq!((world.load("e1"), world.node("e0").received.last()), (10, Some(&Order::Dismissed)));
 
     world.kill(&["e0"]);
     world.boot("e0", "r0");
@@ -242,14 +242,14 @@ fn rebalancing_does_not_undo_a_migration() {
 }
 
 #[test]
-fn a_program_released_just_as_every_executor_begins_to_leave_is_not_left_homeless() {
+fn a_program_released_just_as_every_executor_begins_to_leave_is_not_left_unassigned() {
     let mut world = World::with_programs(2, 2, 2);
-    world.node("e0").is_hesitant = true;
+    world.node("e0").defers_orders = true;
     world.ask(migrate("p0", "e1"));
     world.report("e1", Report::Leaving);
     world.report("e0", Report::Leaving);
     world.pass(ms(100));
-    world.node("e0").is_hesitant = false;
+    world.node("e0").defers_orders = false;
     world.pass(secs(1));
     assert_eq!(
         (world.state("p0"), world.incarnation("p0").epoch),

@@ -13,8 +13,8 @@ pub struct Node {
     pub session: Option<SessionId>,
     /// A paused node says nothing, and keeps its orders for later.
     pub is_paused: bool,
-    /// A hesitant one beats, but keeps its orders for later too.
-    pub is_hesitant: bool,
+    /// This one sends heartbeats, but keeps its orders for later too.
+    pub defers_orders: bool,
     pub is_evicted: bool,
     pub fails_replicas: bool,
     pub gives_programs_up: bool,
@@ -23,7 +23,7 @@ pub struct Node {
     pub connections: u64,
 
     pub unread: Vec<Order>,
-    pub heard: Vec<Order>,
+    pub received: Vec<Order>,
     pub programs: BTreeMap<Incarnation, Status>,
     pub replicas: BTreeSet<ProgramId>,
     pub warm: BTreeMap<ProgramId, Vec<Layer>>,
@@ -48,7 +48,7 @@ impl Node {
             hello: Hello { name: name.into(), rack: rack.into(), boot, role, formats },
             session: None,
             is_paused: false,
-            is_hesitant: false,
+            defers_orders: false,
             is_evicted: false,
             fails_replicas: false,
             gives_programs_up: false,
@@ -56,7 +56,7 @@ impl Node {
             vitals: Vitals::default(),
             connections: 0,
             unread: Vec::new(),
-            heard: Vec::new(),
+            received: Vec::new(),
             programs: BTreeMap::new(),
             replicas: BTreeSet::new(),
             warm: BTreeMap::new(),
@@ -79,8 +79,12 @@ impl Node {
     }
 
     /// `damaged` is what the store lacks, if it can be reached.
-    pub fn obey(&mut self, order: Order, damaged: Option<&mut BTreeSet<Object>>) -> Vec<Report> {
-        self.heard.push(order.clone());
+    pub fn handle_order(
+        &mut self,
+        order: Order,
+        damaged: Option<&mut BTreeSet<Object>>,
+    ) -> Vec<Report> {
+        self.received.push(order.clone());
         let at = self.vitals.durable;
         match order {
             Order::Sync(page) => {
@@ -173,8 +177,8 @@ impl Node {
         vec![Report::Status(id, last)]
     }
 
-    /// A log that works grows by an entry with every beat.
-    pub fn beat(&mut self) -> Report {
+    /// A log that works grows by an entry with every heartbeat.
+    pub fn heartbeat(&mut self) -> Report {
         if self.vitals.stalled_ms == 0 {
             self.vitals.durable = Position(self.vitals.durable.0 + 1);
         } else {

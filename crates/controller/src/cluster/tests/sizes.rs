@@ -22,7 +22,7 @@ fn any_number_of_modules_reaches_an_executor_in_pages_and_a_deploy_still_ends() 
     let node = world.node("e0");
     assert_eq!(node.modules.len(), MANY + 1);
     let is_long = |it: &Order| matches!(it, Order::Modules(it) if it.items.len() > LIST_ITEMS_MAX);
-    assert!(!node.heard.iter().any(is_long));
+    assert!(!node.received.iter().any(is_long));
 }
 
 /// The world checks the length of each answer.

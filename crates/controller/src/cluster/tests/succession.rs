@@ -86,13 +86,13 @@ fn a_program_released_for_a_leader_that_died_is_placed_by_the_next() {
 #[test]
 fn a_new_leader_finishes_a_stop_and_a_drain() {
     let mut world = World::with_programs(2, 2, 4);
-    world.node("e0").is_hesitant = true;
+    world.node("e0").defers_orders = true;
     world.ask(Command::Stop("p0".into()));
     world.ask(Command::Drain("e0".into(), Drain::default()));
     let stop = Order::Stop(world.incarnation("p0"));
     assert!(world.node("e0").unread.contains(&stop));
 
-    world.node("e0").is_hesitant = false;
+    world.node("e0").defers_orders = false;
     world.elect();
     world.pass(secs(1));
     assert_eq!(
@@ -118,7 +118,7 @@ fn a_leader_without_metadata_keeps_its_nodes_while_it_hears_a_follower() {
 }
 
 #[test]
-fn a_leader_that_is_cut_off_before_it_has_met_its_rival_resigns_all_the_same() {
+fn a_leader_that_is_cut_off_before_it_has_met_the_other_controller_resigns_all_the_same() {
     for controllers in [1, 2] {
         let mut world = World::new(1, 1);
         world.node("e0").vitals.controllers = controllers;
@@ -158,7 +158,7 @@ fn is_stored_bare(world: &World, text: &str) -> bool {
 }
 
 #[test]
-fn secrets_and_specs_are_stored_sealed_and_outlive_their_leader() {
+fn secrets_and_specs_are_stored_encrypted_and_outlive_their_leader() {
     let mut world = World::new(1, 1);
     world.start("confidential").unwrap();
     world

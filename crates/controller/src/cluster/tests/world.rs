@@ -44,13 +44,13 @@ pub struct World {
     pub damaged: BTreeSet<Object>,
     pub is_damage_silent: bool,
     pub commits: Vec<Vec<Write>>,
-    pub chores: Vec<Chore>,
+    pub jobs: Vec<Job>,
     pub unlisted_logs: Vec<Boot>,
     pub has_resigned: bool,
     pub replies: BTreeMap<RequestId, Result<Answer, Refusal>>,
 
     inputs: VecDeque<Input>,
-    speakers: BTreeMap<SessionId, String>,
+    session_names: BTreeMap<SessionId, String>,
     held_commit: Option<Vec<Write>>,
     held_seals: Vec<Boot>,
     log_ends: BTreeMap<Boot, Position>,
@@ -95,12 +95,12 @@ impl World {
             damaged: BTreeSet::new(),
             is_damage_silent: false,
             commits: Vec::new(),
-            chores: Vec::new(),
+            jobs: Vec::new(),
             unlisted_logs: Vec::new(),
             has_resigned: false,
             replies: BTreeMap::new(),
             inputs: VecDeque::new(),
-            speakers: BTreeMap::new(),
+            session_names: BTreeMap::new(),
             held_commit: None,
             held_seals: Vec::new(),
             log_ends: BTreeMap::new(),
@@ -142,7 +142,7 @@ impl World {
     pub fn boot(&mut self, name: &str, rack: &str) {
         let boot = Boot(self.next_id());
         if let Some(session) = self.nodes.get(name).and_then(|old| old.session) {
-            self.speakers.remove(&session);
+            self.session_names.remove(&session);
         }
         self.nodes.insert(name.into(), Node::new(name, rack, boot, self.formats));
         self.connect(name);
@@ -150,30 +150,30 @@ impl World {
 
     pub fn connect(&mut self, name: &str) {
         let session = SessionId(self.next_id());
-        self.speakers.insert(session, name.into());
+        self.session_names.insert(session, name.into());
         let node = self.node(name);
         node.session = Some(session);
         node.unread.clear();
         let hello = node.hello.clone();
         self.inputs.push_back(Input::Connected(session, hello));
-        self.beat(name);
-        self.settle();
+        self.heartbeat(name);
+        self.run_until_idle();
     }
 
-    pub fn disconnect(&mut self, name: &str, parting: Parting) {
+    pub fn disconnect(&mut self, name: &str, reason: DisconnectReason) {
         if let Some(session) = self.node(name).session.take() {
-            self.speakers.remove(&session);
-            self.inputs.push_back(Input::Disconnected(session, parting));
+            self.session_names.remove(&session);
+            self.inputs.push_back(Input::Disconnected(session, reason));
         }
     }
 
     /// Kills nodes at the same instant.
     pub fn kill(&mut self, names: &[&str]) {
         for name in names {
-            self.disconnect(name, Parting::Dropped);
+            self.disconnect(name, DisconnectReason::Dropped);
             self.nodes.remove(*name);
         }
-        self.settle();
+        self.run_until_idle();
     }
 
     /// Replaces the leader. Its commit in flight is lost. Nodes that are awake find the new one.
@@ -184,12 +184,12 @@ impl World {
         self.held_commit = None;
         self.held_seals.clear();
         self.inputs.clear();
-        self.speakers.clear();
+        self.session_names.clear();
         self.nodes.values_mut().for_each(|node| node.session = None);
         for name in self.awake() {
             self.connect(&name);
         }
-        self.settle();
+        self.run_until_idle();
     }
 
     fn awake(&self) -> Vec<String> {
@@ -197,14 +197,14 @@ impl World {
         awake.map(|(name, _)| name.clone()).collect()
     }
 
-    fn beat(&mut self, name: &str) {
+    fn heartbeat(&mut self, name: &str) {
         let node = self.nodes.get_mut(name).unwrap();
         let Some(session) = node.session else { return };
         if node.is_executor() {
             if self.sealed.contains(&node.hello.boot) {
                 node.vitals.stalled_ms += 1;
             }
-            self.inputs.push_back(Input::Report(session, node.beat()));
+            self.inputs.push_back(Input::Report(session, node.heartbeat()));
             self.log_ends.insert(node.hello.boot, node.vitals.durable);
         } else {
             let draining = node.settings.drain_within_ms.is_some();
@@ -220,37 +220,38 @@ impl World {
             self.ticks += 1;
             for name in self.awake() {
                 if self.nodes[&name].is_executor() || self.ticks.is_multiple_of(2) {
-                    self.beat(&name);
+                    self.heartbeat(&name);
                 }
                 self.read_orders(&name);
             }
             self.inputs.push_back(Input::Tick);
-            self.settle();
+            self.run_until_idle();
         }
     }
 
-    /// Lets a hesitant node deal with the orders that it has so far.
-    pub fn nudge(&mut self, name: &str) {
-        self.node(name).is_hesitant = false;
+    /// Lets a node that defers its orders handle those that it has so far.
+    pub fn handle_deferred_orders(&mut self, name: &str) {
+        self.node(name).defers_orders = false;
         self.read_orders(name);
-        self.node(name).is_hesitant = true;
-        self.settle();
+        self.node(name).defers_orders = true;
+        self.run_until_idle();
     }
 
     fn read_orders(&mut self, name: &str) {
         let node = self.nodes.get_mut(name).unwrap();
-        let (Some(session), false) = (node.session, node.is_paused || node.is_hesitant) else {
+        let (Some(session), false) = (node.session, node.is_paused || node.defers_orders) else {
             return;
         };
         for order in std::mem::take(&mut node.unread) {
-            let reports = node.obey(order, (!self.is_store_down).then_some(&mut self.damaged));
+            let reports =
+                node.handle_order(order, (!self.is_store_down).then_some(&mut self.damaged));
             self.inputs.extend(reports.into_iter().map(|it| Input::Report(session, it)));
         }
     }
 
     pub fn input(&mut self, input: Input) {
         self.inputs.push_back(input);
-        self.settle();
+        self.run_until_idle();
     }
 
     pub fn report(&mut self, name: &str, report: Report) {
@@ -259,7 +260,7 @@ impl World {
     }
 
     /// Runs until nothing is left to do without time passing.
-    pub fn settle(&mut self) {
+    pub fn run_until_idle(&mut self) {
         loop {
             while let Some(input) = self.inputs.pop_front() {
                 self.cluster.handle(self.now, input);
@@ -296,7 +297,7 @@ impl World {
     fn perform(&mut self, output: Output) {
         match output {
             Output::Order(session, order) => {
-                let Some(name) = self.speakers.get(&session).cloned() else { return };
+                let Some(name) = self.session_names.get(&session).cloned() else { return };
                 match &order {
                     Order::Assign(assignment) => self.check(&name, assignment),
                     Order::Sync(page) => page.items.iter().for_each(|it| self.check(&name, it)),
@@ -306,7 +307,7 @@ impl World {
                 self.read_orders(&name);
             }
             Output::AnchorOrder(session, order) => {
-                let Some(name) = self.speakers.get(&session).cloned() else { return };
+                let Some(name) = self.session_names.get(&session).cloned() else { return };
                 match order {
                     AnchorOrder::Settings(settings) => self.node(&name).settings = settings,
                     AnchorOrder::Retire(all) => {
@@ -316,7 +317,7 @@ impl World {
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }
-            Output::HangUp(session) => _ = self.speakers.remove(&session),
+            Output::HangUp(session) => _ = self.session_names.remove(&session),
             Output::Reply(request, reply) => _ = self.replies.insert(request, reply),
             Output::Commit(_, writes) => assert!(self.held_commit.replace(writes).is_none()),
             Output::Seal(log) => self.held_seals.push(log),
@@ -325,25 +326,25 @@ impl World {
                     self.inputs.push_back(Input::Refused(boot));
                 }
             }
-            Output::Chore(chore @ Chore::TryStore) if self.is_store_down => {
-                self.inputs.push_back(Input::ChoreDone(chore, None));
+            Output::Job(job @ Job::TryStore) if self.is_store_down => {
+                self.inputs.push_back(Input::JobDone(job, None));
             }
-            Output::Chore(chore @ (Chore::Collect(..) | Chore::DeleteMachineCode(_)))
+            Output::Job(job @ (Job::Collect(..) | Job::DeleteMachineCode(_)))
                 if self.is_store_stuck =>
             {
-                self.chores.push(chore)
+                self.jobs.push(job)
             }
-            Output::Chore(chore) => {
-                let finding = match &chore {
-                    Chore::ListLogs => {
+            Output::Job(job) => {
+                let finding = match &job {
+                    Job::ListLogs => {
                         let logs = self.log_ends.keys().chain(&self.unlisted_logs).copied();
-                        let is_deleted = |log| self.chores.contains(&Chore::DeleteLog(log));
+                        let is_deleted = |log| self.jobs.contains(&Job::DeleteLog(log));
                         Finding::Logs(logs.filter(|&log| !is_deleted(log)).collect())
                     }
                     _ => Finding::Nothing,
                 };
-                self.chores.push(chore.clone());
-                self.inputs.push_back(Input::ChoreDone(chore, Some(finding)));
+                self.jobs.push(job.clone());
+                self.inputs.push_back(Input::JobDone(job, Some(finding)));
             }
             Output::FindMissing(mut objects) => {
                 objects.retain(|object| self.damaged.contains(object) && !self.is_damage_silent);

@@ -7,37 +7,38 @@ use driftwood_protocol::audit::{Condition, Object};
 
 /// Executors are asked in rounds: each once, and one at a time, until nothing is left to ask about.
 #[derive(Default)]
-pub struct Case {
+pub struct ObjectStates {
     /// Objects that are to be read.
     unverified: BTreeSet<Object>,
     /// Objects that are missing or corrupt, each with the executors that have no good copy either.
     damaged: BTreeMap<Object, BTreeSet<Boot>>,
-    /// Executors that keep copies only until the store's are known to be good.
-    leavers: BTreeSet<Boot>,
+    /// Executors that no longer own or stand by for the subject, and keep their copies only until
+    /// the store's are known to be good.
+    former_holders: BTreeSet<Boot>,
     /// Who has been asked in this round, and which of them has yet to answer.
     asked: BTreeSet<Boot>,
     awaited: Option<Boot>,
 }
 
-impl Case {
+impl ObjectStates {
     pub fn verify(&mut self, objects: impl IntoIterator<Item = Object>) {
         self.unverified.extend(objects.into_iter().filter(|it| !self.damaged.contains_key(it)));
     }
 
-    /// Returns whether this is news.
+    /// Returns whether the object was not yet known to be damaged.
     pub fn handle_damage(&mut self, object: Object) -> bool {
         self.unverified.remove(&object);
-        let is_news = !self.damaged.contains_key(&object);
-        if is_news {
+        let is_new = !self.damaged.contains_key(&object);
+        if is_new {
             self.damaged.insert(object, BTreeSet::new());
             self.asked.clear();
         }
-        is_news
+        is_new
     }
 
     /// `executor` would like to drop its copies of `objects`.
-    pub fn handle_leaver(&mut self, executor: Boot, objects: Vec<Object>) {
-        self.leavers.insert(executor);
+    pub fn handle_former_holder(&mut self, executor: Boot, objects: Vec<Object>) {
+        self.former_holders.insert(executor);
         self.verify(objects);
     }
 
@@ -77,7 +78,7 @@ impl Case {
     }
 
     pub fn handle_eviction(&mut self, executor: Boot) {
-        self.leavers.remove(&executor);
+        self.former_holders.remove(&executor);
     }
 
     /// Forgets all objects but `named`. Returns how many damaged ones have thus been replaced.
@@ -86,12 +87,12 @@ impl Case {
         self.damaged.extract_if(.., |object, _| !named.contains(object)).count()
     }
 
-    /// The leavers that have nothing which the store may lack.
+    /// Removes and returns the former holders that have no copy which the store may lack.
     pub fn poll_released(&mut self) -> Vec<Boot> {
-        let is_needless = |leaver: &Boot| {
-            self.unverified.is_empty() && self.damaged.values().all(|it| it.contains(leaver))
+        let is_needless = |former_holder: &Boot| {
+            self.unverified.is_empty() && self.damaged.values().all(|it| it.contains(former_holder))
         };
-        self.leavers.extract_if(.., is_needless).collect()
+        self.former_holders.extract_if(.., is_needless).collect()
     }
 
     pub fn end_round(&mut self) {
@@ -102,8 +103,8 @@ impl Case {
         &self.asked
     }
 
-    pub fn leavers(&self) -> &BTreeSet<Boot> {
-        &self.leavers
+    pub fn former_holders(&self) -> &BTreeSet<Boot> {
+        &self.former_holders
     }
 
     pub fn damaged(&self) -> impl DoubleEndedIterator<Item = &Object> {

@@ -16,12 +16,12 @@ use driftwood_protocol::{Boot, FormatRange, ModuleHash, Position, ProgramId, Ter
 use tokio::time::{sleep, timeout};
 
 use crate::Stores;
-use crate::cluster::{Chore, Finding, Layers};
+use crate::cluster::{Finding, Job, Layers};
 
 const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAL_BACK_OFF: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-const CHORE_TIMEOUT: Duration = Duration::from_secs(600);
+const JOB_TIMEOUT: Duration = Duration::from_secs(600);
 const TRIAL_KEY: &str = "trial";
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -62,10 +62,10 @@ pub async fn depose(network: Arc<dyn Network>, address: String, term: Term) {
     }
 }
 
-pub async fn attempt(stores: &Stores, chore: &Chore) -> Option<Finding> {
-    let outcome = timeout(CHORE_TIMEOUT, perform(stores, chore)).await;
+pub async fn attempt(stores: &Stores, job: &Job) -> Option<Finding> {
+    let outcome = timeout(JOB_TIMEOUT, perform(stores, job)).await;
     let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
-    outcome.inspect_err(|error| tracing::warn!(?chore, %error, "put off")).ok()
+    outcome.inspect_err(|error| tracing::warn!(?job, %error, "a background job failed")).ok()
 }
 
 /// Takes one listing: of their subject if they have only one, and otherwise of the whole store.
@@ -78,29 +78,26 @@ pub async fn find_missing(store: Store, mut objects: Vec<Object>) -> Option<Vec<
     Some(objects)
 }
 
-async fn perform(
-    Stores { journal, store, .. }: &Stores,
-    chore: &Chore,
-) -> Result<Finding, Failure> {
-    match chore {
-        Chore::ListLogs => return Ok(Finding::Logs(journal.logs().await?)),
-        Chore::Repair => return Ok(Finding::Degraded(journal.repair().await?.degraded)),
-        Chore::Survey => return survey(store).await,
-        Chore::TryStore => store.put(TRIAL_KEY, "it takes writes".into()).await?,
-        Chore::Trim(log, keep) => journal.trim(*log, keep).await?,
-        Chore::DeleteLog(log) => journal.delete(*log).await?,
-        Chore::SweepLog(log) => journal.sweep(*log).await?,
-        Chore::Collect(id, Layers::All) => {
+async fn perform(Stores { journal, store, .. }: &Stores, job: &Job) -> Result<Finding, Failure> {
+    match job {
+        Job::ListLogs => return Ok(Finding::Logs(journal.logs().await?)),
+        Job::Repair => return Ok(Finding::Degraded(journal.repair().await?.degraded)),
+        Job::ScanStore => return scan_store(store).await,
+        Job::TryStore => store.put(TRIAL_KEY, "it takes writes".into()).await?,
+        Job::Trim(log, keep) => journal.trim(*log, keep).await?,
+        Job::DeleteLog(log) => journal.delete(*log).await?,
+        Job::SweepLog(log) => journal.sweep(*log).await?,
+        Job::Collect(id, Layers::All) => {
             delete(store, &id.prefix(), |key| key != id.console_key()).await?;
         }
-        Chore::Collect(id, Layers::Superseded(named)) => {
+        Job::Collect(id, Layers::Superseded(named)) => {
             let named: BTreeSet<_> = named.iter().map(|layer| layer.key(*id)).collect();
             let is_older = |key: &str| named.last().is_some_and(|newest| key < newest.as_str());
-            let is_doomed = |key: &str| key != id.console_key() && !named.contains(key);
-            delete(store, &id.prefix(), |key| is_older(key) && is_doomed(key)).await?;
+            let is_unneeded = |key: &str| key != id.console_key() && !named.contains(key);
+            delete(store, &id.prefix(), |key| is_older(key) && is_unneeded(key)).await?;
         }
-        Chore::Purge(id) => delete(store, &id.prefix(), |_| true).await?,
-        Chore::DeleteMachineCode(module) => {
+        Job::Purge(id) => delete(store, &id.prefix(), |_| true).await?,
+        Job::DeleteMachineCode(module) => {
             delete(store, &module.prefix(), |key| key != module.key()).await?;
         }
     }
@@ -113,7 +110,7 @@ async fn delete(store: &Store, prefix: &str, which: impl Fn(&str) -> bool) -> Re
     Ok(store.delete_all(&keys).await?)
 }
 
-async fn survey(store: &Store) -> Result<Finding, Failure> {
+async fn scan_store(store: &Store) -> Result<Finding, Failure> {
     let mut layers = BTreeMap::new();
     for key in store.list("programs/").await? {
         if let Some(id) = key.split('/').nth(1).and_then(|id| id.parse().ok()).map(ProgramId) {
@@ -146,18 +143,18 @@ mod tests {
         for key in keys.into_iter().chain([id.console_key(), base.key(other)]) {
             stores.store.put(&key, "x".into()).await.unwrap();
         }
-        let left_by = async |chore| {
-            attempt(&stores, &chore).await.unwrap();
+        let left_by = async |job| {
+            attempt(&stores, &job).await.unwrap();
             stores.store.list("programs/").await.unwrap()
         };
 
-        assert_eq!(left_by(Chore::Collect(id, Layers::Superseded([].into()))).await.len(), 7);
+        assert_eq!(left_by(Job::Collect(id, Layers::Superseded([].into()))).await.len(), 7);
         assert_eq!(
-            left_by(Chore::Collect(id, Layers::Superseded([base, newest].into()))).await,
+            left_by(Job::Collect(id, Layers::Superseded([base, newest].into()))).await,
             [id.console_key(), base.key(id), newest.key(id), pending.key(id), base.key(other)]
         );
-        let left = left_by(Chore::Collect(id, Layers::All)).await;
+        let left = left_by(Job::Collect(id, Layers::All)).await;
         assert_eq!(left, [id.console_key(), base.key(other)]);
-        assert_eq!(left_by(Chore::Purge(id)).await, [base.key(other)]);
+        assert_eq!(left_by(Job::Purge(id)).await, [base.key(other)]);
     }
 }

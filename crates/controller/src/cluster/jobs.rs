@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId};
 
-/// Work on the stores that nobody waits for.
+/// A background job on the stores. Nobody waits for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Chore {
+pub enum Job {
     ListLogs,
     /// Give the journal back its full number of copies.
     Repair,
@@ -18,8 +18,9 @@ pub enum Chore {
     /// Delete what a zombie has added to a deleted log.
     SweepLog(Boot),
     /// List the whole checkpoint store.
-    Survey,
-    /// Write to it, to tell its outage from that of an executor's link to it.
+    ScanStore,
+    /// Write to the checkpoint store, to tell an outage of the store from one of an executor's link
+    /// to it.
     TryStore,
     Collect(ProgramId, Layers),
     /// Delete everything of a program that was removed.
@@ -28,8 +29,8 @@ pub enum Chore {
     DeleteMachineCode(ModuleHash),
 }
 
-impl Chore {
-    pub(super) fn is_tidying(&self) -> bool {
+impl Job {
+    pub(super) fn is_cleanup(&self) -> bool {
         matches!(self, Self::Collect(..) | Self::Purge(_))
     }
 }
@@ -38,11 +39,12 @@ impl Chore {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Layers {
     All,
-    /// Those older than the newest of these, and not among them. Newer ones may be about to count.
+    /// Those older than the newest of these, and not among them. Newer ones may belong to a
+    /// checkpoint that is about to be reported.
     Superseded(BTreeSet<Layer>),
 }
 
-/// What a chore that succeeded has found out.
+/// The result of a job that succeeded.
 #[derive(Debug)]
 pub enum Finding {
     Nothing,

@@ -10,28 +10,28 @@ use std::time::{Duration, Instant};
 use parking_lot::{FairMutex, const_fair_mutex};
 
 const PIECE_BYTES: u32 = 1 << 20;
-/// Resting in proportion makes way for others exactly when the disk is slow.
-const REST_PER_WORK: u32 = 4;
-const REST_MAX: Duration = Duration::from_millis(500);
+/// The pause is proportional to the work's duration, so it grows when the disk is slow.
+const PAUSE_PER_WORK: u32 = 4;
+const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-static TURN: FairMutex<()> = const_fair_mutex(());
+static THROTTLE: FairMutex<()> = const_fair_mutex(());
 
 /// Blocks until the disk has been given all of `file`, which stays in the page cache.
-pub(crate) fn trickle(file: &File) {
+pub(crate) fn write_back_slowly(file: &File) {
     const FLAGS: libc::c_uint = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     let bytes = file.metadata().map_or(0, |metadata| metadata.len().cast_signed());
     for offset in (0..bytes).step_by(PIECE_BYTES as usize) {
-        gently(|| {
+        throttled(|| {
             // SAFETY: the call touches no memory. If it fails, the kernel writes in its own time.
             unsafe { libc::sync_file_range(file.as_raw_fd(), offset, PIECE_BYTES.into(), FLAGS) };
         });
     }
 }
 
-/// Does `work` on the disk in its turn, and then leaves the disk to others for a while.
-pub(crate) fn gently(work: impl FnOnce()) {
-    let _turn = TURN.lock();
+/// Does `work` while no other throttled work runs, and then pauses to leave the disk to others.
+pub(crate) fn throttled(work: impl FnOnce()) {
+    let _guard = THROTTLE.lock();
     let began = Instant::now();
     work();
-    std::thread::sleep(REST_MAX.min(began.elapsed() * REST_PER_WORK));
+    std::thread::sleep(PAUSE_MAX.min(began.elapsed() * PAUSE_PER_WORK));
 }

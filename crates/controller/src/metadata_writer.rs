@@ -1,8 +1,8 @@
-//! The leader's exclusive use of the metadata store.
+//! The leader's fenced writer for the metadata store.
 //!
 //! Every commit also rewrites the lease, by compare-and-swap, with a higher serial. That one write
-//! fences a deposed leader, shows followers that this one lives, and tells afterwards whether a
-//! commit of unknown fate was applied.
+//! fences a deposed leader, shows followers that this one is alive, and reveals afterwards whether
+//! a commit whose answer was lost had been applied.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,15 +35,15 @@ pub enum Deposed {
     Refused(Error),
 }
 
-pub struct Archive {
+pub struct MetadataWriter {
     metadata: Arc<dyn Metadata>,
     lease: Lease,
-    /// The cluster's, as the lease holds it.
+    /// The cluster's format level, as stored in the lease.
     format: FormatLevel,
     versions: BTreeMap<String, Version>,
 }
 
-impl Archive {
+impl MetadataWriter {
     pub fn new(
         metadata: Arc<dyn Metadata>,
         lease: Lease,
@@ -99,7 +99,7 @@ impl Archive {
                 Err(error) => error,
             };
             // Even a conflict may be with our own earlier attempt.
-            let found = insist(CALL_TIMEOUT, || self.metadata.get(LEASE_KEY)).await;
+            let found = retry(CALL_TIMEOUT, || self.metadata.get(LEASE_KEY)).await;
             let found = found.ok_or(Deposed::Replaced)?;
             if found.value == encode(format, &lease) {
                 let mut versions = self.read_versions(&writes[..writes.len() - 1]).await;
@@ -133,7 +133,7 @@ impl Archive {
 
     async fn read_versions(&self, writes: &[Write]) -> Vec<Version> {
         let read = async |write: &Write| {
-            let found = insist(CALL_TIMEOUT, || self.metadata.get(&write.path)).await;
+            let found = retry(CALL_TIMEOUT, || self.metadata.get(&write.path)).await;
             found.map_or(Version::NONE, |found| found.version)
         };
         let reads: Vec<_> = writes.iter().map(read).collect();
@@ -146,7 +146,7 @@ impl Archive {
 pub async fn cluster_format(metadata: &dyn Metadata) -> Result<Option<FormatLevel>, Unreadable> {
     // The settings are rewritten by every raise, and stand in for a lease that somebody has deleted.
     for path in [LEASE_KEY.to_owned(), Key::Settings.path()] {
-        if let Some(found) = insist(CALL_TIMEOUT, || metadata.get(&path)).await {
+        if let Some(found) = retry(CALL_TIMEOUT, || metadata.get(&path)).await {
             let level = split_level(&found.value).map(|(level, _)| Some(level));
             return level.map_err(|problem| Unreadable { path, problem });
         }
@@ -154,7 +154,8 @@ pub async fn cluster_format(metadata: &dyn Metadata) -> Result<Option<FormatLeve
     Ok(None)
 }
 
-/// Any fixed limit would be too short for some number of programs, and no controller could lead then.
+/// Lists a directory, doubling the timeout whenever it expires. Any fixed timeout would be too
+/// short for some number of programs, and then no controller could ever lead.
 async fn list(metadata: &dyn Metadata, directory: &str) -> Vec<(String, Versioned)> {
     let mut limit = FIRST_LIST_TIMEOUT;
     loop {
@@ -175,7 +176,7 @@ pub async fn within<T>(
     timeout(limit, call).await.unwrap_or_else(late)
 }
 
-async fn insist<T, F>(limit: Duration, call: impl Fn() -> F) -> T
+async fn retry<T, F>(limit: Duration, call: impl Fn() -> F) -> T
 where
     F: Future<Output = Result<T, Error>>,
 {
@@ -195,7 +196,8 @@ mod tests {
     use super::*;
     use crate::records::Contact;
 
-    /// Followers tell from the lease that the leader lives, and the leader that its commit went in.
+    /// A changed lease shows followers that the leader is alive, and the leader that its commit was
+    /// applied.
     #[tokio::test]
     async fn every_commit_changes_the_lease() {
         let (metadata, format) = (Arc::new(Memory::new()), FormatLevel::V1);
@@ -208,10 +210,10 @@ mod tests {
             expect: Expect::Absent,
         };
         let version = metadata.commit(vec![claim]).await.unwrap()[0];
-        let mut archive = Archive::new(metadata.clone(), lease.clone(), format, version);
+        let mut writer = MetadataWriter::new(metadata.clone(), lease.clone(), format, version);
         let mut seen = vec![encode(format, &lease)];
         for _ in 0..2 {
-            archive.commit(format, Vec::new()).await.unwrap();
+            writer.commit(format, Vec::new()).await.unwrap();
             let stored = metadata.get(LEASE_KEY).await.unwrap().unwrap().value;
             assert!(!seen.contains(&stored));
             seen.push(stored);

@@ -1,7 +1,7 @@
 //! The task of a leading controller: it carries inputs to the state machine, and outputs away.
 
-mod jobs;
 mod session;
+mod tasks;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -15,10 +15,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 pub use self::session::announce;
-use self::session::{Heard, Outgoing};
-use crate::archive::{Archive, Deposed};
+use self::session::{Incoming, Outgoing};
 use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};
 use crate::handle::{Call, Calls};
+use crate::metadata_writer::{Deposed, MetadataWriter};
 use crate::view::Refusal;
 use crate::{Answer, Leadership, Stores};
 
@@ -40,19 +40,19 @@ impl Clock {
     }
 }
 
-/// What a task leaves behind.
+/// The result of a task.
 enum Done {
     Nothing,
     Input(Input),
-    Committed(Archive),
+    Committed(MetadataWriter),
     Deposed(Deposed),
 }
 
-pub struct Reign {
+pub struct LeaderTerm {
     cluster: Cluster,
     term: Term,
-    /// Away while a commit is in flight.
-    archive: Option<Archive>,
+    /// Moved into the commit's task while one is in flight.
+    writer: Option<MetadataWriter>,
     stores: Stores,
     network: Arc<dyn Network>,
     clock: Clock,
@@ -64,19 +64,19 @@ pub struct Reign {
     last_id: u64,
 }
 
-impl Reign {
+impl LeaderTerm {
     pub fn new(
         cluster: Cluster,
-        archive: Archive,
+        writer: MetadataWriter,
         stores: Stores,
         network: Arc<dyn Network>,
         clock: Clock,
     ) -> Self {
-        let term = archive.term();
+        let term = writer.term();
         Self {
             cluster,
             term,
-            archive: Some(archive),
+            writer: Some(writer),
             stores,
             network,
             clock,
@@ -89,12 +89,12 @@ impl Reign {
         }
     }
 
-    /// Tells the last leader that its time is up, in case it cannot reach the metadata store to
-    /// find out and is keeping the nodes from us.
+    /// Tells the previous leader that it has been replaced. If it cannot reach the metadata store,
+    /// it would not find out, and its nodes would stay connected to it.
     pub fn depose(&mut self, control_address: String) {
-        let job = jobs::depose(self.network.clone(), control_address, self.term);
+        let task = tasks::depose(self.network.clone(), control_address, self.term);
         self.background.spawn(async move {
-            job.await;
+            task.await;
             Done::Nothing
         });
     }
@@ -110,19 +110,19 @@ impl Reign {
         let mut unpublished = Some(Calls(call_sender));
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut heard, mut may_accept) = (Vec::new(), true);
+        let (mut received, mut may_accept) = (Vec::new(), true);
         loop {
             while let Some(output) = self.cluster.poll_output() {
                 self.perform(output)?;
             }
-            if let Some(calls) = unpublished.take_if(|_| self.cluster.is_acquainted()) {
+            if let Some(calls) = unpublished.take_if(|_| self.cluster.knows_node_states()) {
                 leadership.send_replace(Leadership::Leading(calls));
             }
-            // A tick comes after everything that has been heard, or a backlog would look like silence.
+            // A tick comes after all received messages, or a backlog would look like silence.
             let done = tokio::select! {
                 biased;
                 Some(done) = self.urgent.join_next() => done,
-                _ = inbox.recv_many(&mut heard, BATCH_MAX) => Ok(Done::Nothing),
+                _ = inbox.recv_many(&mut received, BATCH_MAX) => Ok(Done::Nothing),
                 Some(done) = self.background.join_next() => done,
                 _ = ticks.tick() => {
                     may_accept = true;
@@ -134,21 +134,21 @@ impl Reign {
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
             };
-            self.hear(&mut heard)?;
+            self.handle_incoming(&mut received)?;
             self.finish(done.expect("a task of the controller panicked"))?;
         }
     }
 
-    fn hear(&mut self, heard: &mut Vec<Heard>) -> Result<(), Deposed> {
-        for heard in heard.drain(..) {
-            match heard {
-                Heard::Input(input) => self.cluster.handle(self.clock.now(), input),
-                Heard::End(session, parting) => {
+    fn handle_incoming(&mut self, received: &mut Vec<Incoming>) -> Result<(), Deposed> {
+        for message in received.drain(..) {
+            match message {
+                Incoming::Input(input) => self.cluster.handle(self.clock.now(), input),
+                Incoming::End(session, reason) => {
                     self.sessions.remove(&session);
-                    self.cluster.handle(self.clock.now(), Input::Disconnected(session, parting));
+                    self.cluster.handle(self.clock.now(), Input::Disconnected(session, reason));
                 }
-                Heard::Successor(term) if term > self.term => return Err(Deposed::Replaced),
-                Heard::Successor(_) => {}
+                Incoming::Successor(term) if term > self.term => return Err(Deposed::Replaced),
+                Incoming::Successor(_) => {}
             }
         }
         Ok(())
@@ -159,9 +159,9 @@ impl Reign {
             Done::Nothing => return Ok(()),
             Done::Deposed(deposed) => return Err(deposed),
             Done::Input(input) => input,
-            Done::Committed(archive) => {
-                self.stores.journal.set_format_level(archive.format());
-                self.archive = Some(archive);
+            Done::Committed(writer) => {
+                self.stores.journal.set_format_level(writer.format());
+                self.writer = Some(writer);
                 Input::Committed
             }
         };
@@ -174,7 +174,7 @@ impl Reign {
         self.last_id
     }
 
-    fn serve(&mut self, socket: Socket, inbox: mpsc::Sender<Heard>) {
+    fn serve(&mut self, socket: Socket, inbox: mpsc::Sender<Incoming>) {
         if self.sessions.len() >= SESSIONS_MAX {
             return;
         }
@@ -183,8 +183,8 @@ impl Reign {
         let (sender, outgoing) = mpsc::unbounded_channel();
         self.sessions.insert(id, sender);
         self.background.spawn(async move {
-            let parting = session::run(id, term, format, socket, outgoing, &inbox).await;
-            _ = inbox.send(Heard::End(id, parting)).await;
+            let reason = session::run(id, term, format, socket, outgoing, &inbox).await;
+            _ = inbox.send(Incoming::End(id, reason)).await;
             Done::Nothing
         });
     }
@@ -212,34 +212,34 @@ impl Reign {
                 _ = self.replies.remove(&request).map(|to| to.send(reply))
             }
             Output::Commit(format, writes) => {
-                let mut archive = self.archive.take().expect("one commit at a time");
+                let mut writer = self.writer.take().expect("one commit at a time");
                 self.urgent.spawn(async move {
-                    archive
+                    writer
                         .commit(format, writes)
                         .await
-                        .map_or_else(Done::Deposed, |()| Done::Committed(archive))
+                        .map_or_else(Done::Deposed, |()| Done::Committed(writer))
                 });
             }
             Output::Seal(log) => {
-                let job = jobs::seal(self.stores.journal.clone(), log);
-                self.urgent.spawn(async move { Done::Input(Input::Sealed(log, job.await)) });
+                let task = tasks::seal(self.stores.journal.clone(), log);
+                self.urgent.spawn(async move { Done::Input(Input::Sealed(log, task.await)) });
             }
             Output::Probe(anchor, address) => {
-                let job = jobs::is_refused(self.network.clone(), address);
+                let task = tasks::is_refused(self.network.clone(), address);
                 self.background.spawn(async move {
-                    if job.await { Done::Input(Input::Refused(anchor)) } else { Done::Nothing }
+                    if task.await { Done::Input(Input::Refused(anchor)) } else { Done::Nothing }
                 });
             }
-            Output::Chore(chore) => {
+            Output::Job(job) => {
                 let stores = self.stores.clone();
                 self.background.spawn(async move {
-                    let finding = jobs::attempt(&stores, &chore).await;
-                    Done::Input(Input::ChoreDone(chore, finding))
+                    let finding = tasks::attempt(&stores, &job).await;
+                    Done::Input(Input::JobDone(job, finding))
                 });
             }
             Output::FindMissing(objects) => {
-                let job = jobs::find_missing(self.stores.store.clone(), objects);
-                self.background.spawn(async move { Done::Input(Input::Missing(job.await)) });
+                let task = tasks::find_missing(self.stores.store.clone(), objects);
+                self.background.spawn(async move { Done::Input(Input::Missing(task.await)) });
             }
             Output::Resign => return Err(Deposed::Resigned),
         }

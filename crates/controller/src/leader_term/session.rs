@@ -12,11 +12,11 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
-use crate::cluster::{Input, Parting, SessionId};
+use crate::cluster::{DisconnectReason, Input, SessionId};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
-/// Only frees the socket. The verdict on a silent node has long been given. A node that reads
-/// nothing for as long is hung up on too, which is what bounds its queue of orders.
+/// Only frees the socket: a silent node has been declared dead long before. A node that reads
+/// nothing for as long is disconnected too, which bounds its queue of orders.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// The role that a caller must hold to greet like this, if not just any.
@@ -43,10 +43,10 @@ pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) ->
     timeout(GREETING_TIMEOUT, exchange).await?
 }
 
-pub enum Heard {
+pub enum Incoming {
     Input(Input),
     Successor(Term),
-    End(SessionId, Parting),
+    End(SessionId, DisconnectReason),
 }
 
 #[derive(Serialize)]
@@ -63,8 +63,8 @@ pub async fn run(
     format: FormatLevel,
     socket: Socket,
     outgoing: mpsc::UnboundedReceiver<Outgoing>,
-    inbox: &mpsc::Sender<Heard>,
-) -> Parting {
+    inbox: &mpsc::Sender<Incoming>,
+) -> DisconnectReason {
     let roles = socket.roles;
     let greeted = async {
         let (mut inbound, outbound) =
@@ -72,17 +72,17 @@ pub async fn run(
         io::Result::Ok((inbound.recv::<Greeting>().await?, inbound, outbound))
     };
     let Ok(Ok((greeting, mut inbound, outbound))) = timeout(GREETING_TIMEOUT, greeted).await else {
-        return Parting::Deliberate;
+        return DisconnectReason::Deliberate;
     };
     if let Some(role) = role(&greeting).filter(|role| !roles.contains(*role)) {
         tracing::warn!("refusing a caller that acts as {role}: its certificate is for {roles}");
-        return Parting::Deliberate;
+        return DisconnectReason::Deliberate;
     }
     let listen = async {
         match greeting {
             Greeting::Node(hello) => {
                 let is_executor = hello.role == Role::Executor;
-                _ = inbox.send(Heard::Input(Input::Connected(id, hello))).await;
+                _ = inbox.send(Incoming::Input(Input::Connected(id, hello))).await;
                 if is_executor {
                     listen(inbound, inbox, |report| Input::Report(id, report)).await
                 } else {
@@ -93,54 +93,54 @@ pub async fn run(
                 listen(inbound, inbox, |()| Input::Follower(name.clone(), formats)).await
             }
             Greeting::Successor(successor) => {
-                _ = inbox.send(Heard::Successor(successor)).await;
-                Parting::Deliberate
+                _ = inbox.send(Incoming::Successor(successor)).await;
+                DisconnectReason::Deliberate
             }
             Greeting::Ports(ports) => {
-                _ = inbox.send(Heard::Input(Input::Ports(ports))).await;
+                _ = inbox.send(Incoming::Input(Input::Ports(ports))).await;
                 _ = timeout(GREETING_TIMEOUT, inbound.recv::<()>()).await;
-                Parting::Deliberate
+                DisconnectReason::Deliberate
             }
         }
     };
     tokio::select! {
         biased;
-        parting = listen => parting,
-        () = speak(outbound, term, outgoing) => Parting::Deliberate,
+        reason = listen => reason,
+        () = send_messages(outbound, term, outgoing) => DisconnectReason::Deliberate,
     }
 }
 
 async fn listen<R: DeserializeOwned>(
     mut inbound: Inbound,
-    inbox: &mpsc::Sender<Heard>,
+    inbox: &mpsc::Sender<Incoming>,
     input: impl Fn(R) -> Input,
-) -> Parting {
+) -> DisconnectReason {
     loop {
         match timeout(SILENCE_MAX, inbound.recv()).await {
-            Ok(Ok(Up::Message(report))) => _ = inbox.send(Heard::Input(input(report))).await,
+            Ok(Ok(Up::Message(report))) => _ = inbox.send(Incoming::Input(input(report))).await,
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::warn!(%error, "hanging up on a node that makes no sense");
-                return Parting::Deliberate;
+                tracing::warn!(%error, "hanging up on a node that sent an invalid message");
+                return DisconnectReason::Deliberate;
             }
-            Ok(Err(_)) => return Parting::Dropped,
-            Ok(Ok(Up::Goodbye)) | Err(_) => return Parting::Deliberate,
+            Ok(Err(_)) => return DisconnectReason::Dropped,
+            Ok(Ok(Up::Goodbye)) | Err(_) => return DisconnectReason::Deliberate,
         }
     }
 }
 
-async fn speak(
+async fn send_messages(
     mut outbound: Outbound,
     term: Term,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
 ) {
-    let mut beats = interval(HEARTBEAT);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut heartbeats = interval(HEARTBEAT);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     outbound.push(&Down::<Outgoing>::Leading(term));
     let mut last_read_at = Instant::now();
     while last_read_at.elapsed() < SILENCE_MAX {
         tokio::select! {
             biased;
-            _ = beats.tick() => outbound.push(&Down::<Outgoing>::Leading(term)),
+            _ = heartbeats.tick() => outbound.push(&Down::<Outgoing>::Leading(term)),
             message = outgoing.recv(), if !outbound.is_full() => match message {
                 Some(message) => outbound.push(&Down::Message(message)),
                 None => return,
@@ -150,7 +150,8 @@ async fn speak(
                     if error.kind() == io::ErrorKind::InvalidData {
                         return;
                     }
-                    // The reader has the last word: a goodbye may be waiting in the socket.
+                    // The reader decides how the connection ended, since a `Goodbye` may be waiting
+                    // in the socket.
                     match std::future::pending::<Infallible>().await {}
                 }
                 last_read_at = Instant::now();
