@@ -63,7 +63,7 @@ After the fix, at 654160e, a third review ran that seed and two others again: 92
 
 Since cddcc58, owners send [drafts](drafts.md), executors are [evicted sooner](the-last-hundred-milliseconds.md), and bookies write into
 zeroed logs. Blind chaos seldom hits an owner together with its standby, or a log as it rolls. So an independent review repeated the chaos and added
-[`ambush.py`](../crates/lab/README.md#what-goes-wrong), which looks first. A full set of ambushes is eight clusters: pairs among heaps that churn, brief pauses and
+[`targeted_faults.py`](../crates/lab/README.md#what-goes-wrong), which looks first. A full set of ambushes is eight clusters: pairs among heaps that churn, brief pauses and
 zombies, rolling logs, a wiped bookie between two failovers, sleepers under TLS, Python, TypeScript, and a rolling upgrade from cddcc58.
 
 All had replicated stores and debug builds, on 20 cores of a shared VM with a load average of up to 250. The lab and the audit judged each.

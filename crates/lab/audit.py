@@ -42,7 +42,7 @@ class Connection:
     pongs: list = field(default_factory=list)
     end: dict | None = None
 
-    def said(self, messages, kind):
+    def of_kind(self, messages, kind):
         return [(at_s, it["body"][kind]) for at_s, it in messages if kind in it["body"]]
 
     def is_lost(self):
@@ -75,9 +75,9 @@ class Harness:
                                    (header.split(": ", 1) for header in line["headers"])}
                 _, turn, _, line["stamp"] = line["headers"]["lab-origin"].split()
                 self.attempts[int(turn), line["target"]].append(line)
-            case "tool_said":
+            case "tool_sent":
                 self.results[line["turn"]].append(line["result"])
-            case "model_said":
+            case "model_sent":
                 for event in line["text"].split("\n\n")[:-1]:
                     if event != "data: [DONE]":
                         self.take_event(line["at_s"], json.loads(event.removeprefix("data: ")))
@@ -90,7 +90,7 @@ class Harness:
             self.finished.add(chunk["id"])
 
     def got(self, kind):
-        return [it for connection in self.connections for it in connection.said(connection.got, kind)]
+        return [it for connection in self.connections for it in connection.of_kind(connection.got, kind)]
 
     def anchors_lost_in(self, turn):
         """How many anchors died under its user between the last asking of a turn and the next turn."""
@@ -106,7 +106,7 @@ class Harness:
 
     @cached_property
     def asks(self):
-        return {ask["turn"]: at_s for c in self.connections for at_s, ask in c.said(c.sent, "ask")}
+        return {ask["turn"]: at_s for c in self.connections for at_s, ask in c.of_kind(c.sent, "ask")}
 
 
 def one_history(harness):
@@ -127,8 +127,8 @@ def in_order(harness):
     for connection in harness.connections:
         numbers = [it["n"] for _, it in connection.got]
         require(promise, numbers == list(range(len(numbers))), f"messages from {connection.opened_s} s")
-        notes = [it for _, it in connection.said(connection.sent, "note")]
-        acks = [it for _, it in connection.said(connection.got, "ack")]
+        notes = [it for _, it in connection.of_kind(connection.sent, "note")]
+        acks = [it for _, it in connection.of_kind(connection.got, "ack")]
         require(promise, acks == (notes[:len(acks)] if connection.end else notes), "acks differ from notes")
         answer = index = None
         for _, message in connection.got:
@@ -174,7 +174,7 @@ def no_long_stall(harness):
     waits = [at_s - said[it["index"]][0] for at_s, it in harness.got("delta")
              if it["index"] < len(said := harness.answers[it["answer"]])]
     for c in harness.connections:
-        waits += [got - sent for (sent, _), (got, _) in zip(c.said(c.sent, "note"), c.said(c.got, "ack"))]
+        waits += [got - sent for (sent, _), (got, _) in zip(c.of_kind(c.sent, "note"), c.of_kind(c.got, "ack"))]
         waits += [pong - ping for ping, pong in zip(c.pings, c.pongs)]
         require("8: pings are answered", c.end or len(c.pongs) == len(c.pings), f"from {c.opened_s} s")
     for wait in waits:
@@ -182,11 +182,11 @@ def no_long_stall(harness):
     return max(waits, default=0)
 
 
-def loud_deaths(harness, faults):
+def deaths_are_errors(harness, faults):
     promise = "8, 9: a connection ends only with its anchor, and then with an error"
     for c in filter(Connection.is_lost, harness.connections):
-        blows = [it["at_s"] for it in faults if c.anchor in it["targets"] and it["action"] != "fill"]
-        require(promise, any(c.opened_s - 1 <= at_s <= c.end["at_s"] for at_s in blows), c.end)
+        fault_times = [it["at_s"] for it in faults if c.anchor in it["targets"] and it["action"] != "fill"]
+        require(promise, any(c.opened_s - 1 <= at_s <= c.end["at_s"] for at_s in fault_times), c.end)
         require(promise, c.end["code"] != 1000, c.end)
     vanished = sum(c.end is not None and not c.is_lost() for c in harness.connections)
     clean = sum(lost["clean"] for _, lost in harness.got("lost"))
@@ -202,7 +202,7 @@ def audit(path):
         one_history(harness)
         in_order(harness)
         effects(harness, keys)
-        loud_deaths(harness, faults)
+        deaths_are_errors(harness, faults)
         stall_s = max(stall_s, no_long_stall(harness))
         instances.add(harness.got("hello")[0][1]["instance"])
     require("12: no two programs draw the same entropy", 0 < len(instances) == len(lines), instances)

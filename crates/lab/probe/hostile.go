@@ -10,7 +10,7 @@ import (
 )
 
 // None of these returns.
-var vices = map[string]func(){
+var behaviours = map[string]func(){
 	"spin": func() {
 		for {
 		}

@@ -1,4 +1,4 @@
-// The probe is a guest for testing Driftwood's edges. With $VICE set it misbehaves. Otherwise it
+// The probe is a guest for testing Driftwood's edges. With $BEHAVIOUR set it misbehaves. Otherwise it
 // is a WebSocket echo server, which for the subprotocol "obey" carries out commands instead.
 // It also has two pages, for browsers.
 package main
@@ -15,8 +15,8 @@ import (
 )
 
 func main() {
-	if vice := os.Getenv("VICE"); vice != "" {
-		vices[vice]()
+	if behaviour := os.Getenv("BEHAVIOUR"); behaviour != "" {
+		behaviours[behaviour]()
 	}
 	listener, err := driftwood.Listen()
 	if err != nil {

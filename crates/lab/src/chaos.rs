@@ -7,7 +7,7 @@ use crate::cluster::Role;
 use crate::workload::{Action, Fault, Victim, Workload};
 
 /// Time for a node to come back and catch up, before another of its role is hit.
-const CONVALESCENCE_S: f64 = 6.0;
+const RECOVERY_S: f64 = 6.0;
 /// Some pauses end before an executor is given up for dead, and some after.
 const LENGTH_S: std::ops::Range<f64> = 0.1..6.0;
 
@@ -24,12 +24,12 @@ pub fn add_chaos(workload: &mut Workload, replicated: bool, gap_s: f64) {
             let recent = faults
                 .iter()
                 .rev()
-                .take_while(|fault| fault.at_s + LENGTH_S.end + CONVALESCENCE_S > at_s);
+                .take_while(|fault| fault.at_s + LENGTH_S.end + RECOVERY_S > at_s);
             let harmed = recent.filter(|fault| harms(fault, role, at_s)).count();
             harmed < tolerance(role, workload, replicated)
         };
-        let menu: Vec<_> = MENU.iter().filter(is_open).collect();
-        let &(role, action) = menu.choose(&mut rng).map_or(&MIGRATE, |choice| *choice);
+        let kinds: Vec<_> = FAULT_KINDS.iter().filter(is_open).collect();
+        let &(role, action) = kinds.choose(&mut rng).map_or(&MIGRATE, |choice| *choice);
         let count = if action == Action::Migrate { rng.random_range(1..=4) } else { 1 };
         let for_s = Some(rng.random_range(LENGTH_S));
         faults.push(Fault {
@@ -46,7 +46,7 @@ pub fn add_chaos(workload: &mut Workload, replicated: bool, gap_s: f64) {
 }
 
 fn harms(fault: &Fault, role: Role, at_s: f64) -> bool {
-    let rest_s = if role == Role::Executor { 2.0 } else { CONVALESCENCE_S };
+    let rest_s = if role == Role::Executor { 2.0 } else { RECOVERY_S };
     fault.role == Victim::Node(role)
         && fault.action != Action::Migrate
         && at_s < fault.at_s + fault.for_s.unwrap_or(f64::INFINITY) + rest_s
@@ -65,7 +65,7 @@ fn tolerance(role: Role, workload: &Workload, replicated: bool) -> usize {
 const MIGRATE: (Role, Action) = (Role::Executor, Action::Migrate);
 
 /// The store may have the only copy of an object, so it keeps its disk and loses only the others.
-const MENU: [(Role, Action); 33] = [
+const FAULT_KINDS: [(Role, Action); 33] = [
     MIGRATE,
     (Role::Executor, Action::Kill),
     (Role::Executor, Action::Pause),
@@ -73,7 +73,7 @@ const MENU: [(Role, Action); 33] = [
     (Role::Executor, Action::Drain),
     (Role::Executor, Action::Corrupt),
     (Role::Executor, Action::Fill),
-    (Role::Executor, Action::Rot),
+    (Role::Executor, Action::CorruptCopies),
     (Role::Anchor, Action::Kill),
     (Role::Anchor, Action::Fill),
     (Role::Anchor, Action::Pause),
@@ -97,8 +97,8 @@ const MENU: [(Role, Action); 33] = [
     (Role::Store, Action::Fill),
     (Role::Store, Action::Pause),
     (Role::Store, Action::Slow),
-    (Role::Store, Action::Rot),
-    (Role::Store, Action::Lose),
+    (Role::Store, Action::CorruptCopies),
+    (Role::Store, Action::DeleteObjects),
 ];
 
 #[cfg(test)]
@@ -109,7 +109,7 @@ mod tests {
     fn every_kind_of_fault_is_drawn_but_no_quorum_is_lost() {
         let mut workload = Workload { duration_s: 2000.0, ..Workload::light(1) };
         add_chaos(&mut workload, true, 1.0);
-        for (role, action) in MENU {
+        for (role, action) in FAULT_KINDS {
             let of_role = workload.faults.iter().filter(|fault| fault.role == Victim::Node(role));
             let of_role: Vec<_> = of_role.collect();
             assert!(of_role.iter().any(|fault| fault.action == action), "{role:?} {action:?}");

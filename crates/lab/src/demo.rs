@@ -58,9 +58,12 @@ pub fn demo(binary: &Path, linger: bool) -> Result<()> {
     let pause = converse(&mut socket, &cluster, &victim)?;
     let requests = model.requests();
     ensure!(requests == 2, "the model got {requests} requests, for one tool call and one story");
-    let heir = cluster.executor_of(PROGRAM)?;
-    ensure!(heir != victim, "the program is still on {victim}");
-    say(GREEN, &format!("The agent carried on, on {heir}. The longest pause was {pause:.0?}."));
+    let new_owner = cluster.executor_of(PROGRAM)?;
+    ensure!(new_owner != victim, "the program is still on {victim}");
+    say(
+        GREEN,
+        &format!("The agent carried on, on {new_owner}. The longest pause was {pause:.0?}."),
+    );
     say(GREEN, "The socket stayed open, no word was lost or repeated, and the model told it once.");
     drop(socket);
 
@@ -125,11 +128,11 @@ fn play(cluster: &Cluster, page: &str) -> Result<()> {
         let victim = cluster.executor_of(PROGRAM)?;
         cluster.kill(&victim)?;
         say(RED, &format!("Killed {victim}."));
-        let heir = wait::for_value("the agent to recover", STALL_LIMIT, || {
-            Ok(cluster.program(PROGRAM)?.executor.filter(|heir| *heir != victim))
+        let new_owner = wait::for_value("the agent to recover", STALL_LIMIT, || {
+            Ok(cluster.program(PROGRAM)?.executor.filter(|new_owner| *new_owner != victim))
         })?;
         cluster.restart(&victim)?;
-        say(GREEN, &format!("The agent is on {heir}, and {victim} has been started again."));
+        say(GREEN, &format!("The agent is on {new_owner}, and {victim} has been started again."));
     }
     Ok(())
 }

@@ -22,14 +22,14 @@ const PS_LIMIT: Duration = Duration::from_secs(1);
 /// An anchor that is paused for less than this has no excuse for closing anything.
 const BRIEF_PAUSE_S: f64 = 15.0;
 /// How long a woken anchor is given to find out that it was declared dead.
-const ANCHOR_VERDICT: Duration = Duration::from_secs(3);
+const EVICTION_NOTICED_WITHIN: Duration = Duration::from_secs(3);
 /// How much of its work a rewound node forgets.
 const REWOUND: Duration = Duration::from_secs(2);
 /// Without root a disk cannot be slowed down, so its server is: stopped for long, run for short.
 const SLOW_STOPPED: Duration = Duration::from_millis(200);
 const SLOW_RUNNING: Duration = Duration::from_millis(20);
 
-pub struct Saboteur<'a> {
+pub struct Nemesis<'a> {
     client: &'a Client,
     /// `None` for a cluster on other machines, where only moves and drains can be played.
     cluster: Option<&'a Cluster>,
@@ -60,12 +60,12 @@ impl Played {
             targets: self.targets,
             took_s: self.took.as_secs_f64(),
             error: self.outcome.err().map(|error| format!("{error:#}")),
-            harm: load.witness.meter.lock().harm(self.index),
+            harm: load.observer.meter.lock().harm(self.index),
         }
     }
 }
 
-impl<'a> Saboteur<'a> {
+impl<'a> Nemesis<'a> {
     pub fn new(
         client: &'a Client,
         cluster: Option<&'a Cluster>,
@@ -91,26 +91,28 @@ impl<'a> Saboteur<'a> {
         let at = self.began + Duration::from_secs_f64(fault.at_s);
         wait::sleep_until(at - LEAD)?;
         let hits = |role| fault.role == Victim::Node(role);
-        let harms_files = matches!(fault.action, Action::Wipe | Action::Corrupt | Action::Rot);
-        let _of_store = (matches!(fault.action, Action::Rot | Action::Lose) && hits(Role::Store))
-            .then(|| self.good_copies.write());
+        let harms_files =
+            matches!(fault.action, Action::Wipe | Action::Corrupt | Action::CorruptCopies);
+        let _of_store = (matches!(fault.action, Action::CorruptCopies | Action::DeleteObjects)
+            && hits(Role::Store))
+        .then(|| self.good_copies.write());
         let _of_executor = (harms_files && hits(Role::Executor)).then(|| self.good_copies.read());
         let programs = self.placement();
         let Some(targets) = self.choose(fault, &programs)? else { return Ok(None) };
         let victims = self.victims(fault, &targets, &programs);
         wait::sleep_until(at)?;
 
-        let struck = Instant::now();
-        let meter = &self.load.witness.meter;
-        let index = meter.lock().handle_fault(victims, struck);
-        let entry = Entry::Struck { action: fault.action, targets: &targets };
-        self.load.witness.record.add(None, entry);
-        let mut outcome = self.strike(fault, &targets);
-        let took = struck.elapsed();
+        let injected_at = Instant::now();
+        let meter = &self.load.observer.meter;
+        let index = meter.lock().handle_fault(victims, injected_at);
+        let entry = Entry::Fault { action: fault.action, targets: &targets };
+        self.load.observer.record.add(None, entry);
+        let mut outcome = self.inject(fault, &targets);
+        let took = injected_at.elapsed();
         let is_move = matches!(fault.action, Action::Migrate | Action::Drain);
         let mut is_fatal = outcome.is_err() && !(is_move && fault.is_random);
         if let Some(for_s) = fault.for_s {
-            wait::sleep_until(struck + Duration::from_secs_f64(for_s))?;
+            wait::sleep_until(injected_at + Duration::from_secs_f64(for_s))?;
             let undone = wait::for_all(&targets, usize::MAX, |target| self.undo(fault, target));
             is_fatal |= undone.is_err();
             outcome = undone.and(outcome);
@@ -137,7 +139,7 @@ impl<'a> Saboteur<'a> {
         if fault.is_random && groups.len() < fault.count + spared {
             return Ok(None);
         }
-        groups.shuffle(&mut self.load.witness.workload.rng(format_args!("fault {}", fault.at_s)));
+        groups.shuffle(&mut self.load.observer.workload.rng(format_args!("fault {}", fault.at_s)));
         groups.sort_by_cached_key(|group| {
             Reverse(programs.iter().filter(|program| is_on(program, group)).count())
         });
@@ -181,11 +183,11 @@ impl<'a> Saboteur<'a> {
         victims.map(|(harness, _)| harness).collect()
     }
 
-    fn strike(&self, fault: &Fault, targets: &[String]) -> Result<()> {
+    fn inject(&self, fault: &Fault, targets: &[String]) -> Result<()> {
         for anchor in targets.iter().filter(|_| may_end_anchor(fault)) {
             let within = match fault.action {
                 Action::Pause => Duration::from_secs_f64(fault.for_s.unwrap_or(0.0)),
-                Action::Drain => wait::PATIENCE,
+                Action::Drain => wait::TIMEOUT,
                 _ => Duration::ZERO,
             };
             self.load.expect_death_of(anchor, within);
@@ -206,11 +208,11 @@ impl<'a> Saboteur<'a> {
                 each(&|node| self.local()?.corrupt(node).map(drop))
             }
             Action::Fill => each(&|node| self.local()?.fill_disk(node)),
-            Action::Rot if fault.role == Victim::Node(Role::Executor) => {
+            Action::CorruptCopies if fault.role == Victim::Node(Role::Executor) => {
                 each(&|node| self.local()?.damage_cache(node).map(drop))
             }
-            Action::Rot | Action::Lose => {
-                self.local()?.damage_store(fault.action == Action::Lose, until).map(drop)
+            Action::CorruptCopies | Action::DeleteObjects => {
+                self.local()?.damage_store(fault.action == Action::DeleteObjects, until).map(drop)
             }
             Action::Slow => each(&|node| self.slow_down(node, until)),
             Action::Pause => each(&|node| self.local()?.pause(node)),
@@ -247,14 +249,14 @@ impl<'a> Saboteur<'a> {
             Action::Pause => self.local()?.resume(target)?,
             // Another fault may have taken the controller away.
             Action::Drain => wait::until("`undrain`", || Ok(self.client.undrain(target).is_ok()))?,
-            Action::Migrate | Action::Rot | Action::Lose | Action::Slow => {}
+            Action::Migrate | Action::CorruptCopies | Action::DeleteObjects | Action::Slow => {}
         }
         if fault.action == Action::Drain && may_end_anchor(fault) {
             // This replaces the long time that the drain was allowed.
             self.load.expect_death_of(target, Duration::ZERO);
         }
         if fault.action == Action::Pause && may_end_anchor(fault) {
-            wait::sleep_until(Instant::now() + ANCHOR_VERDICT)?;
+            wait::sleep_until(Instant::now() + EVICTION_NOTICED_WITHIN)?;
             if !self.local()?.node(target)?.is_alive() {
                 self.local()?.restart(target)?;
             }

@@ -39,8 +39,12 @@ pub fn toolchains() -> PathBuf {
 
 /// Runs `driftwood build` on a project, given relative to the repository, and returns its module.
 pub fn build_project(client: &Client, project: &str) -> Result<PathBuf> {
-    let said = client.cli(&["build", &repository().join(project).to_string_lossy()])?;
-    Ok(said.trim_end().strip_prefix("built ").context("cannot read the output of `build`")?.into())
+    let output = client.cli(&["build", &repository().join(project).to_string_lossy()])?;
+    Ok(output
+        .trim_end()
+        .strip_prefix("built ")
+        .context("cannot read the output of `build`")?
+        .into())
 }
 
 /// Builds a Go package, given relative to the repository, as a WASI 0.1 module.

@@ -52,7 +52,7 @@ impl Launch<'_> {
                 outcome => outcome.map(Some),
             };
             let what = "an executor that is not overloaded";
-            let mut urls = wait::for_value(what, wait::PATIENCE, start)?.urls;
+            let mut urls = wait::for_value(what, wait::TIMEOUT, start)?.urls;
             if let Some(only) = &options.anchor {
                 urls.retain(|anchor, _| anchor == only);
                 anyhow::ensure!(!urls.is_empty(), "the cluster has no anchor named {only}");

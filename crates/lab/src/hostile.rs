@@ -9,7 +9,7 @@ use crate::client::Client;
 use crate::{guest, wait};
 
 /// What each does, as `probe/hostile.go` names it, and whether that must make it fail.
-const VICES: [(&str, bool); 7] = [
+const BEHAVIOURS: [(&str, bool); 7] = [
     ("spin", false),
     ("spin-on-clock", false),
     ("flood-console", false),
@@ -19,7 +19,7 @@ const VICES: [(&str, bool); 7] = [
     ("allocate", true),
 ];
 
-/// One running program for each vice.
+/// One running program for each behaviour.
 pub struct Hostiles<'a> {
     client: &'a Client,
 }
@@ -33,28 +33,28 @@ impl<'a> Hostiles<'a> {
             "name = 'hostile'\nmodule = {module:?}\nmemory = '128MiB'\n\
              [env]\nSINK = '{sink}'\n[[egress]]\nto = 'tcp://{sink}'"
         ))?;
-        for (vice, _) in VICES {
+        for (behaviour, _) in BEHAVIOURS {
             // `start` may report the failure of one that fails at once.
-            let started = client.start("hostile", vice, &[("VICE", vice.into())]);
-            started.or_else(|error| client.program(vice).map_err(|_| error))?;
+            let started = client.start("hostile", behaviour, &[("BEHAVIOUR", behaviour.into())]);
+            started.or_else(|error| client.program(behaviour).map_err(|_| error))?;
         }
         Ok(Self { client })
     }
 
     /// Checks that those which must fail have, with a backtrace, and that the rest can be stopped.
     pub fn finish(self) -> Result<()> {
-        for (vice, must_fail) in VICES {
-            let has_failed = || Ok(self.client.program(vice)?.state == "failed");
-            let inspection = || self.client.cli(&["inspect", vice]);
+        for (behaviour, must_fail) in BEHAVIOURS {
+            let has_failed = || Ok(self.client.program(behaviour)?.state == "failed");
+            let inspection = || self.client.cli(&["inspect", behaviour]);
             if must_fail {
-                wait::until(&format!("{vice} to fail"), has_failed)?;
+                wait::until(&format!("{behaviour} to fail"), has_failed)?;
                 ensure!(inspection()?.contains("!main."), "no backtrace:\n{}", inspection()?);
             } else {
-                let state = self.client.program(vice)?.state;
+                let state = self.client.program(behaviour)?.state;
                 let has_ended = ["exited", "failed", "diverged"].contains(&state.as_str());
-                ensure!(!has_ended, "{vice} has ended:\n{}", inspection()?);
+                ensure!(!has_ended, "{behaviour} has ended:\n{}", inspection()?);
             }
-            self.client.remove(vice)?;
+            self.client.remove(behaviour)?;
         }
         Ok(())
     }

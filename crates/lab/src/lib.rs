@@ -40,6 +40,7 @@ mod harnesses;
 mod hostile;
 mod load;
 mod meter;
+mod observer;
 mod record;
 mod report;
 mod revocations;
@@ -49,7 +50,6 @@ mod usage;
 mod user;
 pub mod wait;
 mod wire;
-mod witness;
 mod workload;
 
 pub use chaos::add_chaos;

@@ -15,11 +15,11 @@ use crate::cpus::Cpus;
 use crate::guest::Language;
 use crate::harnesses::{Launch, Process, Urls, program_name};
 use crate::meter::Meter;
+use crate::observer::Observer;
 use crate::record::Record;
 use crate::server::{self, model, tool};
 use crate::user::User;
 use crate::wait;
-use crate::witness::Witness;
 use crate::workload::Workload;
 
 /// Building or auditing tens of gigabytes of heap takes minutes on a small machine.
@@ -91,7 +91,7 @@ impl Default for Options {
 pub struct Load {
     /// Declared first, so that users leave before their harnesses do.
     runtime: Runtime,
-    pub(crate) witness: Arc<Witness>,
+    pub(crate) observer: Arc<Observer>,
     pub(crate) processes: Vec<Process>,
     app: String,
 }
@@ -134,8 +134,8 @@ impl Load {
             .enable_all()
             .build()?;
         let record = Record::create(options.record.as_deref())?;
-        let witness = Arc::new(Witness::new(workload, rules, record));
-        Ok(Self { runtime, witness, processes: Vec::new(), app: options.app.clone() })
+        let observer = Arc::new(Observer::new(workload, rules, record));
+        Ok(Self { runtime, observer, processes: Vec::new(), app: options.app.clone() })
     }
 
     fn serve(&self, options: &Options) -> Result<Launch<'_>> {
@@ -147,27 +147,27 @@ impl Load {
                 Some(host) => format!("http://{host}:{}", address.port()),
                 None => format!("http://{address}"),
             };
-            anyhow::Ok((listener, url, self.witness.clone()))
+            anyhow::Ok((listener, url, self.observer.clone()))
         };
-        let (listener, model_url, witness) = listen()?;
-        tokio::spawn(server::serve(listener, move |request| model::handle(&witness, &request)));
-        let (listener, tool_url, witness) = listen()?;
-        tokio::spawn(server::serve(listener, move |request| tool::handle(&witness, &request)));
-        Ok(Launch { workload: &self.witness.workload, model_url, tool_url })
+        let (listener, model_url, observer) = listen()?;
+        tokio::spawn(server::serve(listener, move |request| model::handle(&observer, &request)));
+        let (listener, tool_url, observer) = listen()?;
+        tokio::spawn(server::serve(listener, move |request| tool::handle(&observer, &request)));
+        Ok(Launch { workload: &self.observer.workload, model_url, tool_url })
     }
 
     fn begin(self, urls: Vec<Urls>) -> Result<Self> {
         for (harness, urls) in urls.into_iter().enumerate() {
-            self.runtime.spawn(User::new(self.witness.clone(), harness).run(urls));
+            self.runtime.spawn(User::new(self.observer.clone(), harness).run(urls));
         }
         wait::for_value("every harness to greet its user", HEAP_LIMIT, || {
             self.check()?;
-            let mut subjects = self.witness.subjects.iter();
-            Ok(subjects.all(|subject| subject.history().has_greeted()).then_some(()))
+            let mut harnesses = self.observer.harnesses.iter();
+            Ok(harnesses.all(|observed| observed.history().has_greeted()).then_some(()))
         })?;
-        *self.witness.meter.lock() = Meter::new(Instant::now());
-        self.witness.begun.set(true);
-        self.runtime.spawn(watch_for_stalls(self.witness.clone()));
+        *self.observer.meter.lock() = Meter::new(Instant::now());
+        self.observer.begun.set(true);
+        self.runtime.spawn(watch_for_stalls(self.observer.clone()));
         Ok(self)
     }
 
@@ -178,17 +178,17 @@ impl Load {
 
     /// The names of all the programs, in order.
     pub fn programs(&self) -> Vec<String> {
-        (0..self.witness.subjects.len()).map(|harness| self.program(harness)).collect()
+        (0..self.observer.harnesses.len()).map(|harness| self.program(harness)).collect()
     }
 
     /// How much has been checked so far.
     pub fn counts(&self) -> Counts {
-        self.witness.subjects.iter().map(|subject| subject.history().counts).sum()
+        self.observer.harnesses.iter().map(|observed| observed.history().counts).sum()
     }
 
     /// Fails if a promise has been broken.
     pub fn check(&self) -> Result<()> {
-        match self.witness.findings().next() {
+        match self.observer.findings().next() {
             Some(finding) => bail!("{finding}"),
             None => Ok(()),
         }
@@ -197,20 +197,20 @@ impl Load {
     /// Accepts what the death of an anchor, now or `within` this time, does to its own users.
     pub fn expect_death_of(&self, anchor: &str, within: Duration) {
         let by = Instant::now() + within + SIGNAL_DELAY;
-        for subject in &self.witness.subjects {
-            subject.history().handle_doomed_anchor(anchor, by);
+        for observed in &self.observer.harnesses {
+            observed.history().handle_expected_death(anchor, by);
         }
     }
 
     /// How many harnesses have let out anything that was caused after `moment`.
     pub fn served_since(&self, moment: Instant) -> usize {
-        let subjects = self.witness.subjects.iter();
-        subjects.filter(|subject| subject.history().served_upto > Some(moment)).count()
+        let harnesses = self.observer.harnesses.iter();
+        harnesses.filter(|observed| observed.history().served_upto > Some(moment)).count()
     }
 
     /// Waits until every harness has responded to something that happens after this call.
     pub fn wait_until_served(&self) -> Result<()> {
-        let (now, all) = (Instant::now(), self.witness.subjects.len());
+        let (now, all) = (Instant::now(), self.observer.harnesses.len());
         self.wait_until("every user to be served", |_| self.served_since(now) == all)
     }
 
@@ -226,21 +226,21 @@ impl Load {
     }
 
     pub(crate) fn wind_down(&self) -> Result<()> {
-        self.witness.meter.lock().handle_end(Instant::now());
-        self.witness.ending.set(true);
+        self.observer.meter.lock().handle_end(Instant::now());
+        self.observer.ending.set(true);
         wait::for_value("every harness to audit its heap", HEAP_LIMIT, || {
-            Ok(self.witness.subjects.iter().all(|subject| subject.is_done()).then_some(()))
+            Ok(self.observer.harnesses.iter().all(|observed| observed.is_done()).then_some(()))
         })?;
-        self.witness.record.finish()
+        self.observer.record.finish()
     }
 }
 
-async fn watch_for_stalls(witness: Arc<Witness>) {
+async fn watch_for_stalls(observer: Arc<Observer>) {
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
-        for (harness, subject) in witness.subjects.iter().enumerate() {
-            if !subject.is_done() {
-                witness.judge(harness, |history| history.handle_tick(Instant::now()));
+        for (harness, observed) in observer.harnesses.iter().enumerate() {
+            if !observed.is_done() {
+                observer.judge(harness, |history| history.handle_tick(Instant::now()));
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::report::{Delays, Harm, Percentiles, Second, StallWindow, Timing, ms};
 /// A wait this long is one that a person notices.
 const NOTICEABLE: Duration = Duration::from_millis(250);
 /// How long a fault is still blamed after it is undone, or after it last stalled a victim.
-const AFTERMATH: Duration = Duration::from_secs(2);
+const BLAME_MARGIN: Duration = Duration::from_secs(2);
 
 pub struct Meter {
     began: Instant,
@@ -90,7 +90,7 @@ impl Meter {
     }
 
     pub fn handle_fault_over(&mut self, fault: usize, now: Instant) {
-        self.faults[fault].until = Some(now + AFTERMATH);
+        self.faults[fault].until = Some(now + BLAME_MARGIN);
     }
 
     /// How far behind its own schedule the model server sent an event.
@@ -129,7 +129,7 @@ impl Meter {
         if fault.victims.contains(&harness) {
             fault.victim_stall = fault.victim_stall.max(wait.length());
             if wait.length() >= NOTICEABLE {
-                fault.until = fault.until.map(|until| until.max(wait.arrived + AFTERMATH));
+                fault.until = fault.until.map(|until| until.max(wait.arrived + BLAME_MARGIN));
             }
         } else {
             fault.bystander_stall = fault.bystander_stall.max(wait.length());

@@ -25,9 +25,9 @@ pub enum Entry<'a> {
     Lost { code: Option<u16> },
     Vanished,
     Request { method: &'a str, target: &'a str, headers: &'a [String], body: u64 },
-    ModelSaid { text: &'a str },
-    ToolSaid { turn: u64, result: Option<&'a str> },
-    Struck { action: Action, targets: &'a [String] },
+    ModelSent { text: &'a str },
+    ToolSent { turn: u64, result: Option<&'a str> },
+    Fault { action: Action, targets: &'a [String] },
 }
 
 #[derive(Serialize)]

@@ -9,7 +9,7 @@ use crate::client::Client;
 use crate::cluster::{Cluster, ClusterBuilder};
 use crate::cpus::Cpus;
 use crate::failovers::{self, Failover};
-use crate::faults::{Played, Saboteur};
+use crate::faults::{Nemesis, Played};
 use crate::harnesses::STARTS_AT_ONCE;
 use crate::hostile::Hostiles;
 use crate::load::{Load, Options};
@@ -81,12 +81,12 @@ struct Run<'a> {
 
 impl Run<'_> {
     fn play(&self, target: &'static str) -> Result<Report> {
-        let witness = &self.load.witness;
+        let observer = &self.load.observer;
         let journal_before = self.journal_bytes();
         let began = Instant::now();
         let began_unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
-        let end = began + Duration::from_secs_f64(witness.workload.duration_s);
-        eprintln!("all {} harnesses are ready; the clock is running", witness.subjects.len());
+        let end = began + Duration::from_secs_f64(observer.workload.duration_s);
+        eprintln!("all {} harnesses are ready; the clock is running", observer.harnesses.len());
 
         let mut revoked_replays = BTreeSet::new();
         let (roles, played) = std::thread::scope(|scope| {
@@ -101,12 +101,12 @@ impl Run<'_> {
         self.load.wind_down()?;
 
         let lab = roles.remove(LAB).unwrap_or_default();
-        let violations: Vec<_> = witness.findings().collect();
+        let violations: Vec<_> = observer.findings().collect();
         revoked_replays.extend(match (self.cluster, self.client) {
             (Some(cluster), _) => Vec::from_iter(cluster.take_revocations()),
             (None, Some(client)) => {
                 let ask = || Ok(self.remembered_revocations(client, began_unix_s).ok());
-                wait::for_value("the controller's events", wait::PATIENCE, ask)?
+                wait::for_value("the controller's events", wait::TIMEOUT, ask)?
             }
             (None, None) => Vec::new(),
         });
@@ -114,11 +114,11 @@ impl Run<'_> {
             && revoked_replays.is_empty()
             && !played.iter().any(|fault| fault.is_fatal);
         let faults: Vec<_> = played.into_iter().map(|fault| fault.report(self.load)).collect();
-        let timing = witness.meter.lock().timing(Instant::now());
+        let timing = observer.meter.lock().timing(Instant::now());
         Ok(Report {
-            workload: witness.workload.name.clone(),
+            workload: observer.workload.name.clone(),
             target,
-            programs: witness.subjects.len(),
+            programs: observer.harnesses.len(),
             began_unix_s,
             passed,
             violations,
@@ -162,22 +162,22 @@ impl Run<'_> {
 
     fn play_faults(&self, began: Instant) -> Result<Vec<Played>> {
         let Some(client) = self.client else { return Ok(Vec::new()) };
-        let (cluster, load, workload) = (self.cluster, self.load, &self.load.witness.workload);
-        let saboteur = Saboteur::new(client, cluster, load, began);
+        let (cluster, load, workload) = (self.cluster, self.load, &self.load.observer.workload);
+        let nemesis = Nemesis::new(client, cluster, load, began);
         let (faults, skipped): (Vec<_>, Vec<_>) = workload
             .faults
             .iter()
-            .partition(|fault| fault.at_s < workload.duration_s && saboteur.can_play(fault));
+            .partition(|fault| fault.at_s < workload.duration_s && nemesis.can_play(fault));
         for fault in skipped {
             eprintln!("skipping {fault:?}: it is after the end, or its nodes are not here");
         }
-        let played = wait::for_all(&faults, usize::MAX, |fault| saboteur.play(fault))?;
+        let played = wait::for_all(&faults, usize::MAX, |fault| nemesis.play(fault))?;
         Ok(played.into_iter().flatten().collect())
     }
 
     /// Unknown if there are faults, since an executor's count ends with its boot.
     fn journal_bytes(&self) -> Option<u64> {
-        let workload = &self.load.witness.workload;
+        let workload = &self.load.observer.workload;
         let is_calm = workload.faults.iter().all(|fault| fault.at_s >= workload.duration_s);
         self.client.filter(|_| is_calm)?.journal_bytes().ok()
     }
@@ -194,7 +194,7 @@ impl Run<'_> {
                 has_warned = true;
             }
         }
-        let (meter, now) = (&self.load.witness.meter, Instant::now());
+        let (meter, now) = (&self.load.observer.meter, Instant::now());
         meter.lock().handle_end(now);
         let events = meter.lock().timing(now).events;
         let journal_bytes = self.journal_bytes();
@@ -215,16 +215,16 @@ impl Run<'_> {
 
     /// Tells users whether their program is asleep, so that wakes can be reported apart.
     fn watch_sleepers(&self, end: Instant) {
-        let witness = &self.load.witness;
-        let workload = &witness.workload;
+        let observer = &self.load.observer;
+        let workload = &observer.workload;
         let longest_pause = workload.think_time(workload.programs - 1, workload.think_ms.1);
         let Some(client) = self.client.filter(|_| longest_pause >= SHORTEST_SLEEP) else { return };
         while Instant::now() < end && wait::sleep_until(Instant::now() + 2 * SAMPLE_EVERY).is_ok() {
             let Ok(programs) = client.ps() else { continue };
             let sleeping = programs.into_iter().filter(|program| program.state == "sleeping");
             let sleeping: BTreeSet<_> = sleeping.map(|program| program.name).collect();
-            for (subject, name) in witness.subjects.iter().zip(self.load.programs()) {
-                subject.asleep.set(sleeping.contains(&name));
+            for (observed, name) in observer.harnesses.iter().zip(self.load.programs()) {
+                observed.asleep.set(sleeping.contains(&name));
             }
         }
     }

@@ -16,12 +16,12 @@ use tokio_tungstenite::tungstenite::{self, Message};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
 
 use crate::check::Breach;
+use crate::observer::{Harness, Observer};
 use crate::record::Entry;
-use crate::wire::{Ask, Reply, Request, Said};
-use crate::witness::{Subject, Witness};
+use crate::wire::{Reply, ReplyBody, Request, RequestBody};
 
 /// How often a user looks up to see whether the run has begun or ended.
-const GLANCE: Duration = Duration::from_millis(200);
+const POLL_EVERY: Duration = Duration::from_millis(200);
 const PING_EVERY: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// First questions are spread over at least this long, as real users do not start in step.
@@ -29,14 +29,14 @@ const RAMP_UP: Duration = Duration::from_millis(500);
 const MAX_UNACKNOWLEDGED_NOTES: usize = 1024;
 
 pub struct User {
-    witness: Arc<Witness>,
+    observer: Arc<Observer>,
     harness: usize,
     rng: SmallRng,
     has_begun: bool,
     ask_at: Option<Instant>,
     note_at: Option<Instant>,
     ping_at: Option<Instant>,
-    look_away_at: Option<Instant>,
+    pause_reading_at: Option<Instant>,
     vanish_at: Option<Instant>,
 }
 
@@ -60,16 +60,16 @@ impl From<tungstenite::Error> for Lost {
 }
 
 impl User {
-    pub fn new(witness: Arc<Witness>, harness: usize) -> Self {
+    pub fn new(observer: Arc<Observer>, harness: usize) -> Self {
         Self {
-            rng: witness.workload.rng(format_args!("user {harness}")),
-            witness,
+            rng: observer.workload.rng(format_args!("user {harness}")),
+            observer,
             harness,
             has_begun: false,
             ask_at: None,
             note_at: None,
             ping_at: None,
-            look_away_at: None,
+            pause_reading_at: None,
             vanish_at: None,
         }
     }
@@ -84,32 +84,32 @@ impl User {
             let connected = timeout(CONNECT_TIMEOUT, connecting).await;
             if let Ok(Err(tungstenite::Error::Http(refusal))) = &connected {
                 let text = String::from_utf8_lossy(refusal.body().as_deref().unwrap_or_default());
-                self.witness.judge(self.harness, |history| {
+                self.observer.judge(self.harness, |history| {
                     history.handle_refusal(anchor, refusal.status().as_u16(), &text, Instant::now())
                 });
             }
             if let Ok(Ok((socket, _))) = connected {
-                self.subject().history().handle_connect(anchor, Instant::now());
+                self.observed().history().handle_connect(anchor, Instant::now());
                 self.record(Entry::Connected { anchor });
                 let mut connection =
                     Connection { socket, sent: 0, greeted: false, asked_for_audit: false };
                 match self.converse(&mut connection).await {
                     Err(Lost::Broken { code, why }) => {
                         self.record(Entry::Lost { code });
-                        self.witness.judge(self.harness, |history| {
+                        self.observer.judge(self.harness, |history| {
                             history.handle_disconnect(code, &why, Instant::now())
                         });
                     }
                     Err(Lost::Abandoned) => {
                         self.record(Entry::Vanished);
-                        self.subject().history().handle_vanishing(Instant::now());
+                        self.observed().history().handle_vanishing(Instant::now());
                         connection.reset();
                         continue;
                     }
                     Ok(()) => return,
                 }
             }
-            if self.subject().is_done() {
+            if self.observed().is_done() {
                 return;
             }
             urls.next();
@@ -118,10 +118,10 @@ impl User {
     }
 
     fn record(&self, entry: Entry) {
-        self.witness.record.add(Some(self.harness), entry);
+        self.observer.record.add(Some(self.harness), entry);
     }
 
-    async fn send(&mut self, body: Ask, connection: &mut Connection) -> Result<(), Lost> {
+    async fn send(&mut self, body: RequestBody, connection: &mut Connection) -> Result<(), Lost> {
         let request = Request { n: connection.sent, body };
         connection.sent += 1;
         let text = serde_json::to_string(&request).expect("a request is plain data");
@@ -129,12 +129,12 @@ impl User {
         Ok(connection.socket.send(Message::text(text)).await?)
     }
 
-    fn subject(&self) -> &Subject {
-        &self.witness.subjects[self.harness]
+    fn observed(&self) -> &Harness {
+        &self.observer.harnesses[self.harness]
     }
 
     async fn converse(&mut self, connection: &mut Connection) -> Result<(), Lost> {
-        self.send(Ask::Join {}, connection).await?;
+        self.send(RequestBody::Join {}, connection).await?;
         let mut timer = pin!(sleep(Duration::ZERO));
         loop {
             let must_act = tokio::select! {
@@ -148,15 +148,15 @@ impl User {
             if !must_act {
                 continue;
             }
-            if self.subject().is_done() {
+            if self.observed().is_done() {
                 return Ok(());
             }
-            if connection.greeted && self.witness.begun.get() {
+            if connection.greeted && self.observer.begun.get() {
                 self.act(connection).await?;
             }
             let plans = [self.ask_at, self.note_at, self.ping_at].into_iter().flatten();
             let plans = plans.filter(|_| connection.greeted);
-            timer.as_mut().reset(plans.fold(Instant::now() + GLANCE, Instant::min).into());
+            timer.as_mut().reset(plans.fold(Instant::now() + POLL_EVERY, Instant::min).into());
         }
     }
 
@@ -170,7 +170,7 @@ impl User {
             }
             Message::Pong(_) => {
                 self.record(Entry::Pong);
-                self.subject().history().handle_pong();
+                self.observed().history().handle_pong();
                 return Ok(false);
             }
             Message::Ping(_) => return Ok(false),
@@ -178,16 +178,16 @@ impl User {
         };
         self.record(Entry::Got { text: &String::from_utf8_lossy(&data) });
         let reply = serde_json::from_slice::<Reply>(&data);
-        self.witness.judge(self.harness, |history| match &reply {
+        self.observer.judge(self.harness, |history| match &reply {
             Ok(reply) => history.handle_reply(reply, now),
             Err(error) => Err(Breach::Corruption.because(format!("{data:?}: {error}"))),
         });
         match reply.map(|reply| reply.body) {
-            Ok(Said::Done(_)) => self.think(now),
-            Ok(Said::Audited {}) => self.subject().audited.set(true),
-            Ok(Said::Hello(hello)) => {
+            Ok(ReplyBody::Done(_)) => self.think(now),
+            Ok(ReplyBody::Audited {}) => self.observed().audited.set(true),
+            Ok(ReplyBody::Hello(hello)) => {
                 to.greeted = true;
-                let open_turn = self.subject().history().open_turn();
+                let open_turn = self.observed().history().open_turn();
                 match open_turn {
                     Some(turn) if turn > hello.turn => self.ask(turn, to).await?,
                     None if self.has_begun && self.ask_at.is_none() => self.think(now),
@@ -204,39 +204,39 @@ impl User {
         if !self.has_begun {
             self.begin(now);
         }
-        if self.witness.ending.get() {
+        if self.observer.ending.get() {
             (self.ask_at, self.note_at, self.ping_at) = (None, None, None);
-            if !connection.asked_for_audit && self.subject().history().open_turn().is_none() {
+            if !connection.asked_for_audit && self.observed().history().open_turn().is_none() {
                 connection.asked_for_audit = true;
-                self.send(Ask::Audit {}, connection).await?;
+                self.send(RequestBody::Audit {}, connection).await?;
             }
             return Ok(());
         }
         let is_due = |plan: &mut Option<Instant>| plan.take_if(|at| *at <= now).is_some();
         if is_due(&mut self.ask_at) {
-            let turn = self.subject().history().handle_ask(self.subject().asleep.get(), now);
+            let turn = self.observed().history().handle_ask(self.observed().asleep.get(), now);
             self.plan_note(now);
             self.plan_vanishing(now);
             self.ask(turn, connection).await?;
         }
         if is_due(&mut self.note_at) {
             self.plan_note(now);
-            if self.subject().history().unacknowledged_notes() < MAX_UNACKNOWLEDGED_NOTES {
+            if self.observed().history().unacknowledged_notes() < MAX_UNACKNOWLEDGED_NOTES {
                 let text = format!("note {:x}", rand::random::<u64>());
-                self.subject().history().handle_note(text.clone(), now);
-                self.send(Ask::Note { text }, connection).await?;
+                self.observed().history().handle_note(text.clone(), now);
+                self.send(RequestBody::Note { text }, connection).await?;
             }
         }
         if is_due(&mut self.ping_at) {
             self.ping_at = Some(now + PING_EVERY);
             self.record(Entry::Ping);
-            self.subject().history().handle_ping(now);
+            self.observed().history().handle_ping(now);
             connection.socket.send(Message::Ping("are you there?".into())).await?;
         }
-        if is_due(&mut self.look_away_at) {
+        if is_due(&mut self.pause_reading_at) {
             let until = now + self.reading_pause();
-            self.plan_looking_away(until);
-            self.subject().history().handle_reading_pause(until);
+            self.plan_reading_pause(until);
+            self.observed().history().handle_reading_pause(until);
             sleep_until(until.into()).await;
         }
         if is_due(&mut self.vanish_at) { Err(Lost::Abandoned) } else { Ok(()) }
@@ -247,16 +247,16 @@ impl User {
         let first_pause = self.think_time().max(RAMP_UP);
         self.ask_at = Some(now + first_pause.mul_f64(self.rng.random()));
         self.ping_at = Some(now + PING_EVERY.mul_f64(self.rng.random()));
-        if self.witness.workload.is_slow_reader(self.harness) {
-            self.plan_looking_away(now);
+        if self.observer.workload.is_slow_reader(self.harness) {
+            self.plan_reading_pause(now);
         }
     }
 
     async fn ask(&mut self, turn: u64, connection: &mut Connection) -> Result<(), Lost> {
-        let workload = &self.witness.workload;
+        let workload = &self.observer.workload;
         let mut rng = workload.rng(format_args!("prompt {} {turn}", self.harness));
         let prompt_bytes = workload.prompt_bytes.draw(&mut rng);
-        self.send(Ask::Turn { turn, prompt_bytes }, connection).await
+        self.send(RequestBody::Turn { turn, prompt_bytes }, connection).await
     }
 
     fn think(&mut self, now: Instant) {
@@ -265,30 +265,30 @@ impl User {
     }
 
     fn think_time(&mut self) -> Duration {
-        let workload = &self.witness.workload;
+        let workload = &self.observer.workload;
         workload.think_time(self.harness, workload.think_ms.draw(&mut self.rng))
     }
 
     /// Notes are a Poisson process. With a rate of zero, the next one is infinitely far off.
     fn plan_note(&mut self, now: Instant) {
-        let seconds = -self.rng.random::<f64>().ln() / self.witness.workload.upstream_per_s;
+        let seconds = -self.rng.random::<f64>().ln() / self.observer.workload.upstream_per_s;
         self.note_at = Duration::try_from_secs_f64(seconds).ok().map(|gap| now + gap);
     }
 
     fn plan_vanishing(&mut self, now: Instant) {
-        if self.rng.random_bool(self.witness.workload.vanish_share) {
-            self.vanish_at = Some(now + GLANCE.mul_f64(self.rng.random()));
+        if self.rng.random_bool(self.observer.workload.vanish_share) {
+            self.vanish_at = Some(now + POLL_EVERY.mul_f64(self.rng.random()));
         }
     }
 
     /// A slow reader spends about a third of the time not reading.
-    fn plan_looking_away(&mut self, from: Instant) {
+    fn plan_reading_pause(&mut self, from: Instant) {
         let reading = self.reading_pause().mul_f64(self.rng.random_range(1.0..3.0));
-        self.look_away_at = Some(from + reading);
+        self.pause_reading_at = Some(from + reading);
     }
 
     fn reading_pause(&self) -> Duration {
-        Duration::from_millis(self.witness.workload.slow_reader_pause_ms.into())
+        Duration::from_millis(self.observer.workload.slow_reader_pause_ms.into())
     }
 }
 

@@ -8,10 +8,10 @@ use anyhow::{Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 /// Long enough for anything that a healthy cluster does on a busy machine.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The longest that an interrupt, or a condition that has come true, goes unnoticed.
-const NAP: Duration = Duration::from_millis(50);
+const POLL_MAX: Duration = Duration::from_millis(50);
 
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
@@ -23,9 +23,9 @@ pub fn catch_interrupts() -> Result<()> {
     Ok(())
 }
 
-/// Polls until `probe` returns true, for at most [`PATIENCE`].
+/// Polls until `probe` returns true, for at most [`TIMEOUT`].
 pub fn until(what: &str, mut probe: impl FnMut() -> Result<bool>) -> Result<()> {
-    for_value(what, PATIENCE, || Ok(probe()?.then_some(())))
+    for_value(what, TIMEOUT, || Ok(probe()?.then_some(())))
 }
 
 /// Polls until `probe` has a value: eagerly at first, then less and less often.
@@ -40,7 +40,7 @@ pub fn for_value<T>(
             return Ok(value);
         }
         ensure!(began.elapsed() < limit, "gave up after {limit:?} of waiting for {what}");
-        let pause = (began.elapsed() / 16).clamp(Duration::from_millis(1), NAP);
+        let pause = (began.elapsed() / 16).clamp(Duration::from_millis(1), POLL_MAX);
         sleep_until(Instant::now() + pause)?;
     }
 }
@@ -49,7 +49,7 @@ pub fn for_value<T>(
 pub fn sleep_until(deadline: Instant) -> Result<()> {
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
-        std::thread::sleep(left.min(NAP));
+        std::thread::sleep(left.min(POLL_MAX));
     }
     Ok(())
 }

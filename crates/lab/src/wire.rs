@@ -13,12 +13,12 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 pub struct Request {
     /// Counts from 0 on each connection.
     pub n: u64,
-    pub body: Ask,
+    pub body: RequestBody,
 }
 
 #[derive(Debug, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Ask {
+pub enum RequestBody {
     /// Makes this connection the one that the harness talks to.
     Join {},
     /// Turns count from 1.
@@ -35,12 +35,12 @@ pub struct Reply {
     /// Counts from 0 on each connection.
     pub n: u64,
     pub stamp: Stamp,
-    pub body: Said,
+    pub body: ReplyBody,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Said {
+pub enum ReplyBody {
     Hello(Hello),
     Delta(Delta),
     Done(Done),

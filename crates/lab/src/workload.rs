@@ -99,7 +99,7 @@ pub struct Fault {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 pub enum Action {
     Kill,
     Pause,
@@ -111,9 +111,9 @@ pub enum Action {
     /// Have the disk refuse every write.
     Fill,
     /// Change some bytes of the store's objects, or of an executor's copies of them, while it runs.
-    Rot,
+    CorruptCopies,
     /// Delete the store's objects while it runs.
-    Lose,
+    DeleteObjects,
     /// Have a node that does little but wait for its disk do so for most of the time.
     Slow,
     Drain,

@@ -16,15 +16,15 @@ pub enum Fault {
     /// Cut off from some machines, each one way or both.
     Partition,
     /// An executor that works on is cut off from the controllers, and perhaps an anchor is too.
-    Strand,
+    CutFromControllers,
     /// An anchor is cut off from every executor, and from nothing else.
-    Maroon,
+    CutFromExecutors,
     /// An executor is cut off from the object store, and from nothing else.
-    Starve,
+    CutFromStore,
     /// An executor is cut off from the journal, runs ahead of it for a moment, and is killed.
-    Outrun,
+    CutFromJournal,
     /// What an executor says to an anchor is held up, too briefly for either to hang up.
-    HoldUp,
+    DelayLink,
     /// A machine's packets are delayed.
     Slow,
     /// Some of a machine's connections within the cluster are reset.
@@ -46,11 +46,11 @@ pub enum Fault {
     /// An executor's, a bookie's or the object store's disk takes up to seconds for each request.
     SlowDisk,
     /// The store corrupts or loses an object, of which an executor has a good copy.
-    Rot,
+    ObjectCorruption,
     /// It loses all such objects at once.
     StoreLoss,
     /// An executor's files are corrupted or lost, of which the store has good copies.
-    CacheRot,
+    CacheCorruption,
     /// The store corrupts or loses new layers, which leaves a program's memory as its only good
     /// copy. No other fault may strike meanwhile.
     BadWrites,
@@ -59,17 +59,26 @@ pub enum Fault {
 use Fault::*;
 
 /// The faults that strike one node and leave it no say.
-pub const SUDDEN: [Fault; 6] = [Strand, Kill, PowerCut, Pause, Isolate, Partition];
+pub const SUDDEN: [Fault; 6] = [CutFromControllers, Kill, PowerCut, Pause, Isolate, Partition];
 /// Those that the cluster must ride out, however long they last.
-pub const BEARABLE: [Fault; 9] =
-    [Maroon, Starve, Strand, Kill, PowerCut, Pause, Isolate, Partition, RackLoss];
+pub const SURVIVABLE: [Fault; 9] = [
+    CutFromExecutors,
+    CutFromStore,
+    CutFromControllers,
+    Kill,
+    PowerCut,
+    Pause,
+    Isolate,
+    Partition,
+    RackLoss,
+];
 pub const ALL: [Fault; 24] = [
-    Maroon,
-    Starve,
-    Outrun,
+    CutFromExecutors,
+    CutFromStore,
+    CutFromJournal,
     DiskFull,
-    Strand,
-    HoldUp,
+    CutFromControllers,
+    DelayLink,
     Kill,
     PowerCut,
     Pause,
@@ -85,9 +94,9 @@ pub const ALL: [Fault; 24] = [
     Outage,
     Flakiness,
     SlowDisk,
-    Rot,
+    ObjectCorruption,
     StoreLoss,
-    CacheRot,
+    CacheCorruption,
 ];
 
 impl Fault {
@@ -100,11 +109,11 @@ impl Fault {
             Terminate => "fault: terminate",
             Isolate => "fault: isolation",
             Partition => "fault: partition",
-            Strand => "fault: stranded executor",
-            Maroon => "fault: marooned anchor",
-            Starve => "fault: executor without the store",
-            Outrun => "fault: executor ahead of its journal",
-            HoldUp => "fault: link held up",
+            CutFromControllers => "fault: executor without the controllers",
+            CutFromExecutors => "fault: anchor without the executors",
+            CutFromStore => "fault: executor without the store",
+            CutFromJournal => "fault: executor ahead of its journal",
+            DelayLink => "fault: link held up",
             Slow => "fault: slow network",
             ResetConnections => "fault: reset connections",
             ClockJump => "fault: clock jump",
@@ -115,9 +124,9 @@ impl Fault {
             Outage => "fault: store outage",
             Flakiness => "fault: flaky store",
             SlowDisk => "fault: slow disk",
-            Rot => "fault: corrupt or lost object",
+            ObjectCorruption => "fault: corrupt or lost object",
             StoreLoss => "fault: emptied store",
-            CacheRot => "fault: corrupt or lost cached files",
+            CacheCorruption => "fault: corrupt or lost cached files",
             BadWrites => "fault: bad writes to the store",
         }
     }

@@ -47,7 +47,7 @@ pub enum Kind {
     /// The detail is the errno with which the answer ended.
     Answered,
     TimerFired,
-    Farewell,
+    Closing,
 }
 
 /// The stamp on everything that the guest says: nine little-endian words.
@@ -72,10 +72,10 @@ pub struct Record {
 impl Record {
     /// Returns the record and its payload.
     pub fn parse(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        use Kind::{Answer, Answered, Asked, Echo, Farewell, Request, TimerFired};
+        use Kind::{Answer, Answered, Asked, Closing, Echo, Request, TimerFired};
         let (mut words, payload) = bytes.split_at_checked(RECORD_BYTES)?;
         let mut word = || words.get_u64_le();
-        let kinds = [Echo, Request, Asked, Answer, Answered, TimerFired, Farewell];
+        let kinds = [Echo, Request, Asked, Answer, Answered, TimerFired, Closing];
         let record = Self {
             kind: *kinds.get(usize::try_from(word()).ok()?)?,
             detail: word(),

@@ -154,7 +154,7 @@
     (call $send (local.get $slot) (i32.const 8188) (i32.add (local.get $length) (i32.const 4))))
 
   ;; This may block. But users leave only once they have read all, so there is room.
-  (func $bid_farewell (param $slot i32)
+  (func $send_closing (param $slot i32)
     (call $tell (local.get $slot) (i32.const 6) (i64.const 0) (i32.const 0))
     (drop (call $set_flags (i32.load (local.get $slot)) (i32.const 0)))
     (call $flush (local.get $slot)))
@@ -185,16 +185,16 @@
       (i64.store offset=8 (local.get $slot)
         (i64.add (call $time (i32.const 1)) (i64.const 700_000_000)))
       (return))
-      (call $bid_farewell (local.get $slot))
+      (call $send_closing (local.get $slot))
       (return (call $hang_up (local.get $slot))))
-      (call $bid_farewell (local.get $slot))
+      (call $send_closing (local.get $slot))
       (call $exit (i32.const 0)))
       ;; There are two ways to fail, and peers must not be able to take either for a clean end.
       (if (i64.eqz (i64.and (global.get $clean_ends) (i64.const 1)))
         (then (call $exit (i32.const 7))))
       (drop (i32.div_u (i32.const 1) (i32.const 0)))))
 
-  (func $hear_user (param $slot i32) (local $count i32) (local $at i32) (local $byte i32)
+  (func $read_user (param $slot i32) (local $count i32) (local $at i32) (local $byte i32)
     (local.set $count (call $read (i32.load (local.get $slot))))
     (if (i32.eqz (local.get $count))
       (then (global.set $clean_ends (i64.add (global.get $clean_ends) (i64.const 1)))))
@@ -208,7 +208,7 @@
       (local.set $at (i32.add (local.get $at) (i32.const 1)))
       (br_if $next (i32.lt_u (local.get $at) (local.get $count)))))
 
-  (func $hear_server (param $slot i32) (local $count i32)
+  (func $read_server (param $slot i32) (local $count i32)
     (local.set $count (call $read (i32.load offset=4 (local.get $slot))))
     (if (i32.gt_s (local.get $count) (i32.const 0))
       (then (return (call $tell (local.get $slot) (i32.const 3) (i64.const 0) (local.get $count)))))
@@ -281,8 +281,8 @@
       (global.set $rounds (local.get $rounds))
       (block $flush (block $welcome (block $ring (block $server (block $user
         (br_table $user $server $ring $welcome $flush (i32.and (local.get $due) (i32.const 7))))
-        (call $hear_user (local.get $slot)) (br $round))
-        (call $hear_server (local.get $slot)) (br $round))
+        (call $read_user (local.get $slot)) (br $round))
+        (call $read_server (local.get $slot)) (br $round))
         (call $ring (local.get $slot)) (br $round))
         (call $welcome (local.get $slot) (local.get $listener)) (br $round))
       (call $flush (local.get $slot))

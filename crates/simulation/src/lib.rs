@@ -29,7 +29,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use faults::Fault;
-pub use scenario::Plot;
+pub use scenario::Scenario;
 pub use world::Timeline;
 
 /// What came of one seed.
@@ -51,6 +51,6 @@ pub fn simulate(seed: u64) -> Report {
 }
 
 /// Like [`simulate`], but the seed does not choose the plot.
-pub fn simulate_plot(plot: Plot, seed: u64) -> Report {
-    world::run(seed, scenario::play(Some(plot)))
+pub fn simulate_scenario(scenario: Scenario, seed: u64) -> Report {
+    world::run(seed, scenario::play(Some(scenario)))
 }

@@ -26,7 +26,7 @@ impl Nemesis {
     /// Overlapping faults until `end`. Each storm draws on a few kinds only, which then meet far
     /// more often than they would among all.
     /// Returns whether a disk was lost.
-    pub async fn storm(mut self, end: Duration, only: Option<Fault>) -> bool {
+    pub async fn random_faults(mut self, end: Duration, only: Option<Fault>) -> bool {
         let mut kinds: Vec<_> = (0..chance::within(1..7)).map(|_| chance::pick(&ALL)).collect();
         kinds.push(chance::pick(&SUDDEN));
         let kinds = only.map_or(kinds, |only| vec![only]);
@@ -34,23 +34,23 @@ impl Nemesis {
             (chance::pick(&[500, 1_500, 4_000]), chance::pick(&[500, 3_000, 8_000]));
         while now() < end {
             let gap = chance::millis(0..gap_ms);
-            let ambushed = match chance::one_in(2) {
+            let targeted = match chance::one_in(2) {
                 true => timeout(2 * gap, moments::next(chance::pick(&Moment::ALL))).await.flatten(),
                 false => None,
             };
-            sleep(if ambushed.is_some() { chance::millis(0..6) } else { gap }).await;
-            let victim = ambushed.filter(|_| !chance::one_in(4)).unwrap_or_else(|| self.victim());
+            sleep(if targeted.is_some() { chance::millis(0..6) } else { gap }).await;
+            let victim = targeted.filter(|_| !chance::one_in(4)).unwrap_or_else(|| self.victim());
             let length = chance::millis(0..if chance::one_in(40) { 28_000 } else { longest_ms });
-            self.strike(chance::pick(&kinds), victim, length);
+            self.inject(chance::pick(&kinds), victim, length);
         }
         sleep(self.healed_at.saturating_sub(now())).await;
         self.has_lost_disk
     }
 
     /// Takes a disk from the journal and often every executor's, and makes every program depend on what is left.
-    pub async fn aftershock(mut self) {
-        self.strike(DiskLoss, Host::Outside, chance::millis(0..500));
-        self.strike(Blackout, Host::Outside, chance::millis(0..500));
+    pub async fn test_redundancy(mut self) {
+        self.inject(DiskLoss, Host::Outside, chance::millis(0..500));
+        self.inject(Blackout, Host::Outside, chance::millis(0..500));
         if chance::one_in(2) {
             self.cluster.all(Host::Executor).into_iter().for_each(|it| self.cluster.wipe_cache(it));
         }
@@ -58,9 +58,9 @@ impl Nemesis {
     }
 
     /// One fault that the cluster must ride out, and that lasts longer than any stall may.
-    pub async fn siege(mut self, fault: Fault, length: Duration) {
+    pub async fn sustained_fault(mut self, fault: Fault, length: Duration) {
         let victim = self.victim();
-        self.strike(fault, victim, length);
+        self.inject(fault, victim, length);
         sleep(self.healed_at - now()).await;
     }
 
@@ -73,7 +73,7 @@ impl Nemesis {
         }
     }
 
-    fn strike(&mut self, fault: Fault, host: Host, length: Duration) {
+    fn inject(&mut self, fault: Fault, host: Host, length: Duration) {
         tracing::warn!("FAULT {fault:?} of {host} for {length:.3?}");
         tally(fault.name());
         let (cluster, until) = (self.cluster.clone(), now() + length);
@@ -92,11 +92,13 @@ impl Nemesis {
             Partition => {
                 self.partition(host, others.filter(|_| chance::one_in(2)).collect(), length)
             }
-            Strand => self.strand(length),
-            Maroon => self.partition(self.any(Host::Anchor), cluster.all(Host::Executor), length),
-            Starve => self.partition(self.any(Host::Executor), vec![Host::Store], length),
-            Outrun => self.outrun(length.min(Duration::from_secs(2))),
-            HoldUp => self.hold_up(length.min(Duration::from_millis(2_500))),
+            CutFromControllers => self.cut_from_controllers(length),
+            CutFromExecutors => {
+                self.partition(self.any(Host::Anchor), cluster.all(Host::Executor), length)
+            }
+            CutFromStore => self.partition(self.any(Host::Executor), vec![Host::Store], length),
+            CutFromJournal => self.cut_from_journal(length.min(Duration::from_secs(2))),
+            DelayLink => self.delay_link(length.min(Duration::from_millis(2_500))),
             Slow => self.slow_down(host, length),
             ResetConnections => {
                 self.note(host, Impairment::Unreliable, now());
@@ -124,12 +126,12 @@ impl Nemesis {
                 service.make_flaky(until);
             }
             SlowDisk => self.slow_disk(until),
-            Rot => cluster.damage_object(),
+            ObjectCorruption => cluster.damage_object(),
             StoreLoss => cluster.empty_store(),
-            CacheRot => cluster.damage_cache(self.any(Host::Executor)),
+            CacheCorruption => cluster.damage_cache(self.any(Host::Executor)),
             BadWrites => {
                 cluster.history().has_bad_writes = true;
-                cluster.objects.spoil_writes(until);
+                cluster.objects.corrupt_writes(until);
             }
         }
     }
@@ -145,7 +147,7 @@ impl Nemesis {
         }
     }
 
-    fn strand(&self, length: Duration) {
+    fn cut_from_controllers(&self, length: Duration) {
         let anchor = chance::one_in(2).then(|| self.any(Host::Anchor));
         for host in anchor.into_iter().chain([self.any(Host::Executor)]) {
             for controller in self.cluster.all(Host::Controller) {
@@ -154,7 +156,7 @@ impl Nemesis {
         }
     }
 
-    fn outrun(&self, length: Duration) {
+    fn cut_from_journal(&self, length: Duration) {
         let (cluster, executor) = (self.cluster.clone(), self.any(Host::Executor));
         self.partition(executor, cluster.all(Host::Bookie), length);
         tokio::spawn(async move {
@@ -163,7 +165,7 @@ impl Nemesis {
         });
     }
 
-    fn hold_up(&self, length: Duration) {
+    fn delay_link(&self, length: Duration) {
         let [executor, anchor] = [Host::Executor, Host::Anchor].map(|role| self.any(role));
         self.block(executor, anchor, [true, false], length);
     }
@@ -190,7 +192,7 @@ impl Nemesis {
             match chance::within(0..3) {
                 0 => disk.revert_to(Duration::ZERO),
                 1 => disk.revert_to(now().saturating_sub(chance::millis(0..2_000))),
-                _ => disk.scratch(),
+                _ => disk.corrupt_entries(),
             }
         }
     }

@@ -26,7 +26,7 @@ const APPS: [&str; 2] = ["pipelined", "strict"];
 pub struct Operator {
     pub cluster: Arc<Cluster>,
     /// Cancelled once every fault is over.
-    pub calm: CancellationToken,
+    pub faults_over: CancellationToken,
     /// Users, and commands under way.
     pub tasks: TaskTracker,
     /// Whether guests' writes may block, and so have one user wait for another.
@@ -37,8 +37,8 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(cluster: Arc<Cluster>, may_block: bool) -> Self {
-        let (calm, tasks, programs) = Default::default();
-        Self { cluster, calm, tasks, may_block, programs }
+        let (faults_over, tasks, programs) = Default::default();
+        Self { cluster, faults_over, tasks, may_block, programs }
     }
 
     pub fn programs(&self) -> Vec<(String, User)> {
@@ -49,7 +49,7 @@ impl Operator {
         for app in APPS {
             let manifest = format!("name = '{app}'\nmodule = ''\njournal = '{app}'\n{EGRESS}");
             let manifest = manifest.parse().expect("the manifest is valid");
-            self.order(Command::Deploy(App { manifest, module: BUILD.hash.clone() })).await;
+            self.execute(Command::Deploy(App { manifest, module: BUILD.hash.clone() })).await;
         }
     }
 
@@ -59,9 +59,9 @@ impl Operator {
         let request = Some(chance::bits().to_string());
         let mut start = Start { app, name: name.clone(), request, ..Start::default() };
         start.env.extend((!self.may_block).then(|| ("NONBLOCKING".into(), "1".into())));
-        self.order(Command::Start(start)).await;
+        self.execute(Command::Start(start)).await;
         let (program, url) = self
-            .insist("find a program's URL", async |leader| {
+            .retry("find a program's URL", async |leader| {
                 let ProgramView { id, mut urls, .. } = leader.inspect(&name).await?.program;
                 // A deposed leader may still know the name as that of a program since removed.
                 if self.cluster.history().subject(id).may_stop {
@@ -74,7 +74,7 @@ impl Operator {
         let user =
             User { cluster: self.cluster.clone(), program, credential, may_block: self.may_block };
         for _ in 0..chance::pick(&[1, 1, 2, 3]) {
-            self.tasks.spawn(user.clone().frequent(self.calm.clone()));
+            self.tasks.spawn(user.clone().keep_visiting(self.faults_over.clone()));
         }
         self.programs.lock().push((name, user));
     }
@@ -83,19 +83,19 @@ impl Operator {
     pub async fn remove(&self, name: &str, program: ProgramId) {
         self.programs.lock().retain(|(_, user)| user.program != program);
         let recovery = async |leader: Handle| Ok(leader.inspect(name).await?.recovery);
-        if self.insist("inspect a program", recovery).await.is_some_and(|it| it.drafts > 0) {
+        if self.retry("inspect a program", recovery).await.is_some_and(|it| it.drafts > 0) {
             tally("programs last restored from drafts");
         }
         self.cluster.history().subject(program).may_stop = true;
-        self.order(Command::Stop(name.to_owned())).await;
-        let view = self.insist("see an outcome", async |leader| {
+        self.execute(Command::Stop(name.to_owned())).await;
+        let view = self.retry("see an outcome", async |leader| {
             let view = leader.inspect(name).await?.program;
             Ok((view.epoch, view.outcome.ok_or(RefusalKind::Pending.because("it has none"))?))
         });
         let (epoch, outcome) = view.await;
         (1..epoch.0).for_each(|_| tally("moves and failovers"));
         self.cluster.history().handle_outcome(program, &outcome);
-        self.insist("remove a program", async |leader| {
+        self.retry("remove a program", async |leader| {
             match leader.command(Command::Remove(name.to_owned())).await {
                 Err(refusal) if refusal.kind != RefusalKind::NotFound => Err(refusal),
                 _ => Ok(()),
@@ -117,7 +117,7 @@ impl Operator {
     }
 
     /// Does one thing that an operator might.
-    pub async fn meddle(self, may_drain: bool) {
+    pub async fn issue_random_command(self, may_drain: bool) {
         let Some((name, user)) = self.any_program() else { return };
         let executor = chance::pick(&self.cluster.all(Host::Executor));
         match chance::within(0..12) {
@@ -148,7 +148,7 @@ impl Operator {
         let (command, leader) = (Command::Drain(host.to_string(), drain), chance::pick(&leaders).1);
         tracing::info!("{command:?}");
         let mut answer = Box::pin(leader.command(command));
-        let undrain = || self.order(Command::Undrain(host.to_string()));
+        let undrain = || self.execute(Command::Undrain(host.to_string()));
         if timeout(chance::millis(0..3_000), &mut answer).await.is_none() {
             // Until it is answered, a leader that is paused may yet carry it out.
             _ = join(answer, undrain()).await;
@@ -167,14 +167,14 @@ impl Operator {
         }
     }
 
-    async fn order(&self, command: Command) {
+    async fn execute(&self, command: Command) {
         let what = format!("{command:?}").chars().take(70).collect::<String>();
         tracing::info!("{what}");
-        self.insist(&what, async |leader| leader.command(command.clone()).await).await;
+        self.retry(&what, async |leader| leader.command(command.clone()).await).await;
     }
 
     /// Repeats a call until it succeeds, which it must once the cluster has had time to recover.
-    pub async fn insist<T, F>(&self, what: &str, call: impl Fn(Handle) -> F) -> T
+    pub async fn retry<T, F>(&self, what: &str, call: impl Fn(Handle) -> F) -> T
     where
         F: Future<Output = Result<T, Refusal>>,
     {

@@ -15,9 +15,9 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
-const SIEGE_LASTS: Duration = Duration::from_secs(40);
+const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the storm's last fault, so this one has to outlast that by as much.
-const STORMY_SIEGE_LASTS: Duration = Duration::from_secs(55);
+const SUSTAINED_WITH_RANDOM_LASTS: Duration = Duration::from_secs(55);
 /// Two rounds of the controller's housekeeping.
 const REPAIRED_WITHIN: Duration = Duration::from_secs(11);
 /// A pass of the scrub, and time to repair what it finds.
@@ -29,85 +29,91 @@ const LEDGERS_PER_LOG_MAX: usize = 8;
 
 /// What befalls a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Plot {
+pub enum Scenario {
     /// Overlapping faults of several kinds.
-    Storm,
+    Random,
     /// Overlapping faults of one kind, among busy programs that move often. A race that this fault
     /// opens then comes up far sooner.
-    StormOf(Fault),
+    RandomOf(Fault),
     /// One fault that lasts longer than any stall may.
-    Siege(Fault),
+    Sustained(Fault),
     /// A storm that blows over while such a fault lasts, so that the cluster must recover without
     /// waiting for every machine to return.
-    StormInSiege(Fault),
+    RandomDuringSustained(Fault),
 }
 
-impl Plot {
+impl Scenario {
     fn draw() -> Self {
         match chance::within(0..40) {
-            0..4 => Self::StormOf(chance::pick(&faults::ALL)),
+            0..4 => Self::RandomOf(chance::pick(&faults::ALL)),
             // Partitions have by far the most shapes.
-            4..6 => Self::Siege(Fault::Partition),
-            6..10 => Self::Siege(chance::pick(&faults::BEARABLE)),
-            10..13 => Self::StormInSiege(chance::pick(&faults::BEARABLE)),
-            13 => Self::Siege(Fault::BadWrites),
-            _ => Self::Storm,
+            4..6 => Self::Sustained(Fault::Partition),
+            6..10 => Self::Sustained(chance::pick(&faults::SURVIVABLE)),
+            10..13 => Self::RandomDuringSustained(chance::pick(&faults::SURVIVABLE)),
+            13 => Self::Sustained(Fault::BadWrites),
+            _ => Self::Random,
         }
     }
 }
 
-pub async fn play(plot: Option<Plot>) {
-    let plot = plot.unwrap_or_else(Plot::draw);
-    let tempo_ms = match plot {
-        Plot::StormOf(_) => 20,
+pub async fn play(scenario: Option<Scenario>) {
+    let scenario = scenario.unwrap_or_else(Scenario::draw);
+    let tempo_ms = match scenario {
+        Scenario::RandomOf(_) => 20,
         _ => chance::pick(&[50, 100, 150, 150]),
     };
     // These can keep a living anchor out of reach for longer than a stall may last. A guest that
     // blocked on a user there would stall its others, as it would without us.
-    let may_block =
-        !matches!(plot, Plot::Siege(Fault::Maroon | Fault::Partition) | Plot::StormInSiege(_));
-    let operator = Operator::new(Cluster::start(tempo_ms, plot == Plot::Storm), may_block);
+    let may_block = !matches!(
+        scenario,
+        Scenario::Sustained(Fault::CutFromExecutors | Fault::Partition)
+            | Scenario::RandomDuringSustained(_)
+    );
+    let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
-    if matches!(plot, Plot::Siege(_)) || !chance::one_in(10) {
+    if matches!(scenario, Scenario::Sustained(_)) || !chance::one_in(10) {
         opening.await.expect("it does not panic");
     }
-    let has_lost_disk = match plot {
-        Plot::Storm => storm(&operator, None).await,
-        Plot::StormOf(fault) => storm(&operator, Some(fault)).await,
-        Plot::Siege(fault) => {
-            siege(&operator, fault).await;
+    let has_lost_disk = match scenario {
+        Scenario::Random => random_faults(&operator, None).await,
+        Scenario::RandomOf(fault) => random_faults(&operator, Some(fault)).await,
+        Scenario::Sustained(fault) => {
+            sustained_fault(&operator, fault).await;
             false
         }
-        Plot::StormInSiege(fault) => {
-            let siege = async {
+        Scenario::RandomDuringSustained(fault) => {
+            let sustained_fault = async {
                 sleep(chance::millis(0..4_000)).await;
-                Nemesis::new(operator.cluster.clone()).siege(fault, STORMY_SIEGE_LASTS).await;
+                Nemesis::new(operator.cluster.clone())
+                    .sustained_fault(fault, SUSTAINED_WITH_RANDOM_LASTS)
+                    .await;
             };
-            join(storm(&operator, None), siege).await.0
+            join(random_faults(&operator, None), sustained_fault).await.0
         }
     };
     recover(&operator, has_lost_disk).await;
 }
 
 /// Returns whether a disk was lost.
-async fn storm(operator: &Operator, only: Option<Fault>) -> bool {
-    operator.cluster.history().is_stormy = true;
+async fn random_faults(operator: &Operator, only: Option<Fault>) -> bool {
+    operator.cluster.history().has_random_faults = true;
     let length = chance::millis(2_000..if only.is_some() { 6_000 } else { 12_000 });
-    let storm = tokio::spawn(Nemesis::new(operator.cluster.clone()).storm(now() + length, only));
+    let random_faults =
+        tokio::spawn(Nemesis::new(operator.cluster.clone()).random_faults(now() + length, only));
     let gap_ms = if only.is_some() { 200 } else { chance::pick(&[400, 2_000, 10_000]) };
-    timeout(length, meddle(operator, gap_ms, only.is_none())).await;
-    let has_lost_disk = storm.await.expect("it does not panic");
-    operator.cluster.history().is_stormy = false;
+    timeout(length, issue_random_commands(operator, gap_ms, only.is_none())).await;
+    let has_lost_disk = random_faults.await.expect("it does not panic");
+    operator.cluster.history().has_random_faults = false;
     has_lost_disk
 }
 
-async fn siege(operator: &Operator, fault: Fault) {
-    tally("sieges");
+async fn sustained_fault(operator: &Operator, fault: Fault) {
+    tally("sustained faults");
     let begins_in = chance::millis(0..4_000);
-    let siege = async {
+    let sustained_fault = async {
         sleep(begins_in).await;
-        Nemesis::new(operator.cluster.clone()).siege(fault, SIEGE_LASTS).await;
+        Nemesis::new(operator.cluster.clone()).sustained_fault(fault, SUSTAINED_LASTS).await;
     };
     // A program that is stopped before its failover has no executor left to close its users.
     let replace_one = async {
@@ -118,14 +124,14 @@ async fn siege(operator: &Operator, fault: Fault) {
     };
     tokio::select! {
         biased;
-        () = siege => {}
-        _ = join(meddle(operator, 20_000, false), replace_one) => {}
+        () = sustained_fault => {}
+        _ = join(issue_random_commands(operator, 20_000, false), replace_one) => {}
     }
 }
 
 async fn recover(operator: &Operator, has_lost_disk: bool) {
-    tracing::warn!("CALM");
-    operator.calm.cancel();
+    tracing::warn!("FAULTS OVER");
+    operator.faults_over.cancel();
     operator.tasks.close();
     operator.tasks.wait().await;
     visit_all(operator).await;
@@ -135,8 +141,8 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
         sleep(REPAIRED_WITHIN + chance::millis(0..if has_lost_disk { 1 } else { 35_000 })).await;
         await_health(operator).await;
         await_whole_store(operator).await;
-        tally("aftershocks");
-        Nemesis::new(operator.cluster.clone()).aftershock().await;
+        tally("redundancy tests");
+        Nemesis::new(operator.cluster.clone()).test_redundancy().await;
         visit_all(operator).await;
     } else if operator.cluster.objects.has_damage() && chance::one_in(2) {
         await_whole_store(operator).await;
@@ -157,7 +163,7 @@ async fn await_health(operator: &Operator) {
         it if it.is_settled() && [it.executors_up, it.anchors_up] == nodes => Ok(()),
         status => Err(RefusalKind::Pending.because(format!("{status:?}"))),
     };
-    operator.insist("see a healthy cluster", check).await;
+    operator.retry("see a healthy cluster", check).await;
 }
 
 /// The store must come to have a good copy of all that is named, even if no program reads it.
@@ -167,7 +173,7 @@ async fn await_whole_store(operator: &Operator) {
         let mut named = vec![BUILD.hash.key()];
         for (name, user) in operator.programs() {
             let history = async |leader: Handle| Ok(leader.inspect(&name).await?.history);
-            let history = operator.insist("inspect a program", history).await;
+            let history = operator.retry("inspect a program", history).await;
             named.extend(history.layers().map(|layer| layer.key(user.program)));
         }
         let Some(key) = named.iter().find(|key| !operator.cluster.objects.is_sound(key)) else {
@@ -186,10 +192,10 @@ async fn open(operator: Operator) {
         .await;
 }
 
-async fn meddle(operator: &Operator, gap_ms: u64, may_drain: bool) {
+async fn issue_random_commands(operator: &Operator, gap_ms: u64, may_drain: bool) {
     loop {
         sleep(chance::millis(0..gap_ms)).await;
-        operator.tasks.spawn(operator.clone().meddle(may_drain));
+        operator.tasks.spawn(operator.clone().issue_random_command(may_drain));
     }
 }
 
@@ -212,9 +218,9 @@ async fn visit_all(operator: &Operator) {
 
 async fn await_reclamation(operator: &Operator) {
     let began = now();
-    while let Err(litter) = check_reclaimed(operator).await {
+    while let Err(leaked) = check_reclaimed(operator).await {
         if now() > began + RECLAIMED_WITHIN {
-            violate(format!("leak: {litter}"));
+            violate(format!("leak: {leaked}"));
         }
         sleep(Duration::from_secs(1)).await;
     }
@@ -227,15 +233,15 @@ async fn check_reclaimed(operator: &Operator) -> Result<(), String> {
     if let Some(key) = records.chain(cluster.objects.keys("programs")).next() {
         return Err(format!("`{key}` outlives its program"));
     }
-    let nodes = operator.insist("list nodes", async |leader| leader.nodes().await).await;
+    let nodes = operator.retry("list nodes", async |leader| leader.nodes().await).await;
     let living =
         nodes.iter().filter(|it| it.role == NodeRole::Executor && it.state != NodeState::Down);
     let logs: Vec<_> = living.filter_map(|executor| Some(executor.boot?.to_string())).collect();
     let is_dead = |text: &&String| !logs.iter().any(|log| text.contains(log));
     let ledgers = cluster.catalog.ledgers();
     let chains = cluster.metadata.keys("logs");
-    if let Some(litter) = chains.iter().chain(&ledgers).find(is_dead) {
-        return Err(format!("{litter:?} outlives its executor"));
+    if let Some(leaked) = chains.iter().chain(&ledgers).find(is_dead) {
+        return Err(format!("{leaked:?} outlives its executor"));
     }
     if ledgers.len() > LEDGERS_PER_LOG_MAX * logs.len() {
         return Err(format!("{} idle logs have {} ledgers", logs.len(), ledgers.len()));

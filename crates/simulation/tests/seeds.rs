@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_simulation::{Fault, Plot, Report, simulate, simulate_plot};
+use driftwood_simulation::{Fault, Report, Scenario, simulate, simulate_scenario};
 
 const THREADS: usize = 4;
 /// How it shows that something which peers have seen is missing from the journal.
@@ -53,7 +53,7 @@ fn no_seed_breaks_a_promise() {
         "excused: the server was down",
         "programs diverged",
         "programs last restored from drafts",
-        "sieges",
+        "sustained faults",
         "storage reclaimed",
         "stores found whole",
     ] {
@@ -61,48 +61,48 @@ fn no_seed_breaks_a_promise() {
     }
 }
 
-fn assert_ridden_out(plot: Plot, seeds: Range<u64>) {
-    let besiege = |seed| simulate_plot(plot, seed);
-    for (seed, report) in play(seeds, besiege, |report| report.violation.is_some()) {
+fn assert_survived(scenario: Scenario, seeds: Range<u64>) {
+    let play_one = |seed| simulate_scenario(scenario, seed);
+    for (seed, report) in play(seeds, play_one, |report| report.violation.is_some()) {
         assert_eq!(report.violation, None, "in seed {seed}");
     }
 }
 
 #[test]
 fn programs_go_on_though_no_controller_reaches_their_executor_or_their_anchor() {
-    assert_ridden_out(Plot::Siege(Fault::Strand), 0..60);
+    assert_survived(Scenario::Sustained(Fault::CutFromControllers), 0..60);
 }
 
 /// Among others, an executor restarts and must be let in by an anchor that cannot hear of it.
 #[test]
-fn programs_go_on_through_a_storm_while_no_controller_reaches_their_anchor() {
-    assert_ridden_out(Plot::StormInSiege(Fault::Strand), 0..60);
+fn programs_go_on_through_random_faults_while_no_controller_reaches_their_anchor() {
+    assert_survived(Scenario::RandomDuringSustained(Fault::CutFromControllers), 0..60);
 }
 
 #[test]
 fn whatever_one_node_is_cut_off_from_all_that_has_another_way_takes_it() {
-    assert_ridden_out(Plot::Siege(Fault::Partition), 0..40);
+    assert_survived(Scenario::Sustained(Fault::Partition), 0..40);
 }
 
 #[test]
 fn effects_leave_an_anchor_that_only_the_controller_reaches() {
-    assert_ridden_out(Plot::Siege(Fault::Maroon), 0..40);
+    assert_survived(Scenario::Sustained(Fault::CutFromExecutors), 0..40);
 }
 
 #[test]
 fn programs_leave_an_executor_that_reaches_all_but_the_store() {
-    assert_ridden_out(Plot::Siege(Fault::Starve), 0..20);
+    assert_survived(Scenario::Sustained(Fault::CutFromStore), 0..20);
 }
 
 #[test]
 fn programs_outlive_a_store_that_corrupts_and_loses_what_they_write() {
-    assert_ridden_out(Plot::Siege(Fault::BadWrites), 0..20);
+    assert_survived(Scenario::Sustained(Fault::BadWrites), 0..20);
 }
 
 #[test]
 fn no_program_is_lost_while_a_good_copy_of_it_is_left() {
-    for fault in [Fault::Rot, Fault::StoreLoss, Fault::CacheRot] {
-        assert_ridden_out(Plot::StormOf(fault), 0..20);
+    for fault in [Fault::ObjectCorruption, Fault::StoreLoss, Fault::CacheCorruption] {
+        assert_survived(Scenario::RandomOf(fault), 0..20);
     }
 }
 
@@ -132,7 +132,7 @@ fn assert_missed(safeguard: Safeguard, simulate: impl Fn(u64) -> Report + Sync, 
 fn without_the_output_gate_peers_see_what_is_then_lost() {
     assert_missed(
         Safeguard::OutputGate,
-        |seed| simulate_plot(Plot::StormOf(Fault::PowerCut), seed),
+        |seed| simulate_scenario(Scenario::RandomOf(Fault::PowerCut), seed),
         LOST_PAST,
     );
 }
@@ -141,16 +141,16 @@ fn without_the_output_gate_peers_see_what_is_then_lost() {
 fn without_waiting_for_the_journal_a_draft_leaves_a_hole_in_a_programs_past() {
     assert_missed(
         Safeguard::DraftGate,
-        |seed| simulate_plot(Plot::StormOf(Fault::Outrun), seed),
+        |seed| simulate_scenario(Scenario::RandomOf(Fault::CutFromJournal), seed),
         LOST_PAST,
     );
 }
 
 #[test]
-fn without_log_fencing_a_zombie_says_what_its_heir_never_learns() {
+fn without_log_fencing_a_zombie_sends_output_that_its_successor_never_learns_of() {
     assert_missed(
         Safeguard::LogFencing,
-        |seed| simulate_plot(Plot::StormOf(Fault::Strand), seed),
+        |seed| simulate_scenario(Scenario::RandomOf(Fault::CutFromControllers), seed),
         LOST_PAST,
     );
 }
@@ -159,7 +159,7 @@ fn without_log_fencing_a_zombie_says_what_its_heir_never_learns() {
 fn without_anchor_fencing_a_zombie_takes_its_streams_back() {
     assert_missed(
         Safeguard::AnchorFencing,
-        |seed| simulate_plot(Plot::StormOf(Fault::HoldUp), seed),
+        |seed| simulate_scenario(Scenario::RandomOf(Fault::DelayLink), seed),
         &["stall", "needless reset"],
     );
 }
@@ -168,7 +168,7 @@ fn without_anchor_fencing_a_zombie_takes_its_streams_back() {
 fn without_deduplication_bytes_arrive_twice() {
     assert_missed(
         Safeguard::Deduplication,
-        |seed| simulate_plot(Plot::StormOf(Fault::Kill), seed),
+        |seed| simulate_scenario(Scenario::RandomOf(Fault::Kill), seed),
         &["duplicate", "wrong answer"],
     );
 }
@@ -182,7 +182,7 @@ fn without_the_divergence_check_a_faulty_processor_forks_a_program() {
 fn without_fsync_a_power_cut_loses_what_peers_have_seen() {
     assert_missed(
         Safeguard::Fsync,
-        |seed| simulate_plot(Plot::StormOf(Fault::Blackout), seed),
+        |seed| simulate_scenario(Scenario::RandomOf(Fault::Blackout), seed),
         LOST_PAST,
     );
 }
@@ -191,7 +191,7 @@ fn without_fsync_a_power_cut_loses_what_peers_have_seen() {
 fn without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_their_anchor() {
     assert_missed(
         Safeguard::RetirementRelay,
-        |seed| simulate_plot(Plot::Siege(Fault::Strand), seed),
+        |seed| simulate_scenario(Scenario::Sustained(Fault::CutFromControllers), seed),
         &["stall"],
     );
 }

@@ -52,7 +52,7 @@ fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_progr
     let load = Load::start(&cluster, idle(1))?;
     let name = load.program(0);
     let base = || Ok(files(&cluster, &name)?.1.into_iter().next());
-    let bad = wait::for_value("a checkpoint", wait::PATIENCE, base)?;
+    let bad = wait::for_value("a checkpoint", wait::TIMEOUT, base)?;
     assert_eq!(corrupt(&bad)?, 1);
 
     wait::until("it to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
@@ -104,11 +104,11 @@ fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
 fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost() -> Result<()> {
     let cluster = cluster().replicated(true).up()?;
     let load = Load::start(&cluster, Workload::light(2))?;
-    let restored = || cluster.damage_store(true, Instant::now() + wait::PATIENCE);
+    let restored = || cluster.damage_store(true, Instant::now() + wait::TIMEOUT);
     wait::until("objects to be lost and restored", || Ok(restored()? > 0))?;
 
     let standby = || Ok(inspect(&cluster, &load.program(0))?.standby);
-    let standby = wait::for_value("a standby", wait::PATIENCE, standby)?;
+    let standby = wait::for_value("a standby", wait::TIMEOUT, standby)?;
     // The module is corrupted once, and then no longer matches the store's.
     let mut corrupted = 0;
     wait::until("a layer to be corrupted", || {

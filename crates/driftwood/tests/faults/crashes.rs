@@ -50,7 +50,7 @@ fn a_program_survives_the_death_of_the_executor_that_is_replaying_it() -> Result
         let owner = cluster.executor_of(&program)?;
         cluster.kill(&owner)?;
         let died = Instant::now();
-        let new_owner = wait::for_value("a new owner", wait::PATIENCE, || {
+        let new_owner = wait::for_value("a new owner", wait::TIMEOUT, || {
             Ok(cluster.program(&program)?.executor.filter(|new_owner| *new_owner != owner))
         })?;
         cluster.kill(&new_owner)?;
@@ -120,7 +120,7 @@ fn a_program_whose_checkpoint_the_store_loses_writes_a_whole_new_one() -> Result
         let Inspection { history, .. } = inspect(&cluster, &load.program(0))?;
         Ok(history.latest.checkpoint.layers.first().copied())
     };
-    let lost = wait::for_value("a checkpoint", wait::PATIENCE, base)?;
+    let lost = wait::for_value("a checkpoint", wait::TIMEOUT, base)?;
     std::fs::remove_file(cluster.dir().join("embedded/store").join(lost.key(ProgramId(1))))?;
     wait::until("a checkpoint with another base", || Ok(base()? != Some(lost)))?;
 

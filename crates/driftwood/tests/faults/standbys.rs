@@ -10,7 +10,7 @@ use crate::{cluster, inspect};
 fn pair(cluster: &Cluster, load: &Load) -> Result<[String; 2]> {
     let program = load.program(0);
     let standby = || Ok(inspect(cluster, &program)?.standby);
-    let standby = wait::for_value("a standby", wait::PATIENCE, standby)?;
+    let standby = wait::for_value("a standby", wait::TIMEOUT, standby)?;
     let events = load.counts().events;
     load.wait_until("some seconds of streaming", |counts| counts.events > events + 600)?;
     Ok([cluster.executor_of(&program)?, standby])
@@ -20,7 +20,7 @@ fn pair(cluster: &Cluster, load: &Load) -> Result<[String; 2]> {
 fn kill_and_recover(cluster: &Cluster, load: &Load, victims: &[String]) -> Result<u64> {
     let epoch = cluster.program(&load.program(0))?.epoch;
     cluster.kill_all(victims)?;
-    let recovery = wait::for_value("a new incarnation", wait::PATIENCE, || {
+    let recovery = wait::for_value("a new incarnation", wait::TIMEOUT, || {
         let Inspection { program, recovery, .. } = inspect(cluster, &load.program(0))?;
         Ok(recovery.filter(|_| program.epoch.0 > epoch))
     })?;

@@ -16,7 +16,7 @@ fn loaded() -> Result<(Cluster, Load)> {
 }
 
 fn leader(cluster: &Cluster) -> Result<String> {
-    wait::for_value("a leader", wait::PATIENCE, || {
+    wait::for_value("a leader", wait::TIMEOUT, || {
         Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.leader)
     })
 }

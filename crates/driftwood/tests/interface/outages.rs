@@ -45,7 +45,7 @@ fn the_api_in_cluster_json_answers_every_call_while_either_controller_is_dead_or
     let is_listed_each_time = || {
         for _ in 0..20 {
             let mut socket = TcpStream::connect(api.trim_start_matches("http://"))?;
-            socket.set_read_timeout(Some(wait::PATIENCE))?;
+            socket.set_read_timeout(Some(wait::TIMEOUT))?;
             let request =
                 format!("GET /v1/programs HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
             socket.write_all(request.as_bytes())?;

@@ -97,7 +97,7 @@ fn get(url: &str) -> Result<TcpStream> {
 fn read_slowly(mut socket: TcpStream) -> (usize, Result<(), ErrorKind>) {
     let (mut received, began) = (Vec::new(), Instant::now());
     let mut read = || -> io::Result<()> {
-        socket.set_read_timeout(Some(wait::PATIENCE))?;
+        socket.set_read_timeout(Some(wait::TIMEOUT))?;
         while began.elapsed() < 3 * LINGER {
             (&mut socket).take(2000).read_to_end(&mut received)?;
             socket.write_all(b"still here")?;

@@ -40,7 +40,7 @@ impl User {
         request.headers_mut().insert("Sec-WebSocket-Protocol", "obey".parse()?);
         let (socket, _) = tungstenite::connect(request)?;
         if let MaybeTlsStream::Plain(stream) = socket.get_ref() {
-            stream.set_read_timeout(Some(wait::PATIENCE))?;
+            stream.set_read_timeout(Some(wait::TIMEOUT))?;
         }
         Ok(Self(socket))
     }

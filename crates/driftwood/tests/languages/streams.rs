@@ -28,7 +28,7 @@ impl User {
     pub fn connect(program: &Program) -> Result<Self> {
         let (socket, _) = tungstenite::connect(program.urls.values().next().context("no URL")?)?;
         if let MaybeTlsStream::Plain(stream) = socket.get_ref() {
-            stream.set_read_timeout(Some(wait::PATIENCE))?;
+            stream.set_read_timeout(Some(wait::TIMEOUT))?;
         }
         Ok(Self(socket))
     }

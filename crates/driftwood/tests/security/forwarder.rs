@@ -87,8 +87,7 @@ impl Forwarder {
             socket.writer.write_all(request.as_bytes()).await?;
             let mut answer = Vec::new();
             // A refusal may be a reset.
-            _ = tokio::time::timeout(wait::PATIENCE, socket.reader.read_to_end(&mut answer))
-                .await?;
+            _ = tokio::time::timeout(wait::TIMEOUT, socket.reader.read_to_end(&mut answer)).await?;
             Ok(String::from_utf8_lossy(&answer).into_owned())
         })
     }

@@ -34,7 +34,7 @@ const PATHS: [&str; 15] = [
 
 fn get(address: &str, path: &str) -> Result<String> {
     let mut socket = TcpStream::connect(address)?;
-    socket.set_read_timeout(Some(wait::PATIENCE))?;
+    socket.set_read_timeout(Some(wait::TIMEOUT))?;
     let mut answer = Vec::new();
     _ = write!(socket, "GET {path} HTTP/1.0\r\nHost: {address}\r\nAccept: */*\r\n\r\n");
     _ = socket.read_to_end(&mut answer);

@@ -120,7 +120,7 @@ fn a_websocket_over_tls_outlives_a_move_and_its_executor() -> Result<()> {
 
     let address = url.strip_prefix("wss://").and_then(|rest| rest.split('/').next());
     let stream = std::net::TcpStream::connect(address.context("it is not wss://")?)?;
-    stream.set_read_timeout(Some(wait::PATIENCE))?;
+    stream.set_read_timeout(Some(wait::TIMEOUT))?;
     let user = Connector::trusting(member.dir())?.config();
     let stream = StreamOwned::new(ClientConnection::new(user, "127.0.0.1".try_into()?)?, stream);
     let upgrade = ClientRequestBuilder::new(url.parse()?).with_sub_protocol("obey");
@@ -164,7 +164,7 @@ async fn ignores_plaintext(address: &str) -> Result<bool> {
     for question in ["srvr and more", PLAIN_REQUEST] {
         let mut socket = Tcp.connect(address).await?;
         socket.writer.write_all(question.as_bytes()).await?;
-        let first = timeout(wait::PATIENCE, socket.reader.read_u8()).await?;
+        let first = timeout(wait::TIMEOUT, socket.reader.read_u8()).await?;
         if first.is_ok_and(|byte| byte != TLS_ALERT) {
             return Ok(false);
         }
@@ -176,7 +176,7 @@ async fn ignores_plaintext(address: &str) -> Result<bool> {
 /// that merely tires of a silent member closes in an orderly way.
 pub async fn is_rejected(connector: &Connector, address: &str) -> Result<bool> {
     let mut stream = connector.secure(address, TcpStream::connect(address).await?).await?;
-    let outcome = timeout(wait::PATIENCE, stream.read_u8()).await?.map_err(|error| error.kind());
+    let outcome = timeout(wait::TIMEOUT, stream.read_u8()).await?.map_err(|error| error.kind());
     Ok(matches!(outcome, Err(ErrorKind::InvalidData | ErrorKind::ConnectionReset)))
 }
 

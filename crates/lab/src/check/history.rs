@@ -11,7 +11,7 @@ use super::effects::{Attempt, Effects, Uniqueness};
 use super::turn::Turn;
 use super::{Breach, Counts, STALL_LIMIT, Verdict, Violation, Wait, WaitKind, require};
 use crate::answer::Answer;
-use crate::wire::{Done, Hello, Reply, Said};
+use crate::wire::{Done, Hello, Reply, ReplyBody};
 
 /// An anchor that is told to end turns users away for a few seconds before it does.
 const WIND_DOWN: Duration = Duration::from_secs(5);
@@ -55,7 +55,7 @@ pub struct History {
     notes: VecDeque<(String, Instant)>,
     ping: Option<Instant>,
     /// Anchors, and the time by which each will have died.
-    doomed: Vec<(String, Instant)>,
+    expected_deaths: Vec<(String, Instant)>,
     /// The latest time at which the cause of some output was due.
     pub served_upto: Option<Instant>,
     pub counts: Counts,
@@ -88,7 +88,7 @@ impl History {
     /// The user drops the connection without a word.
     pub fn handle_vanishing(&mut self, now: Instant) {
         self.abandoned += 1;
-        let is_alive = !self.is_anchor_doomed(now);
+        let is_alive = !self.may_anchor_be_dead(now);
         if let Some(turn) = self.turn.as_mut().filter(|_| is_alive) {
             turn.anchors_left.insert(self.anchor.clone());
         }
@@ -96,7 +96,7 @@ impl History {
     }
 
     fn leave(&mut self, now: Instant) {
-        let lost = u64::from(self.is_anchor_doomed(now));
+        let lost = u64::from(self.may_anchor_be_dead(now));
         self.turn.iter_mut().for_each(|turn| turn.anchors_lost += lost);
         self.disconnected_at.get_or_insert(now);
         self.notes.clear();
@@ -143,18 +143,18 @@ impl History {
             self.chain.write_off(skipped);
         }
         let (kind, due) = match &reply.body {
-            Said::Delta(delta) => {
+            ReplyBody::Delta(delta) => {
                 let outside = || Breach::Duplicate.because(format!("{delta:?} is in no turn"));
                 self.counts.events += 1;
                 self.turn.as_mut().ok_or_else(outside)?.handle_delta(delta)?
             }
-            Said::Done(done) => (WaitKind::Other, self.handle_done(done, now)?),
-            Said::Ack { text } => (WaitKind::Other, self.handle_ack(text)?),
-            Said::Hello(hello) => match self.handle_hello(hello)? {
+            ReplyBody::Done(done) => (WaitKind::Other, self.handle_done(done, now)?),
+            ReplyBody::Ack { text } => (WaitKind::Other, self.handle_ack(text)?),
+            ReplyBody::Hello(hello) => match self.handle_hello(hello)? {
                 Some(disconnected_at) => (WaitKind::Other, disconnected_at),
                 None => return Ok(None),
             },
-            Said::Lost { clean } => {
+            ReplyBody::Lost { clean } => {
                 // A kernel reports a reset once, and if a write gets it, reads see a plain end.
                 let excused = !clean || self.abandoned > 0;
                 require!(excused, CleanClose, "the guest saw a lost connection end cleanly");
@@ -162,16 +162,16 @@ impl History {
                 self.counts.guest_errors += 1;
                 return Ok(None);
             }
-            Said::Audited {} => return self.check_complete().map(|()| None),
-            Said::Alarm(reason) => return Err(Breach::Alarm.because(reason)),
+            ReplyBody::Audited {} => return self.check_complete().map(|()| None),
+            ReplyBody::Alarm(reason) => return Err(Breach::Alarm.because(reason)),
         };
         self.wait(kind, due, now)
     }
 
     /// What went to a lost connection is gone, and so may be a request that is never retried.
-    fn may_have_lost_outputs(&self, before: &Said) -> bool {
+    fn may_have_lost_outputs(&self, before: &ReplyBody) -> bool {
         match before {
-            Said::Hello(_) => self.disconnected_at.is_some(),
+            ReplyBody::Hello(_) => self.disconnected_at.is_some(),
             _ => self.rules.at_most_once && self.turn.as_ref().is_some_and(|t| t.anchors_lost > 0),
         }
     }
@@ -234,16 +234,16 @@ impl History {
     pub fn handle_disconnect(&mut self, code: Option<u16>, why: &str, now: Instant) -> Verdict {
         let anchor = &self.anchor;
         require!(code != Some(1000), CleanClose, "{anchor} closed the connection normally");
-        require!(self.is_anchor_doomed(now), Reset, "lost {anchor}, which lives: {why}");
+        require!(self.may_anchor_be_dead(now), Reset, "lost {anchor}, which lives: {why}");
         self.leave(now);
         Ok(None)
     }
 
     /// An anchor has answered the request for a WebSocket with an error.
     pub fn handle_refusal(&self, anchor: &str, status: u16, text: &str, now: Instant) -> Verdict {
-        let doomed = self.doomed.iter().find(|(doomed, _)| doomed == anchor);
+        let death = self.expected_deaths.iter().find(|(name, _)| name == anchor);
         let is_excused = self.rules.anchors_may_die
-            || doomed.is_some_and(|(_, by)| now <= *by + WIND_DOWN || text.contains(UNREGISTERED));
+            || death.is_some_and(|(_, by)| now <= *by + WIND_DOWN || text.contains(UNREGISTERED));
         require!(status == 503 && is_excused, Reset, "{anchor} refused a user: {status} {text}");
         Ok(None)
     }
@@ -356,19 +356,19 @@ impl History {
 /// in the conversations on other anchors, nor in those that begin after it.
 impl History {
     /// `anchor` is about to be harmed, and if it dies, it will have died `by` then.
-    pub fn handle_doomed_anchor(&mut self, anchor: &str, by: Instant) {
-        self.doomed.retain(|(other, _)| other != anchor);
-        self.doomed.push((anchor.to_owned(), by));
+    pub fn handle_expected_death(&mut self, anchor: &str, by: Instant) {
+        self.expected_deaths.retain(|(other, _)| other != anchor);
+        self.expected_deaths.push((anchor.to_owned(), by));
         if let Some(turn) = &mut self.turn {
             turn.anchors_lost += u64::from(turn.anchors_left.remove(anchor));
         }
     }
 
     /// Whether the process that the user is connected to may be dead.
-    fn is_anchor_doomed(&self, now: Instant) -> bool {
+    fn may_anchor_be_dead(&self, now: Instant) -> bool {
         let Some(connected_at) = self.connected_at else { return false };
         self.rules.anchors_may_die
-            || self.doomed.iter().any(|(anchor, by)| {
+            || self.expected_deaths.iter().any(|(anchor, by)| {
                 *anchor == self.anchor && connected_at <= *by && now <= *by + STALL_LIMIT
             })
     }
@@ -376,7 +376,7 @@ impl History {
     /// Counts the death that the user has yet to notice, too.
     fn anchors_lost(&self, now: Instant) -> u64 {
         let noticed = self.turn.as_ref().map_or(0, |turn| turn.anchors_lost);
-        noticed + u64::from(self.is_anchor_doomed(now))
+        noticed + u64::from(self.may_anchor_be_dead(now))
     }
 
     /// Uses up one death to explain why an effect of `turn` came again.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::answer::Answer;
-use crate::wire::{Delta, Done, Hello, Origin, Reply, Said, Stamp};
+use crate::wire::{Delta, Done, Hello, Origin, Reply, ReplyBody, Stamp};
 use crate::workload::{Range, Workload};
 
 const EVENTS: u32 = 4;
@@ -29,12 +29,12 @@ fn answer(now: Instant) -> Answer {
     Answer::new(&workload, 0, 1, now)
 }
 
-fn hello(instance: &str, turn: u64, busy: bool, events: u32) -> Said {
-    Said::Hello(Hello { instance: instance.into(), turn, busy, events })
+fn hello(instance: &str, turn: u64, busy: bool, events: u32) -> ReplyBody {
+    ReplyBody::Hello(Hello { instance: instance.into(), turn, busy, events })
 }
 
-fn done(result: Option<&str>, error: Option<&str>) -> Said {
-    Said::Done(Done { turn: 1, result: result.map(Into::into), error: error.map(Into::into) })
+fn done(result: Option<&str>, error: Option<&str>) -> ReplyBody {
+    ReplyBody::Done(Done { turn: 1, result: result.map(Into::into), error: error.map(Into::into) })
 }
 
 #[track_caller]
@@ -67,7 +67,7 @@ impl Play {
         };
         play.answer.is_cut = is_cut;
         play.history.handle_connect("anchor-0", now);
-        play.say(hello("one", 0, false, 0)).unwrap();
+        play.send(hello("one", 0, false, 0)).unwrap();
         play.history.handle_ask(false, now);
         let request = play.attempt("model key");
         play.history.handle_model_request(&request, &play.answer, now).unwrap();
@@ -86,22 +86,22 @@ impl Play {
         Attempt { origin, key: Some(key.into()), content: 1, body_crc: 7 }
     }
 
-    fn reply(&mut self, body: Said) -> Reply {
+    fn reply(&mut self, body: ReplyBody) -> Reply {
         self.replies += 1;
         Reply { n: self.replies - 1, stamp: self.next_stamp(), body }
     }
 
-    fn say(&mut self, body: Said) -> Verdict {
+    fn send(&mut self, body: ReplyBody) -> Verdict {
         let reply = self.reply(body);
         self.history.handle_reply(&reply, self.now)
     }
 
-    fn delta(&self, index: u32, text: &str) -> Said {
-        Said::Delta(Delta { answer: self.answer.id.clone(), index, text: text.into() })
+    fn delta(&self, index: u32, text: &str) -> ReplyBody {
+        ReplyBody::Delta(Delta { answer: self.answer.id.clone(), index, text: text.into() })
     }
 
     fn event(&mut self, index: u32) -> Verdict {
-        self.say(self.delta(index, self.answer.text(index)))
+        self.send(self.delta(index, self.answer.text(index)))
     }
 
     fn stream(&mut self, events: std::ops::Range<u32>) {
@@ -117,12 +117,12 @@ impl Play {
         self.history.handle_model_request(self.request.as_ref().unwrap(), &self.answer, self.now)
     }
 
-    fn doom(&mut self, anchor: &str) {
-        self.history.handle_doomed_anchor(anchor, self.now);
+    fn expect_death(&mut self, anchor: &str) {
+        self.history.handle_expected_death(anchor, self.now);
     }
 
     fn reconnect(&mut self) {
-        self.doom("anchor-0");
+        self.expect_death("anchor-0");
         self.history.handle_disconnect(None, "reset", self.now).unwrap();
         self.history.handle_connect("anchor-1", self.now);
         self.replies = 0;
@@ -136,8 +136,8 @@ fn an_honest_turn_with_a_retried_tool_call_passes() {
     let call = play.attempt("tool key");
     play.tool(&call, None).unwrap();
     play.tool(&call, Some("42")).unwrap();
-    play.say(done(Some("42"), None)).unwrap();
-    play.say(Said::Audited {}).unwrap();
+    play.send(done(Some("42"), None)).unwrap();
+    play.send(ReplyBody::Audited {}).unwrap();
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn an_output_from_another_past_is_a_fork_even_if_its_text_is_right() {
 #[test]
 fn a_missing_message_is_a_gap() {
     let mut play = Play::new();
-    play.reply(Said::Audited {});
+    play.reply(ReplyBody::Audited {});
     assert_breach(play.event(0), Breach::Gap);
 }
 
@@ -177,11 +177,11 @@ fn a_repeated_message_is_a_duplicate() {
 }
 
 #[test]
-fn a_slip_between_model_and_harness_is_told_by_the_text() {
+fn an_event_lost_or_repeated_before_the_harness_is_recognised_by_its_text() {
     for (sent, breach) in [(0, Breach::Duplicate), (2, Breach::Gap), (99, Breach::Corruption)] {
         let mut play = Play::new();
         play.stream(0..1);
-        assert_breach(play.say(play.delta(1, play.answer.text(sent))), breach);
+        assert_breach(play.send(play.delta(1, play.answer.text(sent))), breach);
     }
 }
 
@@ -189,14 +189,14 @@ fn a_slip_between_model_and_harness_is_told_by_the_text() {
 fn an_answer_that_ends_early_is_a_gap() {
     let mut play = Play::new();
     play.stream(0..EVENTS - 1);
-    assert_breach(play.say(done(None, None)), Breach::Gap);
+    assert_breach(play.send(done(None, None)), Breach::Gap);
 }
 
 #[test]
 fn an_output_that_reached_nobody_is_a_gap_at_the_end() {
     let mut play = Play::new();
     play.next_stamp();
-    assert_breach(play.say(Said::Audited {}), Breach::Gap);
+    assert_breach(play.send(ReplyBody::Audited {}), Breach::Gap);
 }
 
 #[test]
@@ -206,17 +206,17 @@ fn notes_are_acknowledged_once_each_and_in_order() {
         for note in ["a", "b", "c"] {
             play.history.handle_note(note.into(), play.now);
         }
-        play.say(Said::Ack { text: "a".into() }).unwrap();
-        assert_breach(play.say(Said::Ack { text: second_ack.into() }), breach);
+        play.send(ReplyBody::Ack { text: "a".into() }).unwrap();
+        assert_breach(play.send(ReplyBody::Ack { text: second_ack.into() }), breach);
     }
 }
 
 #[test]
 fn only_the_recent_death_of_its_own_anchor_excuses_a_lost_connection() {
     let mut play = Play::new();
-    play.doom("anchor-1");
+    play.expect_death("anchor-1");
     assert_breach(play.history.handle_disconnect(None, "", play.now), Breach::Reset);
-    play.doom("anchor-0");
+    play.expect_death("anchor-0");
     let later = play.now + 2 * STALL_LIMIT;
     assert_breach(play.history.handle_disconnect(None, "", later), Breach::Reset);
     play.history.handle_disconnect(None, "", play.now).unwrap();
@@ -225,18 +225,18 @@ fn only_the_recent_death_of_its_own_anchor_excuses_a_lost_connection() {
 #[test]
 fn a_failed_turn_is_a_reset_unless_its_own_anchor_died() {
     let mut play = Play::new();
-    play.doom("anchor-1");
-    assert_breach(play.say(done(None, Some("EOF"))), Breach::Reset);
+    play.expect_death("anchor-1");
+    assert_breach(play.send(done(None, Some("EOF"))), Breach::Reset);
     let mut play = Play::new();
     play.reconnect();
-    play.say(hello("one", 1, true, 0)).unwrap();
-    play.say(done(None, Some("EOF"))).unwrap();
+    play.send(hello("one", 1, true, 0)).unwrap();
+    play.send(done(None, Some("EOF"))).unwrap();
 }
 
 #[test]
 fn a_user_may_be_turned_away_only_with_503_and_only_by_an_anchor_that_is_going() {
     let mut play = Play::new();
-    play.doom("anchor-0");
+    play.expect_death("anchor-0");
     play.history.handle_refusal("anchor-0", 503, "", play.now).unwrap();
     let later = play.now + STALL_LIMIT;
     for (anchor, status, at) in
@@ -251,27 +251,27 @@ fn not_even_an_anchors_death_excuses_denying_a_request_that_arrived() {
     for (events, breach) in [(0, Some(Breach::FalseDenial)), (EVENTS, None)] {
         let mut play = Play::new();
         play.stream(0..events);
-        play.doom("anchor-0");
-        let verdict = play.say(done(None, Some("the request was not sent")));
+        play.expect_death("anchor-0");
+        let verdict = play.send(done(None, Some("the request was not sent")));
         assert_eq!(verdict.err().map(|violation| violation.breach), breach);
     }
 }
 
 #[test]
 fn an_answer_dies_with_the_anchor_that_its_user_has_just_left_and_with_no_other() {
-    for (doomed, breach) in [("anchor-0", None), ("anchor-2", Some(Breach::Reset))] {
+    for (dying, breach) in [("anchor-0", None), ("anchor-2", Some(Breach::Reset))] {
         let mut play = Play::new();
         play.history.handle_vanishing(play.now);
-        play.doom(doomed);
+        play.expect_death(dying);
         play.history.handle_connect("anchor-1", play.now);
         play.replies = 0;
-        play.say(hello("one", 1, true, 0)).unwrap();
-        assert_eq!(play.say(done(None, Some("EOF"))).err().map(|it| it.breach), breach);
+        play.send(hello("one", 1, true, 0)).unwrap();
+        assert_eq!(play.send(done(None, Some("EOF"))).err().map(|it| it.breach), breach);
     }
 }
 
 #[test]
-fn an_anchors_death_is_no_excuse_for_its_next_life() {
+fn an_anchors_death_excuses_nothing_after_its_restart() {
     let mut play = Play::new();
     play.reconnect();
     play.now += Duration::from_secs(1);
@@ -282,7 +282,7 @@ fn an_anchors_death_is_no_excuse_for_its_next_life() {
 #[test]
 fn an_anchors_death_excuses_one_repeated_effect_of_its_own_user() {
     let mut play = Play::new();
-    play.doom("anchor-1");
+    play.expect_death("anchor-1");
     assert_breach(play.ask_model_again(), Breach::SecondModelRequest);
     let mut play = Play::new();
     play.reconnect();
@@ -307,7 +307,7 @@ fn an_answer_that_the_model_broke_off_must_arrive_up_to_there_and_then_fail() {
     ] {
         let mut play = Play::cut();
         play.stream(0..events);
-        assert_eq!(play.say(done(None, error)).err().map(|v| v.breach), breach);
+        assert_eq!(play.send(done(None, error)).err().map(|v| v.breach), breach);
     }
 }
 
@@ -317,20 +317,20 @@ fn a_lost_connection_excuses_only_the_outputs_that_went_to_it() {
         let mut play = Play::new();
         play.next_stamp();
         play.reconnect();
-        play.say(hello("one", 1, true, 1)).unwrap();
+        play.send(hello("one", 1, true, 1)).unwrap();
         if is_lost_later {
             play.next_stamp();
         }
-        assert_eq!(play.say(Said::Audited {}).is_err(), is_lost_later);
+        assert_eq!(play.send(ReplyBody::Audited {}).is_err(), is_lost_later);
     }
 }
 
 #[test]
-fn a_dead_anchor_must_not_look_like_a_goodbye_to_either_side() {
+fn a_dead_anchor_must_not_look_like_a_clean_close_to_either_side() {
     let mut play = Play::new();
-    play.doom("anchor-0");
+    play.expect_death("anchor-0");
     assert_breach(play.history.handle_disconnect(Some(1000), "", play.now), Breach::CleanClose);
-    assert_breach(play.say(Said::Lost { clean: true }), Breach::CleanClose);
+    assert_breach(play.send(ReplyBody::Lost { clean: true }), Breach::CleanClose);
 }
 
 #[test]
@@ -339,7 +339,7 @@ fn a_user_who_reconnects_picks_up_where_the_harness_is() {
     play.stream(0..1);
     play.reconnect();
     play.next_stamp();
-    play.say(hello("one", 1, true, 2)).unwrap();
+    play.send(hello("one", 1, true, 2)).unwrap();
     play.stream(2..EVENTS);
 }
 
@@ -350,7 +350,7 @@ fn a_harness_that_forgot_what_its_user_saw_has_forked() {
         let mut play = Play::new();
         play.stream(0..2);
         play.reconnect();
-        assert_breach(play.say(forgetful), Breach::Fork);
+        assert_breach(play.send(forgetful), Breach::Fork);
     }
 }
 
@@ -395,7 +395,7 @@ fn an_effect_that_must_never_be_retried_is_not() {
 fn a_result_that_no_tool_gave_is_a_fork() {
     let mut play = Play::new();
     play.stream(0..EVENTS);
-    assert_breach(play.say(done(Some("made up"), None)), Breach::Fork);
+    assert_breach(play.send(done(Some("made up"), None)), Breach::Fork);
 }
 
 #[test]
@@ -408,7 +408,7 @@ fn two_answers_are_not_spliced_even_after_an_anchor_died() {
     let mut play = Play::new();
     play.stream(0..1);
     let first = play.answer.clone();
-    play.doom("anchor-0");
+    play.expect_death("anchor-0");
     play.ask_model_again().unwrap();
     let second = std::mem::replace(&mut play.answer, first);
     play.stream(1..2);
@@ -454,5 +454,5 @@ fn two_harnesses_may_not_draw_the_same_entropy() {
 
 #[test]
 fn the_harnesss_own_alarm_is_passed_on() {
-    assert_breach(Play::new().say(Said::Alarm("time went back".into())), Breach::Alarm);
+    assert_breach(Play::new().send(ReplyBody::Alarm("time went back".into())), Breach::Alarm);
 }

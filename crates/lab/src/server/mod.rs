@@ -1,12 +1,12 @@
 //! The world that harnesses call out to: a streaming model and a tool. The `provider` and the
 //! `storyteller` are models too, for the official SDKs and for the demo.
 
-mod alarm;
 mod anthropic;
 pub mod model;
 pub mod openai;
 pub mod provider;
 pub mod storyteller;
+mod timer;
 pub mod tool;
 
 use std::io;
@@ -27,9 +27,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::check::Attempt;
+use crate::observer::Observer;
 use crate::record::Entry;
 use crate::wire::Origin;
-use crate::witness::Witness;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
 
@@ -100,10 +100,10 @@ fn breakable_event_stream(
 }
 
 /// Reduces a harness's request to what the checker compares.
-fn attempt(witness: &Witness, request: &Request) -> Result<Attempt> {
+fn attempt(observer: &Observer, request: &Request) -> Result<Attempt> {
     let header = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
     let origin: Origin = header("lab-origin").context("not from a harness")?.parse()?;
-    ensure!(origin.harness < witness.subjects.len(), "not from a harness of this run");
+    ensure!(origin.harness < observer.harnesses.len(), "not from a harness of this run");
 
     // Credentials may rotate between attempts, and `Connection` belongs to the hop.
     let headers = request.headers().iter();
@@ -116,7 +116,7 @@ fn attempt(witness: &Witness, request: &Request) -> Result<Attempt> {
     let (method, target) = (request.method().as_str(), request.uri().to_string());
     let body = xxh3_64(request.body());
     let entry = Entry::Request { method, target: &target, headers: &lines, body };
-    witness.record.add(Some(origin.harness), entry);
+    observer.record.add(Some(origin.harness), entry);
     Ok(Attempt {
         origin,
         key: header("idempotency-key").map(str::to_owned),

@@ -7,54 +7,55 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::{StreamExt, stream};
 
-use super::alarm::Alarm;
+use super::timer::Timer;
 use super::{Request, Response, attempt, breakable_event_stream, openai};
 use crate::answer::Answer;
+use crate::observer::Observer;
 use crate::record::Entry;
-use crate::witness::Witness;
 
-pub fn handle(witness: &Arc<Witness>, request: &Request) -> Result<Response> {
-    let attempt = attempt(witness, request)?;
+pub fn handle(observer: &Arc<Observer>, request: &Request) -> Result<Response> {
+    let attempt = attempt(observer, request)?;
     let (harness, now) = (attempt.origin.harness, Instant::now());
-    let answer = Answer::new(&witness.workload, harness, attempt.origin.turn, now);
-    witness.judge(harness, |history| history.handle_model_request(&attempt, &answer, now));
+    let answer = Answer::new(&observer.workload, harness, attempt.origin.turn, now);
+    observer.judge(harness, |history| history.handle_model_request(&attempt, &answer, now));
 
-    let alarm = Alarm::new()?;
+    let timer = Timer::new()?;
     // The pause lets the last bytes be written first.
     let cut = stream::iter(answer.is_cut.then_some(())).then(|()| async {
         tokio::time::sleep(Duration::from_millis(1)).await;
         Err(io::Error::other("breaking off on purpose"))
     });
-    let speaker = Speaker { witness: witness.clone(), harness, answer, alarm, next: Some(0) };
-    let bursts = stream::unfold(speaker, |mut speaker| async {
-        Some((Ok(speaker.next_burst().await?), speaker))
+    let answer_stream =
+        AnswerStream { observer: observer.clone(), harness, answer, timer, next: Some(0) };
+    let bursts = stream::unfold(answer_stream, |mut answer_stream| async {
+        Some((Ok(answer_stream.next_burst().await?), answer_stream))
     });
     breakable_event_stream(bursts.chain(cut))
 }
 
-struct Speaker {
-    witness: Arc<Witness>,
+struct AnswerStream {
+    observer: Arc<Observer>,
     harness: usize,
     answer: Answer,
-    alarm: Alarm,
+    timer: Timer,
     /// `None` once the answer has ended.
     next: Option<u32>,
 }
 
-impl Speaker {
+impl AnswerStream {
     async fn next_burst(&mut self) -> Option<String> {
-        let Self { witness, answer, .. } = self;
+        let Self { observer, answer, .. } = self;
         let first = self.next?;
         let due = answer.due(first);
-        self.alarm.sleep_until(due).await.expect("a timer that exists can be set");
-        witness.meter.lock().handle_lateness(due.elapsed());
-        if first > 0 && witness.ending.get() {
+        self.timer.sleep_until(due).await.expect("a timer that exists can be set");
+        observer.meter.lock().handle_lateness(due.elapsed());
+        if first > 0 && observer.ending.get() {
             answer.events = first;
-            witness.subjects[self.harness].history().handle_early_end(&answer.id, first);
+            observer.harnesses[self.harness].history().handle_early_end(&answer.id, first);
         }
 
         let mut out = String::with_capacity(256);
-        let after = first + witness.workload.burst;
+        let after = first + observer.workload.burst;
         for index in first..after.min(answer.events) {
             openai::write_text(&mut out, &answer.id, answer.text(index));
         }
@@ -66,7 +67,7 @@ impl Speaker {
             let call = answer.calls_tool.then_some(("search", arguments.as_str()));
             openai::write_end(&mut out, &answer.id, call);
         }
-        witness.record.add(Some(self.harness), Entry::ModelSaid { text: &out });
+        observer.record.add(Some(self.harness), Entry::ModelSent { text: &out });
         Some(out)
     }
 }

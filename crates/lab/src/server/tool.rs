@@ -7,25 +7,25 @@ use http_body_util::{BodyExt, Full};
 use rand::Rng;
 
 use super::{Request, Response, attempt};
+use crate::observer::Observer;
 use crate::record::Entry;
-use crate::witness::Witness;
 
 /// Fewer than the eight attempts that an effect gets, so that bad luck alone never fails a turn.
 const MAX_DROPS_PER_EFFECT: u64 = 4;
 
-pub fn handle(witness: &Witness, request: &Request) -> Result<Response> {
-    let attempt = attempt(witness, request)?;
+pub fn handle(observer: &Observer, request: &Request) -> Result<Response> {
+    let attempt = attempt(observer, request)?;
     let (harness, turn) = (attempt.origin.harness, attempt.origin.turn);
     let mut result = None;
-    witness.judge(harness, |history| {
+    observer.judge(harness, |history| {
         let drops = history.tool_drops_this_turn();
-        let mut rng = witness.workload.rng(format_args!("tool {harness} {turn} {drops}"));
-        if drops >= MAX_DROPS_PER_EFFECT || !rng.random_bool(witness.workload.tool_fail_share) {
+        let mut rng = observer.workload.rng(format_args!("tool {harness} {turn} {drops}"));
+        if drops >= MAX_DROPS_PER_EFFECT || !rng.random_bool(observer.workload.tool_fail_share) {
             result = Some(format!("{:032x}", rand::random::<u128>()));
         }
         history.handle_tool_request(&attempt, result.as_deref(), Instant::now())
     });
-    witness.record.add(Some(harness), Entry::ToolSaid { turn, result: result.as_deref() });
+    observer.record.add(Some(harness), Entry::ToolSent { turn, result: result.as_deref() });
     let result = result.context("hanging up on purpose")?;
     Ok(Response::new(Full::from(result).map_err(|never| match never {}).boxed_unsync()))
 }

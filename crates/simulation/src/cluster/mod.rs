@@ -22,7 +22,7 @@ use crate::world::{self, Host, Pid, chance, net, now};
 const RACKS: u8 = 3;
 /// Longer than a stall may be, so that the kill hides none.
 const TERMINATE_WITHIN: Duration = Duration::from_secs(50);
-const SURVEY_EVERY: Duration = Duration::from_millis(100);
+const TRACK_EVERY: Duration = Duration::from_millis(100);
 const FLAWED_ARTIFACT_KEY: &str = "flawed";
 
 pub struct Cluster {
@@ -93,21 +93,21 @@ impl Cluster {
             cluster.set_wall_clock(host);
             cluster.boot(host);
         }
-        cluster.clone().survey();
+        cluster.clone().track_dead_anchors();
         cluster
     }
 
     /// Keeps telling the history which dead anchors an executor may still open streams through:
     /// those that it has a connection to, or is trying to reach.
-    fn survey(self: Arc<Self>) {
+    fn track_dead_anchors(self: Arc<Self>) {
         let is_known = |anchor, boot| {
             let machines = self.machines.lock();
             let mut vitals = machines.values().filter_map(|it| it.executor.as_ref()?.vitals());
             net::callers(anchor).iter().any(|host| matches!(host, Host::Executor(_)))
                 || vitals.any(|it| it.unreachable.contains_key(&boot))
         };
-        self.history().handle_survey(is_known, now() + 3 * SURVEY_EVERY);
-        world::at(now() + SURVEY_EVERY, move || self.survey());
+        self.history().handle_known_anchors(is_known, now() + 3 * TRACK_EVERY);
+        world::at(now() + TRACK_EVERY, move || self.track_dead_anchors());
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {
@@ -171,7 +171,7 @@ impl Cluster {
         world::at(until, move || cluster.boot(host));
         self.history().impairments.add(host, Impairment::Dead, until);
         self.process(host).inspect(|process| self.history().handle_death(*process));
-        self.catalog.mourn(bookie_address(host));
+        self.catalog.handle_death(bookie_address(host));
         self.on(host, |computer| {
             computer.down_until = computer.down_until.max(until);
             (computer.controller, computer.executor) = (None, None);

@@ -25,7 +25,7 @@ impl Cluster {
     pub(super) async fn run_node(self: &Arc<Self>, host: Host, terminate: CancellationToken) {
         match host {
             Host::Executor(_) => {
-                let ran = self.executor(host).run(door(host).await, terminate).await;
+                let ran = self.executor(host).run(executor_listener(host).await, terminate).await;
                 ran.expect("all nodes are of one build");
             }
             Host::Anchor(_) => self.run_anchor(host, terminate).await,
@@ -76,7 +76,7 @@ impl Cluster {
     async fn run_anchor(&self, host: Host, terminate: CancellationToken) {
         thread_local!(static TRUST: Trust = Trust::nobody());
         let boot = Boot(chance::bits());
-        self.history().handle_anchor_born(world::current(), boot);
+        self.history().handle_anchor_started(world::current(), boot);
         let config = driftwood_anchor::Config {
             boot,
             listen: user_address(host),
@@ -131,7 +131,7 @@ impl Cluster {
 }
 
 /// Some executors do without, as those started with no `--listen` do.
-async fn door(host: Host) -> Option<Door> {
+async fn executor_listener(host: Host) -> Option<Door> {
     let listener = Tcp.listen(&format!("{host}:1")).await.expect("the port is free");
     (!chance::one_in(6)).then(|| Door { listener, host: host.to_string() })
 }

@@ -11,20 +11,20 @@ use super::{Cause, History};
 use crate::world::{Host, Pid, now, violate};
 
 /// How long an order takes from the leader to an anchor when no fault is in the way.
-const TOLD_WITHIN: Duration = Duration::from_millis(100);
+const ORDER_DELIVERED_WITHIN: Duration = Duration::from_millis(100);
 /// How long a new anchor takes to find the leader and be given its settings, likewise.
 const REGISTERED_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Anchors {
-    lives: BTreeMap<Pid, Life>,
+    processes: BTreeMap<Pid, AnchorProcess>,
     /// From each `drain` until it has been undone for good. One that has not been has no end yet.
     drains: Vec<(Host, Duration, Option<Duration>)>,
 }
 
-struct Life {
+struct AnchorProcess {
     boot: Boot,
-    born_at: Duration,
+    started_at: Duration,
     told_to_end_at: Option<Duration>,
     /// From its death for as long as some executor may have been opening streams through it.
     dead_but_in_use: Option<Range<Duration>>,
@@ -32,26 +32,31 @@ struct Life {
 
 /// What is done to anchors.
 impl History {
-    pub fn handle_anchor_born(&mut self, anchor: Pid, boot: Boot) {
-        let life = Life { boot, born_at: now(), told_to_end_at: None, dead_but_in_use: None };
-        self.anchors.lives.insert(anchor, life);
+    pub fn handle_anchor_started(&mut self, anchor: Pid, boot: Boot) {
+        let life =
+            AnchorProcess { boot, started_at: now(), told_to_end_at: None, dead_but_in_use: None };
+        self.anchors.processes.insert(anchor, life);
     }
 
     pub fn handle_told_to_end(&mut self, process: Pid) {
-        if let Some(life) = self.anchors.lives.get_mut(&process) {
+        if let Some(life) = self.anchors.processes.get_mut(&process) {
             life.told_to_end_at.get_or_insert(now());
         }
     }
 
     pub fn handle_death(&mut self, process: Pid) {
-        if let Some(life) = self.anchors.lives.get_mut(&process) {
+        if let Some(life) = self.anchors.processes.get_mut(&process) {
             life.dead_but_in_use = Some(now()..Duration::MAX);
         }
     }
 
     /// `is_known` says whether any executor still takes a dead anchor for alive.
-    pub fn handle_survey(&mut self, is_known: impl Fn(Pid, Boot) -> bool, next_at: Duration) {
-        for (&anchor, life) in &mut self.anchors.lives {
+    pub fn handle_known_anchors(
+        &mut self,
+        is_known: impl Fn(Pid, Boot) -> bool,
+        next_at: Duration,
+    ) {
+        for (&anchor, life) in &mut self.anchors.processes {
             if let Some(time) = &mut life.dead_but_in_use
                 && (time.end == Duration::MAX || is_known(anchor, life.boot))
             {
@@ -71,7 +76,7 @@ impl History {
     }
 
     pub fn handle_eviction(&self, anchor: Pid) {
-        let life = self.anchors.lives[&anchor].born_at..now();
+        let life = self.anchors.processes[&anchor].started_at..now();
         match self.impairments.was_missed_by_the_controllers(anchor.host, &life) {
             true => Cause::AnchorSilent.tally(),
             false => {
@@ -84,15 +89,15 @@ impl History {
 /// What that excuses, for a stream that was open at `anchor` during `time`.
 impl History {
     pub fn was_draining(&self, anchor: Pid, time: &Range<Duration>) -> bool {
-        let Some(life) = self.anchors.lives.get(&anchor) else { return false };
+        let Some(life) = self.anchors.processes.get(&anchor) else { return false };
         let died_at = life.dead_but_in_use.as_ref().map_or(Duration::MAX, |it| it.start);
         let drains = self.anchors.drains.iter().filter(|(node, ..)| *node == anchor.host);
         let drains = drains.map(|&(node, began_at, undone_at)| {
-            let heard_at = |at| self.impairments.informed_by(node, at) + TOLD_WITHIN;
-            began_at..undone_at.map_or(Duration::MAX, heard_at)
+            let informed_at = |at| self.impairments.informed_by(node, at) + ORDER_DELIVERED_WITHIN;
+            began_at..undone_at.map_or(Duration::MAX, informed_at)
         });
         let ending = life.told_to_end_at.map(|at| at..Duration::MAX);
-        let time = time.start.max(life.born_at)..time.end.min(died_at);
+        let time = time.start.max(life.started_at)..time.end.min(died_at);
         drains.chain(ending).any(|drain| overlap(&drain, &time))
     }
 
@@ -101,7 +106,7 @@ impl History {
         if self.was_draining(anchor, time) {
             return Some(Cause::AnchorDraining);
         }
-        let due_at = self.anchors.lives[&anchor].born_at + REGISTERED_WITHIN;
+        let due_at = self.anchors.processes[&anchor].started_at + REGISTERED_WITHIN;
         let is_new = time.start < self.impairments.informed_by(anchor.host, due_at)
             && self.impairments.informed_by(anchor.host, due_at) > due_at;
         is_new.then_some(Cause::AnchorUnregistered)
@@ -109,14 +114,14 @@ impl History {
 
     /// Why a program may have lost a stream to a server.
     pub fn explain_lost_stream(&self, anchor: Pid, time: &Range<Duration>) -> Option<Cause> {
-        let life = self.anchors.lives.get(&anchor)?;
+        let life = self.anchors.processes.get(&anchor)?;
         let alive_until = life.dead_but_in_use.as_ref().map_or(time.end, |it| it.start);
         if life.dead_but_in_use.as_ref().is_some_and(|dead| overlap(dead, time)) {
             Some(Cause::AnchorDied)
         } else if self.was_draining(anchor, time) {
             Some(Cause::AnchorDraining)
         } else {
-            let time = time.start.max(life.born_at)..time.end.min(alive_until);
+            let time = time.start.max(life.started_at)..time.end.min(alive_until);
             let was_silent = self.impairments.was_missed_by_the_controllers(anchor.host, &time);
             was_silent.then_some(Cause::AnchorSilent)
         }
@@ -132,6 +137,6 @@ impl History {
 
     /// Every process that an anchor has had.
     pub(super) fn anchor_processes(&self) -> impl Iterator<Item = Pid> {
-        self.anchors.lives.keys().copied()
+        self.anchors.processes.keys().copied()
     }
 }

@@ -44,7 +44,7 @@ pub struct Attempt {
 pub struct Outcome<'a> {
     pub command: Command,
     /// When the user gave the command.
-    pub ordered_at: Duration,
+    pub sent_at: Duration,
     pub answer: &'a [u8],
     /// How the answer ended.
     pub errno: u64,
@@ -79,7 +79,7 @@ impl History {
         };
         effect.attempts.push(attempt);
         // Anchors forget the streams of a program that has diverged, and it may be retried.
-        let was_revived = self.was_revived(record.identity);
+        let was_retried_after_divergence = self.was_retried_after_divergence(record.identity);
         // Each attempt but one must have been lost. A paused anchor's may arrive after its successor.
         let losses = effect.attempts.iter().filter_map(|attempt| {
             let cut = attempt.is_cut.then_some(Cause::ServerHungUp);
@@ -90,7 +90,7 @@ impl History {
             violate(format!("changed effect: {key:?} came again, differently"));
         } else if !is_repeatable {
             violate(format!("repeated effect: {key:?} came again against its rule"));
-        } else if was_revived {
+        } else if was_retried_after_divergence {
             Cause::ReplayRevoked.tally();
         } else if effect.attempts.len() > ATTEMPTS_MAX {
             violate(format!("repeated effect: {key:?} came more than {ATTEMPTS_MAX} times"));
@@ -105,7 +105,7 @@ impl History {
     }
 
     pub fn handle_answer(&mut self, id: EffectId, outcome: &Outcome) {
-        let &Outcome { command, ordered_at, answer, errno } = outcome;
+        let &Outcome { command, sent_at, answer, errno } = outcome;
         let is_refusal = answer.starts_with(b"HTTP/1.1 502");
         if is_refusal && String::from_utf8_lossy(answer).contains(NOT_SENT) {
             tally("effects not sent");
@@ -126,7 +126,7 @@ impl History {
             }
             return;
         }
-        let time = ordered_at..now();
+        let time = sent_at..now();
         let cause = if !is_refusal && !answer.is_empty() {
             let sources: Vec<_> = sources.collect();
             if sources.is_empty() {
@@ -145,7 +145,7 @@ impl History {
         match cause.or(revoked) {
             Some(cause) => cause.tally(),
             None => violate(format!(
-                "needless reset: effect {id:x?}, a {command:?} of {ordered_at:.3?}, failed with errno {errno} after {} attempts",
+                "needless reset: effect {id:x?}, a {command:?} of {sent_at:.3?}, failed with errno {errno} after {} attempts",
                 self.attempts(id).len()
             )),
         }

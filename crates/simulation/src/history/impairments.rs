@@ -10,7 +10,7 @@ use crate::world::{Host, now};
 /// How long after a fault has ended the nodes may take to elect a leader and find it.
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(5);
 /// A respite between two faults may pass unused if it is shorter than a node's attempt to dial.
-const RESPITE_MIN: Duration = Duration::from_millis(2_500);
+const GAP_MIN: Duration = Duration::from_millis(2_500);
 /// A living anchor may be given up once it has been out of reach for this long without a respite.
 const ABSENCE_MAX: Duration = Duration::from_secs(15);
 
@@ -87,11 +87,11 @@ impl Impairments {
 
     /// When it last was so though some node still heard it, which keeps it from being declared dead.
     /// No stream can be served through it or taken from it meanwhile.
-    pub fn marooned(&self, anchor: Host) -> Range<Duration> {
+    pub fn last_cut_from_executors(&self, anchor: Host) -> Range<Duration> {
         self.last_stretch(|time| {
             let mut nodes = self.all(is_executor).chain(self.all(is_controller));
-            let is_heard = nodes.any(|node| !self.is_separated(anchor, node, time));
-            is_heard && !self.is_reachable(anchor, time)
+            let is_connected = nodes.any(|node| !self.is_separated(anchor, node, time));
+            is_connected && !self.is_reachable(anchor, time)
         })
     }
 
@@ -120,7 +120,7 @@ impl Impairments {
             (it.host == anchor || !it.is_down())
                 && observers.iter().any(|&observer| it.separates(anchor, observer))
         };
-        let absences = self.stretches(hides_anchor, RESPITE_MIN).into_iter();
+        let absences = self.stretches(hides_anchor, GAP_MIN).into_iter();
         absences.map(|it| it.start + ABSENCE_MAX..it.end).any(|overdue| overlap(&overdue, time))
     }
 

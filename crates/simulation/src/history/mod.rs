@@ -20,7 +20,7 @@ use self::effects::Effects;
 pub use self::effects::{Attempt, EffectId, Outcome};
 pub use self::impairments::Impairment;
 use self::impairments::Impairments;
-use self::programs::Subject;
+use self::programs::ProgramHistory;
 use crate::guest::Record;
 use crate::world::{Host, tally, violate};
 
@@ -29,11 +29,11 @@ pub const STALL_MAX: Duration = Duration::from_secs(30);
 pub struct History {
     pub impairments: Impairments,
     /// Whether a storm is going on, in which servers are at their worst too.
-    pub is_stormy: bool,
+    pub has_random_faults: bool,
     /// Whether any program's memory may be its only good copy, which a trap would destroy.
     pub has_bad_writes: bool,
     has_faulty_processor: bool,
-    programs: BTreeMap<ProgramId, Subject>,
+    programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
     records: BTreeMap<(u64, u64), Record>,
     entropy: BTreeSet<u64>,
@@ -45,7 +45,7 @@ impl History {
     pub fn new(hosts: Vec<Host>, has_faulty_processor: bool) -> Self {
         Self {
             impairments: Impairments::new(hosts),
-            is_stormy: false,
+            has_random_faults: false,
             has_bad_writes: false,
             has_faulty_processor,
             programs: BTreeMap::new(),
@@ -57,7 +57,7 @@ impl History {
     }
 
     /// A user has heard `record` from `program`.
-    pub fn handle_told(&mut self, program: ProgramId, record: Record) {
+    pub fn handle_user_record(&mut self, program: ProgramId, record: Record) {
         let subject = self.subject(program);
         if *subject.identity.get_or_insert(record.identity) != record.identity {
             violate(format!("fork: program {program} has started over"));

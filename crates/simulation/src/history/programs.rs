@@ -16,7 +16,7 @@ const DIVERGED: &str = "replay diverged";
 const DAMAGED: [&str; 2] = ["corrupt", "store has no"];
 
 #[derive(Clone, Default)]
-pub struct Subject {
+pub struct ProgramHistory {
     pub(super) identity: Option<u64>,
     pub clean_ends: u64,
     pub may_stop: bool,
@@ -31,15 +31,15 @@ pub struct Subject {
     presumed_ended_at: Option<Duration>,
 }
 
-impl Subject {
+impl ProgramHistory {
     /// Whether it may have ended as `diverged`, and then been brought back.
-    fn was_revived(&self) -> bool {
+    fn was_retried_after_divergence(&self) -> bool {
         self.was_retried && !self.revoked_at.is_empty()
     }
 }
 
 impl History {
-    pub fn subject(&mut self, program: ProgramId) -> &mut Subject {
+    pub fn subject(&mut self, program: ProgramId) -> &mut ProgramHistory {
         self.programs.entry(program).or_default()
     }
 
@@ -89,7 +89,7 @@ impl History {
     /// by a good one. So the excuse is provisional: see [`Self::handle_served`].
     pub fn explain_ending(&mut self, program: ProgramId) -> Option<Cause> {
         let subject = self.subject(program);
-        if subject.was_revived() {
+        if subject.was_retried_after_divergence() {
             return Some(Cause::ReplayRevoked);
         }
         let was_told = subject.may_stop || subject.may_exit || subject.may_trap;
@@ -103,13 +103,13 @@ impl History {
     pub fn handle_served(&mut self, program: ProgramId, connected_at: Duration) {
         let subject = self.subject(program);
         let contradicted = subject.presumed_ended_at.filter(|at| *at < connected_at);
-        if let Some(at) = contradicted.filter(|_| !subject.was_revived()) {
+        if let Some(at) = contradicted.filter(|_| !subject.was_retried_after_divergence()) {
             violate(format!("needless reset: program {program} lost a user at {at:.3?} and lives"));
         }
     }
 
-    pub(super) fn was_revived(&self, identity: u64) -> bool {
-        self.with_identity(identity).is_some_and(Subject::was_revived)
+    pub(super) fn was_retried_after_divergence(&self, identity: u64) -> bool {
+        self.with_identity(identity).is_some_and(ProgramHistory::was_retried_after_divergence)
     }
 
     /// An anchor resets a stream whose past a replay contradicts, whether or not the next succeeds.
@@ -118,7 +118,7 @@ impl History {
         revocations.iter().any(|at| time.contains(at))
     }
 
-    fn with_identity(&self, identity: u64) -> Option<&Subject> {
+    fn with_identity(&self, identity: u64) -> Option<&ProgramHistory> {
         self.programs.values().find(|it| it.identity == Some(identity))
     }
 }

@@ -37,10 +37,10 @@ impl Server {
 
 pub fn start(cluster: &Arc<Cluster>) {
     for server in [Server::Model, Server::Tool, Server::Raw] {
-        let (cluster, mut door) = (cluster.clone(), net::listen(&server.address()));
+        let (cluster, mut listener) = (cluster.clone(), net::listen(&server.address()));
         tokio::spawn(async move {
             loop {
-                tokio::spawn(converse(cluster.clone(), server, door.next().await));
+                tokio::spawn(converse(cluster.clone(), server, listener.next().await));
             }
         });
     }
@@ -60,8 +60,8 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
         let answer = compose();
         let cut = chance::one_in(20).then(|| chance::pick(&[0, chance::within(0..answer.len())]));
         // Some requests are dropped every time, so that their attempts run out.
-        let is_cursed = record.entropy % 32 == 0 && cluster.history().is_stormy;
-        let cut = if is_cursed { Some(0) } else { cut };
+        let always_drops = record.entropy % 32 == 0 && cluster.history().has_random_faults;
+        let cut = if always_drops { Some(0) } else { cut };
         let attempt = Attempt {
             anchor: stream.peer(),
             at: now(),
@@ -72,7 +72,7 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
         trickle(&mut stream, &answer[..cut.unwrap_or(answer.len())], cluster.tempo_ms).await?;
         if cut.is_some() {
             // The effect's later tries then fail without being sent, though this one has arrived.
-            if is_cursed && server == Server::Model && chance::one_in(4) {
+            if always_drops && server == Server::Model && chance::one_in(4) {
                 cluster.history().handle_model_outage(now() + OUTAGE);
                 net::refuse(server.address(), now() + OUTAGE);
             }

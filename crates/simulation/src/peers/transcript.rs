@@ -22,9 +22,9 @@ const CLOCK_GRAIN: Duration = Duration::from_millis(5);
 
 /// How the other side has said that it is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Parting {
+pub enum CloseReason {
     /// The program said farewell.
-    Farewell,
+    Closing,
     /// The anchor answered with this status.
     Refused(u16),
     /// The anchor closed with this code.
@@ -34,7 +34,7 @@ pub enum Parting {
 pub struct Transcript {
     program: ProgramId,
     pub outbox: BytesMut,
-    pub parting: Option<Parting>,
+    pub close_reason: Option<CloseReason>,
     /// When each ping that has no answer yet was sent.
     pub pings: VecDeque<Duration>,
     is_upgraded: bool,
@@ -54,7 +54,7 @@ impl Transcript {
         Self {
             program,
             outbox: format!("GET /{credential}/ HTTP/1.1\r\n{upgrade}\r\n\r\n").as_str().into(),
-            parting: None,
+            close_reason: None,
             pings: VecDeque::new(),
             is_upgraded: false,
             echoed_head: Some(Vec::new()),
@@ -70,12 +70,12 @@ impl Transcript {
     }
 
     /// Whether the program owes us nothing.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_answered(&self) -> bool {
         self.echoed_head.is_none() && self.unechoed.is_empty() && self.command.is_none()
     }
 
     /// What the program owes us, in words.
-    pub fn debts(&self) -> String {
+    pub fn outstanding(&self) -> String {
         let answer = self.effect.as_ref().map(|(_, answer)| answer.len());
         match self.is_upgraded {
             true => format!(
@@ -105,16 +105,16 @@ impl Transcript {
     }
 
     pub fn chat(&mut self) {
-        self.say(&text(chance::within(1..SHORT_BYTES_MAX)));
+        self.send(&text(chance::within(1..SHORT_BYTES_MAX)));
     }
 
     pub fn upload(&mut self, bytes: usize) {
-        (0..bytes.div_ceil(LONG_BYTES)).for_each(|_| self.say(&text(LONG_BYTES)));
+        (0..bytes.div_ceil(LONG_BYTES)).for_each(|_| self.send(&text(LONG_BYTES)));
     }
 
-    pub fn order(&mut self, command: Command) {
+    pub fn send_command(&mut self, command: Command) {
         self.command = Some((command, now()));
-        self.say(&[command as u8]);
+        self.send(&[command as u8]);
     }
 
     pub fn ping(&mut self) {
@@ -122,21 +122,25 @@ impl Transcript {
         self.outbox.extend(frame(PING, &[]));
     }
 
-    fn say(&mut self, payload: &[u8]) {
+    fn send(&mut self, payload: &[u8]) {
         let frame = frame(BINARY, payload);
         self.outbox.extend_from_slice(&frame);
         self.unechoed.extend_from_slice(&frame);
     }
 
     /// Takes whatever is whole off `received`.
-    pub fn hear(&mut self, received: &mut BytesMut, history: &mut History) -> Result<(), String> {
+    pub fn handle_input(
+        &mut self,
+        received: &mut BytesMut,
+        history: &mut History,
+    ) -> Result<(), String> {
         if !self.is_upgraded {
-            let Some(head) = head_length(received).filter(|_| self.parting.is_none()) else {
+            let Some(head) = head_length(received).filter(|_| self.close_reason.is_none()) else {
                 return Ok(());
             };
             match str::from_utf8(&received[9..12]).ok().and_then(|status| status.parse().ok()) {
                 Some(101) => self.is_upgraded = true,
-                Some(status) => self.parting = Some(Parting::Refused(status)),
+                Some(status) => self.close_reason = Some(CloseReason::Refused(status)),
                 None => return Err("garbage instead of a status".into()),
             }
             received.advance(head);
@@ -147,10 +151,10 @@ impl Transcript {
             match (opcode, &payload[..], Record::parse(&payload)) {
                 (PONG, [], _) if self.pings.pop_front().is_some() => {}
                 (CLOSE, &[high, low, ..], _) => {
-                    self.parting = Some(Parting::Closed(u16::from_be_bytes([high, low])));
+                    self.close_reason = Some(CloseReason::Closed(u16::from_be_bytes([high, low])));
                 }
-                (BINARY, _, Some((record, payload))) if self.parting.is_none() => {
-                    history.handle_told(self.program, record);
+                (BINARY, _, Some((record, payload))) if self.close_reason.is_none() => {
+                    history.handle_user_record(self.program, record);
                     self.handle_record(record, payload, history)?;
                 }
                 _ => return Err(format!("garbage: a frame of type {opcode:#x}")),
@@ -175,10 +179,10 @@ impl Transcript {
                 self.effect = Some(((record.identity, record.detail), Vec::new()));
             }
             (Kind::Answer, _, Some((_, answer))) => answer.extend(payload),
-            (Kind::Answered, Some((command, ordered_at)), Some((id, answer))) => {
+            (Kind::Answered, Some((command, sent_at)), Some((id, answer))) => {
                 history.handle_answer(
                     *id,
-                    &Outcome { command, ordered_at, answer, errno: record.detail },
+                    &Outcome { command, sent_at, answer, errno: record.detail },
                 );
                 (self.command, self.effect) = (None, None);
             }
@@ -189,7 +193,9 @@ impl Transcript {
                 tally("timers");
                 self.command = None;
             }
-            (Kind::Farewell, Some((Leave | Exit, _)), _) => self.parting = Some(Parting::Farewell),
+            (Kind::Closing, Some((Leave | Exit, _)), _) => {
+                self.close_reason = Some(CloseReason::Closing)
+            }
             _ => return Err(format!("{record:?} was not asked for")),
         }
         Ok(())

@@ -9,7 +9,7 @@ use driftwood_protocol::ProgramId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio_util::sync::CancellationToken;
 
-use super::transcript::{Parting, Transcript};
+use super::transcript::{CloseReason, Transcript};
 use crate::cluster::{Cluster, user_address};
 use crate::guest::Command;
 use crate::history::{Cause, History, STALL_MAX};
@@ -43,11 +43,11 @@ enum End {
 }
 
 impl User {
-    /// Comes back again and again, until the cluster is `calm` or the program has gone.
-    pub async fn frequent(self, calm: CancellationToken) {
-        while !calm.is_cancelled() {
+    /// Comes back again and again, until the cluster is `faults_over` or the program has gone.
+    pub async fn keep_visiting(self, faults_over: CancellationToken) {
+        while !faults_over.is_cancelled() {
             let anchor = chance::pick(&self.cluster.all(Host::Anchor));
-            if self.visit(anchor, &calm).await == Some(Parting::Refused(410)) {
+            if self.visit(anchor, &faults_over).await == Some(CloseReason::Refused(410)) {
                 return;
             }
             sleep(chance::millis(20..500)).await;
@@ -60,11 +60,11 @@ impl User {
         at_once.cancel();
         matches!(
             self.visit(anchor, &at_once).await,
-            Some(Parting::Farewell | Parting::Refused(410))
+            Some(CloseReason::Closing | CloseReason::Refused(410))
         )
     }
 
-    async fn visit(&self, anchor: Host, calm: &CancellationToken) -> Option<Parting> {
+    async fn visit(&self, anchor: Host, faults_over: &CancellationToken) -> Option<CloseReason> {
         let stream = net::connect(&user_address(anchor)).await.ok()?;
         let anchor = stream.peer();
         let (reader, writer) = tokio::io::split(stream);
@@ -79,12 +79,12 @@ impl User {
             transcript,
             received,
             has_closed: false,
-            deaf_until: Duration::ZERO,
+            reading_paused_until: Duration::ZERO,
         };
-        let Err(end) = visit.converse(calm).await;
-        tracing::debug!(program = %self.program, ?anchor, ?end, parting = ?visit.transcript.parting);
+        let Err(end) = visit.converse(faults_over).await;
+        tracing::debug!(program = %self.program, ?anchor, ?end, close_reason = ?visit.transcript.close_reason);
         visit.judge(&end);
-        visit.transcript.parting
+        visit.transcript.close_reason
     }
 }
 
@@ -98,34 +98,34 @@ struct Visit<'a> {
     received: BytesMut,
     has_closed: bool,
     /// It reads nothing before this.
-    deaf_until: Duration,
+    reading_paused_until: Duration,
 }
 
 impl Visit<'_> {
     async fn converse(
         &mut self,
-        calm: &CancellationToken,
+        faults_over: &CancellationToken,
     ) -> Result<std::convert::Infallible, End> {
         let (turns_mean, thought_ms) =
             (chance::pick(&[3, 100]), chance::pick(&[1, 10, 50]) * self.user.cluster.tempo_ms);
-        self.settle().await?;
+        self.await_replies().await?;
         self.user.cluster.history().handle_served(self.user.program, self.connected_at);
-        while !calm.is_cancelled() {
+        while !faults_over.is_cancelled() {
             self.take_turn();
-            self.settle().await?;
+            self.await_replies().await?;
             tally("turns");
             if chance::one_in(turns_mean) {
                 self.leave_early().await?;
             }
             let thought = sleep(chance::millis(0..thought_ms));
             tokio::pin!(thought);
-            while calm.run_until_cancelled(self.exchange(&mut thought)).await.transpose()?
+            while faults_over.run_until_cancelled(self.exchange(&mut thought)).await.transpose()?
                 == Some(true)
             {}
         }
-        self.transcript.order(Command::Leave);
+        self.transcript.send_command(Command::Leave);
         loop {
-            self.settle().await?;
+            self.await_replies().await?;
         }
     }
 
@@ -137,19 +137,19 @@ impl Visit<'_> {
             return self.flood();
         }
         match chance::within(0..1000) {
-            0..400 => self.transcript.order(Command::AskModel),
-            400..550 => self.transcript.order(Command::CallTool),
-            550..650 => self.transcript.order(Command::DialRaw),
-            650..750 => self.transcript.order(Command::SetTimer),
+            0..400 => self.transcript.send_command(Command::AskModel),
+            400..550 => self.transcript.send_command(Command::CallTool),
+            550..650 => self.transcript.send_command(Command::DialRaw),
+            650..750 => self.transcript.send_command(Command::SetTimer),
             750..770 => self.transcript.upload(chance::within(1..100_000)),
             770 => self.flood(),
             771..774 => {
                 subject.may_exit = true;
-                self.transcript.order(Command::Exit);
+                self.transcript.send_command(Command::Exit);
             }
             774..776 if may_trap => {
                 subject.may_trap = true;
-                self.transcript.order(Command::Trap);
+                self.transcript.send_command(Command::Trap);
             }
             _ => self.transcript.chat(),
         }
@@ -158,37 +158,37 @@ impl Visit<'_> {
     /// More than a stream's window, and then more than every buffer on the way back.
     fn flood(&mut self) {
         self.transcript.upload(1_700_000);
-        self.deaf_until = now() + chance::millis(0..3_000);
+        self.reading_paused_until = now() + chance::millis(0..3_000);
     }
 
     async fn leave_early(&mut self) -> Result<(), End> {
         match chance::within(0..3) {
-            0 => self.transcript.order(Command::Leave),
+            0 => self.transcript.send_command(Command::Leave),
             1 => {
                 self.user.cluster.history().subject(self.user.program).clean_ends += 1;
                 self.has_closed = true;
                 _ = self.writer.shutdown().await;
             }
             _ => {
-                self.transcript.order(Command::AskModel);
+                self.transcript.send_command(Command::AskModel);
                 let moment = sleep(chance::millis(0..500));
                 tokio::pin!(moment);
                 while self.exchange(&mut moment).await? {}
                 return Err(End::Vanished);
             }
         }
-        self.settle().await
+        self.await_replies().await
     }
 
     /// Waits for all that the program owes, and fidgets meanwhile.
-    async fn settle(&mut self) -> Result<(), End> {
+    async fn await_replies(&mut self) -> Result<(), End> {
         let began = now();
-        let mut impatience = Box::pin(sleep(chance::millis(0..1_000)));
-        while !self.transcript.is_settled() || self.has_closed {
-            if self.exchange(&mut impatience).await? {
+        let mut next_check = Box::pin(sleep(chance::millis(0..1_000)));
+        while !self.transcript.is_answered() || self.has_closed {
+            if self.exchange(&mut next_check).await? {
                 continue;
             }
-            impatience = Box::pin(sleep(chance::millis(0..1_000)));
+            next_check = Box::pin(sleep(chance::millis(0..1_000)));
             self.check_stall(began);
             if !self.transcript.is_upgraded() || self.transcript.is_leaving() || self.has_closed {
                 continue;
@@ -207,15 +207,16 @@ impl Visit<'_> {
         self.received.reserve(512);
         let read: io::Result<usize> = tokio::select! {
             biased;
-            read = self.reader.read_buf(&mut self.received), if self.deaf_until <= now() => read,
+            read = self.reader.read_buf(&mut self.received), if self.reading_paused_until <= now() => read,
             Ok(_) = self.writer.write_buf(outbox), if !outbox.is_empty() => return Ok(true),
             _ = alarm => return Ok(false),
         };
         if read.map_err(|_| End::Reset)? == 0 {
             return Err(End::Closed);
         }
-        let heard = self.transcript.hear(&mut self.received, &mut self.user.cluster.history());
-        heard.map_err(|wrong| self.complain(&wrong)).map_err(|()| End::Vanished)?;
+        let checked =
+            self.transcript.handle_input(&mut self.received, &mut self.user.cluster.history());
+        checked.map_err(|wrong| self.report_violation(&wrong)).map_err(|()| End::Vanished)?;
         Ok(true)
     }
 
@@ -225,16 +226,19 @@ impl Visit<'_> {
         if now() > began + STALL_MAX {
             let since = self.stall_counts_from(&history, began);
             if now() > since + STALL_MAX {
-                let debts = self.transcript.debts();
-                self.complain(&format!("stall: since {since:.3?} it has waited for {debts}"));
+                let outstanding = self.transcript.outstanding();
+                self.report_violation(&format!(
+                    "stall: since {since:.3?} it has waited for {outstanding}"
+                ));
             }
         }
         let absent_until = history.impairments.down_until(self.anchor.host);
-        let pinged_at = self.transcript.pings.front().filter(|_| self.transcript.parting.is_none());
-        if pinged_at
-            .is_some_and(|at| now() > absent_until.max(self.deaf_until).max(*at) + PONG_WITHIN)
-        {
-            self.complain("stall: a ping has gone unanswered");
+        let pinged_at =
+            self.transcript.pings.front().filter(|_| self.transcript.close_reason.is_none());
+        if pinged_at.is_some_and(|at| {
+            now() > absent_until.max(self.reading_paused_until).max(*at) + PONG_WITHIN
+        }) {
+            self.report_violation("stall: a ping has gone unanswered");
         }
     }
 
@@ -246,8 +250,9 @@ impl Visit<'_> {
             _ if self.user.may_block => anchors,
             Some(effect) => history.anchor_of(effect).map_or_else(
                 || {
-                    let is_in_use =
-                        |&it: &Host| began < impairments.marooned(it).start + LINK_MISSED_WITHIN;
+                    let is_in_use = |&it: &Host| {
+                        began < impairments.last_cut_from_executors(it).start + LINK_MISSED_WITHIN
+                    };
                     anchors.into_iter().filter(is_in_use).collect()
                 },
                 |anchor| vec![anchor],
@@ -255,7 +260,8 @@ impl Visit<'_> {
             None => Vec::new(),
         };
         let own = impairments.unreachable_until(self.anchor.host);
-        let others = needed.into_iter().map(|anchor| impairments.marooned(anchor).end);
+        let others =
+            needed.into_iter().map(|anchor| impairments.last_cut_from_executors(anchor).end);
         others.chain([began, own, impairments.stalls_count_from()]).max().unwrap_or(began)
     }
 
@@ -263,29 +269,29 @@ impl Visit<'_> {
         let (mut history, program) = (self.user.cluster.history(), self.user.program);
         let (anchor, time) = (self.anchor, self.connected_at..now());
         let draining = history.was_draining(anchor, &time).then_some(Cause::AnchorDraining);
-        let cause = match (end, self.transcript.parting) {
-            (End::Vanished, _) | (End::Closed, Some(Parting::Farewell)) => return,
+        let cause = match (end, self.transcript.close_reason) {
+            (End::Vanished, _) | (End::Closed, Some(CloseReason::Closing)) => return,
             (End::Closed, None) if self.has_closed => return,
             // A program that exits closes every connection that it has accepted.
             (End::Closed, None) if history.subject(program).may_exit => {
                 history.explain_ending(program)
             }
             (End::Closed, None) => {
-                return self.complain("false end: its connection was closed cleanly");
+                return self.report_violation("false end: its connection was closed cleanly");
             }
             // A program that is exiting, with any code, accepts nobody.
-            (_, Some(Parting::Refused(503))) => {
+            (_, Some(CloseReason::Refused(503))) => {
                 history.explain_refusal(anchor, &time).or_else(|| {
                     let subject = history.subject(program);
                     (subject.may_exit || subject.may_trap)
                         .then(|| history.explain_ending(program))?
                 })
             }
-            (_, Some(Parting::Closed(SERVICE_RESTART))) => draining,
-            (_, Some(Parting::Closed(INTERNAL_ERROR) | Parting::Refused(410 | 502))) => {
+            (_, Some(CloseReason::Closed(SERVICE_RESTART))) => draining,
+            (_, Some(CloseReason::Closed(INTERNAL_ERROR) | CloseReason::Refused(410 | 502))) => {
                 history.explain_ending(program)
             }
-            (End::Reset, None | Some(Parting::Farewell)) if !anchor.is_alive() => {
+            (End::Reset, None | Some(CloseReason::Closing)) if !anchor.is_alive() => {
                 Some(Cause::AnchorDied)
             }
             // The anchor has no way to say why, behind output that is unread or half a frame.
@@ -296,14 +302,14 @@ impl Visit<'_> {
         };
         match cause {
             Some(cause) => cause.tally(),
-            None => self.complain(&format!(
+            None => self.report_violation(&format!(
                 "needless reset: {end:?} after {:?}, on a connection of {:.3?}",
-                self.transcript.parting, time.start
+                self.transcript.close_reason, time.start
             )),
         }
     }
 
-    fn complain(&self, wrong: &str) {
+    fn report_violation(&self, wrong: &str) {
         violate(format!(
             "{wrong} (a user of program {} at {})",
             self.user.program, self.anchor.host

@@ -33,7 +33,7 @@ impl Disk {
     }
 
     /// Flips a bit in one entry of every four.
-    pub fn scratch(&self) {
+    pub fn corrupt_entries(&self) {
         for entry in self.ledgers.lock().entries_mut().filter(|_| chance::one_in(4)) {
             let mut damaged = entry.to_vec();
             damaged[chance::within(0..entry.len())] ^= 1;
@@ -47,9 +47,9 @@ impl Disk {
 
     /// Is a bookie.
     pub async fn serve(self, address: String) {
-        let mut door = net::listen(&address);
+        let mut listener = net::listen(&address);
         loop {
-            tokio::spawn(self.clone().converse(door.next().await));
+            tokio::spawn(self.clone().converse(listener.next().await));
         }
     }
 

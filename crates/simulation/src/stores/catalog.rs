@@ -48,7 +48,7 @@ impl Catalog {
         lists.bookies.insert(address, (bookie, None));
     }
 
-    pub fn mourn(&self, address: Address) {
+    pub fn handle_death(&self, address: Address) {
         self.lists.lock().bookies.entry(address).and_modify(|(_, death)| *death = Some(now()));
     }
 

@@ -26,14 +26,14 @@ use crate::world::{chance, current, now, tally};
 pub struct Objects {
     service: Service,
     bucket: Arc<InMemory>,
-    truth: Arc<Mutex<Truth>>,
+    truth: Arc<Mutex<GroundTruth>>,
     /// A key, and another whose object this client gets instead.
     mix_up: Option<(Path, Path)>,
 }
 
 /// What the store's clients can only find out.
 #[derive(Debug, Default)]
-struct Truth {
+struct GroundTruth {
     /// What each object that is missing or corrupt ought to be.
     damaged: BTreeMap<String, Bytes>,
     /// When each object was last written, or read while it was sound.
@@ -95,7 +95,7 @@ impl Objects {
     }
 
     /// Damages many new layers as they arrive, though it says that they are stored.
-    pub fn spoil_writes(&self, until: Duration) {
+    pub fn corrupt_writes(&self, until: Duration) {
         self.truth.lock().bad_writes_until = until;
     }
 

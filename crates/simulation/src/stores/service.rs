@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use super::Slowness;
 use crate::world::{self, Host, chance, net, now, tally};
 
-const CLIENT_PATIENCE: Duration = Duration::from_secs(3);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A request that would be later than this is lost with its connection.
 const LATENESS_MAX: Duration = Duration::from_secs(8);
 
@@ -33,8 +33,7 @@ impl Service {
     /// Has `work` done at the service, whatever becomes of the caller. `None` if no answer came.
     pub async fn call<T: Send + 'static>(&self, work: impl FnOnce() -> T + 'static) -> Option<T> {
         let (caller, host) = (world::current(), self.host);
-        let (mut arrival, mut deadline) =
-            (net::arrival(caller.host, host), now() + CLIENT_PATIENCE);
+        let (mut arrival, mut deadline) = (net::arrival(caller.host, host), now() + CLIENT_TIMEOUT);
         arrival += self.slowness.delay();
         if *self.flaky_until.lock() > now() && chance::one_in(3) {
             deadline = now() + chance::millis(0..20);
@@ -45,7 +44,7 @@ impl Service {
         let reply = move |time: Duration, result: Option<T>| {
             world::at(time.min(deadline), move || {
                 _ = answer.send(result.filter(|_| time <= deadline));
-                world::nudge(caller);
+                world::schedule_turn(caller);
             });
         };
         if arrival <= deadline {

@@ -209,7 +209,7 @@ pub fn pause(pid: Pid, until: Duration, stops_clock: bool) {
 }
 
 /// Gives a turn to a process, one of whose tasks has been woken.
-pub fn nudge(pid: Pid) {
+pub fn schedule_turn(pid: Pid) {
     with(|kernel| {
         if !std::mem::replace(&mut kernel.processes[pid.index].has_turn_coming, true) {
             kernel.schedule(now(), Event::Turn(pid));
@@ -237,7 +237,7 @@ pub async fn sleep(duration: Duration) {
     let (pid, (wake, woken)) = (current(), oneshot::channel());
     at(now() + duration, move || {
         if wake.send(()).is_ok() {
-            nudge(pid);
+            schedule_turn(pid);
         }
     });
     _ = woken.await;

@@ -9,7 +9,7 @@ pub mod net;
 mod pipe;
 mod verdict;
 
-pub use kernel::{Host, Pid, at, current, now, nudge, pause, sleep, spawn, timeout};
+pub use kernel::{Host, Pid, at, current, now, pause, schedule_turn, sleep, spawn, timeout};
 pub use verdict::{Timeline, tally, violate};
 
 use crate::Report;
@@ -20,7 +20,7 @@ pub fn run(seed: u64, main: impl Future<Output = ()> + Send + 'static) -> Report
     verdict::open();
     net::reset();
     let elapsed = kernel::run(main);
-    moments::disarm();
+    moments::clear_waiters();
     Report { elapsed, ..verdict::close() }
 }
 

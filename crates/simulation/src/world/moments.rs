@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use tokio::sync::oneshot;
 
-use super::{Host, Pid, nudge};
+use super::{Host, Pid, schedule_turn};
 
 /// What a node has just asked of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,24 +30,24 @@ impl Moment {
     ];
 }
 
-thread_local!(static AMBUSHES: RefCell<Vec<(Moment, oneshot::Sender<Host>)>> = RefCell::default());
+thread_local!(static WAITERS: RefCell<Vec<(Moment, oneshot::Sender<Host>)>> = RefCell::default());
 
 /// Waits, outside the cluster, for the next such moment. Returns whose it is.
 pub async fn next(moment: Moment) -> Option<Host> {
-    let (spring, sprung) = oneshot::channel();
-    AMBUSHES.with_borrow_mut(|ambushes| ambushes.push((moment, spring)));
-    sprung.await.ok()
+    let (notify, notified) = oneshot::channel();
+    WAITERS.with_borrow_mut(|waiters| waiters.push((moment, notify)));
+    notified.await.ok()
 }
 
 pub fn announce(moment: Moment, host: Host) {
-    AMBUSHES.with_borrow_mut(|ambushes| {
-        for (_, spring) in ambushes.extract_if(.., |(awaited, _)| *awaited == moment) {
-            _ = spring.send(host);
-            nudge(Pid::OUTSIDE);
+    WAITERS.with_borrow_mut(|waiters| {
+        for (_, notify) in waiters.extract_if(.., |(awaited, _)| *awaited == moment) {
+            _ = notify.send(host);
+            schedule_turn(Pid::OUTSIDE);
         }
     });
 }
 
-pub fn disarm() {
-    AMBUSHES.take();
+pub fn clear_waiters() {
+    WAITERS.take();
 }

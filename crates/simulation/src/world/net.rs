@@ -16,10 +16,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
 use super::pipe::{End, Pipe};
-use super::{Host, Pid, chance, current, now, nudge, sleep};
+use super::{Host, Pid, chance, current, now, schedule_turn, sleep};
 
 #[derive(Default)]
-struct Wires {
+struct NetworkState {
     usual_latency_ms: u64,
     blocked_until: BTreeMap<(Host, Host), Duration>,
     silent_until: BTreeMap<Host, Duration>,
@@ -34,51 +34,57 @@ struct Wires {
     opened: u64,
 }
 
-thread_local!(static WIRES: RefCell<Wires> = RefCell::default());
+thread_local!(static NETWORK: RefCell<NetworkState> = RefCell::default());
 
 pub(super) fn reset() {
     // Streams in a backlog look for the wires as they are dropped.
-    drop(WIRES.replace(Wires { usual_latency_ms: chance::pick(&[1, 2, 8]), ..Wires::default() }));
+    drop(NETWORK.replace(NetworkState {
+        usual_latency_ms: chance::pick(&[1, 2, 8]),
+        ..NetworkState::default()
+    }));
 }
 
 /// When a packet that is sent now gets there.
 pub fn arrival(from: Host, to: Host) -> Duration {
-    WIRES.with_borrow(|wires| {
-        let silences = [from, to].map(|host| wires.silent_until.get(&host));
-        let obstacles = silences.into_iter().chain([wires.blocked_until.get(&(from, to))]);
+    NETWORK.with_borrow(|network| {
+        let silences = [from, to].map(|host| network.silent_until.get(&host));
+        let obstacles = silences.into_iter().chain([network.blocked_until.get(&(from, to))]);
         let mut time = match obstacles.flatten().max() {
             Some(&until) if until > now() => until + chance::millis(0..300),
             _ => now(),
         };
-        for (most, until) in [from, to].iter().filter_map(|host| wires.slowness.get(host)) {
+        for (most, until) in [from, to].iter().filter_map(|host| network.slowness.get(host)) {
             if *until > now() && from != Host::Outside && to != Host::Outside {
                 time += chance::within(Duration::ZERO..*most);
             }
         }
-        time + Duration::from_micros(20) + chance::millis(0..wires.usual_latency_ms)
+        time + Duration::from_micros(20) + chance::millis(0..network.usual_latency_ms)
     })
 }
 
 /// Holds up everything that `from` sends to `to`.
 pub fn block(from: Host, to: Host, until: Duration) {
-    WIRES.with_borrow_mut(|wires| {
-        prolong(wires.blocked_until.entry((from, to)).or_default(), until)
+    NETWORK.with_borrow_mut(|network| {
+        prolong(network.blocked_until.entry((from, to)).or_default(), until)
     });
 }
 
 /// Holds up everything to and from `host`.
 pub fn silence(host: Host, until: Duration) {
-    WIRES.with_borrow_mut(|wires| prolong(wires.silent_until.entry(host).or_default(), until));
+    NETWORK
+        .with_borrow_mut(|network| prolong(network.silent_until.entry(host).or_default(), until));
 }
 
 /// Refuses new connections to an address, as while its server restarts.
 pub fn refuse(address: String, until: Duration) {
-    WIRES.with_borrow_mut(|wires| prolong(wires.refused_until.entry(address).or_default(), until));
+    NETWORK.with_borrow_mut(|network| {
+        prolong(network.refused_until.entry(address).or_default(), until)
+    });
 }
 
 /// Delays each of `host`'s packets within the cluster by up to `most`.
 pub fn slow_down(host: Host, most: Duration, until: Duration) {
-    WIRES.with_borrow_mut(|wires| wires.slowness.insert(host, (most, until)));
+    NETWORK.with_borrow_mut(|network| network.slowness.insert(host, (most, until)));
 }
 
 /// Resets about half of `host`'s connections within the cluster, as a firewall that restarts does.
@@ -105,7 +111,7 @@ pub(super) fn vanish(pid: Pid, until: Duration) {
     silence(pid.host, until);
     for Ends { out, back, .. } in withdraw(pid) {
         out.truncate();
-        back.desert();
+        back.close_reader();
         // Only a peer that writes will find out, unless it uses keep-alives, as those outside do.
         if out.to == Pid::OUTSIDE || chance::one_in(2) {
             out.end(End::Reset);
@@ -118,13 +124,14 @@ fn prolong(time: &mut Duration, until: Duration) {
 }
 
 fn select(which: impl Fn(&Ends) -> bool) -> Vec<Ends> {
-    WIRES.with_borrow(|wires| wires.ends.values().filter(|ends| which(ends)).cloned().collect())
+    NETWORK
+        .with_borrow(|network| network.ends.values().filter(|ends| which(ends)).cloned().collect())
 }
 
 /// Takes a process's sockets from it. Tokio would drop them in an order that no seed decides.
 fn withdraw(pid: Pid) -> Vec<Ends> {
-    WIRES.with_borrow_mut(|wires| {
-        let held = wires.ends.extract_if(.., |_, ends| ends.out.from == pid);
+    NETWORK.with_borrow_mut(|network| {
+        let held = network.ends.extract_if(.., |_, ends| ends.out.from == pid);
         held.map(|(_, ends)| ends).collect()
     })
 }
@@ -140,7 +147,7 @@ struct Ends {
 impl Ends {
     fn close(&self) {
         self.out.end(self.when_dropped);
-        self.back.desert();
+        self.back.close_reader();
     }
 }
 
@@ -156,10 +163,10 @@ impl Stream {
         let is_outside = out.from == Pid::OUTSIDE || out.to == Pid::OUTSIDE;
         let ends =
             Ends { out, back, when_dropped: if is_outside { End::Reset } else { End::Close } };
-        WIRES.with_borrow_mut(|wires| {
-            wires.opened += 1;
-            wires.ends.insert(wires.opened, ends.clone());
-            Self { id: wires.opened, ends }
+        NETWORK.with_borrow_mut(|network| {
+            network.opened += 1;
+            network.ends.insert(network.opened, ends.clone());
+            Self { id: network.opened, ends }
         })
     }
 
@@ -170,7 +177,7 @@ impl Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        let held = WIRES.try_with(|wires| wires.borrow_mut().ends.remove(&self.id));
+        let held = NETWORK.try_with(|network| network.borrow_mut().ends.remove(&self.id));
         if held.is_ok_and(|held| held.is_some()) && self.ends.out.from.is_alive() {
             self.ends.close();
         }
@@ -194,7 +201,7 @@ impl AsyncWrite for Stream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let Ends { out, back, .. } = &self.ends;
-        if out.is_deserted() {
+        if out.is_reader_closed() {
             if back.has_ended() {
                 return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
             }
@@ -215,12 +222,13 @@ impl AsyncWrite for Stream {
 
 /// The machine accepts for a process, even for one that is paused.
 pub async fn connect(address: &str) -> io::Result<Stream> {
-    let (pid, host) = (current(), WIRES.with_borrow(|wires| wires.hosts.get(address).copied()));
+    let (pid, host) =
+        (current(), NETWORK.with_borrow(|network| network.hosts.get(address).copied()));
     let host = host.unwrap_or(pid.host);
     sleep(arrival(pid.host, host) - now()).await;
-    let listener = WIRES.with_borrow(|wires| {
-        let is_refused = wires.refused_until.get(address).is_some_and(|until| *until > now());
-        wires.listeners.get(address).filter(|_| !is_refused).cloned()
+    let listener = NETWORK.with_borrow(|network| {
+        let is_refused = network.refused_until.get(address).is_some_and(|until| *until > now());
+        network.listeners.get(address).filter(|_| !is_refused).cloned()
     });
     let listener = listener.filter(|(peer, _)| peer.is_alive());
     sleep(arrival(host, pid.host) - now()).await;
@@ -228,33 +236,33 @@ pub async fn connect(address: &str) -> io::Result<Stream> {
     let (peer, backlog) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
     let (out, back) = (Pipe::new(pid, peer), Pipe::new(peer, pid));
     _ = backlog.send(Stream::new(back.clone(), out.clone()));
-    nudge(peer);
+    schedule_turn(peer);
     Ok(Stream::new(out, back))
 }
 
-pub fn listen(address: &str) -> Door {
+pub fn listen(address: &str) -> TcpListener {
     let (arrivals, backlog) = mpsc::unbounded_channel();
-    WIRES.with_borrow_mut(|wires| {
-        wires.hosts.insert(address.to_owned(), current().host);
-        wires.listeners.insert(address.to_owned(), (current(), arrivals))
+    NETWORK.with_borrow_mut(|network| {
+        network.hosts.insert(address.to_owned(), current().host);
+        network.listeners.insert(address.to_owned(), (current(), arrivals))
     });
     let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
-    Door { backlog, port: port.expect("an address has a port") }
+    TcpListener { backlog, port: port.expect("an address has a port") }
 }
 
-pub struct Door {
+pub struct TcpListener {
     backlog: mpsc::UnboundedReceiver<Stream>,
     port: u16,
 }
 
-impl Door {
+impl TcpListener {
     pub async fn next(&mut self) -> Stream {
         self.backlog.recv().await.expect("only a later process takes an address over")
     }
 }
 
 #[async_trait]
-impl Listener for Door {
+impl Listener for TcpListener {
     async fn accept(&mut self) -> io::Result<Socket> {
         Ok(Socket::new(self.next().await))
     }

@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
 
-use super::{Pid, at, chance, net, now, nudge, verdict};
+use super::{Pid, at, chance, net, now, schedule_turn, verdict};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -34,7 +34,7 @@ struct State {
     last_arrival: Duration,
     end: Option<(Duration, End)>,
     /// Whether nobody will ever read it.
-    is_deserted: bool,
+    is_reader_closed: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -46,7 +46,7 @@ impl Pipe {
 
     pub fn poll_write(&self, cx: &Context<'_>, bytes: &[u8]) -> Poll<usize> {
         let mut state = self.state.lock();
-        if state.is_deserted || state.end.is_some() {
+        if state.is_reader_closed || state.end.is_some() {
             return Poll::Ready(bytes.len());
         }
         let mut count = bytes.len().min(BUFFER_BYTES - state.buffered_bytes);
@@ -109,15 +109,15 @@ impl Pipe {
         }
     }
 
-    pub fn desert(&self) {
+    pub fn close_reader(&self) {
         let mut state = self.state.lock();
-        state.is_deserted = true;
+        state.is_reader_closed = true;
         state.segments.clear();
         wake(state.writer.take(), self.from);
     }
 
-    pub fn is_deserted(&self) -> bool {
-        self.state.lock().is_deserted
+    pub fn is_reader_closed(&self) -> bool {
+        self.state.lock().is_reader_closed
     }
 
     /// Whether its end has reached the reader's machine.
@@ -142,6 +142,6 @@ impl Pipe {
 fn wake(waker: Option<Waker>, pid: Pid) {
     if let Some(waker) = waker {
         waker.wake();
-        nudge(pid);
+        schedule_turn(pid);
     }
 }

@@ -12,9 +12,9 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-pub struct Alarm(AsyncFd<OwnedFd>);
+pub struct Timer(AsyncFd<OwnedFd>);
 
-impl Alarm {
+impl Timer {
     pub fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;

@@ -12,7 +12,7 @@ use crate::record::Record;
 use crate::report::Finding;
 use crate::workload::Workload;
 
-pub struct Witness {
+pub struct Observer {
     pub workload: Workload,
     pub meter: Mutex<Meter>,
     pub record: Record,
@@ -20,11 +20,11 @@ pub struct Witness {
     pub begun: Flag,
     /// Once this is set, answers end early and users ask for an audit.
     pub ending: Flag,
-    pub subjects: Vec<Subject>,
+    pub harnesses: Vec<Harness>,
 }
 
 /// One harness.
-pub struct Subject {
+pub struct Harness {
     history: Mutex<History>,
     /// Only the first counts, since what follows a broken promise is noise.
     violation: Mutex<Option<Violation>>,
@@ -45,7 +45,7 @@ impl Flag {
     }
 }
 
-impl Subject {
+impl Harness {
     pub fn history(&self) -> MutexGuard<'_, History> {
         self.history.lock()
     }
@@ -56,17 +56,17 @@ impl Subject {
     }
 }
 
-impl Witness {
+impl Observer {
     pub fn new(workload: Workload, rules: Rules, record: Record) -> Self {
         let rules = Arc::new(rules);
-        let subject = |_| Subject {
+        let observed = |_| Harness {
             history: Mutex::new(History::new(rules.clone())),
             violation: Mutex::default(),
             asleep: Flag::default(),
             audited: Flag::default(),
         };
         Self {
-            subjects: (0..workload.programs).map(subject).collect(),
+            harnesses: (0..workload.programs).map(observed).collect(),
             workload,
             record,
             meter: Mutex::new(Meter::new(Instant::now())),
@@ -77,18 +77,18 @@ impl Witness {
 
     /// Shows something to a harness's history, and records the verdict.
     pub fn judge(&self, harness: usize, show: impl FnOnce(&mut History) -> Verdict) {
-        let subject = &self.subjects[harness];
-        let verdict = show(&mut subject.history());
+        let observed = &self.harnesses[harness];
+        let verdict = show(&mut observed.history());
         match verdict {
             Ok(Some(wait)) => self.meter.lock().handle_wait(harness, wait),
             Ok(None) => {}
-            Err(violation) => _ = subject.violation.lock().get_or_insert(violation),
+            Err(violation) => _ = observed.violation.lock().get_or_insert(violation),
         }
     }
 
     pub fn findings(&self) -> impl Iterator<Item = Finding> {
-        self.subjects.iter().enumerate().filter_map(|(harness, subject)| {
-            Some(Finding { harness, violation: subject.violation.lock().clone()? })
+        self.harnesses.iter().enumerate().filter_map(|(harness, observed)| {
+            Some(Finding { harness, violation: observed.violation.lock().clone()? })
         })
     }
 }

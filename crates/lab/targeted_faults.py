@@ -2,7 +2,7 @@
 """Aims faults at delicate moments of a replicated cluster, while the lab and audit.py check it.
 
 `driftwood-lab chaos` draws its faults blindly, and seldom hits both an owner and its standby, or
-ends a pause just as the verdict falls. Each plot here looks at the cluster first. The exit code is
+ends a pause just as the verdict falls. Each scenario here looks at the cluster first. The exit code is
 0 if every promise held and every fault could be played.
 """
 
@@ -22,21 +22,21 @@ from datetime import datetime
 from pathlib import Path
 
 LAB = Path(__file__).resolve().parent
-PATIENCE_S = 60
+TIMEOUT_S = 60
 # A verdict on a node may fall this long after its fault has ended.
-AFTERMATH_S = 1
+EVICTION_MARGIN_S = 1
 REPAIR_NOTICES_WITHIN_S = 6
 
 
 class Cluster:
     def __init__(self, binary, out, flags):
         self.dir, self.binary, self.binaries = out / "cluster", binary, {}
-        self.blows, self.paused = [], set()
+        self.faults, self.paused = [], set()
         self.cli("up", "--detach", "--replicated", "--executors", "4", "--racks", "4", *flags)
 
     def cli(self, *arguments, binary=None):
         command = [binary or self.binary, "--dir", self.dir, *arguments]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=2 * TIMEOUT_S)
         if done.returncode:
             raise RuntimeError(f"`{' '.join(arguments)}` failed: {done.stderr}")
         return done.stdout
@@ -61,9 +61,9 @@ class Cluster:
         return node["pid"] if int(stat[19]) == node["pid_started"] and not has_ended else None
 
     def note(self, action, name):
-        self.blows.append({"action": action, "targets": [name], "from": time.time(), "to": None})
+        self.faults.append({"action": action, "targets": [name], "from": time.time(), "to": None})
 
-    def strike(self, action, name):
+    def inject(self, action, name):
         pid = self.pid(name)
         if not pid:
             raise RuntimeError(f"{name} has died by itself")
@@ -75,22 +75,22 @@ class Cluster:
             until(f"{name} to end", lambda: not self.pid(name))
             shutil.rmtree(self.dir / name)
 
-    def mend(self, name):
+    def heal(self, name):
         if name in self.paused:
             self.paused.remove(name)
             os.kill(self.pid(name), signal.SIGCONT)
         else:
             until(f"{name} to end", lambda: not self.pid(name))
             self.cli("up", "--detach", "--only", name, binary=self.binaries.get(name))
-        for blow in self.blows:
-            if blow["targets"] == [name] and not blow["to"]:
-                blow["to"] = time.time()
+        for fault in self.faults:
+            if fault["targets"] == [name] and not fault["to"]:
+                fault["to"] = time.time()
 
     def harm(self, action, name, after_s, for_s):
         time.sleep(after_s)
-        self.strike(action, name)
+        self.inject(action, name)
         time.sleep(for_s)
-        self.mend(name)
+        self.heal(name)
 
     def try_move(self, program, *to):
         """A move may well be refused, as its ends are being shot at."""
@@ -114,15 +114,15 @@ class Cluster:
                 yield datetime.fromisoformat(at + "+00:00").timestamp(), name, cause
 
     def was_hit(self, name, at):
-        return any(it["targets"] == [name] and it["from"] <= at <= (it["to"] or at) + AFTERMATH_S
-                   for it in self.blows)
+        return any(it["targets"] == [name] and it["from"] <= at <= (it["to"] or at) + EVICTION_MARGIN_S
+                   for it in self.faults)
 
 
 def until(what, find, every_s=0.02):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (found := find()):
         if time.monotonic() > deadline:
-            raise RuntimeError(f"waited {PATIENCE_S} s for {what}")
+            raise RuntimeError(f"waited {TIMEOUT_S} s for {what}")
         time.sleep(every_s)
     return found
 
@@ -149,11 +149,11 @@ def pair(cluster):
     for name, after_s in zip(victims, [lead_s, lead_s + gap_s]):
         steps.append((cluster.harm, random.choice(["kill", "pause"]), name, after_s, random.uniform(0.1, 2)))
     together(*steps)
-    # Sometimes the heirs have made no checkpoint yet, and sometimes they have a pile of drafts.
+    # Sometimes the new owners have made no checkpoint yet, and sometimes they have a pile of drafts.
     time.sleep(random.choice([0, 0.5, 1.5, 4]))
 
 
-def brink(cluster):
+def short_pauses(cluster):
     """Pauses that end about when the verdict falls, of executors, the leader, or both."""
     program = cluster.settled_program()
     owner, standby, leader = program["executor"], program["standby"], cluster.ask("status")["leader"]
@@ -166,16 +166,16 @@ def brink(cluster):
 def zombie(cluster):
     """An owner sleeps until it has been evicted, and wakes while its log is sealed or replayed."""
     owner, since = cluster.settled_program()["executor"], time.time()
-    cluster.strike("pause", owner)
+    cluster.inject("pause", owner)
     until(f"the eviction of {owner}", lambda: any(at > since and name == owner for at, name, _ in cluster.evictions()), 0.002)
     time.sleep(random.choice([0, random.uniform(0, 0.03), random.uniform(0, 0.15)]))
-    cluster.mend(owner)
+    cluster.heal(owner)
     time.sleep(random.uniform(0, 2))
 
 
 def repair(cluster):
-    """Heirs read a dead executor's log, a bookie loses its copy, and the log is needed again."""
-    cluster.strike("pause", "store-0")  # No checkpoint is to let go of that log.
+    """New owners read a dead executor's log, a bookie loses its copy, and the log is needed again."""
+    cluster.inject("pause", "store-0")  # No checkpoint is to let go of that log.
     cluster.harm("kill", cluster.settled_program()["executor"], 0, 0)
     bookie = random.choice(cluster.names("journal"))
     cluster.harm("wipe", bookie, 0, 0)
@@ -184,7 +184,7 @@ def repair(cluster):
     program, other = cluster.settled_program(), random.choice([it for it in cluster.names("journal") if it != bookie])
     together((cluster.harm, "pause", other, 0, 3),
              *[(cluster.harm, "kill", program[it], 0, 1) for it in ("executor", "standby")])
-    cluster.mend("store-0")
+    cluster.heal("store-0")
     time.sleep(3)
 
 
@@ -214,23 +214,23 @@ def upgrade(cluster, binary):
             if role == "executor":
                 cluster.try_move(cluster.settled_program()["name"], "--to", name)
                 pair(cluster)
-                brink(cluster)
+                short_pauses(cluster)
     cluster.binary = binary
 
 
-PLOTS = {plot.__name__: plot for plot in [pair, brink, zombie, repair, roll]}
+SCENARIOS = {scenario.__name__: scenario for scenario in [pair, short_pauses, zombie, repair, roll]}
 
 
 def play(cluster, options, lab):
-    # The slow plots need the load to go on until they are through.
-    margin_s = 30 if {"repair", "roll"} & set(options.plots) else 12
+    # The slow scenarios need the load to go on until they are through.
+    margin_s = 30 if {"repair", "roll"} & set(options.scenarios) else 12
     ends_at = time.monotonic() + options.duration - margin_s
     if options.upgrade_from:
         upgrade(cluster, options.bin / "driftwood")
         if time.monotonic() > ends_at:
             raise RuntimeError("the upgrade outlasted the load; give it a longer --duration")
     while time.monotonic() < ends_at and lab.poll() is None:
-        PLOTS[random.choice(options.plots)](cluster)
+        SCENARIOS[random.choice(options.scenarios)](cluster)
 
 
 def start_lab(cluster, options, lab_flags):
@@ -249,11 +249,11 @@ def start_lab(cluster, options, lab_flags):
 
 def judge(cluster, record, began_at):
     with open(record, "a") as file:
-        for blow in cluster.blows:
-            if blow["action"] != "roll":
-                line = {"at_s": blow["from"] - began_at, "harness": None, "kind": "struck", **blow}
+        for fault in cluster.faults:
+            if fault["action"] != "roll":
+                line = {"at_s": fault["from"] - began_at, "harness": None, "kind": "fault", **fault}
                 print(json.dumps(line, separators=(",", ":")), file=file)
-    print("faults:", dict(Counter(f"{it['action']} {it['targets'][0].rsplit('-', 1)[0]}" for it in cluster.blows)))
+    print("faults:", dict(Counter(f"{it['action']} {it['targets'][0].rsplit('-', 1)[0]}" for it in cluster.faults)))
     evictions = list(cluster.evictions())
     unprovoked = [(f"{at - began_at:.1f} s", name, cause) for at, name, cause in evictions
                   if not cluster.was_hit(name, at)]
@@ -269,7 +269,7 @@ def judge(cluster, record, began_at):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the lab.", allow_abbrev=False)
     parser.add_argument("workload")
-    parser.add_argument("plots", nargs="+", choices=PLOTS)
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     parser.add_argument("--out", type=Path, required=True, help="a new folder on a real disk")
     parser.add_argument("--bin", type=Path, default=LAB.parent.parent / "target/release")
     parser.add_argument("--duration", type=float, default=180)
