@@ -125,7 +125,7 @@ The guest is text in the binary, so another could be put into the very builds th
 the same millisecond. With writes that do not block, both passed. That is weak evidence, since the run takes another course at the first full
 connection, so the case was made common instead:
 
-- In sieges by `Maroon` and `Partition`, the only plots that keep a living anchor from the executors while stalls count, the guest's connections to
+- In sieges by `CutFromExecutors` and `Partition`, the only plots that keep a living anchor from the executors while stalls count, the guest's connections to
   users do not block. What does not fit waits for that user alone. In all other plots it blocks as before, so programs are still saved in mid-write.
 - In those sieges, one turn in ten of the first four seconds is such an upload. It used to be one in a thousand.
 - The check for stalls is unchanged.

@@ -2,7 +2,7 @@
 """Aims faults at delicate moments of a replicated cluster, while the lab and audit.py check it.
 
 `driftwood-lab chaos` draws its faults blindly, and seldom hits both an owner and its standby, or
-ends a pause just as the verdict falls. Each scenario here looks at the cluster first. The exit code is
+ends a pause just at the eviction timeout. Each scenario here looks at the cluster first. The exit code is
 0 if every promise held and every fault could be played.
 """
 
@@ -23,7 +23,7 @@ from pathlib import Path
 
 LAB = Path(__file__).resolve().parent
 TIMEOUT_S = 60
-# A verdict on a node may fall this long after its fault has ended.
+# A node may be evicted this long after its fault has ended.
 EVICTION_MARGIN_S = 1
 REPAIR_NOTICES_WITHIN_S = 6
 
@@ -93,7 +93,7 @@ class Cluster:
         self.heal(name)
 
     def try_move(self, program, *to):
-        """A move may well be refused, as its ends are being shot at."""
+        """A move may well be refused, as its source or destination is being killed."""
         self.note("migrate", program)
         try:
             self.cli("migrate", program, *to)
@@ -149,12 +149,12 @@ def pair(cluster):
     for name, after_s in zip(victims, [lead_s, lead_s + gap_s]):
         steps.append((cluster.harm, random.choice(["kill", "pause"]), name, after_s, random.uniform(0.1, 2)))
     together(*steps)
-    # Sometimes the new owners have made no checkpoint yet, and sometimes they have a pile of drafts.
+    # Sometimes the new owners have made no checkpoint yet, and sometimes they have many drafts.
     time.sleep(random.choice([0, 0.5, 1.5, 4]))
 
 
 def short_pauses(cluster):
-    """Pauses that end about when the verdict falls, of executors, the leader, or both."""
+    """Pauses that end close to the eviction timeout, of executors, the leader, or both."""
     program = cluster.settled_program()
     owner, standby, leader = program["executor"], program["standby"], cluster.ask("status")["leader"]
     victims = random.choice([[owner], [owner], [leader], [owner, leader], [owner, standby]])

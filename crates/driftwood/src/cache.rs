@@ -1,4 +1,4 @@
-//! Where to keep what can be made again, and the key that vouches for the machine code among it.
+//! Where to keep what can be made again, and the key that authenticates cached machine code.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

@@ -36,7 +36,8 @@ pub struct Node {
     pub rack: String,
     /// The process that was last started for it, which may since have ended.
     pub pid: u32,
-    /// When that process started, in the kernel's ticks: tells it from an heir to its pid.
+    /// When that process started, in the kernel's ticks: distinguishes it from a later process with
+    /// the same pid.
     pub pid_started: u64,
     /// Its disk.
     pub dir: PathBuf,

@@ -35,7 +35,7 @@ pub struct Endpoints {
     pub apis: Vec<String>,
     /// The bearer token.
     pub token: Option<String>,
-    /// Judges those that begin with `https://`.
+    /// Verifies the certificates of those that begin with `https://`.
     pub tls: Connector,
 }
 
@@ -95,7 +95,7 @@ impl Discovery {
             && self.certs.is_none()
         {
             return Err(failure(
-                format!("nothing says who may vouch for {api}"),
+                format!("there is no authority to verify {api} against"),
                 "set --certs or DRIFTWOOD_CERTS to a folder that holds the cluster's ca.pem",
             ));
         }

@@ -32,8 +32,8 @@ pub fn measure(dir: &Path) -> io::Result<Space> {
     Ok(Space { bytes: bytes(it.f_blocks), free_bytes: bytes(it.f_bavail) })
 }
 
-/// Returns once `dir` is not full. A server that exited for want of room, and was started again,
-/// so waits in one place, and says why, where it would have crashed once a second.
+/// Returns once `dir` is not full. A server that is restarted on a full disk waits here and logs
+/// why, instead of crashing once a second.
 pub fn wait(dir: &Path) -> io::Result<()> {
     for poll in (0..POLLS_PER_WARNING).cycle() {
         if !measure(dir)?.is_full() {

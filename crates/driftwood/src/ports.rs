@@ -1,4 +1,5 @@
-//! Tells the leading controller which ports are the cluster's own, so that anchors hear of them.
+//! Tells the leading controller which ports are the cluster's own, so that anchors refuse to dial
+//! them.
 
 use std::convert::Infallible;
 use std::net::IpAddr;
@@ -53,8 +54,8 @@ pub fn announce(network: Arc<dyn Network>, controllers: Vec<String>, ports: Vec<
     });
 }
 
-/// A controller's announcements: its `own` ports, and the stores', which may not speak for
-/// themselves. `control_address` is where it leads, when it does.
+/// A controller's announcements: its `own` ports, and the stores', which may not announce their
+/// own. `control_address` is where it leads, when it does.
 pub async fn announce_with_stores(
     (controller, control_address): (Handle, String),
     own: Vec<String>,
@@ -77,7 +78,7 @@ pub async fn announce_with_stores(
     }
 }
 
-/// The ports that the stores' URLs give away.
+/// The ports that the stores' URLs name.
 fn named_by(stores: &Stores) -> Vec<String> {
     let ensembles = [stores.metadata.strip_prefix("zk://"), stores.journal.strip_prefix("bk://")];
     let servers = ensembles.into_iter().flatten().flat_map(|servers| servers.split(','));

@@ -62,7 +62,8 @@ impl Security {
         Ok(self.for_anyone(listener.with_context(|| format!("cannot listen on {address}"))?))
     }
 
-    /// Asks callers for no certificate, since one would open the stores to operators and scrapers.
+    /// Asks callers for no certificate. Operators and scrapers must not need one, since it would
+    /// also let them into the stores.
     pub fn for_anyone(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
         match self.tls() {
             Some(credentials) => with_tls(listener, credentials.for_anyone().clone()),
@@ -86,7 +87,7 @@ impl Security {
         }
     }
 
-    /// Fails if listening for other nodes on `address` would let strangers in.
+    /// Fails if listening for other nodes on `address` would admit unauthenticated peers.
     pub fn check_listener(&self, address: &str) -> anyhow::Result<()> {
         if self.tls().is_some() {
             return Ok(());

@@ -1,4 +1,4 @@
-//! Three real ZooKeeper servers, started by `driftwood node metadata`, and what may befall them.
+//! Three real ZooKeeper servers, started by `driftwood node metadata`, under faults.
 
 use std::fs::{self, File};
 use std::path::PathBuf;

@@ -14,8 +14,8 @@ use serde_json::Value;
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
 
-/// Prints its last words, computes for many time slices, and traps.
-const DOOMED: &str = r#"(module
+/// Prints a line, computes for many time slices, and traps.
+const TRAPS: &str = r#"(module
     (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
     (memory (export "memory") 1)
     (data (i32.const 0) "\08\00\00\00\0a\00\00\00" "last words")
@@ -173,10 +173,10 @@ fn a_live_program_is_inspected_and_replayed_across_a_failover_undisturbed() -> R
 #[test]
 fn a_trap_in_the_cluster_happens_again_in_a_replay() -> Result<()> {
     let cluster = Cluster::builder(DRIFTWOOD).executors(1).anchors(1).up()?;
-    let module = cluster.dir().join("doomed.wasm");
-    std::fs::write(&module, wat::parse_str(DOOMED)?)?;
-    cluster.deploy(&format!("name = 'doomed'\nmodule = {module:?}"))?;
-    cluster.start("doomed", "d1", &[])?;
+    let module = cluster.dir().join("traps.wasm");
+    std::fs::write(&module, wat::parse_str(TRAPS)?)?;
+    cluster.deploy(&format!("name = 'traps'\nmodule = {module:?}"))?;
+    cluster.start("traps", "d1", &[])?;
     wait::until("the trap", || Ok(cluster.program("d1")?.state == "failed"))?;
 
     let output =

@@ -112,7 +112,7 @@ impl ClusterBuilder {
         Self { cpus, ..self }
     }
 
-    /// Has anchors trust the servers that this PEM file vouches for.
+    /// Has anchors trust the servers that are signed by a certificate in this PEM file.
     pub fn trust(self, certificate: &Path) -> Self {
         self.set("DRIFTWOOD_UPSTREAM_CA", certificate)
     }

@@ -1,4 +1,4 @@
-//! Disks that fill up or rot, without root.
+//! Disks that fill up or are corrupted, without root.
 //!
 //! A limit of zero on the size of a process's files stands in for a full disk. The error is `EFBIG`
 //! and not `ENOSPC`, and it is harsher, as even writes into space that a file already has fail.

@@ -121,7 +121,8 @@ impl<'a> Nemesis<'a> {
         Ok(Some(Played { index, action: fault.action, targets, took, outcome, is_fatal }))
     }
 
-    /// A fault must not wait for a harmed controller to recover, so it makes do with old news.
+    /// A fault must not wait for a harmed controller to recover, so it uses the last known
+    /// placement.
     fn placement(&self) -> Vec<Program> {
         if let Ok(programs) = self.client.clone().with_limit(PS_LIMIT).ps() {
             *self.last_placement.lock() = programs;

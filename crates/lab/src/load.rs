@@ -26,7 +26,7 @@ use crate::workload::Workload;
 const HEAP_LIMIT: Duration = Duration::from_secs(600);
 /// A user may still reach an anchor for this long after the lab has decided to kill it.
 const SIGNAL_DELAY: Duration = Duration::from_millis(250);
-/// One thread moves about this many events a second while staying punctual.
+/// One thread moves about this many events a second without falling behind.
 const EVENTS_PER_THREAD: usize = 12_000;
 
 /// How the harnesses are deployed, and where they find the lab's servers.
@@ -202,7 +202,7 @@ impl Load {
         }
     }
 
-    /// How many harnesses have let out anything that was caused after `moment`.
+    /// How many harnesses have sent any output that was caused after `moment`.
     pub fn served_since(&self, moment: Instant) -> usize {
         let harnesses = self.observer.harnesses.iter();
         harnesses.filter(|observed| observed.history().served_upto > Some(moment)).count()

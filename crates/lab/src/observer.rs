@@ -1,4 +1,4 @@
-//! Where users and servers bring what they see, to be checked and timed.
+//! Collects what users and servers see, and passes it to the checker and the meter.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

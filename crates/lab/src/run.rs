@@ -21,7 +21,7 @@ use crate::workload::Workload;
 
 /// A killed process takes at most this much of its CPU time with it, unreported.
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
-/// If no user ever pauses this long, nobody sleeps, and the cluster is spared the question.
+/// If no user ever pauses this long, nobody sleeps, so the cluster is not polled for sleepers.
 const SHORTEST_SLEEP: Duration = Duration::from_secs(5);
 /// A controller forgets its events when it is replaced, so a remote one is asked this often.
 const ASK_FOR_EVENTS_EVERY: Duration = Duration::from_secs(5);
@@ -29,7 +29,7 @@ const LAB: &str = "lab";
 
 /// Where the harnesses run.
 pub enum Target {
-    /// As plain processes with no durability, on the given cores: the floor.
+    /// As plain processes with no durability, on the given cores: the baseline.
     Native(Option<Cpus>),
     /// On a cluster that is started for this run, in the workload's shape.
     Local(ClusterBuilder),

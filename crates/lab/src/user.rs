@@ -20,7 +20,7 @@ use crate::observer::{Harness, Observer};
 use crate::record::Entry;
 use crate::wire::{Reply, ReplyBody, Request, RequestBody};
 
-/// How often a user looks up to see whether the run has begun or ended.
+/// How often a user checks whether the run has begun or ended.
 const POLL_EVERY: Duration = Duration::from_millis(200);
 const PING_EVERY: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);

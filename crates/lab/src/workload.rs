@@ -114,7 +114,7 @@ pub enum Action {
     CorruptCopies,
     /// Delete the store's objects while it runs.
     DeleteObjects,
-    /// Have a node that does little but wait for its disk do so for most of the time.
+    /// Simulate a slow disk, by keeping a store's server paused for most of the time.
     Slow,
     Drain,
     Migrate,

@@ -23,7 +23,7 @@ pub enum Fault {
     CutFromStore,
     /// An executor is cut off from the journal, runs ahead of it for a moment, and is killed.
     CutFromJournal,
-    /// What an executor says to an anchor is held up, too briefly for either to hang up.
+    /// What an executor sends to an anchor is delayed, too briefly for either to hang up.
     DelayLink,
     /// A machine's packets are delayed.
     Slow,
@@ -58,9 +58,9 @@ pub enum Fault {
 
 use Fault::*;
 
-/// The faults that strike one node and leave it no say.
+/// The faults that hit one node with no warning.
 pub const SUDDEN: [Fault; 6] = [CutFromControllers, Kill, PowerCut, Pause, Isolate, Partition];
-/// Those that the cluster must ride out, however long they last.
+/// Those that the cluster must survive, however long they last.
 pub const SURVIVABLE: [Fault; 9] = [
     CutFromExecutors,
     CutFromStore,

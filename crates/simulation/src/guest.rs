@@ -50,7 +50,7 @@ pub enum Kind {
     Closing,
 }
 
-/// The stamp on everything that the guest says: nine little-endian words.
+/// The stamp on all of the guest's output: nine little-endian words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record {
     pub kind: Kind,

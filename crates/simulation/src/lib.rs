@@ -50,7 +50,7 @@ pub fn simulate(seed: u64) -> Report {
     world::run(seed, scenario::play(None))
 }
 
-/// Like [`simulate`], but the seed does not choose the plot.
+/// Like [`simulate`], but the seed does not choose the scenario.
 pub fn simulate_scenario(scenario: Scenario, seed: u64) -> Report {
     world::run(seed, scenario::play(Some(scenario)))
 }

@@ -1,4 +1,4 @@
-//! Deals faults, and tells the history what each of them does to which machine.
+//! Injects faults, and tells the history what each of them does to which machine.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +23,7 @@ impl Nemesis {
         Self { cluster, healed_at: now(), has_lost_disk: false }
     }
 
-    /// Overlapping faults until `end`. Each storm draws on a few kinds only, which then meet far
+    /// Overlapping faults until `end`. Each call draws on a few kinds only, which then meet far
     /// more often than they would among all.
     /// Returns whether a disk was lost.
     pub async fn random_faults(mut self, end: Duration, only: Option<Fault>) -> bool {
@@ -47,7 +47,8 @@ impl Nemesis {
         self.has_lost_disk
     }
 
-    /// Takes a disk from the journal and often every executor's, and makes every program depend on what is left.
+    /// Takes a disk from the journal and often every executor's, and cuts all power, so that every
+    /// program must be rebuilt from the copies that are left.
     pub async fn test_redundancy(mut self) {
         self.inject(DiskLoss, Host::Outside, chance::millis(0..500));
         self.inject(Blackout, Host::Outside, chance::millis(0..500));
@@ -57,7 +58,7 @@ impl Nemesis {
         sleep(self.healed_at - now()).await;
     }
 
-    /// One fault that the cluster must ride out, and that lasts longer than any stall may.
+    /// One fault that the cluster must survive, and that lasts longer than any stall may.
     pub async fn sustained_fault(mut self, fault: Fault, length: Duration) {
         let victim = self.victim();
         self.inject(fault, victim, length);

@@ -1,4 +1,4 @@
-//! One seed's story: programs get users, faults strike, calm returns, and all is cleared away.
+//! One seed's run: start programs and users, inject faults, check recovery, and remove everything.
 
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ use crate::peers::server;
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
-/// Stalls count from the storm's last fault, so this one has to outlast that by as much.
+/// Stalls count from the last random fault, so the sustained one must outlast that by the stall
+/// limit.
 const SUSTAINED_WITH_RANDOM_LASTS: Duration = Duration::from_secs(55);
 /// Two rounds of the controller's housekeeping.
 const REPAIRED_WITHIN: Duration = Duration::from_secs(11);
@@ -27,7 +28,7 @@ const RECLAIMED_WITHIN: Duration = Duration::from_secs(400);
 /// The one being written, a spare, and those that are too recent for the watermarks to have passed.
 const LEDGERS_PER_LOG_MAX: usize = 8;
 
-/// What befalls a cluster.
+/// Which faults a run injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
     /// Overlapping faults of several kinds.
@@ -37,8 +38,8 @@ pub enum Scenario {
     RandomOf(Fault),
     /// One fault that lasts longer than any stall may.
     Sustained(Fault),
-    /// A storm that blows over while such a fault lasts, so that the cluster must recover without
-    /// waiting for every machine to return.
+    /// Random faults that end while a sustained fault lasts, so that the cluster must recover
+    /// without waiting for every machine to return.
     RandomDuringSustained(Fault),
 }
 

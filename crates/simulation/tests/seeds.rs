@@ -73,7 +73,8 @@ fn programs_go_on_though_no_controller_reaches_their_executor_or_their_anchor() 
     assert_survived(Scenario::Sustained(Fault::CutFromControllers), 0..60);
 }
 
-/// Among others, an executor restarts and must be let in by an anchor that cannot hear of it.
+/// Among others, an executor restarts and must be let in by an anchor that no controller can tell
+/// of it.
 #[test]
 fn programs_go_on_through_random_faults_while_no_controller_reaches_their_anchor() {
     assert_survived(Scenario::RandomDuringSustained(Fault::CutFromControllers), 0..60);

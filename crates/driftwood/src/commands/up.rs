@@ -132,7 +132,7 @@ fn start_one(discovery: &Discovery, name: &str) -> anyhow::Result<(ClusterFile, 
     Ok((cluster, started))
 }
 
-/// Resolves at the first request to end. From this call on, none is fatal by itself.
+/// Resolves at the first SIGINT or SIGTERM. From this call on, neither kills the process.
 fn interruption() -> anyhow::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;

@@ -48,7 +48,8 @@ impl Locked {
         let lock = || -> io::Result<File> {
             // Heaps and journals hold private conversations.
             DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-            // One that has other things in it is not ours to lock, but what we put there is.
+            // A directory that already holds other files keeps its permissions. Our own
+            // subdirectories are private either way.
             if fs::read_dir(dir)?.next().is_none() && fs::metadata(dir)?.uid() == geteuid().as_raw()
             {
                 fs::set_permissions(dir, Permissions::from_mode(0o700))?;
@@ -90,7 +91,7 @@ impl Locked {
         Ok((cluster, started))
     }
 
-    /// Its name becomes durable along with cluster.json's.
+    /// The directory is not synced here: writing cluster.json does that afterwards.
     fn write_secrets_key(&self) -> io::Result<()> {
         let path = self.dir.join(layout::SECRETS_KEY);
         // Data may be here already, from a cluster whose cluster.json was deleted.
@@ -130,7 +131,7 @@ impl Locked {
     }
 
     /// Nodes refuse metadata that they cannot read, but by then the stores have been started on it.
-    /// A raise is not recorded here, so that is still left to them.
+    /// cluster.json does not record `raise-format`, so only the nodes can detect a raised level.
     fn check_format(&self, cluster: &ClusterFile) -> anyhow::Result<()> {
         let cannot = format!("cannot start the cluster in {}", self.dir.display());
         match cluster.made_at_format {
@@ -148,7 +149,7 @@ impl Locked {
     /// Kills every node, paused or not, and returns how many there were. Data stays.
     pub fn stop(&self, cluster: &ClusterFile) -> anyhow::Result<usize> {
         let live: Vec<_> = cluster.nodes.iter().filter(|node| state(node) != State::Gone).collect();
-        // Whatever outlived the others would start recovering from their deaths.
+        // Stop them all before killing any. Otherwise the last ones would start failovers.
         for signal in [Signal::STOP, Signal::KILL] {
             live.iter().try_for_each(|node| process::signal(node, signal))?;
         }

@@ -2,8 +2,8 @@
 //!
 //! A port that nothing listens on could be taken by the kernel, for an outgoing connection, or by
 //! another cluster. So ports come from outside the kernel's ephemeral range, and each cluster
-//! leaves a link to itself in a registry, where the next one looks up what is spoken for. A claim
-//! lasts until the cluster's directory is deleted.
+//! leaves a link to itself in a registry, where the next one looks up which ports are taken. A
+//! claim lasts until the cluster's directory is deleted.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

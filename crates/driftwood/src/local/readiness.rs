@@ -88,7 +88,7 @@ struct Member {
     state: String,
 }
 
-/// What the cluster says of itself at one moment.
+/// The state of the cluster's nodes at one moment.
 struct Snapshot<'a> {
     cluster: &'a ClusterFile,
     security: Security,

@@ -1,8 +1,8 @@
 //! A small process that serves a store's metrics, and dies with it.
 //!
 //! A store's launcher turns into the server, so nothing of ours is left in that process. The servers'
-//! own providers would each need a web server, a key store and a port of their own, and none of them
-//! can say that its server hangs.
+//! own providers would each need a web server, a key store and a port of their own, and none of
+//! them can report that its server hangs.
 
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
@@ -21,7 +21,8 @@ use crate::commands::block_on;
 use crate::ports::{self, address_aliases};
 use crate::security::Security;
 
-/// The exporter of the node's last life has been killed by now, but may not have run since.
+/// How long to wait for the port. The previous exporter has been killed, but may not have exited
+/// yet.
 const PREDECESSOR_LIMIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 

@@ -1,6 +1,6 @@
 //! `/metrics` and `/healthz`. Each figure is read when it is asked for, from what the node keeps
-//! for its heartbeat anyway, so nothing is counted for the sake of it. The stores' servers are
-//! spoken for by an [`exporter`].
+//! for its heartbeat anyway, so nothing is counted for the sake of it. For the stores' servers, a
+//! separate [`exporter`] process serves both.
 
 pub mod exporter;
 mod page;
@@ -26,7 +26,7 @@ pub use self::stores::Server;
 use crate::ports::address_aliases;
 use crate::security::Security;
 
-/// A node that can be asked how it is.
+/// A node that reports its health and its metrics.
 pub trait Monitored: Send + Sync + 'static {
     /// Why it should be given no work, if it should not.
     fn problem(&self) -> impl Future<Output = Option<&'static str>> + Send;
@@ -68,7 +68,7 @@ async fn answer<S: Monitored>(listener: Box<dyn Listener>, node: S) -> Infallibl
         .route("/healthz", get(health::<S>))
         .layer(map_response(async |answer: Response| ([(CONNECTION, "close")], answer)))
         .with_state(Arc::new(node));
-    // Every caller stays a stranger, who gets one answer and only so much time.
+    // No caller is ever authenticated, so each connection gets one answer within a time limit.
     api::serve(listener, router, Access::Nobody).await
 }
 

@@ -1,4 +1,4 @@
-//! What each role says of itself. `docs/reference.md` lists the same figures.
+//! The metrics and health of each role. `docs/reference.md` lists the same figures.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use crate::node::store_health::StoreNodes;
 
 /// An idle executor appends twice a second.
 const STALLED_AFTER_MS: u64 = 2_000;
-/// Strangers may scrape as often as they like, and the stores must not feel it.
+/// Scrapes are unauthenticated, so results are cached to keep them from loading the stores.
 const STORES_FRESH_FOR: Duration = Duration::from_secs(5);
 
 impl Monitored for driftwood_executor::Monitor {
@@ -62,7 +62,8 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
             .then_some("no controller leads")
     }
 
-    /// Only the leader speaks for the cluster, so a sum over controllers counts nothing twice.
+    /// Only the leader reports cluster-wide figures, so a sum over controllers counts nothing
+    /// twice.
     async fn measure(&self, page: &mut Page) {
         let (handle, store_nodes) = self;
         let answers = tokio::try_join!(handle.status(), handle.nodes(), handle.events(0));

@@ -13,7 +13,7 @@ use crate::node::metadata;
 use crate::security::Security;
 use crate::{disk_space, probe};
 
-/// Strangers may ask as often as they like, and the server must not feel it.
+/// Scrapes are unauthenticated, so results are cached to keep them from loading the server.
 const FRESH_FOR: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(1);
 const NO_ANSWER: &str = "its server does not answer";
@@ -47,7 +47,7 @@ impl Server {
     }
 }
 
-/// What one examination found.
+/// What one probe found.
 #[derive(Clone, Default)]
 struct ProbeResult {
     problem: Option<&'static str>,
@@ -108,7 +108,7 @@ impl StoreProbe {
             }
         };
         let took = began.elapsed().as_secs_f64();
-        page.gauge("probe_seconds", "How long the server took to say how it is.", took);
+        page.gauge("probe_seconds", "How long the server took to answer a probe.", took);
 
         let Ok(space) = disk_space::measure(&self.dir) else {
             return ProbeResult { problem, page };

@@ -47,7 +47,7 @@ pub struct Args {
     advertise: Option<String>,
     #[command(flatten)]
     controllers: Controllers,
-    /// Also trust upstream servers that the certificates in this PEM file vouch for
+    /// Also trust upstream servers that are signed by a certificate in this PEM file
     #[arg(long, env = "DRIFTWOOD_UPSTREAM_CA", value_name = "FILE")]
     upstream_ca: Vec<PathBuf>,
     /// Ports that no egress rule may lead to, beside the cluster's own: HOST:PORT or *:PORT, with
@@ -57,7 +57,7 @@ pub struct Args {
     /// Drop a peer that takes no output for this long, once its program has closed the connection
     #[arg(long, env = "DRIFTWOOD_LINGER_S", default_value_t = LINGER_DEFAULT.as_secs())]
     linger_s: u64,
-    /// The most cores to use. All but one rest until that one falls behind
+    /// The most cores to use. Only one is used until that one falls behind
     #[arg(long, env = "DRIFTWOOD_ANCHOR_THREADS", default_value = "8")]
     threads: NonZeroUsize,
     /// How long events may gather under load, to share a wake-up. It adds about twice as much delay

@@ -28,7 +28,7 @@ pub struct Args {
     controllers: Controllers,
     #[command(flatten)]
     stores: Stores,
-    /// Where other executors keep this one abreast of the programs that would fail over to it.
+    /// Where other executors send drafts of the programs that would fail over to this one.
     /// Without this, failovers take about three times as long
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,

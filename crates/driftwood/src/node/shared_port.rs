@@ -3,8 +3,8 @@
 //! A connection goes to whichever holder accepts it, so the port answers for as long as one of them
 //! runs. `SO_REUSEPORT` would not do: the kernel goes on dealing connections to a paused process.
 //!
-//! The first to come opens the port, and a Unix socket named after it. Later ones call there and are
-//! handed both, so the two last exactly as long as some holder does.
+//! The first controller opens the port, and a Unix socket named after it. Later ones connect to
+//! that and are passed both descriptors, so the two last exactly as long as some holder does.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;

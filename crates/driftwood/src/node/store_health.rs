@@ -1,7 +1,7 @@
 //! Asks the journal, metadata and store nodes how they are, for `status`.
 //!
-//! They send the controller no heartbeats, and `status` must not be green on old news: an operator
-//! who sees it green goes on to take the next node down. So they are asked each time.
+//! They send the controller no heartbeats, and `status` must not be green on stale data: an
+//! operator who sees it green goes on to take the next node down. So they are asked each time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

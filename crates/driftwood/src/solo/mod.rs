@@ -49,7 +49,8 @@ pub fn print_console(program: &mut Program) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Lets a replayed program go on, with no input and nobody to hear it, until it has to wait.
+/// Lets a replayed program go on, with no input and its network output discarded, until it has to
+/// wait.
 pub fn run_on(program: &mut Program, limit: Duration) -> anyhow::Result<()> {
     let started = Instant::now();
     program.go_live(Arc::new(ThisMachine { started }), None);
@@ -111,7 +112,7 @@ pub async fn run(
     }
 }
 
-/// Gives the anchor a turn even if the time has come.
+/// Yields to the anchor's task even if `until` has passed.
 async fn pause_until(until: Option<Instant>) {
     match until {
         Some(until) if until <= Instant::now() => tokio::task::yield_now().await,

@@ -1,4 +1,4 @@
-// What the scripts need: a page in Chromium, and a hand on the cluster.
+// What the scripts need: a page in Chromium, and commands for the cluster.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";

@@ -38,7 +38,7 @@ fn write_heavy() -> Workload {
     Workload { heap_mb: Range(32, 32), churn_kb_per_turn: 8192, ..Workload::light(1) }
 }
 
-/// Its users say nothing until `finish`, which has to wake each harness to have its heap verified.
+/// Its users send nothing until `finish`, which has to wake each harness to have its heap verified.
 fn idle(programs: usize) -> Workload {
     Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(programs) }
 }

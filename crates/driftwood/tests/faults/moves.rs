@@ -54,8 +54,9 @@ fn an_executor_that_is_told_to_end_hands_its_programs_over_first() -> Result<()>
     let events: Vec<serde_json::Value> =
         serde_json::from_str(&cluster.cli(&["events", "--json"])?)?;
     let failovers = events.iter().filter(|event| event["subject"] == executor);
-    let stranded: u64 = failovers.filter_map(|event| event["failover"]["programs"].as_u64()).sum();
-    assert_eq!(stranded, 0);
+    let failed_over: u64 =
+        failovers.filter_map(|event| event["failover"]["programs"].as_u64()).sum();
+    assert_eq!(failed_over, 0);
     assert_ne!(cluster.executor_of(&load.program(0))?, executor);
     load.finish().map(drop)
 }

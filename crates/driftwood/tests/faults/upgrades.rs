@@ -40,7 +40,7 @@ struct Roll {
     old: Client,
     new: Client,
     talkers: Load,
-    /// Their users say nothing until `finish`, which wakes each to have its heap verified.
+    /// Their users send nothing until `finish`, which wakes each to have its heap verified.
     sleepers: Load,
 }
 

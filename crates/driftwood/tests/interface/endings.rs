@@ -89,7 +89,7 @@ fn a_stop_that_comes_while_a_panic_is_still_being_delivered_deletes_nothing() ->
     let program = cluster.start("probe", "a", &[])?;
     let mut user = User::connect(&program, "anchor-0")?;
     let _bystander = User::connect(&program, "anchor-1")?;
-    // The program does not end until this anchor has heard that its connection is broken.
+    // The program does not end until this anchor has been told that its connection is broken.
     cluster.pause("anchor-1")?;
     user.send("panic out of cheese")?;
     assert_eq!(user.close_code()?, 1011);
@@ -116,7 +116,7 @@ fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts
     let mut user = User::connect(&program, "anchor-0")?;
     assert_eq!(user.ask("count")?, "2");
 
-    // The next executor hears of the limit from a controller that has read it from the metadata.
+    // The next executor gets the limit from a controller that has read it from the metadata.
     cluster.kill_all(&["controller-0", &cluster.executor_of("a")?])?;
     cluster.restart("controller-0")?;
     assert_eq!(user.ask("hoard 50")?, "150");

@@ -1,5 +1,5 @@
-//! The command line and the manifest, used as a stranger would: with a stock WebSocket client,
-//! plain sockets for servers, and a Go guest that does as it is told (`crates/lab/probe`).
+//! The command line and the manifest, used as an outside client would: with a stock WebSocket
+//! client, plain sockets for servers, and a Go guest that does as it is told (`crates/lab/probe`).
 
 mod anchors;
 mod commands;

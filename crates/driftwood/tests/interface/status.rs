@@ -74,7 +74,7 @@ fn whoever_waits_for_a_green_status_can_empty_every_journal_nodes_disk_in_turn()
     let cluster = cluster_on(true, "")?;
     let program = cluster.start("probe", "a", &[])?;
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "1");
-    // A failed program is never checkpointed again, so all that it said is in the journal alone.
+    // A failed program is never checkpointed again, so all its output is in the journal alone.
     User::connect(&program, "anchor-0")?.send("panic for the record")?;
     await_state(&cluster, "a", "failed")?;
     for node in cluster.names(Role::Journal)? {
@@ -93,7 +93,7 @@ fn after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for() -
     let program = cluster.start("probe", "a", &[])?;
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "1");
     cluster.kill_all(&Vec::from_iter(cluster.nodes()?.into_iter().map(|node| node.name)))?;
-    // The machines reboot, so no metadata node can vouch for its disk. And two disks are lost.
+    // The machines reboot, so no metadata node's disk fingerprint matches. And two disks are lost.
     for node in cluster.names(Role::Metadata)? {
         std::fs::remove_file(cluster.dir().join(format!("run/{node}.fingerprint")))?;
     }

@@ -80,10 +80,10 @@ impl Cluster {
     }
 
     pub fn kill(&mut self, nodes: &[Node]) {
-        let doomed = self.running.extract_if(.., |(node, _)| nodes.contains(node));
-        let mut doomed: Vec<_> = doomed.map(|(_, child)| child).collect();
-        doomed.iter_mut().for_each(|child| child.kill().unwrap());
-        doomed.iter_mut().for_each(|child| drop(child.wait()));
+        let killed = self.running.extract_if(.., |(node, _)| nodes.contains(node));
+        let mut killed: Vec<_> = killed.map(|(_, child)| child).collect();
+        killed.iter_mut().for_each(|child| child.kill().unwrap());
+        killed.iter_mut().for_each(|child| drop(child.wait()));
     }
 
     /// Returns once every thread of the node has stopped.

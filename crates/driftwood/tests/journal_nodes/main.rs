@@ -1,4 +1,4 @@
-//! The journal on real bookies, started by `driftwood node journal`, and what may befall them.
+//! The journal on real bookies, started by `driftwood node journal`, under faults.
 
 mod cluster;
 mod java;

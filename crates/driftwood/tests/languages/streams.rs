@@ -60,7 +60,7 @@ impl Reader<'_> {
         Ok(true)
     }
 
-    /// Returns once it has heard words that the model has yet to say.
+    /// Returns once it has received words that the model had not yet sent at the time of the call.
     fn catch_up(&mut self) -> Result<()> {
         let goal = self.provider.words() + 20;
         while self.words < goal {

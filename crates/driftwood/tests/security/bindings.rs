@@ -38,7 +38,7 @@ impl Server {
         Ok(head.lines().find_map(|line| line.strip_prefix("Key: ")).map(String::from))
     }
 
-    /// Anchors hear of a change a moment after the command returns.
+    /// Anchors learn of a change a moment after the command returns.
     fn await_key(&self, forwarder: &Forwarder, key: Option<&str>) -> Result<()> {
         wait::until("the anchor to have the change", || {
             Ok(self.key_from(forwarder)?.as_deref() == key)

@@ -1,4 +1,4 @@
-//! Crowds that connect, say a little, and never show who they are.
+//! Floods of connections that send a few bytes and never authenticate.
 
 use std::fs;
 use std::io::Write;
@@ -12,16 +12,16 @@ use driftwood_lab::{Load, Workload, wait};
 use crate::{cluster, file_of};
 
 const CONNECTIONS: usize = 3000;
-/// A full lobby, and the node's own files and connections.
+/// A full pre-auth queue, and the node's own files and connections.
 const DESCRIPTORS_MAX: usize = 1024 + 200;
-/// How long a stranger may stay if nothing evicts it sooner.
+/// How long an unauthenticated connection may stay if nothing evicts it sooner.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn descriptors(node: &Node) -> Result<usize> {
     Ok(fs::read_dir(format!("/proc/{}/fd", node.pid))?.count())
 }
 
-/// Fills each of `ports` in turn with strangers who send `opening`.
+/// Fills each of `ports` in turn with connections that send `opening`.
 fn flood(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
     let cluster = cluster().tls(tls).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
@@ -38,7 +38,7 @@ fn flood(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
                 most = most.max(descriptors(node)?);
             }
         }
-        // Whoever has a right to come in still can.
+        // Clients with credentials still get through.
         cluster.ps()?;
         load.wait_until_served()?;
         most = most.max(descriptors(node)?);

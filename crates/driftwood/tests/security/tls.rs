@@ -1,4 +1,4 @@
-//! A cluster under TLS serves as any other does, and hears nobody else.
+//! A cluster under TLS serves as any other does, and accepts nobody from outside.
 
 use std::io::{self, ErrorKind};
 
@@ -173,7 +173,7 @@ async fn ignores_plaintext(address: &str) -> Result<bool> {
 }
 
 /// Whether the server answers the handshake with an alert, or a reset that overtakes one. A server
-/// that merely tires of a silent member closes in an orderly way.
+/// that merely times out a silent member closes in an orderly way.
 pub async fn is_rejected(connector: &Connector, address: &str) -> Result<bool> {
     let mut stream = connector.secure(address, TcpStream::connect(address).await?).await?;
     let outcome = timeout(wait::TIMEOUT, stream.read_u8()).await?.map_err(|error| error.kind());

@@ -9,7 +9,8 @@ use std::ops::Range;
 use super::{Violation, require};
 use crate::wire::Stamp;
 
-/// Only a lost connection leaves a lasting hole. Beyond this many, the oldest are forgotten.
+/// Runs stay apart only where a lost connection left a hole. Beyond this many runs, the oldest are
+/// forgotten.
 const MAX_RUNS: usize = 64;
 
 #[derive(Default)]

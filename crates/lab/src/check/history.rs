@@ -85,7 +85,7 @@ impl History {
         (self.connected_at, self.next_reply) = (Some(now), 0);
     }
 
-    /// The user drops the connection without a word.
+    /// The user resets the connection, with no Close frame.
     pub fn handle_vanishing(&mut self, now: Instant) {
         self.abandoned += 1;
         let is_alive = !self.may_anchor_be_dead(now);

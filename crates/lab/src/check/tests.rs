@@ -1,4 +1,4 @@
-//! Each test plays an honest history up to a point, then tells one lie.
+//! Each test plays a correct history up to a point, and then adds one violation.
 
 use std::sync::Arc;
 

@@ -110,8 +110,8 @@ impl Turn {
     }
 }
 
-/// The harness numbers events as it reads them, so a slip between it and the model shows as the
-/// text of a neighbouring event.
+/// The harness numbers events as it reads them, so an event that is lost or repeated between the
+/// model and it shows as the text of a neighbouring event.
 fn diagnose(answer: &Answer, Delta { index, text, .. }: &Delta) -> Violation {
     let matching = (0..answer.events).filter(|&other| answer.text(other) == text);
     let breach = match matching.min_by_key(|other| other.abs_diff(*index)) {

@@ -1,6 +1,6 @@
 //! A model behind TLS and a key, for trying the official SDKs of OpenAI and Anthropic.
 //!
-//! It counts aloud until it is told to stop, so any fault can be made to strike mid-answer.
+//! It streams numbers until it is told to stop, so any fault can be made to strike mid-answer.
 
 use std::net::Ipv4Addr;
 use std::path::Path;

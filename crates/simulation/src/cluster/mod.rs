@@ -222,7 +222,7 @@ fn bookie_address(bookie: Host) -> String {
     format!("{bookie}:3181")
 }
 
-/// Far quicker than life, and as likely to be lopsided.
+/// Draws intervals that are far shorter than in production, in any proportion to each other.
 fn pace() -> Pace {
     let limit = |usual: Limit, oldest_ms: &[u64]| Limit {
         age: chance::millis(0..chance::pick(oldest_ms)),

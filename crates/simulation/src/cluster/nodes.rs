@@ -21,7 +21,7 @@ use crate::world::net::Tcp;
 use crate::world::{self, Host, chance, sleep, tally};
 
 impl Cluster {
-    /// Is the node that belongs on `host`, until that ends by itself.
+    /// Runs the node that belongs on `host`, until it exits.
     pub(super) async fn run_node(self: &Arc<Self>, host: Host, terminate: CancellationToken) {
         match host {
             Host::Executor(_) => {

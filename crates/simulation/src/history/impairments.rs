@@ -9,9 +9,9 @@ use crate::world::{Host, now};
 
 /// How long after a fault has ended the nodes may take to elect a leader and find it.
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(5);
-/// A respite between two faults may pass unused if it is shorter than a node's attempt to dial.
+/// A gap between two faults may pass unused if it is shorter than a node's attempt to dial.
 const GAP_MIN: Duration = Duration::from_millis(2_500);
-/// A living anchor may be given up once it has been out of reach for this long without a respite.
+/// A living anchor may be given up once it has been out of reach for this long without such a gap.
 const ABSENCE_MAX: Duration = Duration::from_secs(15);
 
 /// What a fault does to one machine.
@@ -85,8 +85,9 @@ impl Impairments {
         self.last_stretch(|time| !self.is_reachable(anchor, time)).end
     }
 
-    /// When it last was so though some node still heard it, which keeps it from being declared dead.
-    /// No stream can be served through it or taken from it meanwhile.
+    /// The last time that no sound executor reached `anchor`, though some other node did, which
+    /// keeps it from being declared dead. No stream can be served through it or taken from it
+    /// meanwhile.
     pub fn last_cut_from_executors(&self, anchor: Host) -> Range<Duration> {
         self.last_stretch(|time| {
             let mut nodes = self.all(is_executor).chain(self.all(is_controller));
@@ -95,7 +96,8 @@ impl Impairments {
         })
     }
 
-    /// When `anchor` must have heard what the leader knew at `time`: then, unless a fault was in the way.
+    /// When `anchor` must have learnt what the leader knew at `time`. That is `time` itself, unless
+    /// a fault was in the way.
     pub fn informed_by(&self, anchor: Host, time: Duration) -> Duration {
         let is_in_the_way =
             |it: &Entry| it.host == anchor || it.host == Host::Metadata || is_controller(it.host);
@@ -115,7 +117,7 @@ impl Impairments {
     }
 
     fn was_absent(&self, anchor: Host, observers: &[Host], time: &Range<Duration>) -> bool {
-        // An observer that is down misses nobody.
+        // An observer that is down cannot notice that the anchor is silent.
         let hides_anchor = |it: &Entry| {
             (it.host == anchor || !it.is_down())
                 && observers.iter().any(|&observer| it.separates(anchor, observer))

@@ -28,7 +28,7 @@ pub const STALL_MAX: Duration = Duration::from_secs(30);
 
 pub struct History {
     pub impairments: Impairments,
-    /// Whether a storm is going on, in which servers are at their worst too.
+    /// Whether random faults are being injected. Servers then drop more requests too.
     pub has_random_faults: bool,
     /// Whether any program's memory may be its only good copy, which a trap would destroy.
     pub has_bad_writes: bool,
@@ -56,7 +56,7 @@ impl History {
         }
     }
 
-    /// A user has heard `record` from `program`.
+    /// A user has received `record` from `program`.
     pub fn handle_user_record(&mut self, program: ProgramId, record: Record) {
         let subject = self.subject(program);
         if *subject.identity.get_or_insert(record.identity) != record.identity {

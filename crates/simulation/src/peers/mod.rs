@@ -1,4 +1,4 @@
-//! Those whom the promises are made to. None of them knows how to resume anything.
+//! Users and servers, to whom the promises are made. None of them has any code to resume a stream.
 
 pub mod server;
 mod transcript;

@@ -1,4 +1,4 @@
-//! One user's WebSocket, free of I/O: what was said, and whether what comes back is right.
+//! One user's WebSocket, free of I/O: what was sent, and whether what comes back is right.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,10 +20,10 @@ const LONG_BYTES: usize = 0x4000;
 /// Processes' clocks count whole milliseconds, each from its own start.
 const CLOCK_GRAIN: Duration = Duration::from_millis(5);
 
-/// How the other side has said that it is over.
+/// How the other side announced the end of the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CloseReason {
-    /// The program said farewell.
+    /// The program sent its closing record.
     Closing,
     /// The anchor answered with this status.
     Refused(u16),
@@ -69,12 +69,12 @@ impl Transcript {
         self.is_upgraded
     }
 
-    /// Whether the program owes us nothing.
+    /// Whether the program has answered all that we sent.
     pub fn is_answered(&self) -> bool {
         self.echoed_head.is_none() && self.unechoed.is_empty() && self.command.is_none()
     }
 
-    /// What the program owes us, in words.
+    /// Describes the replies that are still outstanding.
     pub fn outstanding(&self) -> String {
         let answer = self.effect.as_ref().map(|(_, answer)| answer.len());
         match self.is_upgraded {
@@ -94,7 +94,7 @@ impl Transcript {
         (!can_move).then_some(*id)
     }
 
-    /// Whether the program owes us so much that its output may be held up in mid-frame.
+    /// Whether so much of the echo is outstanding that its output may be held up in mid-frame.
     pub fn is_backed_up(&self) -> bool {
         self.unechoed.len() >= LONG_BYTES
     }

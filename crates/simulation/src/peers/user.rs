@@ -1,4 +1,4 @@
-//! A user, who talks to one program and minds any connection that ends without good reason.
+//! A user, who talks to one program and reports any connection that ends without good reason.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +17,8 @@ use crate::world::net::{self, Stream};
 use crate::world::{Host, Pid, chance, now, sleep, tally, violate};
 
 const PONG_WITHIN: Duration = Duration::from_secs(1);
-/// So that a siege often begins while some connection is full, which must hold up no other.
+/// So that a sustained fault often begins while some connection is full, which must hold up no
+/// other.
 const FLOODS_UNTIL: Duration = Duration::from_secs(4);
 /// How long an executor may go on opening streams through an anchor that it no longer reaches.
 const LINK_MISSED_WITHIN: Duration = Duration::from_secs(5);
@@ -38,12 +39,12 @@ pub struct User {
 enum End {
     Closed,
     Reset,
-    /// We went away without a word.
+    /// We dropped the connection without closing it.
     Vanished,
 }
 
 impl User {
-    /// Comes back again and again, until the cluster is `faults_over` or the program has gone.
+    /// Comes back again and again, until `faults_over` is cancelled or the program has gone.
     pub async fn keep_visiting(self, faults_over: CancellationToken) {
         while !faults_over.is_cancelled() {
             let anchor = chance::pick(&self.cluster.all(Host::Anchor));
@@ -180,7 +181,7 @@ impl Visit<'_> {
         self.await_replies().await
     }
 
-    /// Waits for all that the program owes, and fidgets meanwhile.
+    /// Waits for all outstanding replies, and sends pings and chat meanwhile.
     async fn await_replies(&mut self) -> Result<(), End> {
         let began = now();
         let mut next_check = Box::pin(sleep(chance::millis(0..1_000)));

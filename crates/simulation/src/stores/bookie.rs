@@ -45,7 +45,7 @@ impl Disk {
         *self.full_until.lock() = until;
     }
 
-    /// Is a bookie.
+    /// Serves the bookie protocol at `address`.
     pub async fn serve(self, address: String) {
         let mut listener = net::listen(&address);
         loop {

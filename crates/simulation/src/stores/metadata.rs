@@ -19,7 +19,7 @@ impl Metadata {
         Self { service, table: Memory::new() }
     }
 
-    /// Looks without a call.
+    /// Reads directly, with no network delay or faults.
     pub fn keys(&self, dir: &str) -> Vec<String> {
         let listed = at_once(self.table.list(dir)).expect("the directory is well named");
         listed.into_iter().map(|(key, _)| key).collect()

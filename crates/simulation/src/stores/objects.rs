@@ -31,7 +31,7 @@ pub struct Objects {
     mix_up: Option<(Path, Path)>,
 }
 
-/// What the store's clients can only find out.
+/// The store's real state, which its clients are not told.
 #[derive(Debug, Default)]
 struct GroundTruth {
     /// What each object that is missing or corrupt ought to be.
@@ -41,7 +41,7 @@ struct GroundTruth {
     bad_writes_until: Duration,
 }
 
-/// What these do takes no call.
+/// Direct access for the simulation, with no network delay or faults.
 impl Objects {
     pub fn new(service: Service) -> Self {
         Self { service, bucket: Arc::default(), truth: Arc::default(), mix_up: None }

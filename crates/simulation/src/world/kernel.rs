@@ -65,7 +65,7 @@ impl Pid {
 }
 
 struct Process {
-    /// Away during its turn.
+    /// `None` during its turn, when the kernel has taken it out to run it.
     runtime: Option<Runtime>,
     is_alive: bool,
     has_turn_coming: bool,

@@ -30,7 +30,7 @@ pub fn kill(pid: Pid) {
     kernel::kill(pid);
 }
 
-/// Ends a process along with its machine, which says nothing more before `until`.
+/// Ends a process along with its machine, which sends no packet before `until`.
 pub fn cut_power(pid: Pid, until: std::time::Duration) {
     net::vanish(pid, until);
     kernel::kill(pid);

@@ -1,4 +1,4 @@
-//! Brief, delicate moments, at which a fault drawn for a random time would hardly ever strike.
+//! Short windows for targeted faults, which a fault at a random time would hardly ever hit.
 
 use std::cell::RefCell;
 

@@ -37,7 +37,7 @@ struct NetworkState {
 thread_local!(static NETWORK: RefCell<NetworkState> = RefCell::default());
 
 pub(super) fn reset() {
-    // Streams in a backlog look for the wires as they are dropped.
+    // Streams in a backlog borrow `NETWORK` as they are dropped, so drop them after the swap.
     drop(NETWORK.replace(NetworkState {
         usual_latency_ms: chance::pick(&[1, 2, 8]),
         ..NetworkState::default()

@@ -17,7 +17,7 @@ pub fn text(events: &[Event]) -> String {
 
 fn timeline(failover: &Failover) -> Vec<String> {
     let Failover { detected_ms, sealed_ms, committed_ms, programs, recovered, .. } = failover;
-    let mut steps = vec![(*detected_ms, "after its last word: detected".to_owned())];
+    let mut steps = vec![(*detected_ms, "after it was last heard from: detected".to_owned())];
     steps.extend(sealed_ms.map(|at| (at, "log sealed".to_owned())));
     steps.extend(committed_ms.map(|at| (at, "new owners committed".to_owned())));
     steps.extend(recovered.last().map(|last| {

@@ -18,7 +18,7 @@ use crate::solo::{self, compile};
 
 const RETRY_ADVICE: &str = "if the program is running, it may have outrun the download; try again";
 
-/// Chunks of records, each with the words for where it was found.
+/// Chunks of records, each with a description of its location, for error messages.
 type Tail = Vec<(String, Bytes)>;
 
 /// A program as it was at a checkpoint, and all that it has journaled since.

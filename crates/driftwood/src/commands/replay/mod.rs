@@ -82,7 +82,7 @@ impl Args {
     }
 }
 
-/// Each chunk comes with the words for where it was found.
+/// Each chunk comes with a description of its location, for error messages.
 fn replay(
     program: &mut Program,
     chunks: impl Iterator<Item = (String, anyhow::Result<impl AsRef<[u8]>>)>,

@@ -22,11 +22,11 @@ journalFlushWhenQueueEmpty=true
 journalMaxGroupWaitMSec=1
 numAddWorkerThreads=0
 
-# Autorecovery would close a ledger on the word of an old disk. Controllers repair instead.
+# Autorecovery would trust an old disk, and close a ledger too early. Controllers repair instead.
 autoRecoveryDaemonEnabled=false
 gcOverreplicatedLedgerWaitTime=0
 verifyMetadataOnGC=true
-# A damaged write-ahead log is one more old disk, and no reason not to start.
+# A damaged write-ahead log only loses entries, as an old disk does, so the bookie may start.
 skipReplayJournalInvalidRecord=true
 
 # Small, frequent flushes: a large one would hold up the write-ahead log's syncs.
@@ -40,7 +40,7 @@ dbStorage_rocksDB_writeBufferSizeMB=4
 dbStorage_rocksDB_sstSizeInMB=4
 readBufferSizeBytes=8192
 
-# Entries live for a minute or two, so small files soon die whole. Compaction is for stragglers.
+# Entries live for a minute or two, so small files can soon be deleted whole. Compaction does the rest.
 journalMaxSizeMB=32
 journalMaxBackups=0
 logSizeLimit=33554432
@@ -100,7 +100,7 @@ write_buffer_size=1048576
 const JAVA_OPTIONS: &[&str] = &[
     // The heap holds little, so a collection is quick, and there is no barrier to pay for.
     "-XX:+UseSerialGC",
-    // Most of the time goes to the kernel, and the optimising compiler does not earn its keep.
+    // Most of the time goes to the kernel, and the optimising compiler costs more than it saves.
     "-XX:TieredStopAtLevel=1",
     "-Xms48m",
     "-Xmx512m",
@@ -114,7 +114,7 @@ const JAVA_OPTIONS: &[&str] = &[
     "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
     // A client hangs up on the slower of two bookies that it asked, which this logs as an error.
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.BookieRequestHandler=off",
-    // This warns of every fence, and a new bookie is sent hundreds as a rehearsal.
+    // This warns of every fence, and a new bookie is sent hundreds to warm it up.
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.ReadEntryProcessor=error",
 ];
 

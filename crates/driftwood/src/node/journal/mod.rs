@@ -1,8 +1,8 @@
 //! `driftwood node journal`: a BookKeeper server that starts with whatever disk it finds.
 //!
 //! Nothing here tries to tell an old disk from a current one. Every start raises the bookie's boot
-//! count instead, after which no client takes its word that an entry does not exist, and repair
-//! checks all that it should have.
+//! count instead, after which no client believes its answer that an entry does not exist, and
+//! repair checks all that it should have.
 
 mod config;
 mod disk;
@@ -66,7 +66,7 @@ impl Args {
         let host = self.host()?;
         let mut java = servers::java()?;
         let dir = self.identity.create_dir()?;
-        // The boot count may rise only once the last process is dead, and its port tells.
+        // The boot count may rise only once the previous process is dead. A free port proves that.
         TcpListener::bind(self.listen)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
         let address = format!("{host}:{}", self.listen.port());

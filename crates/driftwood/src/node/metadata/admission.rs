@@ -36,7 +36,8 @@ pub(super) enum Admission {
     AheadOf(String),
 }
 
-/// A waiting node's place in line. The id breaks ties, so that no two are ahead of each other.
+/// Orders waiting nodes by how far their disks got. The id breaks ties, so that no two are ahead of
+/// each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     progress: Progress,

@@ -68,7 +68,7 @@ impl Disk {
         Ok(())
     }
 
-    /// Removes all the files at one stroke: some of them would pass for a history.
+    /// Removes all the files atomically, because ZooKeeper would take a subset for a valid history.
     pub fn erase(&self) -> io::Result<()> {
         let erased = self.dir.with_file_name("erased");
         let or_absent = |outcome: io::Result<()>| match outcome {

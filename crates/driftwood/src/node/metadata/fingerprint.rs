@@ -3,7 +3,8 @@
 //! Nothing on a disk can show that, because an old copy shows it too. But a disk cannot be swapped
 //! or rolled back without a reboot or a new mount, and files cannot be put back without the kernel
 //! stamping their inodes. So each start leaves a new marker among ZooKeeper's files, and notes
-//! elsewhere the boot, the mount and the marker's inode. Any doubt costs only a wait.
+//! elsewhere the boot, the mount and the marker's inode. A false mismatch is harmless: the node
+//! merely waits for its peers.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -59,8 +60,8 @@ fn describe(disk: &Disk) -> io::Result<String> {
     ))
 }
 
-/// A tool that restores only the files that differ leaves the marker alone. It gives itself away
-/// by setting a log's time of writing back, which no append does.
+/// A tool that restores only the files that differ leaves the marker alone. It is detected by a log
+/// whose mtime differs from its ctime, which no append causes.
 fn logs_are_untouched(disk: &Disk) -> io::Result<bool> {
     let changed = |file: &fs::Metadata| (file.ctime(), file.ctime_nsec());
     let started = changed(&fs::metadata(marker(disk))?);
@@ -79,7 +80,7 @@ mod tests {
 
     use super::*;
 
-    /// Whether the fingerprint vouches for a disk after `script`, which finds it in `disk`.
+    /// Whether the fingerprint matches a disk after `script`, which finds it in `disk`.
     fn matches_after(script: &str) -> bool {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::new(&dir.path().join("disk"));

@@ -1,9 +1,9 @@
-//! `driftwood node metadata`: a ZooKeeper server that cannot be fooled by its own disk.
+//! `driftwood node metadata`: a ZooKeeper server that is safe to start on an old or empty disk.
 //!
 //! ZooKeeper believes whatever it finds on disk. A server that comes back with an old copy votes
-//! as if it had never acknowledged anything newer, and with one lagging peer it elects a past.
-//! So ZooKeeper starts at once only if [`fingerprint`] shows the disk to be as it was left. Otherwise
-//! this process first waits for [`admission`].
+//! as if it had never acknowledged anything newer, and together with one lagging peer it elects a
+//! leader that lacks acknowledged writes. So ZooKeeper starts at once only if [`fingerprint`] shows
+//! the disk to be as it was left. Otherwise this process first waits for [`admission`].
 
 mod admission;
 mod config;
