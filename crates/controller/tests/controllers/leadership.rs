@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_controller::view::{Drain, ProgramState, RefusalKind, Start};
+use driftwood_controller::view::{ProgramState, RefusalKind, Start};
 use driftwood_controller::{App, Command, Handle};
 use driftwood_metadata::Metadata;
 use driftwood_protocol::control::Secret;
@@ -16,12 +16,15 @@ fn start(name: &str) -> Command {
     Command::Start(Start { app: "chat".into(), name: name.into(), ..Start::default() })
 }
 
+fn deploy(module: &str) -> Command {
+    let manifest = "name = 'chat'\nmodule = 'chat.wasm'".parse().unwrap();
+    Command::Deploy(App { manifest, module: ModuleHash(module.into()) })
+}
+
 async fn prepare(handle: &Handle, executors: usize) {
     until("executors join", async || handle.status().await.unwrap().executors_up == executors)
         .await;
-    let manifest = "name = 'chat'\nmodule = 'chat.wasm'".parse().unwrap();
-    let app = App { manifest, module: ModuleHash("m".into()) };
-    handle.command(Command::Deploy(app)).await.unwrap();
+    handle.command(deploy("m")).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,10 +91,10 @@ async fn a_deposed_leader_does_not_call_a_command_done_because_it_has_nothing_to
     prepare(&old.handle, 1).await;
     *old.metadata.fault.lock() = Fault::Unreachable;
     let new = rig.controller("c0", "").await;
-    new.handle.command(Command::Drain("e1".into(), Drain::default())).await.unwrap();
+    new.handle.command(deploy("newer")).await.unwrap();
     assert!(old.leads());
 
-    old.handle.command(Command::Undrain("e1".into())).await.unwrap_err();
+    old.handle.command(deploy("m")).await.unwrap_err();
 }
 
 #[tokio::test(start_paused = true)]

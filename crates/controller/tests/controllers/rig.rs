@@ -8,6 +8,7 @@ use driftwood_controller::{Config, Controller, Handle, Leadership, Policy, Store
 use driftwood_journal::Journal;
 use driftwood_metadata::Memory;
 use driftwood_net::{Uplink, UplinkEvent};
+use driftwood_protocol::audit::Condition;
 use driftwood_protocol::control::{
     HEARTBEAT, Hello, Order, Recovery, Report, Role, Status, Vitals,
 };
@@ -126,7 +127,14 @@ impl Rig {
 fn answer(order: Order) -> Vec<Report> {
     let running = |id| Report::Status(id, Status::Running(Recovery::default()));
     match order {
-        Order::Sync(page) => page.items.iter().map(|it| running(it.incarnation())).collect(),
+        Order::Sync(page) => {
+            let statuses = page.items.iter().map(|it| running(it.incarnation()));
+            statuses.chain(page.is_last.then(|| Report::Leftovers(Vec::new()))).collect()
+        }
+        Order::Audit(subject, objects) => {
+            let findings = objects.into_iter().map(|object| (object, Condition::Sound));
+            vec![Report::Audited(subject, findings.collect())]
+        }
         Order::Assign(it) => vec![running(it.incarnation())],
         Order::Modules(page) => vec![Report::Modules(page)],
         Order::Stop(id) => {
