@@ -36,25 +36,16 @@ const STORE_OUTAGE_SKEW: Duration = Duration::from_secs(1);
 /// An anchor's death resets its connections, so a pause is waited out for most of the allowed stall.
 const ANCHOR_SILENCE_MAX: Duration = Duration::from_secs(20);
 const PROBE_EVERY_TICKS: u32 = 10;
-const RESIGN_AFTER: Duration = Duration::from_secs(5);
-const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 
 pub struct Detector {
     last_tick_at: Duration,
     self_suspicion_until: Duration,
     /// When programs last lost their executor.
     pub(super) failed_over_at: Option<Duration>,
-    /// For how many ticks no node at all has spoken.
-    alone_ticks: u32,
     /// For how many ticks some executor's journal has worked.
     journal_ticks: u32,
     /// When we or some executor last wrote to the checkpoint store.
     pub store_written_at: Duration,
-    /// For how many ticks no executor has spoken, once one has.
-    no_executor_ticks: Option<u32>,
-    /// For how many ticks the log of an executor that we evicted has stayed unsealed though the
-    /// journal works.
-    unsealed_ticks: u32,
 }
 
 impl Detector {
@@ -64,11 +55,8 @@ impl Detector {
             last_tick_at: now,
             self_suspicion_until: now + SELF_SUSPICION_LASTS,
             failed_over_at: None,
-            alone_ticks: 0,
             journal_ticks: 0,
             store_written_at: Duration::ZERO,
-            no_executor_ticks: None,
-            unsealed_ticks: 0,
         }
     }
 }
@@ -155,7 +143,7 @@ impl Cluster {
         }
     }
 
-    fn has_responsive_executor(&self) -> bool {
+    pub(super) fn has_responsive_executor(&self) -> bool {
         self.executors.values().any(|executor| executor.presence.is_responsive())
     }
 
@@ -172,7 +160,6 @@ impl Cluster {
             self.detector.self_suspicion_until = self.now + SELF_SUSPICION_LASTS;
         }
         let is_alone = responsive == 0 && nodes > 0;
-        self.detector.alone_ticks = consecutive_ticks(self.detector.alone_ticks, is_alone);
         if is_alone {
             // Hearing nobody says nothing about any one of them.
             self.presences().for_each(Presence::discount_tick);
@@ -180,7 +167,7 @@ impl Cluster {
             self.check_anchors();
             self.check_executors();
         }
-        self.consider_resigning();
+        self.consider_resigning(is_alone);
     }
 
     /// Whether the silent executors share a rack, and one in another rack speaks.
@@ -275,46 +262,9 @@ impl Cluster {
         }
         dead.into_iter().for_each(|boot| self.declare_anchor_dead(boot, Cause::Silent));
     }
-
-    pub(super) fn is_follower_up(&self, name: &str) -> bool {
-        self.followers.get(name).is_some_and(|&at| self.since(at) < FOLLOWER_SILENCE_MAX)
-    }
-
-    /// A leader that reaches no node is useless. One that reaches neither the metadata store nor
-    /// another controller may have been deposed, and be keeping the nodes from its successor.
-    fn consider_resigning(&mut self) {
-        let is_alone = TICK * self.detector.alone_ticks > RESIGN_AFTER;
-        let is_isolated = self.metadata_outage().is_some_and(|outage| outage > RESIGN_AFTER)
-            && !self.followers.keys().any(|name| self.is_follower_up(name));
-        let cannot_fail_over = TICK * self.count_blocked_ticks() > RESIGN_AFTER;
-        let has_other_controller = || {
-            self.settings.controllers.len() > 1
-                || self.executors.values().any(|executor| executor.vitals.controllers > 1)
-        };
-        if (is_alone || is_isolated || cannot_fail_over) && has_other_controller() {
-            self.outputs.push_back(Output::Resign);
-        }
-    }
-
-    /// A leader that has lost all executors, or the journal, can finish no failover, though another
-    /// might. What it inherited does not count, or controllers would take turns through an outage.
-    fn count_blocked_ticks(&mut self) -> u32 {
-        let is_ours =
-            |it: &Executor| it.eviction.is_some_and(|(cause, _)| cause != Cause::Inherited);
-        let is_unsealed = self.executors.values().any(is_ours)
-            && self.executors.values().any(Executor::is_healthy);
-        let (has_responsive_executor, detector) =
-            (self.has_responsive_executor(), &mut self.detector);
-        detector.unsealed_ticks = consecutive_ticks(detector.unsealed_ticks, is_unsealed);
-        detector.no_executor_ticks = match detector.no_executor_ticks {
-            _ if has_responsive_executor => Some(0),
-            ticks => ticks.map(|ticks| ticks.saturating_add(1)),
-        };
-        detector.unsealed_ticks.max(detector.no_executor_ticks.unwrap_or(0))
-    }
 }
 
 /// Counts the ticks for which something has held without a break.
-fn consecutive_ticks(ticks: u32, holds: bool) -> u32 {
+pub fn consecutive_ticks(ticks: u32, holds: bool) -> u32 {
     if holds { ticks.saturating_add(1) } else { 0 }
 }

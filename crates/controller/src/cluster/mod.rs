@@ -29,6 +29,7 @@ mod ports;
 mod presence;
 mod problems;
 mod program;
+mod resignation;
 mod retirements;
 mod saving;
 mod secrets;
@@ -64,6 +65,7 @@ use self::goals::Waiter;
 use self::housekeeping::Housekeeping;
 pub use self::jobs::{Finding, Job, Layers};
 use self::program::Program;
+use self::resignation::Resignation;
 use self::retirements::Retirements;
 use self::saving::Unsaved;
 use self::sessions::Session;
@@ -207,6 +209,7 @@ pub struct Cluster {
     progressed: bool,
 
     detector: Detector,
+    resignation: Resignation,
     reviews: Reviews,
     rebalancer: Rebalancer,
     housekeeping: Housekeeping,
@@ -253,6 +256,7 @@ impl Cluster {
             waiters: BTreeMap::new(),
             progressed: false,
             detector: Detector::new(now),
+            resignation: Resignation::default(),
             reviews: Reviews::default(),
             rebalancer: Rebalancer::new(now),
             housekeeping: Housekeeping::new(now),
