@@ -54,6 +54,8 @@ pub fn decode_header(entry: &[u8]) -> Result<Position, Unreadable> {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
     use crate::chain::Segment;
 
@@ -73,5 +75,17 @@ mod tests {
         let stored = b"\x02\x00\x00\x00\x00\x00\x00\x01\x2c\x8a\x61\x3c\xe3";
         assert_eq!(encode_header(FormatLevel::V1, Position(300)), &stored[..]);
         assert_eq!(decode_header(stored), Ok(Position(300)));
+    }
+
+    proptest! {
+        #[test]
+        fn any_bytes_are_refused_or_make_a_usable_chain(
+            bytes in prop::collection::vec(prop_oneof![0..3_u8, any::<u8>()], 0..40),
+        ) {
+            if let Ok(chain) = decode_chain(&envelope::wrap(FormatLevel::V1, &bytes)) {
+                prop_assert!(chain.sealed_range().is_none_or(|range| range.start <= range.end));
+                prop_assert_eq!(decode_chain(&encode_chain(FormatLevel::V1, &chain)), Ok(chain));
+            }
+        }
     }
 }
