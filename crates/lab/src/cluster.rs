@@ -17,7 +17,7 @@ use crate::client::{Client, Settings};
 use crate::cpus::Cpus;
 use crate::revocations::{Damage, Revocation, Revocations};
 use crate::workload::Shape;
-use crate::{disk, guest, wait};
+use crate::{disk, guest, tree, wait};
 
 const LOG_LINES_SHOWN: usize = 40;
 
@@ -378,10 +378,16 @@ impl Node {
         states.filter(|state| !matches!(state, 'Z' | 'X'))
     }
 
+    /// Signals the node's process and its descendants.
     fn signal(&self, signal: Signal) -> Result<()> {
         let pid = Pid::from_raw(self.pid).filter(|_| self.is_alive());
         let pid = pid.with_context(|| format!("{} is not running", self.name))?;
-        kill_process(pid, signal).with_context(|| format!("cannot signal {}", self.name))
+        let descendants = tree::family(self.pid).split_off(1);
+        kill_process(pid, signal).with_context(|| format!("cannot signal {}", self.name))?;
+        // Only the first process is asked to leave. Any other may have ended meanwhile.
+        let descendants = descendants.into_iter().filter(|_| signal != Signal::TERM);
+        descendants.filter_map(Pid::from_raw).for_each(|pid| _ = kill_process(pid, signal));
+        Ok(())
     }
 }
 

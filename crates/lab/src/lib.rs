@@ -46,6 +46,7 @@ mod report;
 mod revocations;
 mod run;
 mod server;
+pub mod tree;
 mod usage;
 mod user;
 pub mod wait;
