@@ -14,6 +14,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use bytes::{Buf, Bytes};
+use driftwood_image::Source;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -49,14 +50,14 @@ pub enum Trust {
 
 /// A file's contents.
 struct Copy {
-    object: Bytes,
+    object: Source,
     trust: Trust,
     checksum: u64,
 }
 
 impl Copy {
     fn intact(key: &str, copy: Self) -> Option<Bytes> {
-        (checksum(key, &copy.object) == copy.checksum).then_some(copy.object)
+        copy.object.read_all().ok().filter(|object| checksum(key, object) == copy.checksum)
     }
 }
 
@@ -151,7 +152,7 @@ impl Cache {
     pub async fn open_copies<T: Send + 'static>(
         &self,
         keys: &[String],
-        open: fn(Bytes, Trust) -> Option<T>,
+        open: fn(Source, Trust) -> Option<T>,
     ) -> Vec<Option<T>> {
         self.read(keys, Trust::Verified, move |_, copy| open(copy.object, copy.trust)).await
     }
@@ -288,9 +289,10 @@ impl Local {
         accept: impl FnOnce(&str, Copy) -> Option<T>,
     ) -> Option<T> {
         let verified = self.inventory.lock().verified(key).filter(|_| at_best == Trust::Verified);
-        let accepted = self.disk.read(key, verified).ok().and_then(|(mut object, trust)| {
-            let checksum = object.split_off(object.len().checked_sub(CHECKSUM_BYTES)?).get_u64_le();
-            accept(key, Copy { object, trust, checksum })
+        let accepted = self.disk.read(key, verified).ok().and_then(|(file, trust)| {
+            let bytes = file.size().checked_sub(CHECKSUM_BYTES)?;
+            let checksum = file.read(bytes..file.size()).ok()?.get_u64_le();
+            accept(key, Copy { object: file.truncated(bytes), trust, checksum })
         });
         if accepted.is_none() {
             tracing::warn!(key, "a cached copy is damaged or gone; using the store's");

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use bytes::Bytes;
+use driftwood_image::Source;
 
 use crate::Trust;
 
@@ -21,7 +21,7 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
     /// A file's contents, which are [`Trust::Verified`] if it still has the stamp `verified`.
-    fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Bytes, Trust)>;
+    fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)>;
 
     /// Replaces a file with `parts` in a row. Contents that have been read do not change.
     fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>>;

@@ -5,8 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use bytes::Bytes;
-use memmap2::{Advice, Mmap};
+use driftwood_image::Source;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -15,8 +14,6 @@ use crate::{Disk, Stamp, Trust};
 
 /// Dots are escaped, so only an unfinished file's name starts with one.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
-/// Populating holds `mmap_lock`, which guests need too, so it is done in pieces of this size.
-const POPULATE_BYTES: usize = 4 << 20;
 const UNFINISHED: &str = ".unfinished-";
 
 pub(crate) struct Files {
@@ -55,20 +52,12 @@ impl Disk for Files {
         Ok(found)
     }
 
-    /// Maps a file, so that reading it copies nothing and its memory is the kernel's to reclaim.
-    fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Bytes, Trust)> {
+    fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)> {
         let file = File::open(self.path(key))?;
-        // SAFETY: the directory is the cache's own, and a file in it is only ever unlinked or
-        // renamed over, neither of which changes a mapping.
-        let map = unsafe { Mmap::map(&file) }?;
         let is_same = verified.is_some() && verified == stamp(&file);
+        let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
         let trust = if is_same { Trust::Verified } else { Trust::Unknown };
-        match trust {
-            // Otherwise each page that is used would bring megabytes of others with it.
-            Trust::Verified => map.advise(Advice::Random)?,
-            Trust::Unknown => populate(&map)?,
-        }
-        Ok((Bytes::from_owner(map), trust))
+        Ok((Source::File { file: file.into(), bytes }, trust))
     }
 
     fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>> {
@@ -100,16 +89,4 @@ fn stamp(file: &File) -> Option<Stamp> {
     let it = file.metadata().ok()?;
     let facts = [it.ino(), it.len(), it.ctime().cast_unsigned(), it.ctime_nsec().cast_unsigned()];
     Some(Stamp(xxh3_128(facts.map(u64::to_le_bytes).as_flattened())))
-}
-
-/// Reads every page in now. A read error on a later access through the mapping would be a `SIGBUS`.
-fn populate(map: &Mmap) -> io::Result<()> {
-    (0..map.len()).step_by(POPULATE_BYTES).try_for_each(|offset| {
-        let bytes = POPULATE_BYTES.min(map.len() - offset);
-        match map.advise_range(Advice::PopulateRead, offset, bytes) {
-            // Kernels before 5.14 do not know this advice.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
-            result => result,
-        }
-    })
 }

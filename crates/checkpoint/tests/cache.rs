@@ -9,6 +9,7 @@ use bytes::Bytes;
 use driftwood_checkpoint::object_store::memory::InMemory;
 use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStore};
 use driftwood_checkpoint::{Cache, Error, Store, Trust};
+use driftwood_image::Source;
 use tempfile::{TempDir, tempdir};
 
 const KEY: &str = "programs/1/base.layer";
@@ -64,7 +65,7 @@ async fn a_copy_that_its_reader_refuses_is_discarded() {
     let (_dir, _, cache) = warmed().await;
     cache.insert("spoiled", "nonsense".into()).await;
     let keys = [KEY, "absent", "spoiled"].map(String::from);
-    let open = |object, _| Some(object).filter(|object| *object == OBJECT);
+    let open = |object: Source, _| object.read_all().ok().filter(|object| *object == OBJECT);
     assert_eq!(cache.open_copies(&keys, open).await, [Some(OBJECT), None, None]);
     assert!(!cache.contains("spoiled"));
 }

@@ -23,6 +23,11 @@ pub struct Logging {
 }
 
 impl Logging {
+    /// The flags that make a child process log in the same way.
+    pub fn flags(&self) -> impl Iterator<Item = &str> {
+        ["--log", &self.log].into_iter().chain(self.log_json.then_some("--log-json"))
+    }
+
     /// Starts logging for the whole process.
     pub fn start(&self) -> anyhow::Result<()> {
         let subscriber = tracing_subscriber::fmt()

@@ -2,24 +2,22 @@
 //!
 //! Nothing is decided or remembered here. The controller says what to check, and when.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error};
 use driftwood_image::Corrupt;
 use driftwood_protocol::audit::{Condition, Object};
 use driftwood_protocol::control::Report;
 use driftwood_runtime::module_hash;
-use tokio::sync::mpsc;
 
-use crate::machine::{Machine, Urgency};
+use crate::mail::Outbox;
+use crate::scheduler::{Scheduler, Work};
 
 /// This executor's part in auditing the store.
 #[derive(Clone)]
 pub struct Auditor {
     pub cache: Cache,
-    pub machine: Arc<dyn Machine>,
-    pub reports: mpsc::UnboundedSender<Report>,
+    pub scheduler: Scheduler,
+    pub outbox: Outbox,
 }
 
 impl Auditor {
@@ -47,8 +45,7 @@ impl Auditor {
                 Ok(Condition::Sound)
             }
             (_, Ok(_)) => Ok(Condition::Sound),
-            // A copy in memory cannot go bad between its check and its upload, as a mapped file can.
-            (Some(local), Err(_)) => match self.sound(object, local.to_vec().into()).await {
+            (Some(local), Err(_)) => match self.sound(object, local).await {
                 Ok(local) => {
                     self.cache.store().put(&key, local).await.map(|()| Condition::Restored)
                 }
@@ -80,7 +77,7 @@ impl Auditor {
     /// Tells the controller that the store's copy is missing or corrupt.
     pub fn report(&self, object: Object) {
         tracing::warn!(key = object.key(), "the store's copy is missing or corrupt");
-        _ = self.reports.send(Report::Damaged(object));
+        self.outbox.report(Report::Damaged(object));
     }
 
     fn report_if_damaged(&self, object: &Object, error: &Error) {
@@ -100,7 +97,7 @@ impl Auditor {
             true => Ok(bytes),
             false => Err(Error::Corrupt(object.key())),
         };
-        self.machine.offload(Urgency::Bulk, check).await
+        self.scheduler.run(Work::Bulk, check).await
     }
 }
 

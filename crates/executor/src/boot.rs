@@ -8,37 +8,39 @@ use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::control::{Hello, Order, QUICK_HEARTBEAT, Report, Role, Vitals, millis};
 use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Executor;
 use crate::audit::Auditor;
-use crate::drafts::{Couriers, Tray};
-use crate::layers::STORE_CALLS_MAX;
+use crate::connections::Connections;
+use crate::drafts::{DraftStore, Senders};
+use crate::incarnation::Ports;
+use crate::layers::Layers;
 use crate::log::Log;
 use crate::log::tail::Tails;
-use crate::machine::Clock;
-use crate::modules::Modules;
+use crate::mail::{News, Outbox};
+use crate::meters::Meters;
+use crate::modules::{Modules, Templates};
 use crate::monitor::Probe;
-use crate::services::{News, Services};
-use crate::shelf::Shelf;
-use crate::slicer::Slicer;
+use crate::pins::Pins;
+use crate::platform::Clock;
+use crate::restore::Restorer;
+use crate::scheduler::Scheduler;
 use crate::supervisor::{Supervisor, TICK};
 
 /// The allocator would keep the drafts of programs that have long been asleep.
 const TRIM_EVERY: Duration = Duration::from_secs(10);
 const ORDERS_QUEUED_MAX: usize = 256;
-const CORES_PER_LOADING: usize = 16;
-const FETCHES_MAX: usize = 6;
-const COMPACTIONS_MAX: usize = 2;
-/// An executor is overloaded if its tasks' turns come this late on average.
+/// An executor is overloaded if its own tasks and its workers get their turns this late on average.
 const OVERLOADED_LAG: Duration = Duration::from_millis(40);
 
 /// Why a boot ended.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Farewell {
+pub enum BootEnd {
     /// Its programs have been, or will be, given to others.
     Evicted,
     /// It asked to leave, and nothing runs here any more.
@@ -47,160 +49,173 @@ pub enum Farewell {
     Refused(UnsupportedFormat),
 }
 
-/// What outlives boots.
-pub struct Fixtures {
-    pub modules: Arc<Modules>,
-    pub slicer: Arc<Slicer>,
-    pub tray: Arc<Tray>,
-    /// Where other executors can fill it.
-    pub tray_address: Option<String>,
+/// What lasts as long as the process, through all its boots.
+pub struct Node {
+    pub executor: Executor,
+    pub templates: Arc<Templates>,
+    pub drafts: Arc<DraftStore>,
+    /// Where other executors send those.
+    pub drafts_address: Option<String>,
     pub leave: CancellationToken,
 }
 
-pub async fn run(
-    executor: &Executor,
-    fixtures: &Fixtures,
-    boot: Boot,
-    writer: LogWriter,
-) -> Farewell {
-    let (reports, outgoing) = mpsc::unbounded_channel();
-    let (news, incoming) = mpsc::unbounded_channel();
-    let clock = Arc::new(Clock::new(executor.machine.clone()));
-    let auditor = Auditor {
-        cache: executor.cache.clone(),
-        machine: executor.machine.clone(),
-        reports: reports.clone(),
-    };
-    let services = Arc::new(Services {
-        machine: executor.machine.clone(),
-        journal: executor.journal.clone(),
-        log: Arc::new(Log::new(clock.clone())),
-        clock,
-        tails: Tails::new(executor.journal.clone(), executor.machine.clone()),
-        cache: executor.cache.clone(),
-        shelf: Shelf::new(auditor.clone()),
-        auditor,
-        tray: fixtures.tray.clone(),
-        couriers: Couriers::new(executor.network.clone()),
-        modules: fixtures.modules.clone(),
-        slicer: fixtures.slicer.clone(),
-        meters: Default::default(),
-        monitor: executor.monitor.clone(),
-        pace: executor.pace,
-        restores: Semaphore::new(executor.machine.cores()),
-        fetches: Semaphore::new(FETCHES_MAX),
-        loadings: Semaphore::new(executor.machine.cores().div_ceil(CORES_PER_LOADING)),
-        store_calls: Semaphore::new(STORE_CALLS_MAX),
-        compactions: Semaphore::new(COMPACTIONS_MAX),
-        reports,
-        news,
-    });
-    let address = fixtures.tray_address.clone();
-    let vitals = Arc::new(Mutex::new(Vitals { address, ..Vitals::default() }));
-    let (orders, _uplink) = connect(executor, boot, &services, &vitals, outgoing);
+impl Node {
+    pub async fn run_boot(&self, boot: Boot, writer: LogWriter) -> BootEnd {
+        let Executor { platform, network, journal, monitor, limits, .. } = &self.executor;
+        let ((reports, outgoing), (news, incoming)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let ports = self.ports(Outbox { news, reports, monitor: monitor.clone() });
+        let Layers { meters, auditor, .. } = ports.restorer.layers.clone();
 
-    let writing = services.clone();
-    let writing = executor
-        .machine
-        .carrier()
-        .spawn(async move { writing.log.write(writer, &writing.meters).await });
-    let supervisor = Supervisor::new(boot, services.clone(), executor.network.clone());
-    tokio::select! {
-        biased;
-        sealed = AbortOnDropHandle::new(writing) => {
-            sealed.expect("the log's task does not panic");
-            Farewell::Evicted
-        }
-        farewell = supervise(supervisor, &services, &vitals, &fixtures.leave, orders, incoming) => farewell,
-        never = services.shelf.run() => match never {},
-    }
-}
+        let address = self.drafts_address.clone();
+        let vitals = Arc::new(Mutex::new(Vitals { address, ..Vitals::default() }));
+        let (orders, _uplink) = self.connect(boot, &ports.log, &meters, &vitals, outgoing);
+        let log = ports.log.clone();
+        let writing = platform.io_runtime().spawn(async move { log.write(writer, &meters).await });
 
-/// The heart beats on a thread of its own, so that a busy executor is not taken for a dead one. One
-/// that is wedged gives itself away by its log, which no longer advances.
-fn connect(
-    executor: &Executor,
-    boot: Boot,
-    services: &Services,
-    vitals: &Arc<Mutex<Vitals>>,
-    reports: mpsc::UnboundedReceiver<Report>,
-) -> (mpsc::Receiver<UplinkEvent<Order>>, tokio_util::sync::DropGuard) {
-    let (name, rack) = (executor.name.clone(), executor.rack.clone());
-    let uplink = Uplink {
-        network: executor.network.clone(),
-        controllers: executor.controllers.clone(),
-        hello: Hello { name, rack, boot, role: Role::Executor, formats: FormatRange::SUPPORTED },
-        heartbeat: QUICK_HEARTBEAT,
-    };
-    let (log, meters, vitals) = (services.log.clone(), services.meters.clone(), vitals.clone());
-    let controllers = executor.controllers.len();
-    let probe: Arc<Probe> = Arc::new(move || {
-        let slow_figures = vitals.lock().clone();
-        Vitals {
-            durable: log.durable(),
-            stalled_ms: millis(log.stalled_for()),
-            store_down: meters.is_store_down(),
-            controllers,
-            commit_us: meters.commit_us.get(),
-            journal_bytes: meters.journal_bytes.get(),
-            checkpoint_bytes: meters.checkpoint_bytes.get(),
-            ..slow_figures
-        }
-    });
-    executor.monitor.watch(&probe);
-    let beat = move || Report::Vitals(probe());
-    let (events, orders) = mpsc::channel(ORDERS_QUEUED_MAX);
-    let over = CancellationToken::new();
-    let uplink = over.clone().run_until_cancelled_owned(uplink.run(beat, reports, events));
-    executor.machine.spawn_punctual(Box::pin(async { _ = uplink.await }));
-    (orders, over.drop_guard())
-}
-
-async fn supervise(
-    mut supervisor: Supervisor,
-    services: &Services,
-    vitals: &Mutex<Vitals>,
-    leave: &CancellationToken,
-    mut orders: mpsc::Receiver<UplinkEvent<Order>>,
-    mut news: mpsc::UnboundedReceiver<News>,
-) -> Farewell {
-    let mut ticks = interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut trims = interval(TRIM_EVERY);
-    trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut lag = Duration::ZERO;
-    let mut has_said_leaving = false;
-    loop {
+        let (links, outbox, pins) = (ports.links.clone(), ports.outbox.clone(), Pins::new(auditor));
+        let connections =
+            Connections::new(boot, network.clone(), links, outbox, platform.io_runtime());
+        let (pins, outbox) = (Arc::new(pins), ports.outbox.clone());
+        let supervisor = Supervisor::new(
+            ports,
+            platform.clone(),
+            journal.clone(),
+            *limits,
+            pins.clone(),
+            connections,
+        );
         tokio::select! {
             biased;
-            due = ticks.tick() => {
-                let late = due.elapsed() + services.machine.backlog();
-                lag = (lag * 3 + late.min(OVERLOADED_LAG * 2)) / 4;
-                let mut fresh = vitals.lock().clone();
-                fresh.overloaded = lag >= OVERLOADED_LAG || services.machine.is_short_of_memory();
-                supervisor.handle_tick(&mut fresh);
-                *vitals.lock() = fresh;
+            sealed = AbortOnDropHandle::new(writing) => {
+                sealed.expect("the log's task does not panic");
+                BootEnd::Evicted
             }
-            _ = trims.tick() => services.machine.trim_memory(),
-            () = leave.cancelled(), if !has_said_leaving => {
-                has_said_leaving = services.reports.send(Report::Leaving).is_ok();
-            }
-            Some(news) = news.recv() => {
-                let concerns_link = matches!(news, News::Link(..));
-                supervisor.handle_news(news);
-                // The verdict on an anchor that has died waits for this.
-                if concerns_link {
-                    vitals.lock().unreachable = supervisor.unreachable();
-                }
-            }
-            event = orders.recv() => match event {
-                Some(UplinkEvent::Connected) => has_said_leaving = false,
-                Some(UplinkEvent::Refused(mismatch)) => return Farewell::Refused(mismatch),
-                Some(UplinkEvent::Disconnected) => {}
-                Some(UplinkEvent::Message(Order::Evicted)) | None => return Farewell::Evicted,
-                Some(UplinkEvent::Message(Order::Dismissed)) => return Farewell::Dismissed,
-                Some(UplinkEvent::Message(order)) => supervisor.handle_order(order),
+            end = self.supervise(supervisor, &outbox, &vitals, orders, incoming) => end,
+            never = pins.run() => match never {},
+        }
+    }
+
+    fn ports(&self, outbox: Outbox) -> Arc<Ports> {
+        let Executor { platform, network, journal, cache, .. } = &self.executor;
+        let (clock, scheduler) =
+            (Arc::new(Clock::new(platform.clone())), Scheduler::new(platform.clone()));
+        let auditor =
+            Auditor { cache: cache.clone(), scheduler: scheduler.clone(), outbox: outbox.clone() };
+        let meters = Arc::<Meters>::default();
+        let restorer = Restorer {
+            modules: Modules::new(self.templates.clone(), auditor.clone(), meters.clone()),
+            layers: Layers { cache: cache.clone(), auditor, scheduler: scheduler.clone(), meters },
+            drafts: self.drafts.clone(),
+            tails: Tails::new(journal.clone(), scheduler.clone()),
+            scheduler,
+            outbox: outbox.clone(),
+        };
+        Arc::new(Ports {
+            log: Arc::new(Log::new(clock.clone())),
+            clock,
+            links: Arc::default(),
+            restorer: Arc::new(restorer),
+            senders: Senders::new(network.clone()),
+            outbox,
+            jobs: Handle::current(),
+        })
+    }
+
+    /// The heartbeat has a thread of its own, so that a busy executor is not taken for a dead one. One
+    /// whose I/O thread is stuck gives itself away by its log, which no longer advances.
+    fn connect(
+        &self,
+        boot: Boot,
+        log: &Arc<Log>,
+        meters: &Arc<Meters>,
+        vitals: &Arc<Mutex<Vitals>>,
+        reports: mpsc::UnboundedReceiver<Report>,
+    ) -> (mpsc::Receiver<UplinkEvent<Order>>, DropGuard) {
+        let executor = &self.executor;
+        let (name, rack) = (executor.name.clone(), executor.rack.clone());
+        let uplink = Uplink {
+            network: executor.network.clone(),
+            controllers: executor.controllers.clone(),
+            hello: Hello {
+                name,
+                rack,
+                boot,
+                role: Role::Executor,
+                formats: FormatRange::SUPPORTED,
             },
+            heartbeat: QUICK_HEARTBEAT,
+        };
+        let (log, meters, vitals) = (log.clone(), meters.clone(), vitals.clone());
+        let controllers = executor.controllers.len();
+        let probe: Arc<Probe> = Arc::new(move || {
+            let slow_figures = vitals.lock().clone();
+            Vitals {
+                durable: log.durable(),
+                stalled_ms: millis(log.stalled_for()),
+                store_down: meters.is_store_down(),
+                controllers,
+                commit_us: meters.commit_us.get(),
+                journal_bytes: meters.journal_bytes.get(),
+                checkpoint_bytes: meters.checkpoint_bytes.get(),
+                ..slow_figures
+            }
+        });
+        executor.monitor.watch(&probe);
+        let beat = move || Report::Vitals(probe());
+        let (events, orders) = mpsc::channel(ORDERS_QUEUED_MAX);
+        let over = CancellationToken::new();
+        let uplink = over.clone().run_until_cancelled_owned(uplink.run(beat, reports, events));
+        executor.platform.spawn_heartbeat(Box::pin(async { _ = uplink.await }));
+        (orders, over.drop_guard())
+    }
+
+    async fn supervise(
+        &self,
+        mut supervisor: Supervisor,
+        outbox: &Outbox,
+        vitals: &Mutex<Vitals>,
+        mut orders: mpsc::Receiver<UplinkEvent<Order>>,
+        mut news: mpsc::UnboundedReceiver<News>,
+    ) -> BootEnd {
+        let platform = &self.executor.platform;
+        let [mut ticks, mut trims] = [TICK, TRIM_EVERY].map(interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut lag = Duration::ZERO;
+        let mut has_said_leaving = false;
+        loop {
+            tokio::select! {
+                biased;
+                due = ticks.tick() => {
+                    let mut fresh = vitals.lock().clone();
+                    let late = due.elapsed() + supervisor.handle_tick(&mut fresh);
+                    lag = (lag * 3 + late.min(OVERLOADED_LAG * 2)) / 4;
+                    fresh.overloaded = lag >= OVERLOADED_LAG || platform.is_short_of_memory();
+                    *vitals.lock() = fresh;
+                }
+                _ = trims.tick() => platform.trim_memory(),
+                () = self.leave.cancelled(), if !has_said_leaving => {
+                    outbox.report(Report::Leaving);
+                    has_said_leaving = true;
+                }
+                Some(news) = news.recv() => {
+                    let concerns_link = matches!(news, News::Link(..));
+                    supervisor.handle_news(news);
+                    // The verdict on an anchor that has died waits for this.
+                    if concerns_link {
+                        vitals.lock().unreachable = supervisor.unreachable();
+                    }
+                }
+                event = orders.recv() => match event {
+                    Some(UplinkEvent::Connected) => has_said_leaving = false,
+                    Some(UplinkEvent::Refused(mismatch)) => return BootEnd::Refused(mismatch),
+                    Some(UplinkEvent::Disconnected) => {}
+                    Some(UplinkEvent::Message(Order::Evicted)) | None => return BootEnd::Evicted,
+                    Some(UplinkEvent::Message(Order::Dismissed)) => return BootEnd::Dismissed,
+                    Some(UplinkEvent::Message(order)) => supervisor.handle_order(order),
+                },
+            }
         }
     }
 }

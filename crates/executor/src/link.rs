@@ -1,18 +1,20 @@
 //! The link to one anchor, which all programs share.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
 use driftwood_protocol::link::{FromAnchor, KEEPALIVE, ToAnchor};
 use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
+use driftwood_worker::LinkId;
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use crate::incarnation::{Mail, Mailbox};
+use crate::mail::{Mail, Mailbox};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_MIN: Duration = Duration::from_millis(10);
@@ -26,7 +28,7 @@ const WRITE_MESSAGES_MAX: usize = 1024;
 pub struct Link(mpsc::UnboundedSender<ToAnchor>);
 
 impl Link {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<ToAnchor>) {
+    fn new() -> (Self, mpsc::UnboundedReceiver<ToAnchor>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(sender), receiver)
     }
@@ -36,14 +38,47 @@ impl Link {
     }
 }
 
-impl PartialEq for Link {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.same_channel(&other.0)
+/// Where messages go: to each anchor's present link, and to each program's mailbox.
+#[derive(Default)]
+pub struct Links {
+    open: RwLock<BTreeMap<Boot, (LinkId, Link)>>,
+    mailboxes: RwLock<HashMap<ProgramId, Mailbox>>,
+    last_id: AtomicU64,
+}
+
+/// Keeps a link among the [`Links`] until it is dropped.
+struct Registration<'a>(&'a Links, Boot);
+
+impl Links {
+    pub fn current(&self, anchor: Boot) -> Option<(LinkId, Link)> {
+        self.open.read().get(&anchor).cloned()
+    }
+
+    /// That very link, unless it has gone.
+    pub fn get(&self, anchor: Boot, id: LinkId) -> Option<Link> {
+        self.current(anchor).filter(|(current, _)| *current == id).map(|(_, link)| link)
+    }
+
+    pub fn register(&self, program: ProgramId, mailbox: Mailbox) {
+        self.mailboxes.write().insert(program, mailbox);
+    }
+
+    pub fn unregister(&self, program: ProgramId) {
+        self.mailboxes.write().remove(&program);
+    }
+
+    fn open(&self, anchor: Boot, link: Link) -> Registration<'_> {
+        let id = LinkId(self.last_id.fetch_add(1, Ordering::Relaxed));
+        self.open.write().insert(anchor, (id, link));
+        Registration(self, anchor)
     }
 }
 
-/// Where each program's mail goes.
-pub type Directory = RwLock<HashMap<ProgramId, Mailbox>>;
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.0.open.write().remove(&self.1);
+    }
+}
 
 /// Keeps one anchor connected.
 pub struct Dialler {
@@ -51,25 +86,27 @@ pub struct Dialler {
     pub executor: Boot,
     pub anchor: Boot,
     pub address: String,
-    pub directory: Arc<Directory>,
+    pub links: Arc<Links>,
 }
 
 impl Dialler {
     /// Calls `changed` whenever the link comes or goes. All mail from one connection is posted
     /// before the next is announced, so a program can tell them apart by order alone.
-    pub async fn run(self, changed: impl Fn(Option<Link>)) {
+    pub async fn run(self, changed: impl Fn()) {
         let mut pause = REDIAL_MIN;
         loop {
             if let Ok(Ok((inbound, outbound))) = timeout(DIAL_TIMEOUT, self.dial()).await {
                 let (link, queue) = Link::new();
-                changed(Some(link.clone()));
+                let registration = self.links.open(self.anchor, link.clone());
+                changed();
                 let Err(error) = tokio::select! {
                     biased;
                     written = write(outbound, queue) => written,
                     read = self.read(inbound, &link) => read,
                 };
                 tracing::warn!(anchor = %self.anchor, %error, "lost the link to an anchor");
-                changed(None);
+                drop(registration);
+                changed();
                 pause = REDIAL_MIN;
             }
             sleep(pause).await;
@@ -105,7 +142,7 @@ impl Dialler {
                 }
                 first = inbound.recv() => {
                     silent_pings = 0;
-                    let directory = self.directory.read();
+                    let directory = self.links.mailboxes.read();
                     self.post(&directory, first?);
                     while let Some(message) = inbound.try_recv()? {
                         self.post(&directory, message);
@@ -127,7 +164,7 @@ impl Dialler {
             FromAnchor::Pong => return,
         };
         if let Some(mailbox) = directory.get(&program) {
-            mailbox.post(mail);
+            _ = mailbox.send(mail);
         }
     }
 }

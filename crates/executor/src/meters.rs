@@ -12,16 +12,8 @@ impl Meter {
         self.0.fetch_add(amount.try_into().unwrap_or(0), Ordering::Relaxed);
     }
 
-    pub fn set(&self, value: impl TryInto<u64>) {
-        self.0.store(value.try_into().unwrap_or(0), Ordering::Release);
-    }
-
     pub fn get(&self) -> u64 {
         self.0.load(Ordering::Acquire)
-    }
-
-    pub fn take(&self) -> u64 {
-        self.0.swap(0, Ordering::Relaxed)
     }
 }
 
@@ -44,16 +36,4 @@ impl Meters {
     pub fn is_store_down(&self) -> bool {
         Arc::strong_count(&self.store_outage) > 1
     }
-}
-
-/// One incarnation's figures, kept apart so that programs on different cores share no cache line.
-#[derive(Default)]
-pub struct Gauges {
-    /// The program's count of chunks, or zero until this incarnation writes one.
-    pub chunks: Meter,
-    pub memory_bytes: Meter,
-    /// Since it was last taken.
-    pub busy_us: Meter,
-    /// Since it was last taken.
-    pub events: Meter,
 }

@@ -13,12 +13,16 @@ use driftwood_checkpoint::Error;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{CodeKey, Report};
 use driftwood_protocol::{ModuleHash, UnsupportedFormat};
-use driftwood_runtime::{Code, Engine, LoadError};
+use driftwood_runtime::{Artifact, Engine, LoadError};
+use driftwood_worker::{Launcher, Template};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::machine::Urgency;
-use crate::services::{News, Services};
+use crate::audit::Auditor;
+use crate::mail::News;
+use crate::meters::Meters;
+use crate::retry::retry;
+use crate::scheduler::Work;
 
 /// Why a module, or a copy of its machine code, gave no code.
 #[derive(Debug, thiserror::Error)]
@@ -40,38 +44,29 @@ impl From<LoadError> for CodeError {
 }
 
 /// The modules that this process has loaded or is loading. They outlive its boots.
-pub struct Modules {
+pub struct Templates {
     engine: Mutex<Engine>,
-    /// Machine code is kept and mapped here, so that unused parts of it cost no memory.
+    launcher: Arc<dyn Launcher>,
+    /// Machine code is kept here, so that a restart need not download it.
     dir: Option<PathBuf>,
-    cells: Mutex<BTreeMap<ModuleHash, Arc<OnceCell<Code>>>>,
+    cells: Mutex<BTreeMap<ModuleHash, Arc<Cell>>>,
 }
 
-impl Modules {
-    pub fn new(engine: Engine, dir: Option<PathBuf>) -> Self {
-        Self { engine: Mutex::new(engine), dir, cells: Mutex::default() }
+type Cell = OnceCell<Arc<dyn Template>>;
+
+impl Templates {
+    pub fn new(engine: Engine, launcher: Arc<dyn Launcher>, dir: Option<PathBuf>) -> Self {
+        Self { engine: Mutex::new(engine), launcher, dir, cells: Mutex::default() }
     }
 
-    /// From now on, loads only machine code that was signed with `key`.
-    pub fn trust(&self, key: CodeKey) {
-        let mut engine = self.engine.lock();
-        *engine = engine.with_key(key);
-    }
-
-    pub fn loaded(&self) -> Vec<ModuleHash> {
-        let cells = self.cells.lock();
-        cells.iter().filter(|(_, cell)| cell.initialized()).map(|(hash, _)| hash.clone()).collect()
-    }
-
-    /// Lets go of all but `wanted`. Running programs keep their code.
-    pub fn retain(&self, wanted: &[ModuleHash]) {
-        self.cells.lock().retain(|hash, _| wanted.contains(hash));
-        let files = self.dir.iter().filter_map(|dir| fs::read_dir(dir).ok()).flatten().flatten();
-        for path in files.map(|file| file.path()) {
-            if !wanted.iter().any(|hash| path.file_stem().is_some_and(|stem| *stem == *hash.0)) {
-                _ = fs::remove_file(path);
-            }
+    /// The module's cell, which is a new one if its zygote has died.
+    fn cell(&self, hash: &ModuleHash) -> Arc<Cell> {
+        let mut cells = self.cells.lock();
+        let cell = cells.entry(hash.clone()).or_default();
+        if cell.get().is_some_and(|template| !template.is_usable()) {
+            *cell = Arc::default();
         }
+        cell.clone()
     }
 
     fn path(&self, hash: &ModuleHash) -> Option<PathBuf> {
@@ -83,29 +78,26 @@ impl Modules {
     }
 
     /// Nothing if there is no copy on disk.
-    fn load_from_disk(&self, hash: &ModuleHash) -> Option<Result<Code, CodeError>> {
-        let path = self.path(hash).filter(|path| path.exists())?;
-        Some(expect_module(hash, self.engine().load_file(&path)))
+    fn read_from_disk(&self, hash: &ModuleHash) -> Option<Result<Artifact, CodeError>> {
+        Some(self.verify(hash, fs::read(self.path(hash)?).ok()?.into()))
     }
 
-    /// A disk that is full or broken costs only memory.
-    fn load(&self, hash: &ModuleHash, artifact: &[u8]) -> Result<Code, CodeError> {
-        let saved = self.path(hash).is_some_and(|path| replace(&path, artifact).is_ok());
-        match saved.then(|| self.load_from_disk(hash)).flatten() {
-            Some(Ok(code)) => Ok(code),
-            _ => expect_module(hash, self.engine().load(artifact)),
+    /// A disk that is full or broken costs only a download after a restart.
+    fn verify_and_keep(&self, hash: &ModuleHash, bytes: Bytes) -> Result<Artifact, CodeError> {
+        let artifact = self.verify(hash, bytes)?;
+        self.path(hash).inspect(|path| _ = replace(path, artifact.bytes()));
+        Ok(artifact)
+    }
+
+    /// One module's genuine machine code could have been copied over another's.
+    fn verify(&self, hash: &ModuleHash, bytes: Bytes) -> Result<Artifact, CodeError> {
+        match self.engine().verify(bytes)? {
+            artifact if artifact.module() == hash => Ok(artifact),
+            artifact => Err(CodeError::Unusable(format!(
+                "it was compiled from another module, {:.12}",
+                artifact.module().0
+            ))),
         }
-    }
-}
-
-/// One module's genuine machine code could have been copied over another's.
-fn expect_module(hash: &ModuleHash, loaded: Result<Code, LoadError>) -> Result<Code, CodeError> {
-    match loaded? {
-        code if code.module() == hash => Ok(code),
-        code => Err(CodeError::Unusable(format!(
-            "it was compiled from another module, {:.12}",
-            code.module().0
-        ))),
     }
 }
 
@@ -117,37 +109,74 @@ fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     fs::rename(new, path)
 }
 
-impl Services {
-    /// The module's code, from memory, this disk or the store, or else compiled here.
-    pub async fn code(&self, hash: &ModuleHash) -> Result<Code, CodeError> {
-        let cell = self.modules.cells.lock().entry(hash.clone()).or_default().clone();
+/// Finds machine code for one boot.
+pub struct Modules {
+    templates: Arc<Templates>,
+    auditor: Auditor,
+    meters: Arc<Meters>,
+}
+
+impl Modules {
+    pub fn new(templates: Arc<Templates>, auditor: Auditor, meters: Arc<Meters>) -> Self {
+        Self { templates, auditor, meters }
+    }
+
+    /// From now on, loads only machine code that was signed with `key`.
+    pub fn trust(&self, key: CodeKey) {
+        let mut engine = self.templates.engine.lock();
+        *engine = engine.with_key(key);
+    }
+
+    pub fn loaded(&self) -> Vec<ModuleHash> {
+        let cells = self.templates.cells.lock();
+        cells.iter().filter(|(_, cell)| cell.initialized()).map(|(hash, _)| hash.clone()).collect()
+    }
+
+    /// Lets go of all but `wanted`. Running programs keep their code.
+    pub fn retain(&self, wanted: &[ModuleHash]) {
+        let Templates { cells, dir, .. } = &*self.templates;
+        cells.lock().retain(|hash, _| wanted.contains(hash));
+        let files = dir.iter().filter_map(|dir| fs::read_dir(dir).ok()).flatten().flatten();
+        for path in files.map(|file| file.path()) {
+            if !wanted.iter().any(|hash| path.file_stem().is_some_and(|stem| *stem == *hash.0)) {
+                _ = fs::remove_file(path);
+            }
+        }
+    }
+
+    /// What workers for the module start from. It is loaded now if it has to be.
+    pub async fn template(&self, hash: &ModuleHash) -> Result<Arc<dyn Template>, CodeError> {
+        let cell = self.templates.cell(hash);
         let was_loaded = cell.initialized();
-        let code = cell.get_or_try_init(|| self.find_code(hash)).await;
-        let code = code.map_err(|error| match error {
+        let load = async || {
+            let loaded = self.templates.launcher.load(self.find_artifact(hash).await?).await;
+            loaded.map_err(|error| CodeError::Unusable(error.to_string()))
+        };
+        let template = cell.get_or_try_init(load).await.map_err(|error| match error {
             CodeError::Unusable(why) => {
                 CodeError::Unusable(format!("module {hash} cannot be loaded: {why}"))
             }
             CodeError::Unsupported(_) => error,
         })?;
         if !was_loaded {
-            self.tell(News::ModuleLoaded);
+            self.auditor.outbox.tell(News::ModuleLoaded);
         }
-        Ok(code.clone())
+        Ok(template.clone())
     }
 
-    async fn find_code(&self, hash: &ModuleHash) -> Result<Code, CodeError> {
-        match self.with_modules(hash, Modules::load_from_disk).await {
-            Some(Ok(code)) => return Ok(code),
+    /// The module's machine code, from this disk or the store, or else compiled here.
+    async fn find_artifact(&self, hash: &ModuleHash) -> Result<Artifact, CodeError> {
+        match self.blocking(hash, Templates::read_from_disk).await {
+            Some(Ok(artifact)) => return Ok(artifact),
             Some(Err(CodeError::Unusable(why))) => self.refuse_code(hash, "on its disk", &why),
             // Whether it is this module that is unsupported is for the module itself to say.
             Some(Err(CodeError::Unsupported(_))) | None => {}
         }
-        let store = self.cache.store();
-        let key = hash.artifact_key(&self.modules.engine().fingerprint());
-        if let Ok(artifact) = self.insist(|| store.get(&key)).await {
-            match self.with_modules(hash, move |modules, hash| modules.load(hash, &artifact)).await
-            {
-                Ok(code) => return Ok(code),
+        let store = self.auditor.cache.store();
+        let key = hash.artifact_key(&self.templates.engine().fingerprint());
+        if let Ok(bytes) = retry(&self.meters, || store.get(&key)).await {
+            match self.blocking(hash, |it, hash| it.verify_and_keep(hash, bytes)).await {
+                Ok(artifact) => return Ok(artifact),
                 Err(CodeError::Unusable(why)) => self.refuse_code(hash, "in the store", &why),
                 Err(CodeError::Unsupported(_)) => {}
             }
@@ -155,37 +184,37 @@ impl Services {
 
         let module = self.fetch_module(hash).await;
         let module = module.map_err(|error| CodeError::Unusable(error.to_string()))?;
-        let compile = move |modules: &Modules, hash: &ModuleHash| {
-            let artifact = modules.engine().compile(&module)?;
-            Ok::<_, CodeError>((modules.load(hash, &artifact)?, Bytes::from(artifact)))
+        let compile = move |templates: &Templates, hash: &ModuleHash| {
+            templates.verify_and_keep(hash, templates.engine().compile(&module)?.into())
         };
-        let (code, artifact) = self.with_modules(hash, compile).await?;
-        if let Err(error) = store.put(&key, artifact).await {
+        let artifact = self.blocking(hash, compile).await?;
+        if let Err(error) = store.put(&key, artifact.bytes().clone()).await {
             tracing::warn!(key, %error, "cannot share the compiled module");
         }
-        Ok(code)
+        Ok(artifact)
     }
 
     fn refuse_code(&self, module: &ModuleHash, place: &str, why: &str) {
         let why = format!("the copy {place}: {why}");
         tracing::error!(%module, "refusing machine code: {why}");
-        _ = self.reports.send(Report::RefusedCode(module.clone(), why));
+        self.auditor.outbox.report(Report::RefusedCode(module.clone(), why));
     }
 
     async fn fetch_module(&self, hash: &ModuleHash) -> Result<Bytes, Error> {
         let (key, object) = (hash.key(), Object::Module(hash.clone()));
         let module = async {
-            self.auditor.sound(&object, self.insist(|| self.cache.get(&key)).await?).await
+            let module = retry(&self.meters, || self.auditor.cache.get(&key)).await?;
+            self.auditor.sound(&object, module).await
         };
         module.await.inspect_err(|_| self.auditor.report(object.clone()))
     }
 
-    async fn with_modules<T: Send + 'static>(
+    async fn blocking<T: Send + 'static>(
         &self,
         hash: &ModuleHash,
-        work: impl FnOnce(&Modules, &ModuleHash) -> T + Send + 'static,
+        work: impl FnOnce(&Templates, &ModuleHash) -> T + Send + 'static,
     ) -> T {
-        let (modules, hash) = (self.modules.clone(), hash.clone());
-        self.machine.offload(Urgency::Stalling, move || work(&modules, &hash)).await
+        let (templates, hash) = (self.templates.clone(), hash.clone());
+        self.auditor.scheduler.run(Work::Restore, move || work(&templates, &hash)).await
     }
 }

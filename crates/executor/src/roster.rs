@@ -7,21 +7,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Report, Status};
-use driftwood_protocol::{Checkpoint, Epoch, History, Lineage, Position, ProgramId, Watermarks};
+use driftwood_protocol::{
+    Checkpoint, ClockShift, Epoch, History, Lineage, Position, ProgramId, Watermarks,
+};
 
 /// How long an unanswered report waits before it is repeated. The usual reason is a controller
 /// that is behind, which repeats do not help.
 const REPEAT_AFTER: Duration = Duration::from_secs(10);
 /// How long a program that writes nothing keeps its fallback, and with it a part of the log.
-const SETTLE_AFTER: Duration = Duration::from_secs(30);
+const FALLBACK_KEPT_FOR: Duration = Duration::from_secs(30);
 
 struct Entry {
     status: Status,
     confirmed: History,
     unconfirmed: Option<(Checkpoint, Position)>,
     /// The position at which a long computation began, and the program's count of chunks there.
-    absorbed: Option<(Position, u64)>,
-    /// When to ask again for whatever is not confirmed, or else to settle.
+    computation: Option<(Position, u64)>,
+    /// Set if it took a sleeper over, until the history says so.
+    adoption: Option<ClockShift>,
+    /// When to ask again for whatever is not confirmed, or else for the fallback to be dropped.
     ask_at: Duration,
 }
 
@@ -33,18 +37,19 @@ impl Entry {
 
     /// A split waits for the checkpoint before it, which would undo it.
     fn request(&self, id: Incarnation) -> Option<Report> {
-        let split = self.absorbed.filter(|_| !self.is_split());
-        self.checkpointed(id).or(split.map(|(at, _)| Report::LongComputation(id, at)))
+        let split = self.computation.filter(|_| !self.is_split());
+        let adoption = self.adoption.map(|shift| Report::Adopted(id, shift));
+        self.checkpointed(id).or(adoption).or(split.map(|(at, _)| Report::LongComputation(id, at)))
     }
 
     fn is_split(&self) -> bool {
-        let both = self.confirmed.latest.open_span().zip(self.absorbed);
+        let both = self.confirmed.latest.open_span().zip(self.computation);
         self.unconfirmed.is_none() && both.is_some_and(|(span, (at, _))| span.from >= at)
     }
 
     /// How many of the program's chunks lie before the open span of `lineage`, at least.
     fn chunks_before(&self, lineage: &Lineage) -> u64 {
-        let split = self.absorbed.filter(|_| self.is_split());
+        let split = self.computation.filter(|_| self.is_split());
         split.map_or(lineage.checkpoint.chunks, |(_, chunks)| chunks)
     }
 }
@@ -69,7 +74,8 @@ impl Roster {
             status: Status::Restoring,
             confirmed: History::default(),
             unconfirmed: None,
-            absorbed: None,
+            computation: None,
+            adoption: None,
             ask_at: now,
         });
         self.handle_saved(now, id, history);
@@ -84,8 +90,10 @@ impl Roster {
     pub fn handle_saved(&mut self, now: Duration, id: Incarnation, history: History) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.unconfirmed.take_if(|(checkpoint, _)| *checkpoint == history.latest.checkpoint);
+        entry.adoption.take_if(|_| history.latest.spans.iter().all(|span| span.epoch == id.epoch));
         entry.confirmed = history;
-        entry.ask_at = now + if entry.request(id).is_some() { REPEAT_AFTER } else { SETTLE_AFTER };
+        entry.ask_at =
+            now + if entry.request(id).is_some() { REPEAT_AFTER } else { FALLBACK_KEPT_FOR };
     }
 
     pub fn handle_forget(&mut self, id: Incarnation) {
@@ -117,16 +125,33 @@ impl Roster {
         from: Position,
     ) -> Option<Report> {
         let entry = self.entries.get_mut(&id)?;
-        (entry.unconfirmed, entry.absorbed) = (Some((checkpoint, from)), None);
+        (entry.unconfirmed, entry.computation) = (Some((checkpoint, from)), None);
         entry.ask_at = now + REPEAT_AFTER;
         entry.checkpointed(id)
     }
 
     /// The program has written `chunks`, all before `at`, and will write none while it computes.
-    pub fn handle_absorbed(&mut self, now: Duration, id: Incarnation, at: Position, chunks: u64) {
+    pub fn handle_long_computation(
+        &mut self,
+        now: Duration,
+        id: Incarnation,
+        at: Position,
+        chunks: u64,
+    ) {
         if let Some(entry) = self.entries.get_mut(&id) {
-            (entry.absorbed, entry.ask_at) = (Some((at, chunks)), now);
+            (entry.computation, entry.ask_at) = (Some((at, chunks)), now);
         }
+    }
+
+    pub fn handle_adoption(
+        &mut self,
+        now: Duration,
+        id: Incarnation,
+        shift: ClockShift,
+    ) -> Option<Report> {
+        let entry = self.entries.get_mut(&id)?;
+        (entry.adoption, entry.ask_at) = (Some(shift), now + REPEAT_AFTER);
+        entry.request(id)
     }
 
     pub fn is_live(&self, id: Incarnation) -> bool {
@@ -167,7 +192,7 @@ impl Roster {
             latest = latest.min(pin(&confirmed.latest));
             fallback = confirmed.lineages().map(pin).fold(fallback, Position::min);
         }
-        // A program that wakes pins a span from long ago, but its new records lie above the floor.
+        // A program that wakes pins a span from long ago, but its new records lie above the watermark.
         self.watermarks.latest = self.watermarks.latest.max(latest);
         self.watermarks.fallback = self.watermarks.fallback.max(fallback);
         self.watermarks
@@ -216,7 +241,7 @@ mod tests {
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history.clone());
         assert_eq!(watermarks(&mut roster, 100, 5), (100, 10));
-        assert_eq!(roster.poll_reports(SETTLE_AFTER, |_| 5), [Report::DropFallback(ID)]);
+        assert_eq!(roster.poll_reports(FALLBACK_KEPT_FOR, |_| 5), [Report::DropFallback(ID)]);
 
         history.fallback = None;
         roster.handle_saved(NOW, ID, history);
@@ -228,7 +253,7 @@ mod tests {
     fn a_long_computation_stops_pinning_the_log_once_closed_spans_name_its_records() {
         let (mut roster, mut history) = started();
         let checkpointed = roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50)).unwrap();
-        roster.handle_absorbed(NOW, ID, Position(60), 9);
+        roster.handle_long_computation(NOW, ID, Position(60), 9);
         assert_eq!(roster.poll_reports(NOW, |_| 9), [checkpointed]);
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history.clone());
@@ -253,6 +278,6 @@ mod tests {
 
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history);
-        assert_eq!(roster.poll_reports(SETTLE_AFTER, |_| 9), []);
+        assert_eq!(roster.poll_reports(FALLBACK_KEPT_FOR, |_| 9), []);
     }
 }

@@ -4,80 +4,82 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_net::Network;
+use driftwood_journal::Journal;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{
-    AnchorContact, Assignment, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals, millis,
+    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals, micros,
 };
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::{Boot, History, ModuleHash, Offset, Page, Pages, ProgramId};
-use futures::FutureExt;
-use futures::future::RemoteHandle;
+use driftwood_worker::Anchors;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::incarnation::{Anchor, Anchors, Halt, Life, Mail, Mailbox, Preparation};
-use crate::link::{Dialler, Directory};
-use crate::meters::Gauges;
+use crate::connections::Connections;
+use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
+use crate::mail::{Mail, Mailbox, News, Query};
+use crate::pins::Pins;
+use crate::platform::Platform;
+use crate::restore::Preparation;
 use crate::roster::Roster;
-use crate::services::{News, Services};
 
 pub const TICK: Duration = Duration::from_millis(250);
-const PRELOAD_RETRY: Duration = Duration::from_secs(10);
-/// With the time that it takes to miss a link, this is as long as the controller waits for a silent
-/// anchor. By then our programs would have been moved, if another executor could do better.
-const AWAY_AFTER: Duration = Duration::from_secs(17);
+/// How often a module that failed to load is tried again, and one that is loaded is checked.
+const PRELOAD_EVERY: Duration = Duration::from_secs(10);
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
     id: Incarnation,
     mailbox: Mailbox,
     gauges: Arc<Gauges>,
-    _task: RemoteHandle<()>,
-}
-
-struct Connection {
-    anchor: Anchor,
-    /// The uptime at which `anchor.link` last changed.
-    since: Duration,
-    /// How long there has been none, counted in ticks so that our own pauses are left out.
-    missed_for: Duration,
+    /// What the gauges showed at the last tick.
+    counted: Usage,
     _task: AbortOnDropHandle<()>,
 }
 
 /// Owns every task of one boot, so dropping it ends them all.
 pub struct Supervisor {
-    boot: Boot,
-    services: Arc<Services>,
-    network: Arc<dyn Network>,
-    directory: Arc<Directory>,
+    ports: Arc<Ports>,
+    platform: Arc<dyn Platform>,
+    journal: Journal,
+    limits: CheckpointLimits,
+    pins: Arc<Pins>,
+    connections: Connections,
+    anchors: Anchors,
     roster: Roster,
     slots: BTreeMap<ProgramId, Slot>,
     preparations: BTreeMap<ProgramId, Preparation>,
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
     /// The controller asks for a few at a time.
     audits: JoinSet<()>,
-    connections: BTreeMap<Boot, Connection>,
-    anchors: Anchors,
     assignment_pages: Pages<Assignment>,
     module_pages: Pages<ModuleHash>,
 }
 
 impl Supervisor {
-    pub fn new(boot: Boot, services: Arc<Services>, network: Arc<dyn Network>) -> Self {
+    pub fn new(
+        ports: Arc<Ports>,
+        platform: Arc<dyn Platform>,
+        journal: Journal,
+        limits: CheckpointLimits,
+        pins: Arc<Pins>,
+        connections: Connections,
+    ) -> Self {
         Self {
-            boot,
-            services,
-            network,
-            directory: Arc::default(),
+            ports,
+            platform,
+            journal,
+            limits,
+            pins,
+            connections,
+            anchors: Anchors::default(),
             roster: Roster::default(),
             slots: BTreeMap::new(),
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
             audits: JoinSet::new(),
-            connections: BTreeMap::new(),
-            anchors: Anchors::default(),
             assignment_pages: Pages::default(),
             module_pages: Pages::default(),
         }
@@ -86,37 +88,29 @@ impl Supervisor {
     pub fn handle_order(&mut self, order: Order) {
         match order {
             Order::Sync(page) => self.sync(page),
-            Order::ClusterInfo(cluster_info) => {
-                self.services.clock.set_format_level(cluster_info.format);
-                self.services.journal.set_format_level(cluster_info.format);
-                self.connect(cluster_info.anchors);
-                self.services.modules.trust(cluster_info.code_key);
-            }
+            Order::ClusterInfo(cluster_info) => self.handle_cluster_info(cluster_info),
             Order::Modules(page) => self.preload(page),
             Order::Relay(anchor, ended) => self.relay(anchor, ended),
             Order::Assign(assignment) => self.assign(assignment),
-            Order::Saved(id, history) => {
-                self.keep_layers(id, &history);
-                self.roster.handle_saved(self.now(), id, history);
-            }
-            Order::Release(id) => self.halt(id, Halt::Release),
-            Order::Stop(id) => self.halt(id, Halt::Stop),
+            Order::Saved(id, history) => self.handle_saved(id, history),
+            Order::Release(id) => self.post_to(id, Mail::Release),
+            Order::Stop(id) => self.post_to(id, Mail::Stop),
             Order::Forget(id) => self.forget(id),
             Order::Warm(program, layers) => {
-                self.services.tray.handle_checkpoint(program, &layers);
-                self.services.shelf.fetch(program, layers);
+                self.ports.restorer.drafts.handle_checkpoint(program, &layers);
+                self.pins.fetch(program, layers);
             }
-            Order::Discard(program) => self.services.shelf.discard(program),
+            Order::Discard(program) => self.pins.discard(program),
             Order::Audit(subject, objects) => self.audit(subject, objects),
-            Order::Rebase(program, layer) => self.post(program, Mail::Rebase(layer)),
+            Order::Rebase(program, layer) => self.post(program, Mail::LayerLost(layer)),
             Order::Standby(program, standby) => self.post(program, Mail::Standby(standby)),
             Order::Prepare(assignment) => self.prepare(assignment),
             Order::Abandon(program) => _ = self.preparations.remove(&program),
             Order::ReadConsole { request, program, from } => {
-                self.read_console(request, program, from)
+                self.read_console(request, program, from);
             }
             Order::ListStreams { request, program } => {
-                self.post(program, Mail::ListStreams { request });
+                self.post(program, Mail::Query(request, Query::Streams));
             }
             // These end the boot, which is our owner's business.
             Order::Evicted | Order::Dismissed => {}
@@ -130,55 +124,60 @@ impl Supervisor {
             News::Checkpointed(id, checkpoint, from) => {
                 self.roster.handle_checkpoint(now, id, checkpoint, from)
             }
-            News::Absorbed(id, at, chunks) => {
-                return self.roster.handle_absorbed(now, id, at, chunks);
+            News::LongComputation(id, at, chunks) => {
+                return self.roster.handle_long_computation(now, id, at, chunks);
             }
+            News::Adopted(id, shift) => self.roster.handle_adoption(now, id, shift),
             News::SlowReplay(program, place) => self.roster.handle_slow_replay(program, place),
             News::ModuleLoaded => return self.report_modules(),
-            News::Link(anchor, link) => {
-                if let Some(connection) = self.connections.get_mut(&anchor) {
-                    (connection.anchor.link, connection.since) = (link, now);
-                    (connection.anchor.is_away, connection.missed_for) = (false, Duration::ZERO);
-                    self.announce_anchors();
-                }
-                None
+            News::Link(anchor) => {
+                self.connections.handle_link(now, anchor);
+                return self.announce_anchors();
             }
         };
         self.report(report);
     }
 
-    /// Repeats what went unanswered, and brings `vitals` up to date.
-    pub fn handle_tick(&mut self, vitals: &mut Vitals) {
+    /// Repeats what went unanswered, and brings `vitals` up to date. Returns how long workers have
+    /// taken, on average since the last tick, to begin their answers to input.
+    pub fn handle_tick(&mut self, vitals: &mut Vitals) -> Duration {
         let now = self.now();
-        let durable = self.services.log.durable();
-        let chunks = |id: Incarnation| self.slots[&id.program].gauges.chunks.get();
+        let durable = self.ports.log.durable();
+        let chunks = |id: Incarnation| self.slots[&id.program].gauges.get().chunks;
         vitals.watermarks = self.roster.watermarks(durable, chunks);
         let reports = self.roster.poll_reports(now, chunks);
         self.report(reports);
-        self.services.tails.expire();
-        self.miss_anchors();
-        self.services.tray.expire();
+        self.ports.restorer.tails.expire();
+        self.ports.restorer.drafts.expire();
+        self.connections.handle_tick(TICK);
+        self.announce_anchors();
 
         vitals.unreachable = self.unreachable();
         vitals.memory_bytes = 0;
-        for Slot { gauges, .. } in self.slots.values() {
-            vitals.memory_bytes += gauges.memory_bytes.get();
-            vitals.busy_us += gauges.busy_us.take();
-            vitals.events += gauges.events.take();
+        let (mut answers, mut answer_delay) = (0, Duration::ZERO);
+        for Slot { gauges, counted, .. } in self.slots.values_mut() {
+            let before = std::mem::replace(counted, gauges.get());
+            vitals.memory_bytes += counted.memory_bytes;
+            vitals.busy_us += micros(counted.busy - before.busy);
+            vitals.events += counted.events - before.events;
+            answers += counted.answers - before.answers;
+            answer_delay += counted.answer_delay - before.answer_delay;
         }
+        answer_delay / u32::try_from(answers).unwrap_or(u32::MAX).max(1)
     }
 
     /// The anchors that have no link, and for how many milliseconds.
     pub fn unreachable(&self) -> BTreeMap<Boot, u64> {
-        let down = self.connections.iter().filter(|(_, it)| it.anchor.link.is_none());
-        down.map(|(boot, down)| (*boot, millis(self.now() - down.since))).collect()
+        self.connections.unreachable(self.now())
     }
 
-    fn miss_anchors(&mut self) {
-        for connection in self.connections.values_mut().filter(|it| it.anchor.link.is_none()) {
-            connection.missed_for += TICK;
-            connection.anchor.is_away = connection.missed_for >= AWAY_AFTER;
+    fn handle_cluster_info(&mut self, cluster_info: ClusterInfo) {
+        self.journal.set_format_level(cluster_info.format);
+        if self.ports.clock.set_format_level(cluster_info.format) {
+            self.post_to_all(|| Mail::FormatLevel(cluster_info.format));
         }
+        self.ports.restorer.modules.trust(cluster_info.code_key);
+        self.connections.handle_contacts(self.now(), cluster_info.anchors);
         self.announce_anchors();
     }
 
@@ -192,8 +191,8 @@ impl Supervisor {
         assignments.into_iter().for_each(|assignment| self.assign(assignment));
         self.preparations.clear();
         self.audits = JoinSet::new();
-        self.services.shelf.stand_down();
-        self.services.shelf.report_leftovers();
+        self.pins.stand_down();
+        self.pins.report_leftovers();
     }
 
     fn assign(&mut self, assignment: Assignment) {
@@ -205,159 +204,132 @@ impl Supervisor {
         }
         let reports = self.roster.handle_assign(self.now(), id, assignment.history.clone());
         self.report(reports);
-        self.services.shelf.keep(id.program, assignment.history.layers().copied().collect());
+        self.pins.keep(id.program, assignment.history.layers().copied().collect());
         // An incarnation is started once: a second start would not know what the first has written.
         if self.slots.contains_key(&id.program) {
             return;
         }
 
-        let gauges = Arc::<Gauges>::default();
-        let life = Life::new(
-            self.services.clone(),
-            id,
-            assignment.spec.app.clone(),
-            gauges.clone(),
-            self.anchors.clone(),
-        );
-        let mailbox = life.mailbox();
-        self.directory.write().insert(id.program, mailbox.clone());
+        let ((mailbox, mail), gauges) = (mpsc::unbounded_channel(), Arc::<Gauges>::default());
+        self.ports.links.register(id.program, mailbox.clone());
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);
-        let (life, task) = life
-            .run(assignment, self.preparations.remove(&id.program))
-            .instrument(span)
-            .remote_handle();
-        self.services.machine.spawn_program(Box::pin(life));
-        self.slots.insert(id.program, Slot { id, mailbox, gauges, _task: task });
+        let preparation = self.preparations.remove(&id.program);
+        let limits = self.limits.with_jitter(self.platform.random());
+        let (anchors, ports, shared) = (self.anchors.clone(), self.ports.clone(), gauges.clone());
+        // It is made on the I/O runtime, which its timer then belongs to.
+        let run = async move {
+            Driver::new(assignment, preparation, limits, anchors, ports, shared, mail).run().await;
+        };
+        let task = AbortOnDropHandle::new(self.platform.io_runtime().spawn(run.instrument(span)));
+        let slot = Slot { id, mailbox, gauges, counted: Usage::default(), _task: task };
+        self.slots.insert(id.program, slot);
     }
 
-    fn keep_layers(&self, id: Incarnation, history: &History) {
-        if self.slots.get(&id.program).is_some_and(|slot| slot.id == id) {
-            self.services.shelf.keep(id.program, history.layers().copied().collect());
+    fn handle_saved(&mut self, id: Incarnation, history: History) {
+        if self.slot(id).is_some() {
+            self.pins.keep(id.program, history.layers().copied().collect());
         }
-    }
-
-    fn audit(&mut self, subject: Subject, objects: Vec<Object>) {
-        while self.audits.try_join_next().is_some() {}
-        let auditor = self.services.auditor.clone();
-        self.audits.spawn(async move {
-            let findings = auditor.audit_all(objects).await;
-            _ = auditor.reports.send(Report::Audited(subject, findings));
-        });
-    }
-
-    fn post(&self, program: ProgramId, mail: Mail) {
-        if let Some(slot) = self.slots.get(&program) {
-            slot.mailbox.post(mail);
-        }
-    }
-
-    fn halt(&self, id: Incarnation, halt: Halt) {
-        if let Some(slot) = self.slots.get(&id.program).filter(|slot| slot.id == id) {
-            slot.mailbox.halt(halt);
-        }
+        self.roster.handle_saved(self.now(), id, history);
     }
 
     fn forget(&mut self, id: Incarnation) {
-        if self.slots.get(&id.program).is_some_and(|slot| slot.id == id) {
+        if self.slot(id).is_some() {
             self.slots.remove(&id.program);
-            self.directory.write().remove(&id.program);
+            self.ports.links.unregister(id.program);
             self.roster.handle_forget(id);
-            self.services.shelf.disown(id.program);
+            self.pins.release(id.program);
         }
     }
 
     fn prepare(&mut self, assignment: Assignment) {
         let program = assignment.spec.id;
         let earlier = self.preparations.remove(&program);
-        let round = Preparation::start(self.services.clone(), assignment, earlier);
-        self.preparations.insert(program, round);
+        self.preparations.insert(program, self.ports.restorer.clone().prepare(assignment, earlier));
+    }
+
+    fn audit(&mut self, subject: Subject, objects: Vec<Object>) {
+        while self.audits.try_join_next().is_some() {}
+        let auditor = self.ports.restorer.layers.auditor.clone();
+        self.audits.spawn(async move {
+            let findings = auditor.audit_all(objects).await;
+            auditor.outbox.report(Report::Audited(subject, findings));
+        });
     }
 
     fn read_console(&self, request: u64, program: ProgramId, from: Offset) {
-        match self.slots.get(&program).filter(|slot| self.roster.is_live(slot.id)) {
-            Some(slot) => slot.mailbox.post(Mail::ReadConsole { request, from }),
-            None => self.report([Report::Console { request, from, bytes: Vec::new() }]),
+        if self.slots.get(&program).is_some_and(|slot| self.roster.is_live(slot.id)) {
+            self.post(program, Mail::Query(request, Query::Console(from)));
+        } else {
+            self.report([Report::Console { request, from, bytes: Vec::new() }]);
         }
-    }
-
-    fn connect(&mut self, contacts: BTreeMap<Boot, AnchorContact>) {
-        let now = self.now();
-        let carrier = self.services.machine.carrier();
-        self.connections.retain(|anchor, _| contacts.contains_key(anchor));
-        for (anchor, AnchorContact { link_address, draining }) in contacts {
-            let connection = self.connections.entry(anchor).or_insert_with(|| {
-                let dialler = Dialler {
-                    network: self.network.clone(),
-                    executor: self.boot,
-                    anchor,
-                    address: link_address,
-                    directory: self.directory.clone(),
-                };
-                let news = self.services.news.clone();
-                let run = dialler.run(move |link| _ = news.send(News::Link(anchor, link)));
-                let task = AbortOnDropHandle::new(carrier.spawn(run));
-                let (anchor, missed_for) = Default::default();
-                Connection { anchor, since: now, missed_for, _task: task }
-            });
-            connection.anchor.draining = draining;
-        }
-        self.announce_anchors();
     }
 
     /// These need not wait at the gate, as the metadata store holds them.
     fn relay(&self, anchor: Boot, ended: Vec<Retirement>) {
-        if let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link.as_ref()) {
+        if let Some((_, link)) = self.ports.links.current(anchor) {
             ended.into_iter().for_each(|ended| link.send(ToAnchor::Retire(ended)));
         }
     }
 
     fn announce_anchors(&mut self) {
-        let anchors =
-            self.connections.iter().map(|(boot, connection)| (*boot, connection.anchor.clone()));
-        let anchors = Arc::new(anchors.collect());
+        let anchors = self.connections.anchors();
         if anchors != self.anchors {
+            self.post_to_all(|| Mail::Anchors(anchors.clone()));
             self.anchors = anchors;
-            self.slots
-                .values()
-                .for_each(|slot| slot.mailbox.post(Mail::Anchors(self.anchors.clone())));
         }
     }
 
     fn preload(&mut self, page: Page<ModuleHash>) {
         let Some(modules) = self.module_pages.add(page) else { return };
-        self.services.modules.retain(&modules);
-        self.services.shelf.keep_modules(&modules);
+        self.ports.restorer.modules.retain(&modules);
+        self.pins.keep_modules(&modules);
         self.preloads.retain(|hash, _| modules.contains(hash));
         for hash in modules {
-            let services = self.services.clone();
+            let restorer = self.ports.restorer.clone();
             self.preloads.entry(hash.clone()).or_insert_with(|| {
-                spawn(async move {
-                    while let Err(error) = services.code(&hash).await {
-                        tracing::error!(%error, "a module is not ready for failovers");
-                        tokio::time::sleep(PRELOAD_RETRY).await;
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    loop {
+                        if let Err(error) = restorer.modules.template(&hash).await {
+                            tracing::error!(%error, "a module is not ready for failovers");
+                        }
+                        tokio::time::sleep(PRELOAD_EVERY).await;
                     }
-                })
+                }))
             });
         }
         self.report_modules();
     }
 
+    fn slot(&self, id: Incarnation) -> Option<&Slot> {
+        self.slots.get(&id.program).filter(|slot| slot.id == id)
+    }
+
+    fn post(&self, program: ProgramId, mail: Mail) {
+        if let Some(slot) = self.slots.get(&program) {
+            _ = slot.mailbox.send(mail);
+        }
+    }
+
+    fn post_to(&self, id: Incarnation, mail: Mail) {
+        if let Some(slot) = self.slot(id) {
+            _ = slot.mailbox.send(mail);
+        }
+    }
+
+    fn post_to_all(&self, mail: impl Fn() -> Mail) {
+        self.slots.values().for_each(|slot| _ = slot.mailbox.send(mail()));
+    }
+
     fn report_modules(&self) {
-        let loaded = self.services.modules.loaded();
+        let loaded = self.ports.restorer.modules.loaded();
         self.report(Page::split(&loaded, LIST_ITEMS_MAX).map(Report::Modules));
     }
 
     fn report(&self, reports: impl IntoIterator<Item = Report>) {
-        reports.into_iter().for_each(|report| _ = self.services.reports.send(report));
+        reports.into_iter().for_each(|report| self.ports.outbox.report(report));
     }
 
     fn now(&self) -> Duration {
-        self.services.clock.uptime()
+        self.ports.clock.uptime()
     }
-}
-
-fn spawn<T: Send + 'static>(
-    task: impl Future<Output = T> + Send + 'static,
-) -> AbortOnDropHandle<T> {
-    AbortOnDropHandle::new(tokio::spawn(task))
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 use zstd::zstd_safe::DCtx;
 
-use crate::{Corrupt, PAGE_BYTES};
+use crate::{Corrupt, PAGE_BYTES, Source};
 
 /// Touching one page costs the decompression of its whole block. Larger blocks compress a little
 /// better, and restore much more slowly.
@@ -57,10 +57,14 @@ impl Block {
         })
     }
 
-    /// This block's part of `layer`, if it matches its checksum.
-    pub fn verified<'a>(&self, layer: &'a [u8]) -> Result<&'a [u8], Corrupt> {
-        let stored = layer.get(self.stored.clone());
-        stored.filter(|stored| xxh3_64(stored) == self.checksum).ok_or_else(|| self.damaged())
+    /// This block's part of `layer`, if it matches its checksum. It may be read into `buffer`.
+    pub fn verified<'a>(
+        &self,
+        layer: &'a Source,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], Corrupt> {
+        let stored = layer.read_into(self.stored.clone(), buffer)?;
+        if xxh3_64(stored) == self.checksum { Ok(stored) } else { Err(self.damaged()) }
     }
 
     fn damaged(&self) -> Corrupt {
@@ -71,23 +75,26 @@ impl Block {
 /// Decompresses one block at a time.
 pub(crate) struct Inflater {
     context: DCtx<'static>,
+    stored: Vec<u8>,
     contents: Vec<u8>,
 }
 
 impl Inflater {
     pub fn new() -> Self {
-        Self { context: DCtx::create(), contents: vec![0; BLOCK_BYTES] }
+        Self { context: DCtx::create(), stored: Vec::new(), contents: vec![0; BLOCK_BYTES] }
     }
 
     /// The contents of all of the block's slots.
     ///
-    /// The checksum is verified again, because a layer may be a mapped file whose pages the kernel
-    /// has dropped and re-read since it was opened.
-    pub fn inflate(&mut self, block: &Block, layer: &[u8]) -> Result<&[u8], Corrupt> {
+    /// The checksum is verified again, because a layer's file may have gone bad since it was opened.
+    pub fn inflate(&mut self, block: &Block, layer: &Source) -> Result<&[u8], Corrupt> {
         let contents = &mut self.contents[..block.slots * PAGE_BYTES];
         if block.is_zeros() {
             contents.fill(0);
-        } else if self.context.decompress(contents, block.verified(layer)?) != Ok(contents.len()) {
+            return Ok(contents);
+        }
+        let stored = block.verified(layer, &mut self.stored)?;
+        if self.context.decompress(contents, stored) != Ok(contents.len()) {
             return Err(block.damaged());
         }
         Ok(contents)

@@ -1,5 +1,7 @@
 //! Why stored bytes were refused.
 
+use std::io;
+
 use driftwood_protocol::UnsupportedFormat;
 
 /// Bytes that must not be run on. Another copy of them, or an earlier checkpoint, may be sound.
@@ -14,6 +16,8 @@ pub enum Corrupt {
     Unsupported(#[from] UnsupportedFormat),
     #[error("the layer's index does not match its checksum; it is damaged or cut short")]
     Index,
+    #[error("the layer's file cannot be read: {0}")]
+    Unreadable(io::ErrorKind),
     #[error("the block at byte {offset} of the layer is damaged")]
     Block { offset: usize },
     #[error("the layer's checksum is right, but {0}")]
@@ -24,4 +28,10 @@ pub enum Corrupt {
     BrokenChain { index: usize },
     #[error("the image is of a memory of {image_bytes} bytes, but was given one of {bytes}")]
     WrongMemory { image_bytes: usize, bytes: usize },
+}
+
+impl From<io::Error> for Corrupt {
+    fn from(error: io::Error) -> Self {
+        Self::Unreadable(error.kind())
+    }
 }

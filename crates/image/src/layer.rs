@@ -33,7 +33,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::block::{BLOCK_PAGES, Block, DEAD};
 use crate::table::Table;
-use crate::{Corrupt, PAGE_BYTES};
+use crate::{Corrupt, PAGE_BYTES, Source};
 
 pub(crate) const MAGIC: &[u8; 4] = b"DWIL";
 pub(crate) const MAX_MEMORY_BYTES: usize = 64 << 30;
@@ -74,21 +74,24 @@ pub struct Layer {
     pub(crate) header: Header,
     pub(crate) blocks: Arc<Table<Block>>,
     pub(crate) stored_state: Bytes,
-    pub(crate) bytes: Bytes,
+    pub(crate) source: Source,
 }
 
 impl Layer {
-    /// Verifies `bytes`, without copying or decompressing them.
-    pub fn open(bytes: Bytes) -> Result<Self, Corrupt> {
-        let layer = Self::reopen(bytes)?;
-        layer.blocks.iter().try_for_each(|block| block.verified(&layer.bytes).map(drop))?;
+    /// Verifies every byte, without decompressing any.
+    pub fn open(source: impl Into<Source>) -> Result<Self, Corrupt> {
+        let (layer, mut buffer) = (Self::reopen(source)?, Vec::new());
+        for block in layer.blocks.iter() {
+            block.verified(&layer.source, &mut buffer)?;
+        }
         Ok(layer)
     }
 
     /// Reads only the index, of bytes that [`Layer::open`] has accepted before. A block that has
     /// gone bad since is found out when it is used.
-    pub fn reopen(bytes: Bytes) -> Result<Self, Corrupt> {
-        let (level, block_area, mut index) = split(&bytes)?;
+    pub fn reopen(source: impl Into<Source>) -> Result<Self, Corrupt> {
+        let source = source.into();
+        let (level, block_area, mut index) = split(&source)?;
         let header = read_header(level, &mut index)?;
         let stored_state_bytes = index.try_get_u32_le().map_err(short)? as usize;
         if stored_state_bytes > index.len() {
@@ -107,7 +110,12 @@ impl Layer {
         if offset != block_area.end {
             return Err(Corrupt::Malformed("its blocks do not fill the space before its index"));
         }
-        Ok(Self { header, blocks: blocks.into(), stored_state, bytes })
+        Ok(Self { header, blocks: blocks.into(), stored_state, source })
+    }
+
+    /// Where its bytes are.
+    pub fn source(&self) -> &Source {
+        &self.source
     }
 
     /// Whether this builds on `below`, or is a base if there is none.
@@ -115,7 +123,8 @@ impl Layer {
         self.header.parent == below.map_or(Id::BASELINE, |below| below.header.id)
     }
 
-    pub(crate) fn state(&self) -> Result<Vec<u8>, Corrupt> {
+    /// The state given to the last capture that it holds.
+    pub fn state(&self) -> Result<Vec<u8>, Corrupt> {
         zstd::bulk::decompress(&self.stored_state, self.header.state_bytes)
             .ok()
             .filter(|state| state.len() == self.header.state_bytes)
@@ -143,19 +152,20 @@ pub(crate) fn checksum(version: u8, index: &[u8]) -> u64 {
 }
 
 /// Returns the level, where the blocks lie, and the verified index.
-fn split(bytes: &Bytes) -> Result<(FormatLevel, Range<usize>, Bytes), Corrupt> {
-    if bytes.len() < PREAMBLE_BYTES + TRAILER_BYTES || !bytes.starts_with(MAGIC) {
+fn split(source: &Source) -> Result<(FormatLevel, Range<usize>, Bytes), Corrupt> {
+    if source.size() < PREAMBLE_BYTES + TRAILER_BYTES {
         return Err(Corrupt::NotALayer);
     }
-    let version = (&bytes[MAGIC.len()..]).get_u32_le();
+    let preamble = source.read(0..PREAMBLE_BYTES)?;
+    let version = preamble.strip_prefix(MAGIC).ok_or(Corrupt::NotALayer)?.get_u32_le();
     let version = u8::try_from(version).map_err(|_| Corrupt::NotALayer)?;
-    let index_end = bytes.len() - TRAILER_BYTES;
-    let mut trailer = &bytes[index_end..];
+    let index_end = source.size() - TRAILER_BYTES;
+    let mut trailer = source.read(index_end..source.size())?;
     let index_start = index_end
         .checked_sub(trailer.get_u32_le() as usize)
         .filter(|start| *start >= PREAMBLE_BYTES)
         .ok_or(Corrupt::Index)?;
-    let index = bytes.slice(index_start..index_end);
+    let index = source.read(index_start..index_end)?;
     if checksum(version, &index) != trailer.get_u64_le() {
         return Err(Corrupt::Index);
     }

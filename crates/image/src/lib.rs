@@ -18,7 +18,6 @@ mod compaction;
 mod corrupt;
 mod eager;
 mod fault;
-mod filler;
 mod hasher;
 mod image;
 mod layer;
@@ -26,6 +25,7 @@ mod merge;
 mod pager;
 mod plan;
 mod snapshot;
+mod source;
 mod table;
 mod tracker;
 mod userfault;
@@ -37,8 +37,11 @@ pub use corrupt::Corrupt;
 pub use image::Image;
 pub use layer::Layer;
 pub use merge::merge;
+pub use pager::Prefetch;
 pub use snapshot::Snapshot;
+pub use source::Source;
 pub use tracker::Tracker;
+pub use userfault::open_kernel_interfaces;
 
 /// The unit in which changes are tracked and stored.
 pub const PAGE_BYTES: usize = 4096;
@@ -48,7 +51,7 @@ pub const PAGE_BYTES: usize = 4096;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Mode {
     /// Whatever gets the guest running soonest. If the kernel allows, a page is loaded when it is
-    /// first touched, and background threads load the rest later.
+    /// first touched, or when a [`Prefetch`] gets to it.
     #[default]
     Fastest,
     /// The kernel tracks writes if it can. Loading finishes on the caller's thread.

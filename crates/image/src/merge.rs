@@ -27,10 +27,10 @@ pub fn merge(layers: &[Bytes]) -> Result<Bytes, Corrupt> {
         }
     }
     let mut writer = Writer::new(header, &last.stored_state, pages, kept_bytes);
-    let mut inflater = Inflater::new();
+    let (mut inflater, mut buffer) = (Inflater::new(), Vec::new());
     for (block, layer) in plan.iter() {
         if is_worth_keeping(block) {
-            writer.push_block(block, &layer[block.stored.clone()]);
+            writer.push_block(block, layer.read_into(block.stored.clone(), &mut buffer)?);
             continue;
         }
         let contents = inflater.inflate(block, layer)?;

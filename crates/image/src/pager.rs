@@ -2,13 +2,12 @@
 //!
 //! A restored guest needs a small part of its memory to catch up and answer. So pages are left
 //! missing, and a block is decompressed when one of its pages is touched ([`crate::fault`]) or when
-//! its turn comes in the background ([`crate::filler`]). The two need no lock between them: the
+//! a [`Prefetch`] on another thread gets to it. The two need no lock between them: the
 //! kernel installs a page only while it is missing, so neither can undo what the guest wrote.
 
 use std::io;
-use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -17,17 +16,31 @@ use crate::plan::Plan;
 use crate::table::Table;
 use crate::userfault::{Scanner, Watch};
 use crate::writer::narrow;
-use crate::{Corrupt, PAGE_BYTES, fault, filler};
+use crate::{Corrupt, PAGE_BYTES, fault};
 
-/// A few milliseconds' work.
-const BLOCKS_PER_FILL: usize = 128;
+/// Large enough for a disk to read at its best, and small enough for a fault not to wait long behind it.
+const READ_AHEAD_BYTES: usize = 1 << 20;
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 /// The owner's handle. Once it is dropped, nothing touches the memory again.
 pub(crate) struct Paging(Arc<Pager>);
 
-/// What the owner, the fault handler and the filler share.
+/// Loads the pages that the guest has not touched yet, so that it will not have to wait for them.
+///
+/// It begins with the newest layer. That holds what the guest wrote last, which is also what it and
+/// its garbage collector will touch first.
+pub struct Prefetch(Weak<Pager>);
+
+impl Prefetch {
+    /// Loads all of them, on any thread. It ends early if the memory is dropped.
+    pub fn run(self) {
+        // What cannot be installed now is still loaded when it is touched.
+        _ = self.0.upgrade().map(|pager| pager.install_rest());
+    }
+}
+
+/// What the owner, the fault handler and a prefetch share.
 pub(crate) struct Pager {
     address: usize,
     /// `None` once the owner is gone, when the addresses may belong to another memory.
@@ -41,10 +54,8 @@ struct Backlog {
     plan: Arc<Plan>,
     /// For each page, its block's index in the plan. An index past the end means zeros.
     block_of_page: Table<u32>,
-    /// For each block. This only saves the filler work.
+    /// For each block. This only saves a prefetch work.
     installed: Vec<AtomicBool>,
-    /// How many blocks fillers have taken on.
-    filled: AtomicUsize,
 }
 
 impl Paging {
@@ -76,7 +87,6 @@ impl Paging {
             damage: OnceLock::new(),
         });
         fault::route(address..address + memory_bytes, pager.clone());
-        filler::enqueue(Arc::downgrade(&pager));
         Some(Self(pager))
     }
 
@@ -88,14 +98,8 @@ impl Paging {
         self.0.damage.get().cloned().map_or(Ok(()), Err)
     }
 
-    /// Returns whether there is more to do.
-    pub fn load_some(&self) -> bool {
-        // What cannot be installed now is still loaded when it is touched.
-        self.0.fill_some(&mut Inflater::new()).unwrap_or(false)
-    }
-
-    pub fn is_loading(&self) -> bool {
-        self.0.backlog.lock().is_some()
+    pub fn prefetch(&self) -> Option<Prefetch> {
+        self.0.backlog.lock().is_some().then(|| Prefetch(Arc::downgrade(&self.0)))
     }
 }
 
@@ -117,29 +121,25 @@ impl Pager {
         }
     }
 
-    /// Installs some blocks that have not been asked for, and returns whether there may be more.
-    /// After the last, it lets go of the layers.
-    pub fn fill_some(&self, inflater: &mut Inflater) -> io::Result<bool> {
-        let Some(backlog) = self.backlog.lock().clone() else { return Ok(false) };
-        let first = backlog.filled.fetch_add(BLOCKS_PER_FILL, Ordering::Relaxed);
-        let has_more = first < backlog.plan.len();
-        // The last look is at every block, since another filler may have failed or be at work.
-        let end = backlog.plan.len().min(first + BLOCKS_PER_FILL);
-        let mut asked_for = 0..0;
-        for index in if has_more { first..end } else { 0..end } {
-            let is_installed = backlog.installed[index].load(Ordering::Acquire);
-            let (block, layer) = backlog.plan.get(index);
-            if !is_installed && !block.is_zeros() {
-                if !asked_for.contains(&(layer.as_ptr().addr() + block.stored.end)) {
-                    asked_for = read_ahead(&layer[block.stored.start..]);
-                }
-                self.install_block(&backlog, index, inflater)?;
+    /// Installs every block that has not been asked for, and then lets go of the layers.
+    fn install_rest(&self) -> io::Result<()> {
+        let Some(backlog) = self.backlog.lock().clone() else { return Ok(()) };
+        let (mut inflater, mut read_ahead) = (Inflater::new(), (std::ptr::null(), 0..0));
+        for (index, (block, layer)) in backlog.plan.iter().enumerate() {
+            if block.is_zeros() || backlog.installed[index].load(Ordering::Acquire) {
+                continue;
             }
+            // Asking again half-way through keeps the disk at work while we decompress.
+            let (ahead_in, ahead) = &read_ahead;
+            let half_way = block.stored.start + READ_AHEAD_BYTES / 2;
+            if !std::ptr::eq(*ahead_in, layer) || !ahead.contains(&half_way) {
+                read_ahead = (layer, block.stored.start..block.stored.start + READ_AHEAD_BYTES);
+                layer.read_ahead(read_ahead.1.clone());
+            }
+            self.install_block(&backlog, index, &mut inflater)?;
         }
-        if !has_more {
-            *self.backlog.lock() = None;
-        }
-        Ok(has_more)
+        *self.backlog.lock() = None;
+        Ok(())
     }
 
     fn install_block(
@@ -174,21 +174,10 @@ impl Backlog {
             block.live().for_each(|(_, page)| block_of_page[page as usize] = narrow(index));
         }
         let installed = (0..plan.len()).map(|_| AtomicBool::new(false)).collect();
-        Self { plan, block_of_page, installed, filled: AtomicUsize::new(0) }
+        Self { plan, block_of_page, installed }
     }
 
     fn block_of(&self, page: usize) -> Option<usize> {
         Some(self.block_of_page[page] as usize).filter(|index| *index < self.plan.len())
     }
-}
-
-/// A layer may be a mapped file that is otherwise read a page at a time. Returns the addresses at the
-/// start of `bytes` that the kernel has been asked for.
-fn read_ahead(bytes: &[u8]) -> Range<usize> {
-    const AHEAD_BYTES: usize = 1 << 20;
-    let start = bytes.as_ptr().map_addr(|address| address / PAGE_BYTES * PAGE_BYTES);
-    let end = bytes.as_ptr().addr() + bytes.len().min(AHEAD_BYTES);
-    // SAFETY: it is only advice, about pages that are mapped.
-    unsafe { libc::madvise(start.cast_mut().cast(), end - start.addr(), libc::MADV_WILLNEED) };
-    start.addr()..end
 }

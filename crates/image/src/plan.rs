@@ -1,14 +1,12 @@
 //! Picks the newest copy of each page from a chain of layers.
 
-use bytes::Bytes;
-
 use crate::block::{Block, DEAD};
 use crate::table::Table;
-use crate::{Layer, PAGE_BYTES};
+use crate::{Layer, PAGE_BYTES, Source};
 
 /// The blocks of a chain that still matter. No page is live in more than one slot.
 pub(crate) struct Plan {
-    layers: Vec<Bytes>,
+    layers: Vec<Source>,
     /// Each block, with the index of its layer.
     blocks: Table<(Block, usize)>,
 }
@@ -31,7 +29,7 @@ impl Plan {
                 }
             }
         }
-        Self { layers: chain.iter().map(|layer| layer.bytes.clone()).collect(), blocks }
+        Self { layers: chain.iter().map(|layer| layer.source.clone()).collect(), blocks }
     }
 
     /// The plans for the memory below `offset`, and for the rest.
@@ -59,12 +57,12 @@ impl Plan {
     }
 
     /// A block, and the layer in which it is stored.
-    pub fn get(&self, index: usize) -> (&Block, &[u8]) {
+    pub fn get(&self, index: usize) -> (&Block, &Source) {
         let (block, layer) = &self.blocks[index];
         (block, &self.layers[*layer])
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&Block, &[u8])> {
+    pub fn iter(&self) -> impl Iterator<Item = (&Block, &Source)> {
         (0..self.len()).map(|index| self.get(index))
     }
 }

@@ -10,7 +10,7 @@ use crate::hasher::Hasher;
 use crate::layer::{Id, MAX_MEMORY_BYTES};
 use crate::pager::Paging;
 use crate::userfault::{Scanner, Watch};
-use crate::{Corrupt, Mode, PAGE_BYTES, Snapshot};
+use crate::{Corrupt, Mode, PAGE_BYTES, Prefetch, Snapshot};
 
 /// Tracks the changes to one linear memory, and captures them as a chain of layers.
 pub struct Tracker {
@@ -124,15 +124,13 @@ impl Tracker {
         }
     }
 
-    /// Spends a few milliseconds on pages that are still missing, so that the guest will not wait
-    /// for them. Returns whether to call it again.
-    pub fn load_some(&self) -> bool {
-        matches!(&self.detector, Detector::Paged(paging) if paging.load_some())
-    }
-
-    /// Whether some pages have yet to be loaded, so that the image's layers are still held.
-    pub fn is_loading(&self) -> bool {
-        matches!(&self.detector, Detector::Paged(paging) if paging.is_loading())
+    /// Work that loads the pages that are still missing, and lets go of the image's layers. There is
+    /// none once that has been done.
+    pub fn prefetch(&self) -> Option<Prefetch> {
+        match &self.detector {
+            Detector::Paged(paging) => paging.prefetch(),
+            Detector::Kernel(_) | Detector::HashEveryPage => None,
+        }
     }
 
     /// Whether the kernel reports writes. If not, every capture reads the whole memory.

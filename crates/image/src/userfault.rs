@@ -77,6 +77,12 @@ static KERNEL: LazyLock<Option<Kernel>> = LazyLock::new(|| {
         .ok()
 });
 
+/// Opens the descriptors that tracking needs now, for a process that is about to lose the right to.
+/// They belong to one address space, so a fork must call this, and its parent must not have.
+pub fn open_kernel_interfaces() {
+    LazyLock::force(&KERNEL);
+}
+
 impl Kernel {
     fn open() -> io::Result<Self> {
         // SAFETY: takes no pointers.

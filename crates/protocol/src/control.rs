@@ -20,8 +20,8 @@ use crate::link::Retirement;
 pub use crate::secret::{CodeKey, Secret, UrlKey};
 use crate::stream::Summary;
 use crate::{
-    Boot, Checkpoint, Epoch, FormatLevel, FormatRange, History, Layer, ModuleHash, Offset, Page,
-    Position, ProgramId, Spec, Term, Watermarks,
+    Boot, Checkpoint, ClockShift, Epoch, FormatLevel, FormatRange, History, Layer, ModuleHash,
+    Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
 };
 
 /// How often each end of a control connection shows that it is alive.
@@ -38,6 +38,11 @@ pub const ASSIGNMENTS_MAX: usize = 8;
 /// A duration as messages and records carry it.
 pub fn millis(duration: Duration) -> u64 {
     u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
+}
+
+/// Likewise.
+pub fn micros(duration: Duration) -> u64 {
+    u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)
 }
 
 /// The first message on a control connection, after a handshake in which the leader names only the
@@ -252,6 +257,8 @@ pub enum Report {
     /// far lie before this durable position. [Split](History::split) its spans there. Answered by
     /// `Saved`.
     LongComputation(Incarnation, Position),
+    /// It has taken over a sleeper without waking it. [Adopt](History::adopt) that. Answered by `Saved`.
+    Adopted(Incarnation, ClockShift),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
@@ -335,6 +342,8 @@ pub enum Status {
     /// It will never run here again, and all its records lie before this durable position.
     /// Without an order to release it, this machine could not run it.
     Released(Position),
+    /// Like `Released`, because its worker died or was stuck. That is no evidence against the program.
+    WorkerLost(Position, String),
     /// The same, because part of the program is at a format level that this executor does not read.
     /// The text says which part. Nothing of it has been changed.
     Unreadable(Position, String),

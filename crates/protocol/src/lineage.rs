@@ -8,6 +8,7 @@
 //! Nothing that a lineage names is ever deleted, and everything else may be.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,44 @@ pub struct Lineage {
     pub checkpoint: Checkpoint,
     /// What happened since. Only the last can be open.
     pub spans: Vec<Span>,
+    /// Set if an incarnation has taken the program over without running it.
+    pub clock_shift: Option<ClockShift>,
+}
+
+/// How far an incarnation's uptime is from that of the last one that ran the program.
+///
+/// A sleeper's clock and timers stay in the latter. This keeps the time that it sleeps on one
+/// executor from being lost when it passes to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockShift {
+    /// The incarnation that did not run it.
+    pub epoch: Epoch,
+    /// What to add to its uptime.
+    pub ns: i64,
+}
+
+impl ClockShift {
+    /// The shift for which `ours` and `theirs` are the same moment.
+    pub fn between(epoch: Epoch, ours: Duration, theirs: Duration) -> Self {
+        let [ours, theirs] =
+            [ours, theirs].map(|it| i64::try_from(it.as_nanos()).unwrap_or(i64::MAX));
+        Self { epoch, ns: theirs - ours }
+    }
+
+    /// Their uptime at `ours`.
+    pub fn apply(self, ours: Duration) -> Duration {
+        shifted(ours, self.ns)
+    }
+
+    /// Our uptime at `theirs`.
+    pub fn reverse(self, theirs: Duration) -> Duration {
+        shifted(theirs, self.ns.saturating_neg())
+    }
+}
+
+fn shifted(time: Duration, ns: i64) -> Duration {
+    let by = Duration::from_nanos(ns.unsigned_abs());
+    if ns < 0 { time.saturating_sub(by) } else { time.saturating_add(by) }
 }
 
 impl Lineage {
@@ -174,14 +213,25 @@ impl History {
         self.open(open.epoch, open.log, at);
     }
 
-    /// Adopts a checkpoint of the running incarnation, whose later records start at `from`. Returns
-    /// whether it was newer than the latest.
+    /// Drops the spans of earlier incarnations, which the running one has found to hold no record
+    /// after the latest checkpoint. Their logs can then be deleted.
+    pub fn adopt(&mut self, shift: ClockShift) {
+        let Lineage { spans, clock_shift, .. } = &mut self.latest;
+        // If there are none, the checkpoint is the running incarnation's own, or this has been done.
+        if spans.first().is_some_and(|span| span.epoch < shift.epoch) {
+            spans.retain(|span| span.epoch >= shift.epoch);
+            *clock_shift = Some(shift);
+        }
+    }
+
+    /// Takes a checkpoint of the running incarnation, whose later records start at `from`.
+    /// Returns whether it was newer than the latest.
     pub fn advance(&mut self, checkpoint: Checkpoint, from: Position) -> bool {
         let Some(&span) = self.latest.open_span() else { return false };
         if checkpoint.layers.iter().max() <= self.latest.checkpoint.layers.iter().max() {
             return false;
         }
-        let latest = Lineage { checkpoint, spans: vec![Span { from, ..span }] };
+        let latest = Lineage { checkpoint, spans: vec![Span { from, ..span }], clock_shift: None };
         self.fallback = Some(std::mem::replace(&mut self.latest, latest));
         true
     }

@@ -16,7 +16,6 @@ use driftwood_protocol::Spec;
 use driftwood_runtime::{Code, Files, Input, Step, prepare};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::guests::ENGINE;
 use crate::rig::{FakeWorld, Rig, spec};
 
 const ROUNDS: usize = 41;
@@ -33,7 +32,7 @@ fn main() {
         );
         let module = prepare(&component, &Files::default()).unwrap();
         let [plain, code] = [(&format!("{name}-untransformed")[..], &flat), (name, &module)]
-            .map(|(name, module)| ENGINE.load_file(&guests::artifact(name, module)).unwrap());
+            .map(|(name, module)| guests::map(&guests::artifact(name, module)));
         sharing(&code);
         slowdown(&plain, &code);
     }

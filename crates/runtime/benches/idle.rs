@@ -11,7 +11,6 @@ use std::process::Command;
 
 use driftwood_runtime::{Files, prepare};
 
-use crate::guests::ENGINE;
 use crate::rig::{FakeWorld, Rig, spec};
 
 const PROGRAMS: usize = 500;
@@ -26,7 +25,7 @@ fn main() {
             guests::run(child.env("ARTIFACT", guests::artifact("relay", &module)))
         );
     };
-    let code = ENGINE.load_file(artifact.as_ref()).unwrap();
+    let code = guests::map(artifact.as_ref());
     let before = private_kib();
     let report = |state| println!("  {state:12} {} KiB", (private_kib() - before) / PROGRAMS);
 
@@ -43,9 +42,7 @@ fn main() {
         rig.chunks = Vec::new();
     }
     report("waiting");
-    for rig in &mut rigs {
-        assert!(rig.program.checkpoint().unwrap().is_some() && rig.program.sleep());
-    }
+    let _sleepers = Vec::from_iter(rigs.into_iter().map(|mut rig| rig.sleeper().unwrap()));
     report("asleep");
 }
 

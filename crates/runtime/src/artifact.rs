@@ -14,10 +14,11 @@
 //! So the tag, over all that precedes it, is made with a key, and is checked before anything is parsed.
 
 use bytes::Bytes;
+use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::CodeKey;
 use serde::{Deserialize, Serialize};
 
-use crate::LoadError;
+use crate::{LoadError, module};
 
 /// Part of an engine's fingerprint, so builds that differ in it keep their artifacts apart. Compiled
 /// code can be made again, which is why this need not follow the cluster's format level.
@@ -41,16 +42,39 @@ pub(crate) fn pack(elf: Vec<u8>, metadata: &ModuleMetadata, key: &CodeKey) -> Ve
     artifact
 }
 
-/// Verifies every byte, and returns the ELF and the metadata.
-pub(crate) fn open<'a>(
-    artifact: &'a [u8],
-    key: &CodeKey,
-) -> Result<(&'a [u8], ModuleMetadata), LoadError> {
-    let damaged = || LoadError::Artifact("it is damaged, forged or signed with another key".into());
-    let (rest, tag) = artifact.split_last_chunk().ok_or_else(damaged)?;
-    if !key.verify(rest, tag) {
-        return Err(damaged());
+/// Machine code whose tag has been checked.
+#[derive(Clone)]
+pub struct Artifact {
+    bytes: Bytes,
+    module: ModuleHash,
+}
+
+impl Artifact {
+    /// Checks every byte, and that this build can run the module.
+    pub(crate) fn verify(bytes: Bytes, key: &CodeKey) -> Result<Self, LoadError> {
+        let (signed, tag) = bytes.split_last_chunk().ok_or_else(damaged)?;
+        if !key.verify(signed, tag) {
+            return Err(damaged());
+        }
+        let (_, metadata) = unpack(&bytes)?;
+        module::decode_files(metadata.section.as_deref())?;
+        Ok(Self { module: ModuleHash(metadata.module), bytes })
     }
+
+    /// The module that it was compiled from.
+    pub fn module(&self) -> &ModuleHash {
+        &self.module
+    }
+
+    /// It as it is stored.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+/// Returns the ELF and the metadata of an artifact that has been verified.
+pub(crate) fn unpack(artifact: &[u8]) -> Result<(&[u8], ModuleMetadata), LoadError> {
+    let (rest, _tag) = artifact.split_last_chunk::<{ CodeKey::TAG_BYTES }>().ok_or_else(damaged)?;
     let (rest, version) = rest.split_last_chunk().ok_or_else(damaged)?;
     let version = u32::from_le_bytes(*version);
     if version != VERSION {
@@ -60,4 +84,8 @@ pub(crate) fn open<'a>(
     let elf_bytes = usize::try_from(u64::from_le_bytes(*elf_bytes)).map_err(|_| damaged())?;
     let (elf, metadata) = rest.split_at_checked(elf_bytes).ok_or_else(damaged)?;
     Ok((elf, postcard::from_bytes(metadata).map_err(|_| damaged())?))
+}
+
+fn damaged() -> LoadError {
+    LoadError::Artifact("it is damaged, forged or signed with another key".into())
 }

@@ -14,7 +14,7 @@ use driftwood_protocol::{FormatLevel, ModuleHash};
 use crate::Fault;
 use crate::format::{self, Convert, Malformed, convert, stored};
 use crate::guest::Saved;
-use crate::recorder::State;
+use crate::recorder::{Recorder, State};
 
 /// The program and the module that a checkpoint belongs to.
 #[derive(Debug, PartialEq)]
@@ -25,13 +25,32 @@ pub(crate) struct Owner {
 
 convert!(struct Owner as stored::Owner { module, uid });
 
-pub(crate) fn encode(level: FormatLevel, owner: &Owner, guest: &Saved, state: &State) -> Vec<u8> {
-    let checkpoint =
-        stored::Checkpoint { owner: owner.store(), guest: guest.store(), state: state.store() };
+/// Says that the guest was blocked, and had nothing to do until new input or its timer.
+pub(crate) struct Idle {
+    /// The uptime at which that was due.
+    pub timer_ns: Option<u64>,
+}
+
+convert!(struct Idle as stored::Idle { timer_ns });
+
+pub(crate) struct Decoded {
+    pub guest: Saved,
+    pub state: State,
+    pub idle: Option<Idle>,
+}
+
+pub(crate) fn encode(owner: &Owner, guest: &Saved, recorder: &Recorder) -> Vec<u8> {
+    let (level, state, idle) = (recorder.format_level(), recorder.state.store(), recorder.idle());
+    let checkpoint = stored::Checkpoint {
+        owner: owner.store(),
+        guest: guest.store(),
+        state,
+        idle: idle.store(),
+    };
     postcard::to_stdvec(&(level.version(), checkpoint)).expect("stored types are plain data")
 }
 
-pub(crate) fn decode(owner: &Owner, bytes: &[u8]) -> Result<(Saved, State), Fault> {
+pub(crate) fn decode(owner: &Owner, bytes: &[u8]) -> Result<Decoded, Fault> {
     let (version, body) = bytes.split_first().ok_or(Malformed("it is empty"))?;
     FormatLevel::of_version(*version).map_err(|format| Fault::Unsupported("checkpoint", format))?;
     let checkpoint: stored::Checkpoint = format::decode_whole(body)?;
@@ -41,7 +60,11 @@ pub(crate) fn decode(owner: &Owner, bytes: &[u8]) -> Result<(Saved, State), Faul
             "the checkpoint belongs to {found:?}, not to {owner:?}"
         )));
     }
-    Ok((Saved::load(checkpoint.guest)?, State::load(checkpoint.state)?))
+    Ok(Decoded {
+        guest: Saved::load(checkpoint.guest)?,
+        state: State::load(checkpoint.state)?,
+        idle: Convert::load(checkpoint.idle)?,
+    })
 }
 
 impl From<Malformed> for Fault {

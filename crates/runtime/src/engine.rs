@@ -1,9 +1,7 @@
 //! Wasmtime, set up so that a module behaves the same on every machine.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::hash::Hash;
-use std::io::{self, Write};
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,10 +9,11 @@ use driftwood_continuation::NATIVE_STACK_BYTES;
 use driftwood_image::Mode;
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::{CodeKey, Secret};
+use memmap2::Mmap;
 use wasmtime::{Config, InstancePre, Linker, Module};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::artifact::{self, ModuleMetadata};
+use crate::artifact::{self, Artifact, ModuleMetadata};
 use crate::guest::Context;
 use crate::host::Bundle;
 use crate::{LoadError, module, preview1, preview2};
@@ -112,25 +111,34 @@ impl Engine {
         ))
     }
 
-    /// Loads an artifact, if it was signed with this engine's key. That may be any module's, so
-    /// check [`Code::module`].
+    /// Accepts an artifact that was signed with this engine's key. That may be any module's, so check
+    /// [`Artifact::module`].
+    pub fn verify(&self, artifact: Bytes) -> Result<Artifact, LoadError> {
+        Artifact::verify(artifact, &self.key)
+    }
+
+    /// [Verifies](Self::verify) an artifact, and loads it.
     pub fn load(&self, artifact: &[u8]) -> Result<Code, LoadError> {
-        let (elf, metadata) = artifact::open(artifact, &self.key)?;
+        self.load_verified(&self.verify(Bytes::copy_from_slice(artifact))?)
+    }
+
+    /// Loads an artifact into memory.
+    pub fn load_verified(&self, artifact: &Artifact) -> Result<Code, LoadError> {
+        let (elf, metadata) = artifact::unpack(artifact.bytes())?;
         // SAFETY: the tag shows that these are the bytes that `compile` made.
         self.link(unsafe { Module::deserialize(self.linker.engine(), elf) }, metadata)
     }
 
-    /// Like [`Self::load`], but only the code that runs takes memory, if the disk has room.
+    /// Maps an artifact, so that only the code that runs takes memory. It needs no key.
     ///
-    /// Mapping the file itself would let whoever can write to it change the code after the check.
-    /// So the checked bytes are copied to a file beside it that has no name, and that is mapped.
-    pub fn load_file(&self, path: &Path) -> Result<Code, LoadError> {
-        let artifact = fs::read(path)?;
-        let (elf, metadata) = artifact::open(&artifact, &self.key)?;
-        let Ok(copy) = private_copy(elf, path) else { return self.load(&artifact) };
-        // SAFETY: the tag shows that these are the bytes that `compile` made, and nobody else can
-        // open the copy.
-        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), copy) }, metadata)
+    /// # Safety
+    ///
+    /// `file` holds the bytes of an [`Artifact`], and nobody can write to it.
+    pub unsafe fn map_trusted(&self, file: File) -> Result<Code, LoadError> {
+        // SAFETY: the caller's promise.
+        let (_, metadata) = artifact::unpack(&unsafe { Mmap::map(&file) }?)?;
+        // SAFETY: the same.
+        self.link(unsafe { Module::deserialize_open_file(self.linker.engine(), file) }, metadata)
     }
 
     fn link(
@@ -151,12 +159,6 @@ impl Engine {
             tracking: self.tracking,
         })
     }
-}
-
-fn private_copy(bytes: &[u8], beside: &Path) -> io::Result<File> {
-    let mut file = tempfile::tempfile_in(beside.parent().ok_or(io::ErrorKind::NotFound)?)?;
-    file.write_all(bytes)?;
-    Ok(file)
 }
 
 impl Default for Engine {

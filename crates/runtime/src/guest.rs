@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 
 use driftwood_component::LoweredResult;
 use driftwood_continuation::{self as continuation, Continuation, Stack, StackOverflow};
-use driftwood_image::{Image, Precopy, Snapshot, Tracker};
+use driftwood_image::{Image, Precopy, Prefetch, Snapshot, Tracker};
 use parking_lot::Mutex;
 use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrace};
 
@@ -162,8 +162,8 @@ impl Guest {
         }
     }
 
-    pub fn load_some(&self) -> bool {
-        self.tracker.load_some()
+    pub fn prefetch(&self) -> Option<Prefetch> {
+        self.tracker.prefetch()
     }
 
     pub fn precopy(&self, memory_bytes: usize) -> Option<Precopy> {

@@ -26,12 +26,15 @@ mod preview2;
 mod program;
 mod record;
 mod recorder;
+mod sleeper;
 mod world;
 
+pub use artifact::Artifact;
 pub use engine::{Code, Engine};
 pub use fault::{Fault, LoadError};
 pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, Files};
 pub use module::{attach_files, module_hash, prepare};
 pub use program::{Program, Step};
+pub use sleeper::Sleeper;
 pub use world::{Input, World};

@@ -9,6 +9,8 @@ pub enum Fault {
     PowerCut,
     /// `SIGSTOP`, or a suspended machine.
     Pause,
+    /// Some of an executor's workers are killed, and some are stopped.
+    WorkerLoss,
     /// `SIGTERM`.
     Terminate,
     /// Cut off from the whole cluster, both ways.
@@ -72,7 +74,8 @@ pub const SURVIVABLE: [Fault; 9] = [
     Partition,
     RackLoss,
 ];
-pub const ALL: [Fault; 24] = [
+pub const ALL: [Fault; 25] = [
+    WorkerLoss,
     CutFromExecutors,
     CutFromStore,
     CutFromJournal,
@@ -126,6 +129,7 @@ impl Fault {
             SlowDisk => "fault: slow disk",
             ObjectCorruption => "fault: corrupt or lost object",
             StoreLoss => "fault: emptied store",
+            WorkerLoss => "fault: killed or stopped workers",
             CacheCorruption => "fault: corrupt or lost cached files",
             BadWrites => "fault: bad writes to the store",
         }

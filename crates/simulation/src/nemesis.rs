@@ -88,6 +88,7 @@ impl Nemesis {
                 self.note(host, Impairment::Paused, until);
                 cluster.process(host).inspect(|pid| world::pause(*pid, until, chance::one_in(3)));
             }
+            WorkerLoss => cluster.workers(self.any(Host::Executor)).harm(until),
             Terminate => cluster.terminate(host),
             Isolate => others.for_each(|other| self.block(host, other, [true, true], length)),
             Partition => {

@@ -159,7 +159,11 @@ impl Cluster {
             {
                 let checkpoint = Some((checkpoint, from));
                 self.program(incarnation.program).deferred =
-                    Deferred { checkpoint, drop_fallback: false };
+                    Deferred { checkpoint, ..Deferred::default() };
+                self.advance_history(incarnation.program);
+            }
+            Report::Adopted(incarnation, shift) if self.is_current(boot, incarnation) => {
+                self.program(incarnation.program).deferred.adoption = Some(shift);
                 self.advance_history(incarnation.program);
             }
             Report::DropFallback(incarnation) if self.is_current(boot, incarnation) => {
@@ -172,6 +176,7 @@ impl Cluster {
             }
             Report::Status(..)
             | Report::Checkpointed { .. }
+            | Report::Adopted(..)
             | Report::DropFallback(_)
             | Report::LongComputation(..) => {}
             Report::Prepared(incarnation, result) => {

@@ -112,12 +112,8 @@ impl Cluster {
 
     pub(super) fn handle_released(&mut self, owner: Boot, id: ProgramId, at: Position) {
         let asked = self.programs[&id].releasing;
-        self.end_incarnation(id, Position(0)..at, asked.unwrap_or(Ending::GivenUp));
-        let executor = self.executor(owner);
-        if executor.is_retiring() {
-            executor.departed.insert(id);
-        }
-        let text = format!("{} could not run it", executor.name);
+        self.close_released(owner, id, at, asked.unwrap_or(Ending::GivenUp));
+        let text = format!("{} could not run it", self.executors[&owner].name);
         if asked.is_some() || self.programs[&id].record.stopping {
             self.program(id).placement_failure = None;
             return self.reassign(id, Some(owner));
@@ -142,6 +138,39 @@ impl Cluster {
                 let text = format!("{text}, after {} other tries; see its log", given_up - 1);
                 self.end_program(id, Outcome::Failed(text));
             }
+        }
+    }
+
+    /// Something other than the program may have killed its worker, so this never makes it fail.
+    pub(super) fn handle_worker_lost(
+        &mut self,
+        owner: Boot,
+        id: ProgramId,
+        at: Position,
+        why: &str,
+    ) {
+        self.close_released(owner, id, at, Ending::GivenUp);
+        let (text, now) = (format!("left {}: {why}", self.executors[&owner].name), self.now);
+        let program = self.program(id);
+        let last = program.placement_failure.take();
+        let given_up = last.as_ref().map_or(0, |last| last.given_up);
+        program.placement_failure =
+            Some(PlacementFailure { at: now, executor: owner, text: text.clone(), given_up });
+        let name = program.spec.name.clone();
+        self.record_event(name, text);
+        if last.is_some_and(|last| last.is_fresh(now)) {
+            self.reassign_after(id, BACK_OFF);
+        } else {
+            self.reassign(id, Some(owner));
+        }
+    }
+
+    /// Ends an incarnation that its owner has let go of, with all its records before `at`.
+    fn close_released(&mut self, owner: Boot, id: ProgramId, at: Position, ending: Ending) {
+        self.end_incarnation(id, Position(0)..at, ending);
+        let executor = self.executor(owner);
+        if executor.is_retiring() {
+            executor.departed.insert(id);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use driftwood_protocol::control::{Assignment, Incarnation, Order, Outcome, Recovery, Status};
 use driftwood_protocol::{
-    Boot, Checkpoint, History, Lineage, ModuleHash, Position, ProgramId, Spec,
+    Boot, Checkpoint, ClockShift, History, Lineage, ModuleHash, Position, ProgramId, Spec,
 };
 
 use super::compatibility::Refusals;
@@ -56,6 +56,7 @@ pub enum Activity {
 #[derive(Default)]
 pub struct Deferred {
     pub checkpoint: Option<(Checkpoint, Position)>,
+    pub adoption: Option<ClockShift>,
     pub drop_fallback: bool,
 }
 
@@ -248,6 +249,7 @@ impl Cluster {
             }
             Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),
+            Status::WorkerLost(at, why) => self.handle_worker_lost(owner, id, at, &why),
             Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
             Status::Unrestorable(at, why) => self.handle_unrestorable(id, at, why),
             Status::Ended(at, outcome) => {
@@ -274,8 +276,9 @@ impl Cluster {
     pub(super) fn advance_history(&mut self, id: ProgramId) {
         let program = self.program(id);
         let (Some(owner), None) = (program.record.owner(), &program.replica) else { return };
-        let Deferred { checkpoint, drop_fallback } = std::mem::take(&mut program.deferred);
-        if checkpoint.is_none() && !drop_fallback {
+        let Deferred { checkpoint, adoption, drop_fallback } =
+            std::mem::take(&mut program.deferred);
+        if checkpoint.is_none() && adoption.is_none() && !drop_fallback {
             return;
         }
         let History { latest, fallback } = &self.programs[&id].record.history;
@@ -284,6 +287,7 @@ impl Cluster {
         let spared = fallback.as_ref().filter(|it| is_damaged(latest) && !is_damaged(it)).cloned();
         let may_drop_fallback = drop_fallback && !is_damaged(latest);
         let history = &mut self.program(id).record.history;
+        adoption.into_iter().for_each(|shift| history.adopt(shift));
         let is_new = checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
         if may_drop_fallback || spared.is_some() {
             history.fallback = spared;

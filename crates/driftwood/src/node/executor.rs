@@ -6,13 +6,15 @@ use std::time::Duration;
 use anyhow::Context;
 use driftwood_checkpoint::Cache;
 use driftwood_controller::cluster_format;
-use driftwood_executor::{Computer, Door, Executor, Monitor, Pace};
+use driftwood_executor::{CheckpointLimits, DraftListener, Executor, Linux, Monitor, Platform};
 use driftwood_protocol::control::millis;
 use driftwood_runtime::Engine;
+use driftwood_worker::Processes;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use super::flags::{Controllers, Identity, Stores, public_host};
+use crate::logging::Logging;
 use crate::metrics::Metrics;
 use crate::ports;
 use crate::security::Security;
@@ -40,10 +42,10 @@ pub struct Args {
     #[arg(long, env = "DRIFTWOOD_CACHE_GIB", default_value_t = 64)]
     cache_gib: u32,
     /// Checkpoint a program at the latest this long after it has changed
-    #[arg(long, env = "DRIFTWOOD_CHECKPOINT_AFTER_MS", default_value_t = millis(Pace::default().checkpoint.age))]
+    #[arg(long, env = "DRIFTWOOD_CHECKPOINT_AFTER_MS", default_value_t = millis(CheckpointLimits::default().checkpoint.age))]
     checkpoint_after_ms: u64,
     /// Put a program to sleep once it has been idle this long
-    #[arg(long, env = "DRIFTWOOD_SLEEP_AFTER_MS", default_value_t = millis(Pace::default().sleep_after))]
+    #[arg(long, env = "DRIFTWOOD_SLEEP_AFTER_MS", default_value_t = millis(CheckpointLimits::default().sleep_after))]
     sleep_after_ms: u64,
     /// After SIGTERM, exit this much later even if programs remain; they then fail over
     #[arg(long, env = "DRIFTWOOD_LEAVE_WITHIN_S", default_value_t = 60)]
@@ -52,23 +54,24 @@ pub struct Args {
 
 impl Args {
     /// Runs the executor until it has been dismissed.
-    pub fn run(self, security: &Security) -> anyhow::Result<()> {
-        super::serve(self.serve(security))
+    pub fn run(self, security: &Security, logging: Logging) -> anyhow::Result<()> {
+        super::serve(self.serve(security, logging))
     }
 
-    async fn serve(self, security: &Security) -> anyhow::Result<()> {
-        let machine = Arc::new(Computer::new().context("cannot start the executor's threads")?);
+    async fn serve(self, security: &Security, logging: Logging) -> anyhow::Result<()> {
+        let platform = Arc::new(Linux::new().context("cannot start the executor's threads")?);
         let dir = self.identity.create_dir()?;
-        let listener = self.listen_for_executors(security).await?;
+        let listener = self.listen_for_drafts(security).await?;
         let metadata = self.stores.open_metadata(security)?;
         let executor = Executor {
             name: self.identity.name,
             rack: self.identity.rack,
             controllers: self.controllers.controllers,
             module_dir: Some(dir.join("modules")),
-            pace: Pace {
+            limits: CheckpointLimits {
                 sleep_after: Duration::from_millis(self.sleep_after_ms),
-                ..Pace::default().within(Duration::from_millis(self.checkpoint_after_ms))
+                ..CheckpointLimits::default()
+                    .within(Duration::from_millis(self.checkpoint_after_ms))
             },
             engine: Engine::new(),
             journal: self.stores.open_journal(metadata.clone(), security)?,
@@ -78,7 +81,12 @@ impl Args {
                 u64::from(self.cache_gib) << 30,
             ),
             network: security.network(),
-            machine,
+            launcher: Arc::new(Processes {
+                command: Box::new(move || super::worker::command(&logging)),
+                dir: dir.join("modules"),
+                runtime: platform.io_runtime(),
+            }),
+            platform,
             monitor: Monitor::default(),
         };
         self.metrics.serve(security, executor.monitor.clone()).await?;
@@ -105,12 +113,15 @@ impl Args {
         }
     }
 
-    async fn listen_for_executors(&self, security: &Security) -> anyhow::Result<Option<Door>> {
+    async fn listen_for_drafts(
+        &self,
+        security: &Security,
+    ) -> anyhow::Result<Option<DraftListener>> {
         let Some(address) = &self.listen else { return Ok(None) };
         security.check_listener(address)?;
         let host = public_host(self.advertise.as_deref(), address)?;
         let listener = security.network().listen(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Some(Door { listener, host }))
+        Ok(Some(DraftListener { listener, host }))
     }
 }

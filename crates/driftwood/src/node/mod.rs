@@ -10,6 +10,7 @@ pub mod metadata;
 mod shared_port;
 pub mod store;
 pub(crate) mod store_health;
+mod worker;
 
 use clap::builder::FalseyValueParser;
 use driftwood_tls::Role;
@@ -49,6 +50,8 @@ enum Launcher {
     Store(store::Args),
     #[command(hide = true)]
     Exporter(exporter::Args),
+    #[command(hide = true)]
+    Worker(worker::Args),
 }
 
 impl Args {
@@ -67,9 +70,10 @@ impl Args {
             Launcher::Anchor(args) => args.run(acting_as(Role::Anchor)?),
             Launcher::Controller(args) => args.run(acting_as(Role::Controller)?, cluster.token()),
             Launcher::Journal(args) => args.run(acting_as(Role::Journal)?),
-            Launcher::Executor(args) => args.run(acting_as(Role::Executor)?),
+            Launcher::Executor(args) => args.run(acting_as(Role::Executor)?, self.logging),
             Launcher::Metadata(args) => args.run(acting_as(Role::Metadata)?),
             Launcher::Store(args) => args.run(acting_as(Role::Store)?),
+            Launcher::Worker(args) => args.run(),
             Launcher::Exporter(args) => args.run(security),
         }
     }

@@ -101,7 +101,7 @@ pub async fn run(
                 }
                 Some(leave_at)
             }
-            Step::Yielded | Step::AwaitingSync | Step::NeedsWake => Some(started),
+            Step::Yielded | Step::AwaitingSync => Some(started),
         };
         tokio::select! {
             biased;

@@ -17,6 +17,7 @@ mod smoke;
 mod standbys;
 mod stores;
 mod upgrades;
+mod workers;
 mod zombies;
 
 use driftwood_controller::view::Inspection;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftwood_lab::{Cluster, Load, Range, Workload, wait};
 
-use crate::idle;
+use crate::{idle, inspect};
 
 /// Prints `tick`, waits ten seconds, and prints `tock`.
 const ALARM_CLOCK: &str = r#"(module
@@ -78,6 +78,37 @@ fn a_sleeper_keeps_its_connection_through_a_failover_and_a_move() -> Result<()> 
     cluster.migrate(&name, None)?;
     wait_until_asleep(&cluster, &name, before + 2)?;
     assert_eq!(load.finish()?.reconnects, 0);
+    Ok(())
+}
+
+#[test]
+fn a_sleeper_changes_owner_without_waking_and_its_timer_is_not_early() -> Result<()> {
+    let cluster = quick_to_sleep()?;
+    let module = cluster.dir().join("alarm.wasm");
+    std::fs::write(
+        &module,
+        wat::parse_str(ALARM_CLOCK.replace("10_000_000_000", "30_000_000_000"))?,
+    )?;
+    cluster.deploy(&format!("name = \"alarm\"\nmodule = {module:?}"))?;
+    let started = Instant::now();
+    cluster.start("alarm", "clock", &[])?;
+    wait_until_asleep(&cluster, "clock", 1)?;
+    let asleep = inspect(&cluster, "clock")?.history.latest.checkpoint;
+
+    for epoch in 2..=4 {
+        match cluster.executor_of("clock")? {
+            owner if epoch == 3 => cluster.kill(&owner)?,
+            _ => cluster.migrate("clock", None)?,
+        }
+        wait::until("the last owner's log to be let go of", || {
+            let history = inspect(&cluster, "clock")?.history;
+            Ok(history.latest.spans.iter().all(|span| span.epoch.0 >= epoch))
+        })?;
+        // A program that has been live has made a record, and needs a new checkpoint.
+        assert_eq!(inspect(&cluster, "clock")?.history.latest.checkpoint, asleep);
+    }
+    assert_eq!(cluster.cli(&["logs", "--follow", "clock"])?, "tick\ntock\n");
+    assert!(started.elapsed() >= Duration::from_secs(30));
     Ok(())
 }
 

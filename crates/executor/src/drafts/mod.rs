@@ -10,8 +10,8 @@
 //! program's true past whatever becomes of its owner. No lineage names it, and losing it costs
 //! nothing but a longer replay.
 
-mod courier;
-mod tray;
+mod sender;
+mod store;
 
 use std::io;
 
@@ -22,16 +22,16 @@ use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::drafts::Envelope;
 pub use driftwood_protocol::drafts::Label;
 
-pub use self::courier::{Couriers, Route};
-pub use self::tray::{Tray, receive};
+pub use self::sender::{Route, Senders};
+pub use self::store::{DraftStore, receive};
 
 /// A larger draft is not sent. It brings on a checkpoint, which the standby gets from the store.
 const DRAFT_BYTES_MAX: u64 = 16 << 20;
-/// The connection's task shares a thread with those that carry events, so it works in small turns.
+/// A draft is sent in pieces, so that no message is large and other tasks get their turns.
 const PIECE_BYTES: usize = 64 << 10;
 
 /// A layer that the store does not have.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Draft {
     pub label: Label,
     pub object: Bytes,

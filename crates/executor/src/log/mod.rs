@@ -11,24 +11,22 @@ use std::time::Duration;
 
 use driftwood_journal::{LogWriter, Sealed};
 use driftwood_protocol::Position;
-use driftwood_protocol::control::{Incarnation, Report};
+use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::link::ToAnchor;
-use driftwood_runtime::World;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use self::batch::Encoder;
 use self::commit::GroupCommit;
 use crate::link::Link;
-use crate::machine::Clock;
 use crate::meters::Meters;
+use crate::platform::Clock;
 
 /// Something that must not happen until the records before it are durable.
 pub enum Output {
     Anchor(Link, ToAnchor),
-    Controller(mpsc::UnboundedSender<Report>, Box<Report>),
-    Wake(oneshot::Sender<()>),
+    Call(Box<dyn FnOnce() + Send>),
 }
 
 impl Output {
@@ -36,17 +34,16 @@ impl Output {
     fn release(self) {
         match self {
             Self::Anchor(link, message) => link.send(message),
-            Self::Controller(reports, report) => _ = reports.send(*report),
-            Self::Wake(waiter) => _ = waiter.send(()),
+            Self::Call(call) => call(),
         }
     }
 }
 
-/// The writing end of the log. Its queues are bounded by each program's
-/// [`Allowance`](crate::incarnation::Allowance) and by the streams' windows.
+/// The writing end of the log. Its queues are bounded by each program's rate limiter and by the
+/// streams' windows.
 pub struct Log {
     commit: Mutex<GroupCommit<Output>>,
-    /// How far it is durable, and since when. The heart reads this, and must wait for no program.
+    /// How far it is durable, and since when. The heartbeat reads this, and must wait for no program.
     committed: Mutex<(Position, Duration)>,
     work: Notify,
     clock: Arc<Clock>,
@@ -58,30 +55,33 @@ impl Log {
         Self { commit: Mutex::default(), committed, work: Notify::new(), clock }
     }
 
-    /// Appends a chunk, given with its sequence number, and holds `outputs` until it is durable.
-    pub fn submit(
-        &self,
-        chunk: Option<(Incarnation, u64, &[u8])>,
-        outputs: impl IntoIterator<Item = Output>,
-    ) {
+    /// Appends a chunk, given with its sequence number.
+    pub fn append(&self, incarnation: Incarnation, sequence: u64, records: &[u8]) {
+        self.update(|commit| commit.record(incarnation, sequence, records));
+    }
+
+    /// Holds `output` until every chunk so far is durable.
+    pub fn hold(&self, output: Output) {
+        self.update(|commit| commit.hold(output));
+    }
+
+    /// Calls `synced` once every chunk so far is durable, and all output before now has left. It gets
+    /// the position of an entry that was written since, and before which no later chunk lies.
+    pub fn when_synced(&self, synced: impl FnOnce(Position) + Send + 'static) {
         self.update(|commit| {
-            if let Some((incarnation, sequence, records)) = chunk {
-                commit.record(incarnation, sequence, records);
-            }
-            outputs.into_iter().for_each(|output| commit.hold(output));
+            let entry = commit.next();
+            commit.hold_for_new_entry(Output::Call(Box::new(move || synced(entry))));
         });
     }
 
-    /// Waits until everything submitted so far is durable and released. Returns the position after
-    /// an entry that was written since the call.
-    pub async fn sync(&self) -> Position {
+    /// Waits for the same.
+    pub async fn sync(&self) {
         let (wake, woken) = oneshot::channel();
-        let position = self.update(|commit| commit.hold_for_new_entry(Output::Wake(wake)));
+        self.when_synced(|_| _ = wake.send(()));
         woken.await.expect("the gate outlives those who wait at it");
-        position
     }
 
-    /// No record submitted from now on lies before this.
+    /// No chunk appended from now on lies before this.
     pub fn next(&self) -> Position {
         self.commit.lock().next()
     }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::{self, Chunk};
-use crate::machine::{Machine, Urgency};
+use crate::scheduler::{Scheduler, Work};
 
 const SEGMENT_ENTRIES: u64 = 1024;
 const SEGMENTS_AHEAD: usize = 16;
@@ -78,13 +78,13 @@ struct Kept {
 /// Reads logs on behalf of all of this executor's restores.
 pub struct Tails {
     journal: Journal,
-    machine: Arc<dyn Machine>,
+    scheduler: Scheduler,
     kept: Mutex<VecDeque<Kept>>,
 }
 
 impl Tails {
-    pub fn new(journal: Journal, machine: Arc<dyn Machine>) -> Self {
-        Self { journal, machine, kept: Mutex::default() }
+    pub fn new(journal: Journal, scheduler: Scheduler) -> Self {
+        Self { journal, scheduler, kept: Mutex::default() }
     }
 
     /// What `incarnation` wrote to `range` of `log`, all of which is durable.
@@ -157,14 +157,15 @@ impl Tails {
         incarnations: BTreeSet<Incarnation>,
     ) -> (Arc<Mutex<Readers>>, Task<Segment>) {
         let readers = Arc::new(Mutex::new(Readers { incarnations, is_final: false }));
-        let (machine, entries, joining) = (self.machine.clone(), entries.clone(), readers.clone());
+        let (scheduler, entries, joining) =
+            (self.scheduler.clone(), entries.clone(), readers.clone());
         let segment = spawn(async move {
             let entries = entries.await?;
             let split = move || {
                 let readers = joining.lock().finalise();
                 Segment::split(log, start, &entries, &readers)
             };
-            machine.offload(Urgency::Stalling, split).await
+            scheduler.run(Work::Restore, split).await
         });
         (readers, segment)
     }
@@ -258,7 +259,7 @@ mod tests {
     use futures::TryStreamExt;
 
     use super::*;
-    use crate::Computer;
+    use crate::Linux;
     use crate::log::batch::{Batch, Encoder};
 
     const LOG: Boot = Boot(1);
@@ -287,7 +288,7 @@ mod tests {
         }
         while writer.committed().await.unwrap() < Position(END) {}
 
-        let tails = Tails::new(journal.clone(), Arc::new(Computer::new().unwrap()));
+        let tails = Tails::new(journal.clone(), Scheduler::new(Arc::new(Linux::new().unwrap())));
         let together = tokio::join!(sequences(&tails, 0, 1500), sequences(&tails, 1, 5));
         assert_eq!(together, ((1500..END).collect(), (5..END).collect()));
         journal.delete(LOG).await.unwrap();

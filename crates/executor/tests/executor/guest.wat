@@ -3,6 +3,7 @@
 ;;   f  fill 16 MiB             r  say the last byte of that      x  say "x", and exit
 ;;   q  say "q", compute, and exit without another host call
 ;;   l  loop for ever, if it was given arguments
+;;   t  wait for an hour
 ;; It echoes the others, but for `b` and `r`, once it has done so.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
@@ -11,6 +12,7 @@
   (import "wasi_snapshot_preview1" "fd_read" (func $read (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "args_sizes_get" (func $count_args (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
   (memory (export "memory") 1)
   (data (i32.const 64) "HTTP/1.1 101 Switching Protocols\r\n\r\n")
   (data (i32.const 128) "GET / HTTP/1.1\r\n\r\n")
@@ -68,6 +70,11 @@
       (if (i32.eq (local.get $byte) (i32.const 0x6c))
         (then (drop (call $count_args (i32.const 48) (i32.const 52)))
           (loop $ever (br_if $ever (i32.gt_u (i32.load (i32.const 48)) (i32.const 1))))))
+      (if (i32.eq (local.get $byte) (i32.const 0x74))
+        (then (i32.store (i32.const 4112) (i32.const 1))
+          (i64.store (i32.const 4120) (i64.const 3_600_000_000_000))
+          (i32.store8 (i32.const 4104) (i32.const 0))
+          (drop (call $poll (i32.const 4096) (i32.const 4160) (i32.const 1) (i32.const 48)))))
       (if (i32.eq (local.get $byte) (i32.const 0x72))
         (then (local.set $byte (i32.load8_u (i32.const 0x100_ffff)))))
       (call $say (local.get $byte))

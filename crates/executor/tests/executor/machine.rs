@@ -6,16 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use driftwood_executor::{Machine, Urgency};
+use driftwood_executor::Platform;
 use driftwood_net::{Listener, Network, Pipes, Socket};
-use driftwood_runtime::Engine;
-use futures::future::BoxFuture;
+use driftwood_runtime::{Engine, World};
 use parking_lot::Mutex;
 use tokio::io::{copy_bidirectional, duplex, join};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 /// Each job takes a tenth of a virtual second, so a guest that computes sees minutes go by.
-pub struct SlowMachine(Arc<()>);
+pub struct SlowMachine(Arc<()>, Instant);
+
+pub const JOB_TIME: Duration = Duration::from_millis(100);
 
 impl SlowMachine {
     /// No task runs while a guest does, so its slices are ended by a thread.
@@ -28,11 +30,15 @@ impl SlowMachine {
                 engine.tick();
             }
         });
-        Self(life)
+        Self(life, Instant::now())
     }
 }
 
-impl Machine for SlowMachine {
+impl World for SlowMachine {
+    fn uptime(&self) -> Duration {
+        self.1.elapsed()
+    }
+
     fn wall(&self) -> Duration {
         Duration::ZERO
     }
@@ -40,7 +46,9 @@ impl Machine for SlowMachine {
     fn entropy(&self, out: &mut [u8]) {
         rand::fill(out);
     }
+}
 
+impl Platform for SlowMachine {
     fn cores(&self) -> usize {
         1
     }
@@ -49,17 +57,13 @@ impl Machine for SlowMachine {
         false
     }
 
-    fn compute(&self, _: Urgency, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_blocking(&self, _: bool, job: Box<dyn FnOnce() + Send>) {
         let life = self.0.clone();
         tokio::spawn(async move {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(JOB_TIME).await;
             job();
             drop(life);
         });
-    }
-
-    fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_bookkeeper::simulated::Simulated;
 use driftwood_checkpoint::{Cache, Store};
-use driftwood_executor::{Executor, Pace};
+use driftwood_executor::{CheckpointLimits, Executor};
 use driftwood_journal::{BookKeeper, Journal, Rolling};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, handshake};
 use driftwood_protocol::control::*;
@@ -20,11 +20,11 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::machine::{Cables, SlowMachine};
+use crate::machine::{Cables, JOB_TIME, SlowMachine};
 
 pub const PROGRAM: ProgramId = ProgramId(1);
 pub const MINUTE: Duration = Duration::from_secs(60);
-const PATIENCE: Duration = Duration::from_secs(3_600);
+const TIMEOUT: Duration = Duration::from_hours(1);
 
 pub struct Rig {
     pub cables: Arc<Cables>,
@@ -163,7 +163,7 @@ impl Rig {
                 }
             }
         };
-        timeout(PATIENCE, listen).await.expect("the report never came")
+        timeout(TIMEOUT, listen).await.expect("the report never came")
     }
 
     /// Does a controller's part while the test waits for something else.
@@ -183,6 +183,7 @@ impl Rig {
             Report::Checkpointed { checkpoint, from, .. } => {
                 history.advance(checkpoint.clone(), *from);
             }
+            Report::Adopted(_, shift) => history.adopt(*shift),
             Report::DropFallback(_) => history.fallback = None,
             Report::LongComputation(_, at) => history.split(*at, watermarks),
             Report::Status(_, Status::Released(at) | Status::Unreadable(at, _)) => {
@@ -209,13 +210,16 @@ async fn deploy(store: &Store) -> Spec {
 
 fn executor(cables: &Arc<Cables>, journal: &Journal, cache: &Cache) -> Executor {
     let engine = Engine::new();
+    let platform = Arc::new(SlowMachine::new(engine.clone()));
+    let (world, delay) = (platform.clone(), Arc::new(|| JOB_TIME));
     Executor {
         name: "executor".into(),
         rack: "rack".into(),
         controllers: vec![Cables::CONTROLLER.into()],
         module_dir: None,
-        pace: Pace::default().within(Duration::from_secs(1)),
-        machine: Arc::new(SlowMachine::new(engine.clone())),
+        limits: CheckpointLimits::default().within(Duration::from_secs(1)),
+        launcher: Arc::new(driftwood_worker::InProcess { engine: engine.clone(), world, delay }),
+        platform,
         engine,
         journal: journal.clone(),
         cache: cache.clone(),
@@ -249,7 +253,7 @@ impl User {
 
     pub async fn read(&mut self, count: usize) -> Vec<u8> {
         let mut bytes = vec![0; count];
-        let read = timeout(PATIENCE, self.0.reader.read_exact(&mut bytes)).await;
+        let read = timeout(TIMEOUT, self.0.reader.read_exact(&mut bytes)).await;
         read.expect("the program said nothing").unwrap();
         bytes
     }

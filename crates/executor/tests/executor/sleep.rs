@@ -1,7 +1,7 @@
 //! What wakes a sleeper, and what does not.
 
 use driftwood_protocol::control::{Report, Status};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::rig::{MINUTE, Rig};
 
@@ -35,4 +35,26 @@ async fn a_sleeper_whose_effect_has_lost_the_only_anchor_sends_it_through_the_ne
 
     rig.start_anchor().await;
     timeout(MINUTE, rig.server.accept()).await.expect("the effect still waits").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sleepers_timer_counts_its_time_with_every_owner_and_not_the_time_between_them() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let began = Instant::now();
+    user.say(b't').await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    for _ in 0..12 {
+        rig.during(sleep(4 * MINUTE)).await;
+        rig.release().await;
+        rig.during(sleep(MINUTE)).await;
+        rig.assign();
+        let status =
+            rig.until(|it| matches!(it, Report::Status(_, it) if *it != Status::Restoring));
+        assert!(matches!(status.await, Report::Status(_, Status::Sleeping)), "it has woken");
+    }
+    rig.during(sleep(9 * MINUTE)).await;
+    assert_eq!(rig.program.history.spans().count(), 1, "earlier owners' logs are still needed");
+
+    assert_eq!(rig.during(user.hear()).await, b't');
+    assert_eq!(began.elapsed().as_secs() / 60, 60 + 12);
 }

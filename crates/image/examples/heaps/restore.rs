@@ -89,9 +89,8 @@ impl Bench<'_> {
         }
         println!();
         if self.args.settle {
-            while restored.iter().any(|(memory, _)| memory.tracker().is_loading()) {
-                std::thread::sleep(Duration::from_millis(10));
-            }
+            let prefetches = restored.iter().filter_map(|(memory, _)| memory.tracker().prefetch());
+            prefetches.for_each(driftwood_image::Prefetch::run);
             println!("all loaded after {:.1?}, {:.2?} of CPU", started.elapsed(), cpu_time() - cpu);
         }
     }

@@ -3,10 +3,11 @@
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftwood_image::{Corrupt, Image, Mode, PAGE_BYTES};
+use driftwood_image::{Corrupt, Image, Layer, Mode, PAGE_BYTES, Source};
 use memmap2::Mmap;
 
 use crate::memory::Memory;
@@ -46,13 +47,15 @@ fn background_loading_never_undoes_or_hides_a_write() {
     const PAGES: usize = 20_000;
     let (mut oracle, base) = stamped(PAGES);
     let mut memory = restore(std::slice::from_ref(&base));
-    // Background loading goes through a layer from its lowest page, so once it has begun these
-    // writes race it for the same blocks.
+    let prefetch = memory.tracker().prefetch().unwrap();
+    let prefetching = std::thread::spawn(|| prefetch.run());
+    // A prefetch begins at the lowest page, so once it has begun these writes race it for blocks.
     wait_until(|| is_resident(&memory, 0));
     for page in (0..PAGES).step_by(5) {
         memory[page * PAGE_BYTES + 100] = 1;
     }
-    wait_until(|| !memory.tracker().is_loading());
+    prefetching.join().unwrap();
+    assert!(memory.tracker().prefetch().is_none());
     // Pages of zeros are still missing when the layers have been let go.
     memory[6 * PAGE_BYTES] = 1;
 
@@ -78,10 +81,10 @@ fn many_threads_restore_and_drop_memories_at_once() {
 
 #[test]
 fn a_layer_that_is_corrupted_after_it_was_opened_is_reported() {
-    let file = tempfile::tempfile().unwrap();
-    file.write_all_at(&stamped(10).1, 0).unwrap();
-    // SAFETY: the change below stands for a disk's, and no reference is held across it.
-    let image = Image::open(vec![Bytes::from_owner(unsafe { Mmap::map(&file) }.unwrap())]).unwrap();
+    let (file, layer) = (Arc::new(tempfile::tempfile().unwrap()), stamped(10).1);
+    file.write_all_at(&layer, 0).unwrap();
+    let layer = Layer::open(Source::File { file: file.clone(), bytes: layer.len() }).unwrap();
+    let image = Image::chain(vec![layer]).unwrap();
     file.write_all_at(b"bad", 20).unwrap();
 
     let damage = Corrupt::Block { offset: 8 };
@@ -89,6 +92,12 @@ fn a_layer_that_is_corrupted_after_it_was_opened_is_reported() {
     std::hint::black_box(memory[0]);
     assert_eq!(memory.tracker().check(), Err(damage.clone()));
     assert_eq!(Memory::restore(&module_data(0), &image, Mode::Eager).err(), Some(damage));
+
+    // Through a mapping, this would be a bus error.
+    file.set_len(0).unwrap();
+    let memory = Memory::restore(&module_data(0), &image, Mode::Fastest).unwrap();
+    std::hint::black_box(memory[0]);
+    assert!(matches!(memory.tracker().check(), Err(Corrupt::Unreadable(_))));
 }
 
 #[test]

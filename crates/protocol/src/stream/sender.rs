@@ -83,6 +83,11 @@ impl Sender {
         self.acknowledged.offset
     }
 
+    /// The receiver's progress once it has all that was written, unless it reads no more.
+    pub fn progress(&self) -> Option<Progress> {
+        self.progress_at(self.written()).ok().filter(|_| !self.stopped)
+    }
+
     /// Forgets everything before `offset`.
     pub fn handle_ack(&mut self, offset: Offset) -> Result<(), Violation> {
         if self.stopped || offset <= self.acknowledged.offset {

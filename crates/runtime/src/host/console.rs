@@ -61,10 +61,6 @@ impl Console {
         self.stdin.len()
     }
 
-    pub(super) fn shrink(&mut self) {
-        self.ring = self.ring[..].into();
-    }
-
     pub fn tap(&mut self) {
         self.tap.get_or_insert_default();
     }

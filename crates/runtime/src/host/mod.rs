@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 pub use self::console::Channel;
-use self::console::Console;
+pub(crate) use self::console::Console;
 use self::entropy::Entropy;
 pub(crate) use self::entropy::{MAX_DRAW_BYTES, Seed};
 pub(crate) use self::error::Error;
@@ -32,7 +32,7 @@ pub use self::fs::Files;
 pub(crate) use self::fs::{Bundle, Inode, Kind, Open};
 use self::memory_limit::MemoryLimit;
 use self::net::Net;
-pub(crate) use self::net::{Arrival, InvalidArrival, Key, SocketId};
+pub(crate) use self::net::{Arrival, InvalidArrival, Key, RestingStreams, SocketId};
 pub use self::wait::Demands;
 use self::wait::Wait;
 pub(crate) use self::wait::{Interest, Timer};
@@ -77,18 +77,6 @@ impl Host {
     /// Supplies what a checkpoint leaves out.
     pub fn reattach(&mut self, spec: &Spec, bundle: Arc<Bundle>) {
         self.spec = spec.clone();
-        self.fs.mount(bundle);
-    }
-
-    /// Frees what the checkpoint of a sleeping guest has a copy of, and only the guest can change.
-    pub fn sleep(&mut self, bundle: Arc<Bundle>) {
-        self.fs = FileSystem::new(bundle);
-        self.console.shrink();
-    }
-
-    /// Takes that back from the checkpoint.
-    pub fn wake(&mut self, saved: Self, bundle: Arc<Bundle>) {
-        self.fs = saved.fs;
         self.fs.mount(bundle);
     }
 

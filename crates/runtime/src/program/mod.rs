@@ -9,11 +9,11 @@ use std::time::Duration;
 use driftwood_image::Image;
 use driftwood_protocol::link::{Holdings, Seen};
 use driftwood_protocol::stream::Summary;
-use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
+use driftwood_protocol::{Boot, Frame, Offset, ProgramId, Spec, StreamId};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::checkpoint::{self, Owner};
+use crate::checkpoint::{self, Decoded, Owner};
 use crate::guest::Guest;
 use crate::limits::check_memory;
 use crate::recorder::{Pause, Recorder, State};
@@ -31,8 +31,6 @@ pub enum Step {
     Yielded,
     /// It is strict. Take its chunk, and run it again only once that is durable.
     AwaitingSync,
-    /// It is asleep, and has something to do: [wake](Program::wake) it.
-    NeedsWake,
     /// It has ended with this code. Running it still admits inputs, so that its streams can drain.
     Exited(i32),
 }
@@ -47,13 +45,10 @@ pub enum Step {
 ///                    (to journal)  (to the gate, behind that chunk)
 /// ```
 pub struct Program {
-    /// `None` while asleep.
-    guest: Option<Guest>,
+    guest: Guest,
     recorder: Arc<Mutex<Recorder>>,
-    code: Code,
+    id: ProgramId,
     owner: Owner,
-    /// Whether the guest has not run since its last checkpoint.
-    saved: bool,
     awaiting_sync: bool,
     fault: Option<Fault>,
 }
@@ -61,19 +56,21 @@ pub struct Program {
 impl Program {
     /// A program that has not run yet.
     pub fn new(code: &Code, spec: &Spec) -> Result<Self, Fault> {
-        let mut program = Self::without_guest(code, spec, State::new(spec, code.bundle()));
-        program.guest = Some(Guest::new(code, &program.recorder, spec.memory_bytes)?);
-        Ok(program)
+        let state = State::new(spec, code.bundle());
+        Self::assemble(code, spec, state, |recorder| Guest::new(code, recorder, spec.memory_bytes))
     }
 
     /// A program as it was at a checkpoint.
     pub fn restore(code: &Code, spec: &Spec, image: Image) -> Result<Self, Fault> {
-        let (saved, mut state) = checkpoint::decode(&owner(code, spec), image.state())?;
+        let Decoded { guest, mut state, .. } =
+            checkpoint::decode(&owner(code, spec), image.state())?;
         state.host.reattach(spec, code.bundle());
-        let mut program = Self::without_guest(code, spec, state);
-        program.guest = Some(Guest::restore(code, &program.recorder, &saved, &image)?);
-        program.saved = true;
-        Ok(program)
+        Self::assemble(code, spec, state, |recorder| Guest::restore(code, recorder, &guest, &image))
+    }
+
+    /// Which program it is.
+    pub fn id(&self) -> ProgramId {
+        self.id
     }
 
     /// Ends replay, and makes a record.
@@ -91,15 +88,6 @@ impl Program {
     /// Queues an input for the next [`Self::run`]. The streams' windows bound the queue.
     pub fn deliver(&mut self, input: Input) {
         self.recorder.lock().inbox.push_back(input);
-    }
-
-    /// Whether `frame` only acknowledges again what has been acknowledged.
-    pub fn is_duplicate_ack(&self, stream: StreamId, frame: &Frame) -> bool {
-        matches!(frame, Frame::Ack(_))
-            && matches!(
-                self.recorder.lock().state.host.net.streams.deduplicate(stream, frame),
-                Ok(None)
-            )
     }
 
     /// Admits inputs, and runs the guest for one slice if it has anything to do.
@@ -194,20 +182,14 @@ impl Program {
         std::mem::take(&mut self.recorder.lock().state.host.wait.demands)
     }
 
-    /// The size of the guest's memory; zero while it is asleep.
+    /// The size of the guest's memory.
     pub fn memory_bytes(&self) -> usize {
         self.recorder.lock().memory_bytes
     }
 
-    /// A hash of the guest's memory, unless it is asleep or in the middle of a call.
+    /// A hash of the guest's memory, unless it is in the middle of a call.
     pub fn memory_hash(&self) -> Option<u128> {
-        self.guest.as_ref()?.memory().map(xxh3_128)
-    }
-
-    /// Whether its last slice ended only because time was up, and left nothing to be sent.
-    pub fn is_cpu_bound(&self) -> bool {
-        let recorder = self.recorder.lock();
-        recorder.pause.is_none() && !recorder.state.host.net.streams.has_output()
+        self.guest.memory().map(xxh3_128)
     }
 
     /// How many host calls the guest has finished.
@@ -235,16 +217,15 @@ impl Program {
         self.fault.clone().map_or(Ok(()), Err)
     }
 
-    fn without_guest(code: &Code, spec: &Spec, state: State) -> Self {
-        Self {
-            guest: None,
-            recorder: Arc::new(Mutex::new(Recorder::new(state, spec))),
-            code: code.clone(),
-            owner: owner(code, spec),
-            saved: false,
-            awaiting_sync: false,
-            fault: None,
-        }
+    fn assemble(
+        code: &Code,
+        spec: &Spec,
+        state: State,
+        guest: impl FnOnce(&Arc<Mutex<Recorder>>) -> Result<Guest, Fault>,
+    ) -> Result<Self, Fault> {
+        let recorder = Arc::new(Mutex::new(Recorder::new(state, spec)));
+        let (guest, owner) = (guest(&recorder)?, owner(code, spec));
+        Ok(Self { guest, recorder, id: spec.id, owner, awaiting_sync: false, fault: None })
     }
 
     /// Admits what has arrived. Returns how the slice ends if the guest is not to run.
@@ -260,19 +241,13 @@ impl Program {
                 return Some(idle(&recorder));
             }
         }
-        if self.guest.is_none() {
-            return Some(Step::NeedsWake);
-        }
         recorder.take_unsynced().then_some(Step::AwaitingSync)
     }
 
     /// The recorder must not be locked: the guest's host calls lock it.
     fn run_guest(&mut self) -> Result<(), Fault> {
-        let guest =
-            self.guest.as_mut().ok_or_else(|| Fault::Host("it must be woken first".into()))?;
-        self.saved = false;
         self.recorder.lock().pause = None;
-        guest.run().map_err(|fault| self.fail(fault))
+        self.guest.run().map_err(|fault| self.fail(fault))
     }
 
     fn fail(&mut self, fault: Fault) -> Fault {

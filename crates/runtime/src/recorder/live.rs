@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::{Boot, FormatLevel};
 
 use super::{Live, Mode, Recorder, SLICE_BYTES, State, nanos};
+use crate::checkpoint::Idle;
 use crate::chunk::{Summary, Writer};
 use crate::host::{InvalidArrival, Seed};
 use crate::record::Record;
@@ -124,6 +125,13 @@ impl Recorder {
         host.wait
             .deadline()
             .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
+    }
+
+    /// Whether the guest, as the journal has it, will do nothing until new input or a timer.
+    pub fn idle(&self) -> Option<Idle> {
+        let host = &self.state.host;
+        let is_idle = !host.is_runnable() && host.exit_code().is_none();
+        is_idle.then(|| Idle { timer_ns: self.wake_at().map(nanos) })
     }
 
     pub fn take_unsynced(&mut self) -> bool {

@@ -36,7 +36,8 @@ pub fn wat_with(text: &str, files: &Files) -> Code {
 pub fn artifact(name: &str, module: &[u8]) -> PathBuf {
     let path = scratch().join(format!("{name}.{}", ENGINE.fingerprint()));
     let _lock = lock(name);
-    if !ENGINE.load_file(&path).is_ok_and(|code| *code.module() == module_hash(module)) {
+    let kept = fs::read(&path).ok().and_then(|bytes| ENGINE.verify(bytes.into()).ok());
+    if kept.is_none_or(|artifact| *artifact.module() != module_hash(module)) {
         let fresh = path.with_added_extension("new");
         fs::write(&fresh, ENGINE.compile(module).unwrap()).unwrap();
         fs::rename(fresh, &path).unwrap();
@@ -45,7 +46,12 @@ pub fn artifact(name: &str, module: &[u8]) -> PathBuf {
 }
 
 pub fn load(name: &str, wasm: &[u8], files: &Files) -> Code {
-    ENGINE.load_file(&artifact(name, &prepare(wasm, files).unwrap())).unwrap()
+    map(&artifact(name, &prepare(wasm, files).unwrap()))
+}
+
+pub fn map(artifact: &Path) -> Code {
+    // SAFETY: it was made by `artifact`, which only ever renames a new file over it.
+    unsafe { ENGINE.map_trusted(fs::File::open(artifact).unwrap()) }.unwrap()
 }
 
 /// Runs `go <verb> <package>` among the guests' sources.

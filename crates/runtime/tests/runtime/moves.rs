@@ -10,7 +10,7 @@ use driftwood_image::Image;
 use driftwood_runtime::{Files, Program, Step, World, prepare};
 use serde::{Deserialize, Serialize};
 
-use crate::guests::{self, ENGINE};
+use crate::guests;
 use crate::rig::{FakeWorld, spec};
 
 /// Set for a child, which is this same test, to the directory of the move that it is to make.
@@ -37,7 +37,7 @@ fn write(dir: &Path, handoff: &Handoff) {
 
 /// Runs the program from one blocking call to the next.
 fn hop(dir: &Path) {
-    let (mut handoff, code) = (read(dir), ENGINE.load_file(&dir.join("artifact")).unwrap());
+    let (mut handoff, code) = (read(dir), guests::map(&dir.join("artifact")));
     let mut program = match handoff.layers.is_empty() {
         true => Program::new(&code, &spec()).unwrap(),
         false => {
@@ -89,8 +89,7 @@ fn check(name: &str, build: impl FnOnce() -> Vec<u8>) {
         true => driftwood_component::flatten(&wasm).unwrap(),
         false => wasm,
     };
-    let untransformed =
-        ENGINE.load_file(&guests::artifact(&format!("{name}-untransformed"), &wasm)).unwrap();
+    let untransformed = guests::map(&guests::artifact(&format!("{name}-untransformed"), &wasm));
     let mut replica = Program::new(&untransformed, &spec()).unwrap();
     handoff.chunks.iter().for_each(|chunk| replica.replay(chunk).unwrap());
     let output = String::from_utf8(handoff.output).unwrap();

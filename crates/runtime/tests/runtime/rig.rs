@@ -10,7 +10,7 @@ use driftwood_image::Image;
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::stream::{Opening, Receiver, Sender};
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame, Retry, Serial, Spec, StreamId};
-use driftwood_runtime::{Channel, Code, Fault, Input, Program, Step, World};
+use driftwood_runtime::{Channel, Code, Fault, Input, Program, Sleeper, Step, World};
 
 pub const ANCHOR: Boot = Boot(0xa);
 pub const OTHER_ANCHOR: Boot = Boot(0xb);
@@ -150,6 +150,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(code: &Code, spec: Spec, world: Arc<FakeWorld>) -> Self {
+        let spec = Spec { module: code.module().clone(), ..spec };
         let mut program = Program::new(code, &spec).unwrap();
         program.tap_console();
         program.go_live(world.clone(), None);
@@ -183,9 +184,6 @@ impl Rig {
         while let Some((id, frame)) = self.program.poll_output() {
             self.handle(id, frame);
         }
-        if step == Ok(Step::NeedsWake) {
-            self.program.wake(self.image())?;
-        }
         step
     }
 
@@ -200,9 +198,7 @@ impl Rig {
                 assert!(self.checkpoint());
                 self.crash(Duration::from_secs(5));
             }
-            Disruption::Sleep => {
-                assert!(self.program.is_asleep() || self.checkpoint() && self.program.sleep())
-            }
+            Disruption::Sleep => self.sleep_and_wake(step),
         }
         self.quiesce()
     }
@@ -228,6 +224,25 @@ impl Rig {
             self.layers.push(merged);
         }
         true
+    }
+
+    pub fn sleeper(&mut self) -> Option<Sleeper> {
+        assert!(self.checkpoint());
+        Sleeper::new(&self.spec, self.image().state()).unwrap()
+    }
+
+    /// Checks that a sleeper would stand in for the program, and restores that on the same machine.
+    fn sleep_and_wake(&mut self, step: Step) {
+        let (sleeper, Step::Blocked { until }) = (self.sleeper(), step) else { return };
+        let sleeper = sleeper.expect("a blocked program can sleep");
+        assert_eq!((sleeper.timer(), sleeper.streams()), (until, self.program.streams()));
+        for anchor in [ANCHOR, OTHER_ANCHOR] {
+            assert_eq!(sleeper.attach(anchor), self.program.attach(anchor));
+        }
+        self.program = Program::restore(&self.code, &self.spec, self.image()).unwrap();
+        self.program.tap_console();
+        self.reattach().unwrap();
+        self.program.go_live(self.world.clone(), Some(self.world.uptime()));
     }
 
     pub fn image(&self) -> Image {

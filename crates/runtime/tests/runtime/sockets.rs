@@ -1,7 +1,8 @@
 //! Users' connections and raw streams.
 
+use driftwood_protocol::link::Seen;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{Frame, Offset, StreamId};
+use driftwood_protocol::{Frame, Offset, Serial, StreamId};
 use driftwood_runtime::{Fault, Input, Step};
 
 use crate::rig::{ANCHOR, OTHER_ANCHOR, egress};
@@ -171,19 +172,23 @@ fn output_is_withheld_until_the_chunk_that_caused_it_is_taken() {
 }
 
 #[test]
-fn a_sleeper_wakes_only_for_what_it_waits_for() {
+fn a_sleeper_tells_news_from_repeats_and_knows_whether_an_anchor_has_all_its_output() {
     let mut guest = ScriptedGuest::new();
     let (user, fd) = accept(&mut guest);
+    guest.write(fd, "hello").unwrap();
     guest.start_read(fd);
     guest.run_until_idle();
-    assert!(!guest.program.sleep(), "it has no checkpoint to wake from");
-    assert!(guest.checkpoint() && guest.program.sleep());
-    assert_eq!(guest.program.memory_bytes(), 0);
+    let sleeper = guest.sleeper().unwrap();
 
-    guest.connect_user();
-    guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
-    guest.run_until_idle();
-    assert!(guest.program.is_asleep());
-    guest.peer(user).sender.write(b"wake up");
-    assert_eq!(guest.finish_read(), Some(Ok("wake up".into())));
+    let data = Frame::Data { offset: Offset(0), bytes: "wake up".into() };
+    let open = Frame::Open(Opening::Ingress.into());
+    let next_user = StreamId { serial: Serial::Ingress(99), ..user };
+    assert!(sleeper.is_news(user, &data) && sleeper.is_news(user, &Frame::Ack(Offset(5))));
+    assert!(sleeper.is_news(next_user, &open));
+    assert!(!sleeper.is_news(user, &Frame::Ack(Offset(0))) && !sleeper.is_news(next_user, &data));
+
+    let seen = |progress| [Seen { serial: user.serial, progress }];
+    assert!(sleeper.resync(user.anchor, &seen(guest.peer(user).receiver.progress())).is_some());
+    assert!(sleeper.resync(user.anchor, &seen(Default::default())).is_none());
+    assert!(sleeper.resync(user.anchor, &[]).is_none());
 }

@@ -2,6 +2,7 @@
 
 mod copies;
 mod nodes;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,11 +10,12 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Cache;
 use driftwood_controller::{Handle, Leadership};
-use driftwood_executor::{Limit, Monitor, Pace};
+use driftwood_executor::{CheckpointLimits, Monitor, TailLimit};
 use driftwood_journal::Rolling;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
+use self::workers::Workers;
 use crate::guest::BUILD;
 use crate::history::{History, Impairment};
 use crate::stores::{CacheDisk, Catalog, Disk, Metadata, Objects, Service};
@@ -32,7 +34,7 @@ pub struct Cluster {
     pub metadata: Metadata,
     pub catalog: Catalog,
     pub objects: Objects,
-    pub pace: Pace,
+    pub limits: CheckpointLimits,
     /// The scale of users' and servers' pauses.
     pub tempo_ms: u64,
     /// An executor that computes wrongly.
@@ -53,6 +55,7 @@ struct Computer {
     cache: Option<Cache>,
     controller: Option<Handle>,
     executor: Option<Monitor>,
+    workers: Workers,
 }
 
 impl Cluster {
@@ -73,7 +76,7 @@ impl Cluster {
             objects: Objects::new(store_service.clone()),
             metadata_service,
             store_service,
-            pace: pace(),
+            limits: limits(),
             tempo_ms,
             flawed,
             rolling: Rolling {
@@ -85,7 +88,7 @@ impl Cluster {
             history: Mutex::new(History::new(hosts.clone(), flawed.is_some())),
             hosts,
         });
-        tracing::info!(hosts = ?cluster.hosts, pace = ?cluster.pace, flawed = ?cluster.flawed);
+        tracing::info!(hosts = ?cluster.hosts, limits = ?cluster.limits, flawed = ?cluster.flawed);
         cluster.objects.insert(&BUILD.hash.key(), BUILD.module.clone());
         cluster.objects.insert(&BUILD.artifact_key, BUILD.artifact.clone());
         cluster.objects.insert(FLAWED_ARTIFACT_KEY, BUILD.flawed_artifact.clone());
@@ -121,6 +124,10 @@ impl Cluster {
 
     pub fn process(&self, host: Host) -> Option<Pid> {
         self.machines.lock().get(&host)?.process
+    }
+
+    pub fn workers(&self, host: Host) -> Workers {
+        self.on(host, |computer| computer.workers.clone())
     }
 
     pub fn disk(&self, host: Host) -> Disk {
@@ -223,14 +230,14 @@ fn bookie_address(bookie: Host) -> String {
 }
 
 /// Draws intervals that are far shorter than in production, in any proportion to each other.
-fn pace() -> Pace {
-    let limit = |usual: Limit, oldest_ms: &[u64]| Limit {
+fn limits() -> CheckpointLimits {
+    let limit = |usual: TailLimit, oldest_ms: &[u64]| TailLimit {
         age: chance::millis(0..chance::pick(oldest_ms)),
         gap: chance::millis(50..500),
         ..usual
     };
-    let usual = Pace::default();
-    Pace {
+    let usual = CheckpointLimits::default();
+    CheckpointLimits {
         draft: limit(usual.draft, &[100, 1_000]),
         checkpoint: limit(usual.checkpoint, &[300, 2_000, 20_000]),
         sole_checkpoint: limit(usual.sole_checkpoint, &[300, 2_000, 20_000]),

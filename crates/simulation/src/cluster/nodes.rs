@@ -6,13 +6,15 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Membership, Trust};
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_controller::{Controller, Policy, Stores};
-use driftwood_executor::{Door, Executor, Machine, Monitor, Urgency};
+use driftwood_executor::{DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
 use driftwood_protocol::Boot;
-use futures::future::BoxFuture;
+use driftwood_runtime::World;
+use driftwood_worker::InProcess;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::{Cluster, FLAWED_ARTIFACT_KEY, bookie_address, rack, user_address};
@@ -25,7 +27,7 @@ impl Cluster {
     pub(super) async fn run_node(self: &Arc<Self>, host: Host, terminate: CancellationToken) {
         match host {
             Host::Executor(_) => {
-                let ran = self.executor(host).run(executor_listener(host).await, terminate).await;
+                let ran = self.executor(host).run(draft_listener(host).await, terminate).await;
                 ran.expect("all nodes are of one build");
             }
             Host::Anchor(_) => self.run_anchor(host, terminate).await,
@@ -48,17 +50,26 @@ impl Cluster {
             cluster.upgrade().inspect(|cluster| cluster.history().handle_revocation(id, why));
         });
         self.on(host, |computer| computer.executor = Some(monitor.clone()));
+        // Each boot of a machine counts its uptime from somewhere else.
+        let (started, uptime_then) = (Instant::now(), chance::millis(0..1_000_000));
+        let platform = Arc::new(Hardware { cluster: self.clone(), host, started, uptime_then });
+        let workers = InProcess {
+            engine: guest::engine(),
+            world: platform.clone(),
+            delay: Arc::new(job_time),
+        };
         Executor {
             name: host.to_string(),
             rack: rack(host),
             controllers: self.control_addresses(),
             module_dir: None,
-            pace: self.pace,
+            limits: self.limits,
             engine: guest::engine(),
             journal: self.journal(),
             cache: self.open_cache(host, Store::new(Arc::new(objects))),
             network: Arc::new(Tcp),
-            machine: Arc::new(Hardware { cluster: self.clone(), host }),
+            launcher: self.workers(host).launcher(workers),
+            platform,
             monitor,
         }
     }
@@ -131,17 +142,23 @@ impl Cluster {
 }
 
 /// Some executors do without, as those started with no `--listen` do.
-async fn executor_listener(host: Host) -> Option<Door> {
+async fn draft_listener(host: Host) -> Option<DraftListener> {
     let listener = Tcp.listen(&format!("{host}:1")).await.expect("the port is free");
-    (!chance::one_in(6)).then(|| Door { listener, host: host.to_string() })
+    (!chance::one_in(6)).then(|| DraftListener { listener, host: host.to_string() })
 }
 
 struct Hardware {
     cluster: Arc<Cluster>,
     host: Host,
+    started: Instant,
+    uptime_then: Duration,
 }
 
-impl Machine for Hardware {
+impl World for Hardware {
+    fn uptime(&self) -> Duration {
+        self.uptime_then + self.started.elapsed()
+    }
+
     fn wall(&self) -> Duration {
         self.cluster.wall(self.host)
     }
@@ -149,7 +166,9 @@ impl Machine for Hardware {
     fn entropy(&self, out: &mut [u8]) {
         chance::fill(out);
     }
+}
 
+impl Platform for Hardware {
     fn cores(&self) -> usize {
         2
     }
@@ -158,14 +177,14 @@ impl Machine for Hardware {
         false
     }
 
-    fn compute(&self, _: Urgency, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_blocking(&self, _: bool, job: Box<dyn FnOnce() + Send>) {
         tokio::spawn(async {
-            sleep(chance::millis(0..if chance::one_in(30) { 400 } else { 3 })).await;
+            sleep(job_time()).await;
             job();
         });
     }
+}
 
-    fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
+fn job_time() -> Duration {
+    chance::millis(0..if chance::one_in(30) { 400 } else { 3 })
 }

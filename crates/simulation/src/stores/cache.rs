@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_checkpoint::{Disk, Stamp, Trust};
+use driftwood_image::Source;
 use parking_lot::Mutex;
 
 use super::{Slowness, with_bit_flipped};
@@ -58,11 +59,11 @@ impl Disk for CacheDisk {
         Ok(files.iter().map(|(key, file)| (key.clone(), file.contents.len() as u64)).collect())
     }
 
-    fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Bytes, Trust)> {
+    fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)> {
         let files = self.files.lock();
         let file = files.get(key).ok_or(io::ErrorKind::NotFound)?;
         let trust = if verified == Some(file.stamp) { Trust::Verified } else { Trust::Unknown };
-        Ok((file.contents.clone(), trust))
+        Ok((file.contents.clone().into(), trust))
     }
 
     fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>> {

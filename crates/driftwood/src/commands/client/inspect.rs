@@ -106,7 +106,7 @@ fn text(inspection: &Inspection) -> String {
     text
 }
 
-fn lineage(Lineage { checkpoint, spans }: &Lineage) -> String {
+fn lineage(Lineage { checkpoint, spans, .. }: &Lineage) -> String {
     let start = match checkpoint.layers.len() {
         0 if spans.is_empty() => return "-".to_owned(),
         0 => "the module's initial state".to_owned(),

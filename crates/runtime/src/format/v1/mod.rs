@@ -9,7 +9,8 @@
 //! module       version u8 │ Files   │ CRC-32                         (a custom section)
 //! spec         version u8 │ Spec    │ CRC-32                         (in a recording)
 //!
-//! Checkpoint ─┬─ Guest ── Continuation ── Frame ── Value
+//! Checkpoint ─┬─ Idle
+//!             ├─ Guest ── Continuation ── Frame ── Value
 //!             └─ State ─┬─ Host ─┬─ Clock, Entropy, Console, Wait
 //!                       │        ├─ FileSystem ── Node
 //!                       │        └─ Net ─┬─ Streams ── Stream
@@ -45,6 +46,12 @@ pub(crate) struct Checkpoint {
     pub owner: Owner,
     pub guest: Guest,
     pub state: State,
+    pub idle: Option<Idle>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Idle {
+    pub timer_ns: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

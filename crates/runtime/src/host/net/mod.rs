@@ -11,7 +11,7 @@ use driftwood_protocol::EgressRule;
 use driftwood_protocol::stream::{Ending, Opening};
 
 use self::http::{Connection, EffectKeys};
-pub(crate) use self::streams::{Arrival, InvalidArrival, Key, Streams};
+pub(crate) use self::streams::{Arrival, InvalidArrival, Key, RestingStreams, Streams};
 use super::{Error, MAX_WRITE_BYTES};
 use crate::format::{Malformed, convert, require, stored};
 

@@ -64,7 +64,9 @@ impl Fixture {
         let mut restored = Program::restore(&self.code, &spec(), image.clone()).expect(ADVICE);
         let again = restored.checkpoint().unwrap().unwrap().encode();
         let again = Image::open([&history.layers[..], &[again]].concat()).unwrap();
-        assert!(again.state()[1..] == image.state()[1..], "state was lost in loading: {ADVICE}");
+        // The last field says whether the guest is idle, which it must run to find out again.
+        let [_, loaded @ .., 0] = again.state() else { panic!("it is idle without having run") };
+        assert!(image.state()[1..].starts_with(loaded), "state was lost in loading: {ADVICE}");
 
         let mut replayed = Program::new(&self.code, &spec()).unwrap();
         history.chunks.iter().try_for_each(|chunk| replayed.replay(chunk)).expect(ADVICE);

@@ -6,12 +6,14 @@
 
 mod arrivals;
 mod output;
+mod resting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
+pub(crate) use self::resting::RestingStreams;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};
 

@@ -11,10 +11,6 @@ use super::Streams;
 use crate::host::net::stream::Stream;
 
 impl Streams {
-    pub fn has_output(&self) -> bool {
-        !self.touched.is_empty() || !self.final_frames.is_empty()
-    }
-
     pub fn poll_output(&mut self) -> Option<(StreamId, Frame)> {
         while let Some(&id) = self.touched.first() {
             let stream = self.placed.get(&id).and_then(|key| self.all.get_mut(key));

@@ -1,0 +1,97 @@
+//! Keeps a link to every living anchor, and knows how each of them stands.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_net::Network;
+use driftwood_protocol::Boot;
+use driftwood_protocol::control::{AnchorContact, millis};
+use driftwood_worker::{Anchor, Anchors};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::link::{Dialler, Links};
+use crate::mail::{News, Outbox};
+
+/// With the time that it takes to miss a link, this is as long as the controller waits for a silent
+/// anchor. By then our programs would have been moved, if another executor could do better.
+const AWAY_AFTER: Duration = Duration::from_secs(17);
+
+struct Connection {
+    anchor: Anchor,
+    /// The uptime at which `anchor.link` last changed.
+    since: Duration,
+    /// How long there has been none, counted in ticks so that our own pauses are left out.
+    missed_for: Duration,
+    _task: AbortOnDropHandle<()>,
+}
+
+pub struct Connections {
+    executor: Boot,
+    network: Arc<dyn Network>,
+    links: Arc<Links>,
+    outbox: Outbox,
+    runtime: Handle,
+    all: BTreeMap<Boot, Connection>,
+}
+
+impl Connections {
+    /// Its links' tasks will run on `runtime`.
+    pub fn new(
+        executor: Boot,
+        network: Arc<dyn Network>,
+        links: Arc<Links>,
+        outbox: Outbox,
+        runtime: Handle,
+    ) -> Self {
+        Self { executor, network, links, outbox, runtime, all: BTreeMap::new() }
+    }
+
+    /// Dials those of `contacts` that are new, and hangs up on all others.
+    pub fn handle_contacts(&mut self, now: Duration, contacts: BTreeMap<Boot, AnchorContact>) {
+        self.all.retain(|anchor, _| contacts.contains_key(anchor));
+        for (anchor, AnchorContact { link_address, draining }) in contacts {
+            let connection = self.all.entry(anchor).or_insert_with(|| {
+                let dialler = Dialler {
+                    network: self.network.clone(),
+                    executor: self.executor,
+                    anchor,
+                    address: link_address,
+                    links: self.links.clone(),
+                };
+                let outbox = self.outbox.clone();
+                let task = self.runtime.spawn(dialler.run(move || outbox.tell(News::Link(anchor))));
+                let (anchor, missed_for) = Default::default();
+                Connection { anchor, since: now, missed_for, _task: AbortOnDropHandle::new(task) }
+            });
+            connection.anchor.draining = draining;
+        }
+    }
+
+    /// The link to `anchor` has come or gone.
+    pub fn handle_link(&mut self, now: Duration, anchor: Boot) {
+        if let Some(connection) = self.all.get_mut(&anchor) {
+            let link = self.links.current(anchor).map(|(id, _)| id);
+            connection.anchor = Anchor { link, is_away: false, ..connection.anchor };
+            (connection.since, connection.missed_for) = (now, Duration::ZERO);
+        }
+    }
+
+    pub fn handle_tick(&mut self, tick: Duration) {
+        for connection in self.all.values_mut().filter(|it| it.anchor.link.is_none()) {
+            connection.missed_for += tick;
+            connection.anchor.is_away = connection.missed_for >= AWAY_AFTER;
+        }
+    }
+
+    pub fn anchors(&self) -> Anchors {
+        Arc::new(self.all.iter().map(|(boot, connection)| (*boot, connection.anchor)).collect())
+    }
+
+    /// The anchors that have no link, and for how many milliseconds.
+    pub fn unreachable(&self, now: Duration) -> BTreeMap<Boot, u64> {
+        let down = self.all.iter().filter(|(_, it)| it.anchor.link.is_none());
+        down.map(|(boot, down)| (*boot, millis(now - down.since))).collect()
+    }
+}

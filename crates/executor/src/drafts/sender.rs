@@ -1,0 +1,155 @@
+//! The owner's end: one connection to each standby, which carries its programs' drafts.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::{FormatRange, Layer};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{DRAFT_BYTES_MAX, Draft};
+
+/// For dialling, and for sending one draft.
+const TIMEOUT: Duration = Duration::from_secs(3);
+const REDIAL: Duration = Duration::from_millis(500);
+
+/// The connections to standbys, each of which lasts while some [`Route`] leads over it.
+pub struct Senders {
+    network: Arc<dyn Network>,
+    by_address: Mutex<BTreeMap<String, Weak<Sender>>>,
+}
+
+/// One incarnation's way to its standby.
+pub struct Route {
+    connection: Arc<Sender>,
+    sender: Incarnation,
+}
+
+struct Sender {
+    shared: Arc<Shared>,
+    _task: AbortOnDropHandle<()>,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    changed: Notify,
+    /// Whether there is a connection. It is read for every event, so it is not under the lock.
+    is_open: AtomicBool,
+}
+
+/// What the standby should have, and how much of it the present connection has carried.
+#[derive(Default)]
+struct Queue {
+    wanted: BTreeMap<Incarnation, Vec<Draft>>,
+    /// The last draft sent for each. `None` while there is no connection.
+    sent: Option<BTreeMap<Incarnation, Layer>>,
+    /// Senders take turns.
+    last_served: Option<Incarnation>,
+}
+
+impl Senders {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self { network, by_address: Mutex::default() }
+    }
+
+    pub fn route(&self, sender: Incarnation, address: String) -> Route {
+        let mut senders = self.by_address.lock();
+        senders.retain(|_, connection| connection.strong_count() > 0);
+        let connection = senders.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let shared = Arc::<Shared>::default();
+            let task = tokio::spawn(shared.clone().deliver(self.network.clone(), address.clone()));
+            Arc::new(Sender { shared, _task: AbortOnDropHandle::new(task) })
+        });
+        senders.insert(address, Arc::downgrade(&connection));
+        Route { connection, sender }
+    }
+}
+
+impl Route {
+    /// Whether drafts seem to be getting through.
+    pub fn is_open(&self) -> bool {
+        self.connection.shared.is_open.load(Ordering::Relaxed)
+    }
+
+    /// Has the standby sent whichever of `drafts` it lacks.
+    pub fn offer(&self, drafts: &[Draft]) {
+        let sendable = drafts.iter().filter(|draft| draft.label.layer.bytes <= DRAFT_BYTES_MAX);
+        let Shared { queue, changed, .. } = &*self.connection.shared;
+        queue.lock().wanted.insert(self.sender, sendable.cloned().collect());
+        changed.notify_one();
+    }
+}
+
+impl Drop for Route {
+    fn drop(&mut self) {
+        let queue = &mut *self.connection.shared.queue.lock();
+        queue.wanted.remove(&self.sender);
+        queue.sent.iter_mut().for_each(|sent| _ = sent.remove(&self.sender));
+    }
+}
+
+impl Shared {
+    async fn deliver(self: Arc<Self>, network: Arc<dyn Network>, address: String) {
+        loop {
+            if let Ok(Ok((inbound, outbound))) = timeout(TIMEOUT, dial(&*network, &address)).await {
+                self.queue.lock().sent = Some(BTreeMap::new());
+                self.is_open.store(true, Ordering::Relaxed);
+                let Err(error) = self.carry(inbound, outbound).await;
+                self.is_open.store(false, Ordering::Relaxed);
+                self.queue.lock().sent = None;
+                tracing::info!(address, %error, "lost the connection to a standby");
+            }
+            sleep(REDIAL).await;
+        }
+    }
+
+    async fn carry(&self, mut inbound: Inbound, mut outbound: Outbound) -> io::Result<Infallible> {
+        loop {
+            let next = self.queue.lock().next();
+            match next {
+                Some((sender, draft)) => {
+                    timeout(TIMEOUT, draft.send(sender, &mut outbound)).await??
+                }
+                // The standby has nothing more to say, so this only notices its going.
+                None => tokio::select! {
+                    biased;
+                    said = inbound.recv::<()>() => said?,
+                    () = self.changed.notified() => {}
+                },
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn next(&mut self) -> Option<(Incarnation, Draft)> {
+        let sent = self.sent.as_mut()?;
+        let unsent = self.wanted.iter().filter_map(|(sender, drafts)| {
+            let is_new = |draft: &&Draft| sent.get(sender).is_none_or(|last| draft.is_after(last));
+            drafts.last().filter(is_new)?;
+            Some((*sender, drafts.iter().find(is_new)?))
+        });
+        let (sender, draft) = unsent.min_by_key(|(sender, _)| Some(*sender) <= self.last_served)?;
+        sent.insert(sender, draft.label.layer);
+        self.last_served = Some(sender);
+        Some((sender, draft.clone()))
+    }
+}
+
+/// A paused executor still accepts connections, so one counts only once it has been answered.
+async fn dial(network: &dyn Network, address: &str) -> io::Result<(Inbound, Outbound)> {
+    let (mut inbound, outbound) =
+        handshake(network.connect(address).await?, Encoding::Compact, FormatRange::SUPPORTED)
+            .await?;
+    inbound.recv::<()>().await?;
+    Ok((inbound, outbound))
+}

@@ -1,0 +1,114 @@
+//! What an incarnation asks its driver to do, and what the driver tells it.
+
+use bytes::Bytes;
+use driftwood_protocol::control::{Outcome, Report};
+use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Offset, Position};
+use driftwood_runtime::Sleeper;
+use driftwood_worker::{Command, Event, LinkId};
+
+use crate::drafts::Draft;
+use crate::layers::LayerError;
+use crate::mail::{Mail, News};
+use crate::restore::{RestoreError, Restored};
+use crate::scheduler::Work;
+
+#[derive(Debug)]
+pub enum Action {
+    /// Rebuild the program, and answer with [`Input::Restored`]. Its worker is the incarnation's.
+    Restore(Source),
+    Command(Command),
+    /// Send [`Command::Capture`] once there is room for this kind of work.
+    Capture {
+        work: Work,
+        is_base: bool,
+    },
+    /// The program is live or asleep here: load the rest of its memory, if it has any, and drop the
+    /// drafts that this executor was sent as its standby.
+    Arrived,
+    /// Kill the worker, and cancel a restore.
+    DropWorker,
+
+    /// Append a chunk, which has this sequence number, to the log.
+    Append(u64, Bytes),
+    /// Send this once every chunk so far is durable, unless the link has gone by then.
+    Send(Boot, LinkId, ToAnchor),
+    /// Likewise. What operators see of a program passes the gate too, so it is never taken back.
+    Answer(Report),
+    /// Answer with [`Input::Synced`] once every chunk so far is durable. Syncs end in order.
+    Sync(Awaiting),
+
+    /// Give the standby whichever of these it lacks.
+    OfferDrafts(Vec<Draft>),
+    /// Store `drafts` as one layer on top of `below`, and answer with [`Input::Stored`].
+    Store {
+        below: Vec<Layer>,
+        drafts: Vec<Draft>,
+        memory_bytes: u64,
+    },
+    /// Put the checkpoint on this disk, verify every byte, and answer with [`Input::Secured`].
+    Secure(Checkpoint),
+    /// Store the end of stdout and stderr, and answer with [`Input::ConsoleSaved`].
+    SaveConsole(Offset, Bytes),
+    Tell(News),
+    /// Report a replay that has been thrown away.
+    Revoke(String),
+}
+
+/// What a program is rebuilt from.
+#[derive(Debug)]
+pub enum Source {
+    /// What earlier incarnations left. It may turn out to be asleep.
+    Lineage {
+        lineage: Lineage,
+        use_drafts: bool,
+        /// Give up if the store is down and this one can be had without it.
+        alternative: Option<Checkpoint>,
+    },
+    /// The checkpoint that it has been sleeping on.
+    Sleep(Checkpoint),
+}
+
+/// What waits for a sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaiting {
+    StrictGuest,
+    RateLimiter,
+    Draft,
+    /// A long computation, which began after this many chunks.
+    Split(u64),
+    Linger,
+    End,
+}
+
+pub enum Input {
+    Mail(Mail),
+    Restored(Box<Result<Restored, RestoreError>>),
+    Event(Event),
+    /// The bytes of the last [`Event::Layer`].
+    Layer(Bytes),
+    WorkerLost(String),
+    /// The sync is over. It waited for the entry at this position, and no earlier one had a record
+    /// from after it was asked for.
+    Synced(Awaiting, Position),
+    /// The new checkpoint's layers.
+    Stored(Result<Vec<Layer>, LayerError>),
+    /// Holds the program as a sleeper, unless the checkpoint caught it with something to do.
+    Secured(Checkpoint, Result<Option<Box<Sleeper>>, LayerError>),
+    ConsoleSaved,
+}
+
+/// How an incarnation ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum End {
+    /// The program goes on elsewhere.
+    Released,
+    /// The same, because its worker died or was stuck.
+    WorkerLost(String),
+    /// The same, if a good copy of its checkpoint can be found.
+    Unrestorable(String),
+    /// The same, but only with a build that can read it.
+    Unreadable(String),
+    /// The program is over.
+    Ended(Outcome),
+}

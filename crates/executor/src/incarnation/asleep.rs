@@ -1,0 +1,76 @@
+//! A program with no worker, which stays attached to its anchors and notices when it is needed.
+//!
+//! Falling asleep is killing the worker, and waking is a restore. Both are followed by a new attach,
+//! so whatever was on its way to the old worker comes again, as it does after a crash.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::link::{Seen, ToAnchor};
+use driftwood_protocol::{Boot, ClockShift, Frame, StreamId};
+use driftwood_runtime::Sleeper;
+use driftwood_worker::Anchors;
+
+use super::action::Action;
+
+pub struct Asleep {
+    pub sleeper: Box<Sleeper>,
+    /// From our uptime to that of the incarnation that was last live, which the sleeper's times are in.
+    pub shift: ClockShift,
+    /// The anchors that have answered our attach on their present link.
+    attached: BTreeSet<Boot>,
+}
+
+impl Asleep {
+    pub fn new(sleeper: Box<Sleeper>, shift: ClockShift) -> Self {
+        Self { sleeper, shift, attached: BTreeSet::new() }
+    }
+
+    /// When its next timer is due.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.sleeper.timer().map(|timer| self.shift.reverse(timer))
+    }
+
+    /// Attaches on the links that are `new`.
+    pub fn attach(
+        &mut self,
+        (id, app): (Incarnation, &str),
+        (old, new): (&Anchors, &Anchors),
+        actions: &mut VecDeque<Action>,
+    ) {
+        let link = |anchors: &Anchors, anchor| anchors.get(&anchor).and_then(|it| it.link);
+        self.attached.retain(|anchor| link(old, *anchor) == link(new, *anchor));
+        for &anchor in new.keys() {
+            if let Some(link) = link(new, anchor).filter(|it| Some(*it) != link(old, anchor)) {
+                let (Incarnation { program, epoch }, holdings) = (id, self.sleeper.attach(anchor));
+                let attach = ToAnchor::Attach { program, epoch, app: app.into(), holdings };
+                actions.push_back(Action::Send(anchor, link, attach));
+            }
+        }
+    }
+
+    /// Whether the program must hear of these anchors: one that it waits for has gone, or it has a
+    /// stream to open and there is somewhere to do so. Other changes can wait until it next wakes.
+    pub fn is_affected_by(&self, anchors: &Anchors) -> bool {
+        let has_gone = |anchor| anchors.get(&anchor).is_none_or(|it| it.is_away);
+        let has_route = anchors.values().any(|it| it.link.is_some() && !it.draining);
+        self.sleeper.anchors().any(has_gone) || self.sleeper.awaits_route() && has_route
+    }
+
+    /// Returns the frames that may have been lost with the last link, or `None` if the anchor lacks
+    /// something that only the program can say.
+    pub fn handle_attached(
+        &mut self,
+        anchor: Boot,
+        seen: &[Seen],
+    ) -> Option<Vec<(StreamId, Frame)>> {
+        self.attached.insert(anchor);
+        self.sleeper.resync(anchor, seen)
+    }
+
+    /// Whether the frame would be news to the program.
+    pub fn is_woken_by(&self, stream: StreamId, frame: &Frame) -> bool {
+        self.attached.contains(&stream.anchor) && self.sleeper.is_news(stream, frame)
+    }
+}

@@ -1,0 +1,85 @@
+//! The ways to rebuild a program, in the order that they are tried.
+//!
+//! ```text
+//!   the latest checkpoint and drafts ─▶ the same without drafts ─▶ the fallback
+//! ```
+//!
+//! The fallback goes first if the store is down, and only that is on this disk.
+
+use std::collections::VecDeque;
+
+use driftwood_protocol::control::Outcome;
+use driftwood_protocol::{History, Lineage};
+
+use super::action::{End, Source};
+use crate::restore::RestoreError;
+
+pub struct Attempts {
+    /// The first is the one being tried.
+    lineages: VecDeque<Lineage>,
+    is_first: bool,
+    use_drafts: bool,
+    failures: Vec<String>,
+    /// Whether a lineage failed for want of a layer, which an audit may yet find.
+    awaits_repair: bool,
+}
+
+impl Attempts {
+    pub fn new(history: History) -> Self {
+        Self {
+            lineages: std::iter::once(history.latest).chain(history.fallback).collect(),
+            is_first: true,
+            use_drafts: true,
+            failures: Vec::new(),
+            awaits_repair: false,
+        }
+    }
+
+    /// Whether the latest lineage is being tried, and nothing has gone wrong.
+    pub fn is_first(&self) -> bool {
+        self.is_first
+    }
+
+    pub fn source(&self) -> Source {
+        let alternative = self.lineages.get(1).filter(|_| self.is_first);
+        Source::Lineage {
+            lineage: self.lineages[0].clone(),
+            use_drafts: self.use_drafts,
+            alternative: alternative.map(|lineage| lineage.checkpoint.clone()),
+        }
+    }
+
+    /// Moves on to the next way, or says how the incarnation ends if there is none.
+    pub fn handle_failure(&mut self, error: RestoreError) -> Result<(), End> {
+        self.is_first = false;
+        match error {
+            RestoreError::StoreDown => self.lineages.rotate_left(1),
+            RestoreError::Diverged { with_drafts: true, .. } => self.use_drafts = false,
+            RestoreError::Diverged { why, .. } | RestoreError::Missing(why) => {
+                self.give_up_lineage(why)?
+            }
+            RestoreError::Damaged(why) => {
+                self.awaits_repair = true;
+                self.give_up_lineage(why)?;
+            }
+            RestoreError::Unsupported(why) => return Err(End::Unreadable(why)),
+            RestoreError::Trap(why) => return Err(End::Ended(Outcome::Failed(why))),
+            RestoreError::WorkerLost(why) => return Err(End::WorkerLost(why)),
+            RestoreError::Host(_) => return Err(End::Released),
+        }
+        Ok(())
+    }
+
+    fn give_up_lineage(&mut self, why: String) -> Result<(), End> {
+        self.failures.push(why);
+        self.lineages.pop_front();
+        if !self.lineages.is_empty() {
+            return Ok(());
+        }
+        let why = self.failures.join("\nand from the checkpoint before: ");
+        Err(match self.awaits_repair {
+            true => End::Unrestorable(why),
+            false => End::Ended(Outcome::Diverged(why)),
+        })
+    }
+}

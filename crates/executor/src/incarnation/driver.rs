@@ -1,0 +1,306 @@
+//! The task that turns one incarnation's state machine, and does what it asks.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use driftwood_protocol::Spec;
+use driftwood_protocol::control::{self, Assignment};
+use driftwood_protocol::sabotage::Safeguard;
+use driftwood_worker::{Anchors, Event};
+use futures::FutureExt;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Sleep, sleep};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use super::action::{Action, Awaiting, Input, Source};
+use super::gauges::Gauges;
+use super::limits::CheckpointLimits;
+use super::machine::Incarnation;
+use super::policy::Standby;
+use crate::drafts::{Route, Senders};
+use crate::link::Links;
+use crate::log::{Log, Output};
+use crate::mail::{Mail, Outbox};
+use crate::platform::Clock;
+use crate::restore::{Preparation, Replica, RestoreError, Restorer};
+use crate::scheduled_worker::ScheduledWorker;
+
+/// The parts of an executor that its incarnations act through.
+pub struct Ports {
+    pub clock: Arc<Clock>,
+    pub log: Arc<Log>,
+    pub links: Arc<Links>,
+    pub restorer: Arc<Restorer>,
+    pub senders: Senders,
+    pub outbox: Outbox,
+    /// Where work goes that is too long for the I/O runtime.
+    pub jobs: Handle,
+}
+
+pub struct Driver {
+    incarnation: Incarnation,
+    id: control::Incarnation,
+    spec: Arc<Spec>,
+    ports: Arc<Ports>,
+    gauges: Arc<Gauges>,
+    mail: mpsc::UnboundedReceiver<Mail>,
+    /// Syncs that have ended, in order.
+    synced: (mpsc::UnboundedSender<Input>, mpsc::UnboundedReceiver<Input>),
+    preparation: Option<Preparation>,
+    restore: Option<AbortOnDropHandle<Result<Replica, RestoreError>>>,
+    worker: Option<Box<ScheduledWorker>>,
+    jobs: JoinSet<Option<Input>>,
+    standby: Option<Route>,
+    is_alone: bool,
+    alarm: Pin<Box<Sleep>>,
+    /// The uptime for which the alarm is set.
+    alarm_at: Duration,
+}
+
+impl Driver {
+    /// `preparation` is a replica that may have been begun before the assignment.
+    pub fn new(
+        assignment: Assignment,
+        preparation: Option<Preparation>,
+        limits: CheckpointLimits,
+        anchors: Anchors,
+        ports: Arc<Ports>,
+        gauges: Arc<Gauges>,
+        mail: mpsc::UnboundedReceiver<Mail>,
+    ) -> Self {
+        Self {
+            id: assignment.incarnation(),
+            spec: assignment.spec.clone(),
+            incarnation: Incarnation::new(assignment, limits, anchors, ports.clock.format_level()),
+            ports,
+            gauges,
+            mail,
+            synced: mpsc::unbounded_channel(),
+            preparation,
+            restore: None,
+            worker: None,
+            jobs: JoinSet::new(),
+            standby: None,
+            is_alone: false,
+            alarm: Box::pin(sleep(Duration::ZERO)),
+            alarm_at: Duration::ZERO,
+        }
+    }
+
+    pub async fn run(mut self) {
+        let mut now = self.ports.clock.uptime();
+        while !self.incarnation.has_ended() {
+            self.incarnation.set_standby(match &self.standby {
+                Some(route) if route.is_open() => Standby::InSync,
+                None if self.is_alone => Standby::Nobody,
+                _ => Standby::Behind,
+            });
+            while self.incarnation.deadline().is_some_and(|deadline| deadline <= now) {
+                self.incarnation.handle_timeout(now);
+            }
+            self.act();
+            self.set_alarm(now);
+            let input = poll_fn(|cx| self.poll_input(cx)).await;
+            now = self.ports.clock.uptime();
+            input.into_iter().for_each(|input| self.incarnation.handle(now, input));
+        }
+        self.act();
+        // In case a copy that has gone bad is why it ended.
+        self.ports.restorer.layers.distrust(self.id.program);
+    }
+
+    /// Ringing early costs one idle round. Setting the alarm for every event would cost more.
+    fn set_alarm(&mut self, now: Duration) {
+        let deadline = self.incarnation.deadline().unwrap_or(Duration::MAX);
+        if deadline < self.alarm_at || self.alarm_at <= now || self.alarm.is_elapsed() {
+            self.alarm_at = deadline;
+            self.alarm.as_mut().reset(self.ports.clock.instant(deadline));
+        }
+    }
+
+    /// Mail comes first, so that all that has arrived goes to the worker in one write.
+    fn poll_input(&mut self, cx: &mut Context<'_>) -> Poll<Option<Input>> {
+        if let Poll::Ready(Some(mail)) = self.mail.poll_recv(cx) {
+            if let Mail::Standby(standby) = &mail {
+                self.connect_standby(standby);
+            }
+            return Poll::Ready(Some(Input::Mail(mail)));
+        }
+        if let Poll::Ready(synced) = self.synced.1.poll_recv(cx) {
+            return Poll::Ready(synced);
+        }
+        if let Poll::Ready(Some(done)) = self.jobs.poll_join_next(cx) {
+            return Poll::Ready(
+                done.unwrap_or_else(|bug| Some(Input::WorkerLost(bug.to_string()))),
+            );
+        }
+        if let Poll::Ready(input) = self.poll_restore(cx) {
+            return Poll::Ready(Some(input));
+        }
+        if let Poll::Ready(input) = self.poll_worker(cx) {
+            return Poll::Ready(input);
+        }
+        self.alarm.as_mut().poll(cx).map(|()| None)
+    }
+
+    fn poll_restore(&mut self, cx: &mut Context<'_>) -> Poll<Input> {
+        let built = ready!(self.restore.as_mut().map_or(Poll::Pending, |it| it.poll_unpin(cx)));
+        self.restore = None;
+        // A bug that one program provokes must cost its neighbours nothing.
+        let built = built.unwrap_or_else(|bug| Err(RestoreError::Host(bug.to_string())));
+        Poll::Ready(Input::Restored(Box::new(built.map(|replica| {
+            let (restored, worker) = replica.into_parts();
+            self.worker = worker;
+            restored
+        }))))
+    }
+
+    fn poll_worker(&mut self, cx: &mut Context<'_>) -> Poll<Option<Input>> {
+        let worker = self.worker.as_mut().filter(|_| !self.incarnation.is_throttled());
+        Poll::Ready(match ready!(worker.map_or(Poll::Pending, |worker| worker.poll_recv(cx))) {
+            Ok(Event::Layer(layer)) => {
+                let layers = self.ports.restorer.layers.clone();
+                self.spawn(async move {
+                    let read = layers.read_capture(layer).await;
+                    Some(
+                        read.map_or_else(
+                            |error| Input::WorkerLost(error.to_string()),
+                            Input::Layer,
+                        ),
+                    )
+                });
+                None
+            }
+            Ok(event) => Some(Input::Event(event)),
+            Err(lost) => Some(Input::WorkerLost(lost.to_string())),
+        })
+    }
+
+    fn connect_standby(&mut self, standby: &control::Standby) {
+        // First, as the new route may well share its entry in a sender's queue.
+        self.standby = None;
+        self.is_alone = *standby == control::Standby::Nobody;
+        if let control::Standby::At(address) = standby {
+            let _runtime = self.ports.jobs.enter();
+            self.standby = Some(self.ports.senders.route(self.id, address.clone()));
+        }
+    }
+
+    fn act(&mut self) {
+        // Before any append, so that the log's watermarks never pass a chunk that is not counted.
+        self.gauges.set(self.incarnation.usage());
+        while let Some(action) = self.incarnation.poll_action() {
+            self.perform(action);
+        }
+    }
+
+    fn perform(&mut self, action: Action) {
+        let (ports, program) = (&*self.ports, self.id.program);
+        let layers = || ports.restorer.layers.clone();
+        match action {
+            Action::Restore(source) => self.start_restore(source),
+            Action::Command(command) => {
+                if let Some(worker) = &mut self.worker {
+                    worker.send(command);
+                }
+            }
+            Action::Capture { work, is_base } => {
+                self.worker.iter_mut().for_each(|worker| worker.capture(work, is_base));
+            }
+            Action::Arrived => {
+                self.worker.iter_mut().for_each(|worker| _ = worker.prefetch());
+                ports.restorer.drafts.discard(program);
+            }
+            Action::DropWorker => {
+                (self.worker, self.restore, self.preparation) = (None, None, None)
+            }
+            Action::Append(sequence, records) => ports.log.append(self.id, sequence, &records),
+            Action::Send(anchor, link, message) => {
+                if let Some(link) = ports.links.get(anchor, link) {
+                    ports.log.hold(Output::Anchor(link, message));
+                }
+            }
+            Action::Answer(report) => {
+                let outbox = ports.outbox.clone();
+                ports.log.hold(Output::Call(Box::new(move || outbox.report(report))));
+            }
+            Action::Sync(awaiting) => self.sync(awaiting),
+            Action::OfferDrafts(drafts) => self.standby.iter().for_each(|it| it.offer(&drafts)),
+            Action::Store { below, drafts, memory_bytes } => {
+                let (layers, log) = (layers(), ports.log.clone());
+                self.spawn(async move {
+                    // Only drafts are to do without it, and not the checkpoints that are made of them.
+                    if Safeguard::DraftGate.is_disabled() {
+                        log.sync().await;
+                    }
+                    Some(Input::Stored(layers.store(program, below, &drafts, memory_bytes).await))
+                });
+            }
+            Action::Secure(checkpoint) => {
+                let (layers, spec) = (layers(), self.spec.clone());
+                self.spawn(async move {
+                    let sleeper = layers.secure(&spec, &checkpoint.layers).await;
+                    Some(Input::Secured(checkpoint, sleeper))
+                });
+            }
+            Action::SaveConsole(from, bytes) => {
+                let (layers, log) = (layers(), ports.log.clone());
+                self.spawn(async move {
+                    log.sync().await;
+                    layers.save_console(program, from, &bytes).await;
+                    Some(Input::ConsoleSaved)
+                });
+            }
+            Action::Revoke(why) => ports.outbox.report_revocation(&self.spec, self.id.epoch, &why),
+            Action::Tell(news) => ports.outbox.tell(news),
+        }
+    }
+
+    fn start_restore(&mut self, source: Source) {
+        let (restorer, spec) = (self.ports.restorer.clone(), self.spec.clone());
+        let (preparation, log) = (self.preparation.take(), self.ports.log.clone());
+        let restore = async move {
+            let restored = match source {
+                Source::Sleep(checkpoint) => restorer.wake(&spec, checkpoint).await,
+                Source::Lineage { lineage, use_drafts, alternative } => {
+                    let rebuild = restorer.take_over(&spec, &lineage, use_drafts, preparation);
+                    let (wanted, program) = (&lineage.checkpoint, spec.id);
+                    tokio::select! {
+                        biased;
+                        rebuilt = rebuild => rebuilt,
+                        () = restorer.layers.until_only_left(program, wanted, alternative.as_ref()) => {
+                            Err(RestoreError::StoreDown)
+                        }
+                    }
+                }
+            };
+            if let Err(RestoreError::Missing(_) | RestoreError::Damaged(_)) = restored {
+                // A zombie's lineage may have been deleted by right. It never gets past this.
+                log.sync().await;
+            }
+            restored
+        };
+        self.restore =
+            Some(AbortOnDropHandle::new(self.ports.jobs.spawn(restore.in_current_span())));
+    }
+
+    fn sync(&self, awaiting: Awaiting) {
+        let synced = self.synced.0.clone();
+        let report = move |entry| _ = synced.send(Input::Synced(awaiting, entry));
+        if awaiting == Awaiting::Draft && Safeguard::DraftGate.is_disabled() {
+            report(self.ports.log.next());
+        } else {
+            self.ports.log.when_synced(report);
+        }
+    }
+
+    fn spawn(&mut self, job: impl Future<Output = Option<Input>> + Send + 'static) {
+        self.jobs.spawn_on(job.in_current_span(), &self.ports.jobs);
+    }
+}

@@ -1,0 +1,82 @@
+//! Limits on what a failover may have to replay.
+
+use std::time::Duration;
+
+use crate::restore::Cost;
+
+/// How often programs are captured and checkpointed, and how soon they sleep.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckpointLimits {
+    /// For what a standby has to replay after its last draft.
+    pub draft: TailLimit,
+    /// For what anyone else has to replay after the last checkpoint.
+    pub checkpoint: TailLimit,
+    /// The same, while the standby gets no drafts and would start from there too.
+    pub sole_checkpoint: TailLimit,
+    /// Leave memory after being idle for this long, unless a timer is as near.
+    pub sleep_after: Duration,
+}
+
+/// How much of a tail may build up.
+#[derive(Clone, Copy, Debug)]
+pub struct TailLimit {
+    /// Until it has taken this long to run...
+    pub time: Duration,
+    /// ...or has this many bytes of records...
+    pub bytes: usize,
+    /// ...or starts this far back in the log, all of which a successor has to read.
+    pub age: Duration,
+    /// But it is not cut short more often than this.
+    pub gap: Duration,
+}
+
+impl Default for CheckpointLimits {
+    fn default() -> Self {
+        let limit = |time_ms, bytes, age_ms, gap_ms| {
+            let [time, age, gap] = [time_ms, age_ms, gap_ms].map(Duration::from_millis);
+            TailLimit { time, bytes, age, gap }
+        };
+        Self {
+            draft: limit(30, 512 << 10, 2_000, 500),
+            checkpoint: limit(1_500, 16 << 20, 40_000, 2_000),
+            sole_checkpoint: limit(150, 2 << 20, 15_000, 2_000),
+            sleep_after: Duration::from_secs(20),
+        }
+    }
+}
+
+impl CheckpointLimits {
+    /// The same, but with no tail older than `age`.
+    #[must_use]
+    pub fn within(self, age: Duration) -> Self {
+        self.map(|limit| TailLimit { age: limit.age.min(age), gap: limit.gap.min(age), ..limit })
+    }
+
+    /// Between 70% and all of each limit, so that programs that start together are spread out.
+    pub(crate) fn with_jitter(self, random: u64) -> Self {
+        let percent = 70 + u8::try_from(random % 31).expect("it is below 31");
+        self.map(|limit| TailLimit {
+            time: limit.time * percent.into() / 100,
+            bytes: limit.bytes / 100 * usize::from(percent),
+            age: limit.age * percent.into() / 100,
+            ..limit
+        })
+    }
+
+    fn map(self, change: impl Fn(TailLimit) -> TailLimit) -> Self {
+        let [draft, checkpoint, sole_checkpoint] =
+            [self.draft, self.checkpoint, self.sole_checkpoint].map(change);
+        Self { draft, checkpoint, sole_checkpoint, ..self }
+    }
+}
+
+impl TailLimit {
+    pub(super) fn is_reached_by(&self, cost: Cost) -> bool {
+        cost.time >= self.time || cost.bytes >= self.bytes
+    }
+
+    /// When a tail that began at `since` is due, but for the gap.
+    pub(super) fn due_at(&self, cost: Cost, since: Duration) -> Duration {
+        if self.is_reached_by(cost) { since } else { since + self.age }
+    }
+}

@@ -1,0 +1,113 @@
+//! The steps from the decision to end an incarnation to its last report.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_protocol::control::{self, Outcome, Status};
+use driftwood_protocol::link::{Retirement, ToAnchor};
+use driftwood_protocol::{Offset, Position};
+use driftwood_worker::Command;
+
+use super::{Incarnation, State};
+use crate::incarnation::action::{Action, Awaiting, End};
+use crate::mail::{News, Query};
+
+/// A guest can keep its worker in one host call for longer than a stop may take.
+const CONSOLE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Only a program that is over goes through the first two.
+pub enum Step {
+    /// Its stdout and stderr stay readable after it has gone.
+    ReadingConsole {
+        until: Option<Duration>,
+    },
+    SavingConsole,
+    /// Its span can be closed once all its records are durable.
+    Flushing,
+}
+
+impl Incarnation {
+    pub(super) fn end(&mut self, now: Duration, end: End) {
+        if !matches!(self.state, State::Ending(..) | State::Ended) {
+            self.begin_end(now, end);
+        }
+    }
+
+    pub(super) fn begin_end(&mut self, now: Duration, end: End) {
+        let is_over = matches!(end, End::Ended(_));
+        let until = (end == End::Ended(Outcome::Stopped)).then_some(now + CONSOLE_TIMEOUT);
+        let reading = Step::ReadingConsole { until };
+        match std::mem::replace(&mut self.state, State::Ending(end, reading)) {
+            State::Live(_) if is_over => {
+                self.actions.push_back(Action::Command(Command::ReadConsole(Offset::default())));
+            }
+            State::Asleep(asleep) if is_over => {
+                let (from, bytes) = asleep.sleeper.console(Offset::default());
+                self.save_console(from, bytes.into());
+            }
+            _ => self.flush(),
+        }
+    }
+
+    pub(super) fn handle_worker_lost(&mut self, now: Duration, why: String) {
+        match self.state {
+            State::Ending(_, Step::ReadingConsole { .. }) => self.flush(),
+            State::Ending(..) | State::Ended => {}
+            _ => {
+                // Its standby has its layers and drafts, and this machine has only the drafts.
+                tracing::error!(why, "giving the program up");
+                self.begin_end(now, End::WorkerLost(why));
+            }
+        }
+    }
+
+    /// The answers to operators' questions come first.
+    pub(super) fn handle_last_words(&mut self, from: Offset, bytes: Bytes) {
+        match self.queries.iter().position(|(_, query)| matches!(query, Query::Console(_))) {
+            Some(index) => _ = self.queries.remove(index),
+            None => self.save_console(from, bytes),
+        }
+    }
+
+    fn save_console(&mut self, from: Offset, bytes: Bytes) {
+        if let State::Ending(_, step @ Step::ReadingConsole { .. }) = &mut self.state {
+            *step = Step::SavingConsole;
+            self.drop_worker();
+            self.actions.push_back(Action::SaveConsole(from, bytes));
+        }
+    }
+
+    pub(super) fn flush(&mut self) {
+        let State::Ending(end, step) = &mut self.state else { return };
+        *step = Step::Flushing;
+        let is_over = matches!(end, End::Ended(_));
+        self.drop_worker();
+        let control::Incarnation { program, epoch } = self.id;
+        for (&anchor, link) in self.anchors.iter().filter(|_| is_over) {
+            let retire =
+                |link| Action::Send(anchor, link, ToAnchor::Retire(Retirement { program, epoch }));
+            self.actions.extend(link.link.map(retire));
+        }
+        self.actions.push_back(Action::Sync(Awaiting::End));
+    }
+
+    /// All its records lie before `at`.
+    pub(super) fn handle_flushed(&mut self, at: Position) {
+        let State::Ending(end, _) = std::mem::replace(&mut self.state, State::Ended) else {
+            return;
+        };
+        let status = match end {
+            End::Released => Status::Released(at),
+            End::WorkerLost(why) => Status::WorkerLost(at, why),
+            End::Unrestorable(why) => Status::Unrestorable(at, why),
+            End::Unreadable(why) => Status::Unreadable(at, why),
+            End::Ended(outcome) => Status::Ended(at, outcome),
+        };
+        self.tell(News::Status(self.id, status));
+    }
+
+    pub(super) fn drop_worker(&mut self) {
+        (self.usage.memory_bytes, self.asked_at) = (0, None);
+        self.actions.push_back(Action::DropWorker);
+    }
+}

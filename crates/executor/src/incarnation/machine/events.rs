@@ -1,0 +1,140 @@
+//! What a worker says, and what comes of it.
+
+use std::time::Duration;
+
+use driftwood_protocol::control::{self, Outcome, Report, Status};
+use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::stream::Opening;
+use driftwood_protocol::{Frame, Spec};
+use driftwood_worker::{Activity, Event, Failure, FailureKind};
+
+use super::{Incarnation, State};
+use crate::incarnation::action::{Action, Awaiting, End};
+use crate::incarnation::linger::Linger;
+use crate::mail::News;
+
+impl Incarnation {
+    pub(super) fn handle_event(&mut self, now: Duration, event: Event) {
+        let control::Incarnation { program, epoch } = self.id;
+        match (event, &self.state) {
+            (Event::Console(from, bytes), State::Ending(..)) => self.handle_last_words(from, bytes),
+            (_, State::Ending(..)) => {}
+            (Event::Attach(anchor, link, holdings), _) => {
+                let attach =
+                    ToAnchor::Attach { program, epoch, app: self.spec.app.clone(), holdings };
+                self.actions.push_back(Action::Send(anchor, link, attach));
+            }
+            (Event::Agreed, _) => self.go_live(now),
+            (Event::Failed(failure), State::Agreeing(_)) => self.handle_disagreement(now, &failure),
+            (event, State::Live(_)) => self.handle_live_event(now, event),
+            _ => {}
+        }
+    }
+
+    fn handle_live_event(&mut self, now: Duration, event: Event) {
+        let chunks = self.usage.chunks;
+        match event {
+            Event::Live { has_failed } => self.handle_live(has_failed),
+            Event::Chunk(records) => {
+                self.checkpointing(|it, _| it.handle_chunk(now, records.len()));
+                let is_instalment = self.limiter.handle_chunk(now, records.len());
+                self.actions.push_back(Action::Append(chunks, records));
+                self.actions.extend(is_instalment.then_some(Action::Sync(Awaiting::RateLimiter)));
+                self.usage.chunks += 1;
+            }
+            Event::Frame(.., frame) if !is_granted(&self.spec, &frame) => {
+                let why = "its worker asked for egress that the manifest does not grant";
+                self.end(now, End::Ended(Outcome::Failed(why.into())));
+            }
+            Event::Frame(anchor, link, serial, frame) => {
+                let frame = ToAnchor::Frame(self.id.program, serial, frame);
+                self.actions.push_back(Action::Send(anchor, link, frame));
+            }
+            Event::AwaitingSync => self.actions.push_back(Action::Sync(Awaiting::StrictGuest)),
+            Event::CaptureDeferred => _ = self.checkpointing(|it, _| it.handle_deferred(now)),
+            Event::Captured { pause } => {
+                self.checkpointing(|it, actions| it.handle_captured(now, pause, chunks, actions));
+            }
+            Event::Console(from, bytes) => {
+                self.answer(|request| Report::Console { request, from, bytes: bytes.into() });
+            }
+            Event::Streams(streams) => self.answer(|request| Report::Streams { request, streams }),
+            Event::Failed(failure) => self.handle_failure(now, failure),
+            Event::Status(status) => self.handle_status(now, status),
+            _ => {}
+        }
+    }
+
+    fn handle_live(&mut self, has_failed: bool) {
+        let State::Live(live) = &mut self.state else { return };
+        // Whoever retries a program that has only replayed its failure is to hear just of that.
+        if let Some(recovery) = live.recovery.take().filter(|_| !has_failed) {
+            tracing::info!(?recovery, "live");
+            self.tell(News::Status(self.id, Status::Running(*recovery)));
+        }
+    }
+
+    fn handle_status(&mut self, now: Duration, status: driftwood_worker::Status) {
+        let State::Live(live) = &mut self.state else { return };
+        // What came before `Event::Live` was the replay, which the policy has been told of.
+        if live.recovery.is_some() {
+            return;
+        }
+        let took = live.cpu.replace(status.cpu).map(|before| status.cpu.saturating_sub(before));
+        live.activity = status.activity;
+        self.usage.busy += took.unwrap_or_default();
+        self.usage.memory_bytes = status.memory_bytes;
+        if let Some(asked_at) = self.asked_at.take() {
+            self.usage.answers += 1;
+            self.usage.answer_delay += now - asked_at;
+        }
+        if let Activity::Exited { code, is_drained, .. } = status.activity {
+            let outcome = live.linger.get_or_insert_with(|| Linger::new(code, now)).outcome();
+            if is_drained {
+                self.end(now, End::Ended(outcome));
+            }
+        }
+        self.checkpointing(|it, _| it.handle_run(took.unwrap_or_default(), status.memory_bytes));
+    }
+
+    pub(super) fn handle_linger_synced(&mut self, now: Duration) {
+        let State::Live(live) = &mut self.state else { return };
+        let is_attached = matches!(live.activity, Activity::Exited { is_attached: true, .. });
+        if let Some(linger) = &mut live.linger
+            && linger.handle_synced(now, is_attached)
+        {
+            let outcome = linger.outcome();
+            self.end(now, End::Ended(outcome));
+        }
+    }
+
+    fn handle_failure(&mut self, now: Duration, failure: Failure) {
+        tracing::error!(%failure, "the incarnation cannot go on");
+        let end = match failure.kind {
+            FailureKind::Trap => End::Ended(Outcome::Failed(failure.text)),
+            FailureKind::Diverged => {
+                End::Ended(Outcome::Diverged(format!("epoch {}, live: {failure}", self.id.epoch)))
+            }
+            FailureKind::Unsupported => End::Unreadable(failure.text),
+            // Its layers were sound when they were verified, so the damage is to this machine's copy.
+            FailureKind::Corrupt | FailureKind::Host => End::Released,
+        };
+        self.end(now, end);
+    }
+
+    /// The worker answers questions in the order that they were asked.
+    fn answer(&mut self, report: impl FnOnce(u64) -> Report) {
+        if let Some((request, _)) = self.queries.pop_front() {
+            self.actions.push_back(Action::Answer(report(request)));
+        }
+    }
+}
+
+/// The runtime refuses such streams itself. This is for a guest that has taken over its worker.
+fn is_granted(spec: &Spec, frame: &Frame) -> bool {
+    let Frame::Open(opening) = frame else { return true };
+    match &**opening {
+        Opening::Raw(rule) | Opening::Effect { rule, .. } => spec.egress.contains(rule),
+        Opening::Ingress => false,
+    }
+}

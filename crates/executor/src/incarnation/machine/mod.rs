@@ -1,0 +1,376 @@
+//! One incarnation, from its assignment to its last report, as a state machine with no I/O.
+//!
+//! ```text
+//!                     ┌─ another way ─┐
+//!                     ▼               │
+//!   assigned ─▶ Restoring ─▶ Agreeing ┴─▶ Live ─▶ Ending ─▶ Ended
+//!                 │   ▲                    │        ▲
+//!                 ▼   │ woken              │        └── from any state: a release, a stop,
+//!                Asleep ◀──────── idle ────┘            a failure, or the loss of its worker
+//! ```
+//!
+//! Dropping it at any point is as safe as a crash: whatever it has let out was durable.
+
+mod ending;
+mod events;
+mod restoring;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::control::{self, Assignment, Outcome, Recovery, Report};
+use driftwood_protocol::link::{Seen, ToAnchor};
+use driftwood_protocol::{Boot, ClockShift, FormatLevel, Frame, Layer, Position, Spec, StreamId};
+use driftwood_worker::{Activity, Anchors, Command};
+
+use self::ending::Step;
+use super::action::{Action, Awaiting, End, Input};
+use super::asleep::Asleep;
+use super::attempts::Attempts;
+use super::checkpointer::Checkpointer;
+use super::limits::CheckpointLimits;
+use super::linger::Linger;
+use super::policy::Standby;
+use super::rate_limiter::RateLimiter;
+use crate::mail::{Mail, News, Query};
+
+enum State {
+    /// The driver is rebuilding the program.
+    Restoring(Origin),
+    /// Its worker is checking the replay against what peers saw, before it can add to the journal.
+    Agreeing(Box<Agreeing>),
+    Live(Live),
+    Asleep(Asleep),
+    Ending(End, Step),
+    Ended,
+}
+
+/// Why a program is being rebuilt.
+enum Origin {
+    Assignment(Box<Attempts>),
+    /// It slept here, with its clock this far from ours.
+    Sleep(ClockShift),
+}
+
+struct Agreeing {
+    origin: Origin,
+    began_at: Duration,
+    stopped_at: Option<Duration>,
+    has_drafts: bool,
+    recovery: Recovery,
+}
+
+struct Live {
+    activity: Activity,
+    /// The worker's CPU time at its last status.
+    cpu: Option<Duration>,
+    /// Taken when the worker has gone live, and that has been reported.
+    recovery: Option<Box<Recovery>>,
+    linger: Option<Linger>,
+}
+
+/// What an incarnation adds to its executor's figures.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// The sequence number of the program's next chunk, or zero until it has been restored.
+    pub chunks: u64,
+    pub memory_bytes: u64,
+    /// The rest count up from the start.
+    pub busy: Duration,
+    pub events: u64,
+    /// How often its worker was given input, and how long in all it took to begin its answers.
+    pub answers: u64,
+    pub answer_delay: Duration,
+}
+
+/// Times are the machine's uptime.
+pub struct Incarnation {
+    id: control::Incarnation,
+    spec: Arc<Spec>,
+    limits: CheckpointLimits,
+    state: State,
+    anchors: Anchors,
+    format_level: FormatLevel,
+    standby: Standby,
+    /// There is one from the first restore on.
+    checkpointer: Option<Box<Checkpointer>>,
+    /// The newest layer that nobody has a good copy of.
+    lost_layer: Option<Layer>,
+    limiter: RateLimiter,
+    /// Operators' questions that have no answer yet, oldest first.
+    queries: VecDeque<(u64, Query)>,
+    usage: Usage,
+    /// When the worker was given input that it has not answered.
+    asked_at: Option<Duration>,
+    actions: VecDeque<Action>,
+}
+
+impl Incarnation {
+    pub fn new(
+        assignment: Assignment,
+        limits: CheckpointLimits,
+        anchors: Anchors,
+        level: FormatLevel,
+    ) -> Self {
+        let id = assignment.incarnation();
+        let attempts = Box::new(Attempts::new(assignment.history));
+        Self {
+            id,
+            spec: assignment.spec,
+            limits,
+            actions: [Action::Restore(attempts.source())].into(),
+            state: State::Restoring(Origin::Assignment(attempts)),
+            anchors,
+            format_level: level,
+            standby: Standby::Behind,
+            checkpointer: None,
+            lost_layer: None,
+            limiter: RateLimiter::default(),
+            queries: VecDeque::new(),
+            usage: Usage::default(),
+            asked_at: None,
+        }
+    }
+
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        match input {
+            Input::Mail(mail) => self.handle_mail(now, mail),
+            Input::Restored(restored) => self.handle_restored(now, *restored),
+            Input::Event(event) => self.handle_event(now, event),
+            Input::WorkerLost(why) => self.handle_worker_lost(now, why),
+            Input::Synced(awaiting, entry) => self.handle_synced(now, awaiting, entry),
+            Input::Layer(layer) => {
+                self.checkpointing(|it, actions| it.handle_compressed(layer, actions));
+            }
+            Input::Stored(stored) => {
+                self.checkpointing(|it, actions| it.handle_stored(stored, actions));
+            }
+            Input::Secured(checkpoint, sleeper) => self.handle_secured(now, &checkpoint, sleeper),
+            Input::ConsoleSaved => self.flush(),
+        }
+    }
+
+    /// Says who would take the program over just now.
+    pub fn set_standby(&mut self, standby: Standby) {
+        self.standby = standby;
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn deadline(&self) -> Option<Duration> {
+        match &self.state {
+            State::Agreeing(agreeing) => Some(agreeing.deadline()),
+            State::Live(live) => {
+                let checkpointer = self.checkpointer.as_ref().filter(|_| live.linger.is_none());
+                let deadlines = [
+                    live.timer(),
+                    live.linger.as_ref().and_then(Linger::deadline),
+                    checkpointer.and_then(|it| it.deadline(self.standby, live.idle_until())),
+                    self.limiter.deadline(),
+                ];
+                deadlines.into_iter().flatten().min()
+            }
+            State::Asleep(asleep) => asleep.deadline(),
+            State::Ending(_, Step::ReadingConsole { until }) => *until,
+            State::Restoring(_) | State::Ending(..) | State::Ended => None,
+        }
+    }
+
+    /// The deadline has come.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        let live = match &mut self.state {
+            State::Live(live) => live,
+            State::Agreeing(_) => return self.go_live(now),
+            State::Asleep(_) => return self.wake(),
+            State::Ending(..) => return self.flush(),
+            State::Restoring(_) | State::Ended => return,
+        };
+        self.limiter.handle_timeout(now);
+        if live.timer().is_some_and(|timer| timer <= now) {
+            live.activity = Activity::Busy;
+            self.actions.push_back(Action::Command(Command::Run));
+        }
+        let (idle_until, chunks) = (live.idle_until(), self.usage.chunks);
+        self.actions.extend(match (&mut live.linger, &mut self.checkpointer) {
+            (Some(linger), _) => {
+                linger.handle_timeout(now).then_some(Action::Sync(Awaiting::Linger))
+            }
+            (None, Some(it)) => it.handle_timeout(now, self.standby, idle_until, chunks),
+            (None, None) => unreachable!("a live program has been restored"),
+        });
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Whether the worker's events must be left unread for now.
+    pub fn is_throttled(&self) -> bool {
+        matches!(self.state, State::Live(_)) && self.limiter.is_paused()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.state, State::Ended)
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    fn handle_mail(&mut self, now: Duration, mail: Mail) {
+        match mail {
+            Mail::Frame(stream, frame) => self.handle_frame(now, stream, frame),
+            Mail::Attached { anchor, epoch, seen } if epoch == self.id.epoch => {
+                self.handle_attached(anchor, seen);
+            }
+            // It was meant for an earlier incarnation.
+            Mail::Attached { .. } => {}
+            Mail::Anchors(anchors) => self.handle_anchors(anchors),
+            Mail::FormatLevel(level) => {
+                self.format_level = level;
+                self.command(Command::FormatLevel(level));
+            }
+            Mail::Query(request, query) => self.ask(request, query),
+            Mail::Standby(_) => self.offer_drafts(),
+            Mail::LayerLost(layer) => {
+                self.lost_layer = self.lost_layer.max(Some(layer));
+                let Some(checkpointer) = &mut self.checkpointer else { return };
+                checkpointer.handle_loss(layer);
+                // Only a worker can write a new chain.
+                if checkpointer.is_lost() {
+                    self.wake();
+                }
+            }
+            Mail::Release => self.end(now, End::Released),
+            Mail::Stop => {
+                // A stop would delete the state that a failure keeps.
+                let linger = if let State::Live(live) = &self.state { &live.linger } else { &None };
+                self.end(
+                    now,
+                    End::Ended(linger.as_ref().map_or(Outcome::Stopped, Linger::outcome)),
+                );
+            }
+        }
+    }
+
+    /// A frame that finds no worker is dropped. It comes again after the next attach.
+    fn handle_frame(&mut self, now: Duration, stream: StreamId, frame: Frame) {
+        match &self.state {
+            State::Agreeing(_) | State::Live(_) => {
+                self.usage.events += u64::from(matches!(frame, Frame::Data { .. }));
+                self.asked_at.get_or_insert(now);
+                self.actions.push_back(Action::Command(Command::Frame(stream, frame)));
+            }
+            State::Asleep(asleep) if asleep.is_woken_by(stream, &frame) => self.wake(),
+            _ => {}
+        }
+    }
+
+    fn handle_attached(&mut self, anchor: Boot, seen: Vec<Seen>) {
+        let State::Asleep(asleep) = &mut self.state else {
+            return self.command(Command::Attached(anchor, seen));
+        };
+        let Some(frames) = asleep.handle_attached(anchor, &seen) else { return self.wake() };
+        let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link) else { return };
+        self.actions.extend(frames.into_iter().map(|(stream, frame)| {
+            Action::Send(anchor, link, ToAnchor::Frame(self.id.program, stream.serial, frame))
+        }));
+    }
+
+    fn handle_anchors(&mut self, anchors: Anchors) {
+        let old = std::mem::replace(&mut self.anchors, anchors);
+        match &mut self.state {
+            State::Asleep(asleep) if asleep.is_affected_by(&self.anchors) => self.wake(),
+            State::Asleep(asleep) => {
+                asleep.attach((self.id, &self.spec.app), (&old, &self.anchors), &mut self.actions);
+            }
+            _ => self.command(Command::Anchors(self.anchors.clone())),
+        }
+    }
+
+    fn handle_synced(&mut self, now: Duration, awaiting: Awaiting, entry: Position) {
+        match awaiting {
+            Awaiting::StrictGuest => self.command(Command::Synced),
+            Awaiting::RateLimiter => self.limiter.handle_synced(),
+            Awaiting::Draft => {
+                self.checkpointing(|it, actions| it.handle_draft_synced(entry, actions));
+            }
+            Awaiting::Split(chunks) => {
+                let is_due = self.checkpointing(|it, _| it.may_split()) == Some(true);
+                if is_due && chunks == self.usage.chunks {
+                    self.tell(News::LongComputation(self.id, entry.next(), chunks));
+                }
+            }
+            Awaiting::Linger => self.handle_linger_synced(now),
+            Awaiting::End => self.handle_flushed(entry.next()),
+        }
+    }
+
+    /// Answers a question, or has the worker do so. While there is neither it nor a sleeper, it waits.
+    fn ask(&mut self, request: u64, query: Query) {
+        if let State::Asleep(Asleep { sleeper, .. }) = &self.state {
+            return self.actions.push_back(Action::Answer(match query {
+                Query::Console(from) => {
+                    let (from, bytes) = sleeper.console(from);
+                    Report::Console { request, from, bytes }
+                }
+                Query::Streams => Report::Streams { request, streams: sleeper.streams() },
+            }));
+        }
+        if !matches!(self.state, State::Ending(..)) {
+            self.queries.push_back((request, query));
+        }
+        if let State::Live(_) = self.state {
+            self.command(match query {
+                Query::Console(from) => Command::ReadConsole(from),
+                Query::Streams => Command::ListStreams,
+            });
+        }
+    }
+
+    /// Asks again whatever was asked of a worker that has gone, or when there was none.
+    fn repeat_queries(&mut self) {
+        for (request, query) in std::mem::take(&mut self.queries) {
+            self.ask(request, query);
+        }
+    }
+
+    fn offer_drafts(&mut self) {
+        self.checkpointing(|it, actions| {
+            actions.push_back(Action::OfferDrafts(it.drafts().into()))
+        });
+    }
+
+    /// Uses the checkpointer, unless the program is no longer live.
+    fn checkpointing<T>(
+        &mut self,
+        step: impl FnOnce(&mut Checkpointer, &mut VecDeque<Action>) -> T,
+    ) -> Option<T> {
+        let checkpointer =
+            self.checkpointer.as_mut().filter(|_| matches!(self.state, State::Live(_)));
+        checkpointer.map(|checkpointer| step(checkpointer, &mut self.actions))
+    }
+
+    /// Sends a command to the worker, if there is one that has been restored and may still run.
+    fn command(&mut self, command: Command) {
+        if matches!(self.state, State::Agreeing(_) | State::Live(_)) {
+            self.actions.push_back(Action::Command(command));
+        }
+    }
+
+    fn tell(&mut self, news: News) {
+        self.actions.push_back(Action::Tell(news));
+    }
+}
+
+impl Live {
+    fn timer(&self) -> Option<Duration> {
+        if let Activity::Blocked { until } = self.activity { until } else { None }
+    }
+
+    /// If the guest is blocked, until when at most.
+    fn idle_until(&self) -> Option<Duration> {
+        let is_blocked = matches!(self.activity, Activity::Blocked { .. });
+        is_blocked.then(|| self.timer().unwrap_or(Duration::MAX))
+    }
+}

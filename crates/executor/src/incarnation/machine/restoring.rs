@@ -1,0 +1,171 @@
+//! The ways to `Live` and to `Asleep`, and between the two.
+
+use std::time::Duration;
+
+use driftwood_protocol::control::{Status, micros};
+use driftwood_protocol::{Checkpoint, ClockShift};
+use driftwood_runtime::Sleeper;
+use driftwood_worker::{Activity, Anchors, Command};
+
+use super::{Agreeing, Incarnation, Live, Origin, State};
+use crate::incarnation::action::{Action, End, Source};
+use crate::incarnation::asleep::Asleep;
+use crate::incarnation::checkpointer::Checkpointer;
+use crate::incarnation::policy::Policy;
+use crate::layers::LayerError;
+use crate::mail::News;
+use crate::restore::{RestoreError, Restored};
+
+/// How long one slow anchor may keep a program from its users on the others.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_millis(250);
+
+impl Agreeing {
+    pub(super) fn deadline(&self) -> Duration {
+        self.began_at + AGREEMENT_TIMEOUT
+    }
+}
+
+impl Incarnation {
+    pub(super) fn handle_restored(
+        &mut self,
+        now: Duration,
+        result: Result<Restored, RestoreError>,
+    ) {
+        let origin = match std::mem::replace(&mut self.state, State::Ended) {
+            State::Restoring(origin) => origin,
+            _ => unreachable!("a restore is cancelled when its incarnation moves on"),
+        };
+        let Restored { checkpoint, drafts, chunks, tail, stopped_at, recovery, sleeper } =
+            match result {
+                Ok(restored) => restored,
+                Err(error) => return self.try_again(now, origin, error),
+            };
+        let has_drafts = !drafts.is_empty();
+        if let Origin::Assignment(attempts) = &origin {
+            self.usage.chunks = chunks;
+            let policy = Policy::new(self.limits, tail, now);
+            let mut checkpointer = Checkpointer::new(self.id, policy, checkpoint, drafts);
+            self.lost_layer.into_iter().for_each(|layer| checkpointer.handle_loss(layer));
+            self.checkpointer = Some(Box::new(checkpointer));
+            if let Some(sleeper) = sleeper {
+                return self.adopt(now, sleeper, stopped_at, attempts.is_first());
+            }
+        }
+        let agreeing = Agreeing { origin, began_at: now, stopped_at, has_drafts, recovery };
+        self.state = State::Agreeing(Box::new(agreeing));
+        self.command(Command::FormatLevel(self.format_level));
+        self.command(Command::Anchors(self.anchors.clone()));
+    }
+
+    /// The worker has found that an anchor saw something else, or has failed in some other way.
+    pub(super) fn handle_disagreement(
+        &mut self,
+        now: Duration,
+        failure: &driftwood_worker::Failure,
+    ) {
+        let State::Agreeing(agreeing) = std::mem::replace(&mut self.state, State::Ended) else {
+            unreachable!("it is agreeing")
+        };
+        self.actions.push_back(Action::DropWorker);
+        let place = format_args!("epoch {}, attaching to its anchors", self.id.epoch);
+        let error = RestoreError::new(failure, place, agreeing.has_drafts);
+        self.try_again(now, agreeing.origin, error);
+    }
+
+    fn try_again(&mut self, now: Duration, origin: Origin, error: RestoreError) {
+        use RestoreError::{Damaged, Diverged, Missing, WorkerLost};
+        tracing::warn!(%error, "the program cannot be rebuilt in this way");
+        let mut attempts = match (origin, &error) {
+            (Origin::Assignment(attempts), _) => attempts,
+            (_, WorkerLost(why)) => return self.begin_end(now, End::WorkerLost(why.clone())),
+            // A sleeper's next incarnation has the same checkpoint to try, and the fallback too.
+            (Origin::Sleep(_), _) => return self.begin_end(now, End::Released),
+        };
+        if let Diverged { why, .. } | Missing(why) | Damaged(why) = &error {
+            self.actions.push_back(Action::Revoke(why.clone()));
+        }
+        match attempts.handle_failure(error) {
+            Ok(()) => {
+                self.actions.push_back(Action::Restore(attempts.source()));
+                self.state = State::Restoring(Origin::Assignment(attempts));
+            }
+            Err(end) => self.begin_end(now, end),
+        }
+    }
+
+    pub(super) fn go_live(&mut self, now: Duration) {
+        let State::Agreeing(agreeing) = &self.state else { return };
+        let Agreeing { ref origin, began_at, stopped_at, mut recovery, .. } = **agreeing;
+        recovery.attach_us = micros(now - began_at);
+        let stopped_at = match origin {
+            Origin::Assignment(_) => stopped_at,
+            Origin::Sleep(shift) => Some(shift.apply(now)),
+        };
+        let recovery = Some(Box::new(recovery));
+        self.state =
+            State::Live(Live { activity: Activity::Busy, cpu: None, recovery, linger: None });
+        self.command(Command::GoLive { stopped_at });
+        self.actions.push_back(Action::Arrived);
+        self.offer_drafts();
+        self.repeat_queries();
+    }
+
+    /// Takes over a program whose last checkpoint found it idle, and that has done nothing since.
+    fn adopt(
+        &mut self,
+        now: Duration,
+        sleeper: Box<Sleeper>,
+        stopped_at: Option<Duration>,
+        is_latest: bool,
+    ) {
+        let theirs = stopped_at.unwrap_or_default().max(sleeper.uptime());
+        let shift = ClockShift::between(self.id.epoch, now, theirs);
+        if is_latest {
+            self.tell(News::Adopted(self.id, shift));
+        }
+        let asleep = Asleep::new(sleeper, shift);
+        let is_needed = asleep.is_affected_by(&self.anchors)
+            || asleep.deadline().is_some_and(|at| at <= now)
+            || self.checkpointer.as_ref().is_some_and(|it| it.is_lost());
+        self.actions.push_back(Action::Arrived);
+        if is_needed {
+            self.state = State::Asleep(asleep);
+            self.wake();
+        } else {
+            self.fall_asleep(asleep);
+        }
+    }
+
+    pub(super) fn handle_secured(
+        &mut self,
+        now: Duration,
+        checkpoint: &Checkpoint,
+        sleeper: Result<Option<Box<Sleeper>>, LayerError>,
+    ) {
+        let (outcome, chunks) = (sleeper.as_ref().map(Option::is_some), self.usage.chunks);
+        let may_sleep =
+            self.checkpointing(|it, _| it.handle_secured(now, checkpoint, outcome, chunks));
+        if let (Some(true), Ok(Some(sleeper))) = (may_sleep, sleeper) {
+            self.drop_worker();
+            self.fall_asleep(Asleep::new(sleeper, ClockShift::between(self.id.epoch, now, now)));
+        }
+    }
+
+    fn fall_asleep(&mut self, mut asleep: Asleep) {
+        let (sender, anchors) = ((self.id, &*self.spec.app), (&Anchors::default(), &self.anchors));
+        asleep.attach(sender, anchors, &mut self.actions);
+        self.state = State::Asleep(asleep);
+        self.tell(News::Status(self.id, Status::Sleeping));
+        self.repeat_queries();
+    }
+
+    pub(super) fn wake(&mut self) {
+        let State::Asleep(asleep) = &self.state else { return };
+        self.state = State::Restoring(Origin::Sleep(asleep.shift));
+        self.actions.push_back(Action::Restore(Source::Sleep(self.checkpoint())));
+    }
+
+    fn checkpoint(&self) -> Checkpoint {
+        self.checkpointer.as_ref().expect("it has been restored").checkpoint().clone()
+    }
+}

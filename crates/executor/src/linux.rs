@@ -1,0 +1,167 @@
+//! The real machine, and the executor's threads on it.
+//!
+//! | Thread | Runs |
+//! |---|---|
+//! | `heartbeat` | The connection to the controller. |
+//! | `io` | Links, the log's writer and every incarnation: all that an event passes through. |
+//! | Tokio's own | The supervisor, restores, and transfers of layers and drafts. |
+//! | `background` | Merging and verifying layers. |
+//!
+//! No guest runs in this process.
+
+use std::io;
+use std::time::Duration;
+
+use driftwood_runtime::World;
+use driftwood_worker::SystemWorld;
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::platform::Platform;
+
+/// Granted only with the privilege to raise priorities.
+const HEARTBEAT_NICENESS: i32 = -15;
+/// Not the idle class: a starved thread may hold `mmap_lock`.
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// The [`Platform`] of a real executor.
+pub struct Linux {
+    cores: usize,
+    heartbeat: Handle,
+    io: Handle,
+    main: Handle,
+    background: &'static Runtime,
+}
+
+impl Linux {
+    /// Starts its threads, which last as long as the process. Call it on the runtime that the
+    /// executor will use, before any connection is made.
+    pub fn new() -> io::Result<Self> {
+        keep_allocator_lean();
+        let background = Builder::new_current_thread()
+            .thread_name("background")
+            .on_thread_start(|| be_nice(BACKGROUND_NICENESS))
+            .build()?;
+        Ok(Self {
+            cores: std::thread::available_parallelism()?.get(),
+            io: start_runtime("io", || ())?,
+            heartbeat: start_runtime("heartbeat", prepare_heartbeat_thread)?,
+            main: Handle::current(),
+            background: Box::leak(Box::new(background)),
+        })
+    }
+}
+
+impl World for Linux {
+    fn uptime(&self) -> Duration {
+        SystemWorld.uptime()
+    }
+
+    fn wall(&self) -> Duration {
+        SystemWorld.wall()
+    }
+
+    fn entropy(&self, out: &mut [u8]) {
+        SystemWorld.entropy(out);
+    }
+}
+
+impl Platform for Linux {
+    fn cores(&self) -> usize {
+        self.cores
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+        let field = |name| {
+            let value = info.lines().find_map(|line| line.strip_prefix(name))?;
+            value.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        field("MemAvailable:").zip(field("MemTotal:")).is_some_and(|(free, all)| free < all / 20)
+    }
+
+    fn trim_memory(&self) {
+        #[cfg(target_env = "gnu")]
+        // SAFETY: it has no preconditions, and takes the allocator's own locks.
+        self.background.spawn_blocking(|| unsafe { libc::malloc_trim(0) });
+    }
+
+    fn spawn_blocking(&self, is_urgent: bool, job: Box<dyn FnOnce() + Send>) {
+        if is_urgent { &self.main } else { self.background.handle() }.spawn_blocking(job);
+    }
+
+    fn spawn_heartbeat(&self, task: BoxFuture<'static, ()>) {
+        self.heartbeat.spawn(task);
+    }
+
+    fn io_runtime(&self) -> Handle {
+        self.io.clone()
+    }
+}
+
+/// Starts a runtime with one thread, and returns once that has run `prepare`.
+fn start_runtime(name: &str, prepare: fn()) -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let (prepared, wait) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        prepare();
+        _ = prepared.send(());
+        runtime.block_on(std::future::pending::<()>());
+    })?;
+    wait.recv().map_err(io::Error::other)?;
+    Ok(handle)
+}
+
+/// Gives the thread a table of descriptors of its own.
+///
+/// When a process is killed, the last of its threads to go frees all its memory, and only then closes
+/// the shared table. With gigabytes of drafts that takes a while, during which its connections look
+/// alive. This thread is almost never the last, so its connection to the controller drops at once.
+///
+/// The new table starts as a copy, so runtimes that exist by now can still wake each other.
+fn prepare_heartbeat_thread() {
+    // SAFETY: tasks here use only descriptors that they open themselves, as `spawn_heartbeat`
+    // requires. If a sandbox refuses the call, a death is merely noticed later.
+    unsafe { libc::unshare(libc::CLONE_FILES) };
+    be_nice(HEARTBEAT_NICENESS);
+    // Growing this thread's heap later would mean waiting for `mmap_lock`.
+    drop(std::hint::black_box([(); 32].map(|()| Vec::<u8>::with_capacity(512 << 10))));
+}
+
+/// Left to itself, glibc raises these limits whenever a large block is freed, until each thread's
+/// heap may keep tens of megabytes that not even trimming gives back.
+fn keep_allocator_lean() {
+    #[cfg(target_env = "gnu")]
+    for limit in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        // SAFETY: it has no preconditions.
+        unsafe { libc::mallopt(limit, 1 << 20) };
+    }
+}
+
+/// On Linux, niceness belongs to the thread. If this fails, the thread keeps its priority.
+fn be_nice(niceness: i32) {
+    _ = rustix::process::setpriority_process(None, niceness);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_heartbeats_socket_is_not_in_the_table_that_closes_last() {
+        let (found, seen) = oneshot::channel();
+        Linux::new().unwrap().spawn_heartbeat(Box::pin(async {
+            let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let link =
+                |owner| std::fs::read_link(format!("/proc/{owner}/fd/{}", socket.as_raw_fd()));
+            _ = found.send((link("thread-self").ok(), link("self").ok()));
+        }));
+        let (own, shared) = seen.await.unwrap();
+        assert!(own.is_some() && own != shared);
+    }
+}

@@ -1,0 +1,87 @@
+//! What the supervisor, the links and incarnations tell each other.
+
+use driftwood_protocol::control::{Incarnation, Report, Standby, Status};
+use driftwood_protocol::link::Seen;
+use driftwood_protocol::{
+    Boot, Checkpoint, ClockShift, Epoch, FormatLevel, Frame, Layer, Offset, Position, ProgramId,
+    Spec, StreamId,
+};
+use driftwood_worker::Anchors;
+use tokio::sync::mpsc;
+
+use crate::monitor::Monitor;
+
+/// The way to an incarnation. The streams' windows bound how much can queue up.
+pub type Mailbox = mpsc::UnboundedSender<Mail>;
+
+/// What an incarnation is told.
+#[derive(Debug)]
+pub enum Mail {
+    Frame(StreamId, Frame),
+    Attached {
+        anchor: Boot,
+        epoch: Epoch,
+        seen: Vec<Seen>,
+    },
+    Anchors(Anchors),
+    FormatLevel(FormatLevel),
+    /// An operator's question, with the number that the answer must carry.
+    Query(u64, Query),
+    Standby(Standby),
+    /// Nobody has a good copy of this layer.
+    LayerLost(Layer),
+    Release,
+    Stop,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Query {
+    Console(Offset),
+    Streams,
+}
+
+/// What the supervisor is told. Each task has at most a few items under way.
+#[derive(Debug, PartialEq)]
+pub enum News {
+    Status(Incarnation, Status),
+    /// The checkpoint is durable, and no later record lies before this position.
+    Checkpointed(Incarnation, Checkpoint, Position),
+    /// It is in a long computation, with this many chunks, all before this durable position.
+    LongComputation(Incarnation, Position, u64),
+    /// It has taken a sleeper over without waking it.
+    Adopted(Incarnation, ClockShift),
+    /// A replay has long been computing at this place. It is repeated while that lasts, because the
+    /// replay may have begun as a replica, before the program was assigned here.
+    SlowReplay(ProgramId, String),
+    /// The link to this anchor has come or gone.
+    Link(Boot),
+    ModuleLoaded,
+}
+
+/// The way to the supervisor, and to the controller.
+#[derive(Clone)]
+pub struct Outbox {
+    pub news: mpsc::UnboundedSender<News>,
+    pub reports: mpsc::UnboundedSender<Report>,
+    pub monitor: Monitor,
+}
+
+impl Outbox {
+    pub fn tell(&self, news: News) {
+        _ = self.news.send(news);
+    }
+
+    /// Sends a report once. It is lost if there is no leader just now.
+    pub fn report(&self, report: Report) {
+        _ = self.reports.send(report);
+    }
+
+    /// Reports a replay that is thrown away because it diverged or met damaged state. Even if the
+    /// next try succeeds, a disk, a processor or this code is at fault, and somebody must hear of it.
+    pub fn report_revocation(&self, spec: &Spec, epoch: Epoch, why: &str) {
+        tracing::error!("{} had a replay revoked in epoch {epoch}: {why}", spec.name);
+        let incarnation = Incarnation { program: spec.id, epoch };
+        self.monitor.handle_revocation(incarnation, why);
+        self.report(Report::Diverged(incarnation, why.to_owned()));
+    }
+}

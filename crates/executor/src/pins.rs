@@ -1,0 +1,195 @@
+//! Which layers and modules stay on this executor's disk.
+//!
+//! A standby keeps its programs' layers so that a failover need not fetch them, and an owner keeps
+//! those that its program has slept on. Every executor keeps every module.
+//!
+//! Any of these may be the last good copy. So a layer is deleted only when newer ones have replaced
+//! it, or when the controller, having had the store's copy verified, says to discard it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use driftwood_protocol::audit::{Object, Subject};
+use driftwood_protocol::control::{LIST_ITEMS_MAX, Report};
+use driftwood_protocol::{Layer, ModuleHash, ProgramId};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, interval_at, sleep};
+
+use crate::audit::Auditor;
+
+const DOWNLOADS_MAX: usize = 4;
+const EMPTY_BIN_EVERY: Duration = Duration::from_secs(1);
+const SWEEP: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+struct Wanted {
+    /// As a standby. These are downloaded.
+    fetched: BTreeMap<ProgramId, Vec<Layer>>,
+    /// As an owner: what the metadata store names.
+    kept: BTreeMap<ProgramId, Vec<Layer>>,
+    modules: Vec<ModuleHash>,
+    changed: BTreeSet<Subject>,
+}
+
+impl Wanted {
+    fn has_duty(&self, program: ProgramId) -> bool {
+        self.fetched.contains_key(&program) || self.kept.contains_key(&program)
+    }
+
+    fn downloads(&self, subject: &Subject) -> Vec<Object> {
+        match subject {
+            Subject::Program(id) => {
+                let layers = self.fetched.get(id).into_iter().flatten();
+                layers.map(|layer| Object::Layer(*id, *layer)).collect()
+            }
+            Subject::Module(hash) => {
+                self.modules.iter().filter(|it| *it == hash).cloned().map(Object::Module).collect()
+            }
+        }
+    }
+}
+
+/// Makes the cache follow the controller's wishes.
+pub struct Pins {
+    auditor: Auditor,
+    wanted: Mutex<Wanted>,
+    changed: Notify,
+}
+
+impl Pins {
+    pub fn new(auditor: Auditor) -> Self {
+        Self { auditor, wanted: Mutex::default(), changed: Notify::new() }
+    }
+
+    /// Downloads these, as the program's standby. With none, it no longer is.
+    pub fn fetch(&self, program: ProgramId, layers: Vec<Layer>) {
+        let mut wanted = self.wanted.lock();
+        if layers.is_empty() {
+            wanted.fetched.remove(&program);
+        } else {
+            wanted.fetched.insert(program, layers);
+            wanted.changed.insert(Subject::Program(program));
+            self.changed.notify_one();
+        }
+    }
+
+    /// Spares these and any newer ones, as the program's owner.
+    pub fn keep(&self, program: ProgramId, layers: Vec<Layer>) {
+        let mut wanted = self.wanted.lock();
+        // An owner is no longer the program's standby, and nobody will say so.
+        wanted.fetched.remove(&program);
+        wanted.kept.insert(program, layers);
+        self.prune(&wanted, program);
+    }
+
+    /// Is no longer the program's owner.
+    pub fn release(&self, program: ProgramId) {
+        self.wanted.lock().kept.remove(&program);
+    }
+
+    /// Is nobody's standby.
+    pub fn stand_down(&self) {
+        self.wanted.lock().fetched.clear();
+    }
+
+    /// Deletes a program's layers, unless it has come to need them again.
+    pub fn discard(&self, program: ProgramId) {
+        if !self.wanted.lock().has_duty(program) {
+            self.auditor.cache.retain(&program.prefix(), |_| false);
+        }
+    }
+
+    /// Downloads these modules, and deletes all others.
+    pub fn keep_modules(&self, modules: &[ModuleHash]) {
+        let mut wanted = self.wanted.lock();
+        if wanted.modules != modules {
+            let keys: BTreeSet<_> = modules.iter().map(ModuleHash::key).collect();
+            self.auditor.cache.retain("modules/", |key| keys.contains(key));
+            wanted.modules = modules.to_vec();
+            wanted.changed.extend(modules.iter().cloned().map(Subject::Module));
+            self.changed.notify_one();
+        }
+    }
+
+    /// Says so even if there are none, as the controller waits to hear that.
+    pub fn report_leftovers(&self) {
+        let leftovers = self.leftovers();
+        for part in leftovers.chunks(LIST_ITEMS_MAX).chain(leftovers.is_empty().then_some(&[][..]))
+        {
+            self.auditor.outbox.report(Report::Leftovers(part.to_vec()));
+        }
+    }
+
+    /// The programs that it has layers of and no duty to, including those of earlier boots.
+    fn leftovers(&self) -> Vec<ProgramId> {
+        let wanted = self.wanted.lock();
+        let programs = self.auditor.cache.keys().into_iter().filter_map(|key| {
+            let Subject::Program(program) = Subject::of_key(&key)? else { return None };
+            Some(program).filter(|program| !wanted.has_duty(*program))
+        });
+        programs.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub async fn run(&self) -> Infallible {
+        let clear_up = async {
+            loop {
+                sleep(EMPTY_BIN_EVERY).await;
+                self.auditor.cache.delete_discarded().await;
+            }
+        };
+        tokio::join!(self.follow(), clear_up).0
+    }
+
+    async fn follow(&self) -> Infallible {
+        let mut sweeps = interval_at(Instant::now() + SWEEP, SWEEP);
+        loop {
+            tokio::select! {
+                biased;
+                _ = sweeps.tick() => self.sweep(),
+                () = self.changed.notified() => {}
+            }
+            let changed = std::mem::take(&mut self.wanted.lock().changed);
+            stream::iter(changed).for_each_concurrent(DOWNLOADS_MAX, |it| self.download(it)).await;
+        }
+    }
+
+    async fn download(&self, subject: Subject) {
+        let objects = self.wanted.lock().downloads(&subject);
+        for object in &objects {
+            if !self.auditor.cache.contains(&object.key())
+                && self.auditor.warm(object).await.is_err()
+            {
+                // What is on disk may be the fallback, and the only good copy within reach.
+                return;
+            }
+        }
+        let wanted = self.wanted.lock();
+        // If other layers are wanted by now, they have yet to arrive.
+        if let Subject::Program(program) = subject
+            && wanted.downloads(&subject) == objects
+        {
+            self.prune(&wanted, program);
+        }
+    }
+
+    /// Deletes layers that the wanted ones have replaced. Newer ones may be about to count.
+    fn prune(&self, wanted: &Wanted, program: ProgramId) {
+        let layers = wanted.fetched.get(&program).into_iter().chain(wanted.kept.get(&program));
+        let keys: BTreeSet<_> = layers.flatten().map(|layer| layer.key(program)).collect();
+        if let Some(newest) = keys.last() {
+            let is_needed = |key: &str| key > newest.as_str() || keys.contains(key);
+            self.auditor.cache.retain(&program.prefix(), is_needed);
+        }
+    }
+
+    /// Tries again whatever could not be fetched, and asks about what nobody wants.
+    fn sweep(&self) {
+        self.report_leftovers();
+        let Wanted { fetched, modules, changed, .. } = &mut *self.wanted.lock();
+        changed.extend(fetched.keys().copied().map(Subject::Program));
+        changed.extend(modules.iter().cloned().map(Subject::Module));
+    }
+}

@@ -1,0 +1,79 @@
+//! What an executor takes from the machine that it runs on. A simulation supplies its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
+
+use driftwood_protocol::FormatLevel;
+use driftwood_runtime::World;
+use futures::future::BoxFuture;
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+/// Clocks, entropy, memory and threads. Workers must read the same uptime as the executor does.
+pub trait Platform: World + 'static {
+    /// How many things it can compute at once.
+    fn cores(&self) -> usize;
+
+    /// Whether so little memory is free that no new program should come here.
+    fn is_short_of_memory(&self) -> bool;
+
+    /// Gives the system back what memory has been freed.
+    fn trim_memory(&self) {}
+
+    /// Runs `job` where it holds up no task. Unless it `is_urgent`, it yields the cores to guests.
+    fn spawn_blocking(&self, is_urgent: bool, job: Box<dyn FnOnce() + Send>);
+
+    /// Runs `task` on the heartbeat's thread, which no other work delays.
+    ///
+    /// That thread may have a table of descriptors to itself, so the task must neither bring a file or
+    /// a socket with it nor hand one out.
+    fn spawn_heartbeat(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    /// The runtime whose tasks carry events between anchors, workers and the journal. Nothing that
+    /// takes long may run on it.
+    fn io_runtime(&self) -> Handle {
+        Handle::current()
+    }
+}
+
+impl dyn Platform {
+    pub(crate) fn random(&self) -> u64 {
+        let mut bytes = [0; 8];
+        self.entropy(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+}
+
+/// The machine's uptime, and the format level to write at.
+pub(crate) struct Clock {
+    platform: Arc<dyn Platform>,
+    format_level: AtomicU8,
+}
+
+impl Clock {
+    pub fn new(platform: Arc<dyn Platform>) -> Self {
+        Self { platform, format_level: FormatLevel::OLDEST.0.into() }
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.platform.uptime()
+    }
+
+    /// When the uptime will be `uptime`, or a day from now if that is sooner: guests ask for any time.
+    pub fn instant(&self, uptime: Duration) -> Instant {
+        let wait = uptime.saturating_sub(self.uptime()).min(Duration::from_hours(24));
+        Instant::now() + wait
+    }
+
+    pub fn format_level(&self) -> FormatLevel {
+        FormatLevel(self.format_level.load(Ordering::Relaxed))
+    }
+
+    /// Returns whether the level has changed.
+    pub fn set_format_level(&self, level: FormatLevel) -> bool {
+        self.format_level.swap(level.0, Ordering::Relaxed) != level.0
+    }
+}

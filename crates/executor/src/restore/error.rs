@@ -1,0 +1,91 @@
+//! Why a lineage did not lead to a running program.
+
+use std::fmt::Display;
+
+use driftwood_image::Corrupt;
+use driftwood_worker::{Failure, FailureKind, Lost};
+
+use crate::layers::LayerError;
+use crate::log::tail::ReadError;
+use crate::modules::CodeError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    /// It is damaged, or the program does not follow it. Another lineage may do better.
+    #[error("{why}")]
+    Diverged {
+        why: String,
+        /// Whether drafts were restored, and so may be to blame.
+        with_drafts: bool,
+    },
+    /// Part of a log that it names is gone, as it should be if the lineage is out of date.
+    #[error("{0}")]
+    Missing(String),
+    /// The store has lost or damaged one of its layers, and this machine has no good copy.
+    #[error("{0}")]
+    Damaged(String),
+    /// It is sound, but this build cannot read it. The other lineage leads through the same records.
+    #[error("{0}")]
+    Unsupported(String),
+    /// The program trapped, as it would anywhere.
+    #[error("{0}")]
+    Trap(String),
+    /// Another machine may do better.
+    #[error("{0}")]
+    Host(String),
+    /// Its worker died or was stuck, which says nothing about the program.
+    #[error("{0}")]
+    WorkerLost(String),
+    /// It needs the store, and another lineage does not.
+    #[error("the checkpoint store is down")]
+    StoreDown,
+}
+
+impl RestoreError {
+    /// A worker's failure at some `place` in a program's past.
+    pub fn new(failure: &Failure, place: impl Display, with_drafts: bool) -> Self {
+        match failure.kind {
+            FailureKind::Diverged | FailureKind::Corrupt => {
+                Self::Diverged { why: format!("{place}: {failure}"), with_drafts }
+            }
+            FailureKind::Unsupported => Self::Unsupported(failure.to_string()),
+            FailureKind::Trap => Self::Trap(failure.to_string()),
+            FailureKind::Host => Self::Host(failure.to_string()),
+        }
+    }
+}
+
+impl From<Lost> for RestoreError {
+    fn from(lost: Lost) -> Self {
+        Self::WorkerLost(lost.to_string())
+    }
+}
+
+impl From<LayerError> for RestoreError {
+    fn from(error: LayerError) -> Self {
+        match error {
+            LayerError::Corrupt(why @ Corrupt::Unsupported(_)) => {
+                Self::Unsupported(why.to_string())
+            }
+            _ => Self::Damaged(error.to_string()),
+        }
+    }
+}
+
+impl From<ReadError> for RestoreError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Lost(why) => Self::Missing(why),
+            ReadError::Unsupported(why) => Self::Unsupported(why),
+        }
+    }
+}
+
+impl From<CodeError> for RestoreError {
+    fn from(error: CodeError) -> Self {
+        match error {
+            CodeError::Unsupported(_) => Self::Unsupported(error.to_string()),
+            CodeError::Unusable(_) => Self::Host(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,360 @@
+//! Rebuilds a program from a lineage: its checkpoint and any drafts, and then the log's tail.
+//!
+//! A failover does that once. A planned move does it in rounds while the source still runs, so that
+//! only the last few records are left for the hand-over. A program that was idle at its checkpoint,
+//! and has no record after it, is not loaded at all.
+
+mod error;
+mod preparation;
+mod replica;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_image::Layer;
+use driftwood_protocol::control::{Assignment, Incarnation, Report, micros};
+use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
+use driftwood_worker::{Command, Event, Failure, FailureKind, Worker};
+use futures::{Stream, StreamExt, stream};
+use tokio::time::Instant;
+
+pub use self::error::RestoreError;
+pub use self::preparation::Preparation;
+use self::replica::cursor_after;
+pub use self::replica::{Cost, Replica, Restored};
+use crate::drafts::{Draft, DraftStore};
+use crate::layers::Layers;
+use crate::log::batch::Chunk;
+use crate::log::tail::{ReadError, Stretch, Tails};
+use crate::mail::{News, Outbox};
+use crate::modules::Modules;
+use crate::scheduled_worker::ScheduledWorker;
+use crate::scheduler::{Scheduler, Work};
+
+/// What each span of a lineage is reckoned to cost, so that many quick moves bring on a checkpoint.
+const SPAN_COST: Duration = Duration::from_millis(40);
+
+/// Where the parts of a program's past come from.
+pub struct Restorer {
+    pub modules: Modules,
+    pub layers: Layers,
+    pub drafts: Arc<DraftStore>,
+    pub tails: Tails,
+    pub scheduler: Scheduler,
+    pub outbox: Outbox,
+}
+
+/// A failed try, and whether a copy on this disk that has gone bad could explain it.
+struct Failed {
+    error: RestoreError,
+    is_corrupt: bool,
+}
+
+impl<E: Into<RestoreError>> From<E> for Failed {
+    fn from(error: E) -> Self {
+        Self { error: error.into(), is_corrupt: false }
+    }
+}
+
+impl Restorer {
+    /// Starts a round of building a replica, which takes over that of the round before.
+    pub fn prepare(
+        self: Arc<Self>,
+        assignment: Assignment,
+        earlier: Option<Preparation>,
+    ) -> Preparation {
+        Preparation::start(|hurry| async move {
+            let mut earlier = Preparation::finish(earlier).await;
+            // Only a planned move has a second round, and its user is not waiting yet.
+            if let Some(worker) = earlier.as_mut().and_then(|replica| replica.worker.as_mut()) {
+                let prefetch = async { while worker.prefetch() && worker.recv().await.is_ok() {} };
+                hurry.run_until_cancelled(prefetch).await;
+            }
+            let Assignment { spec, history, .. } = &assignment;
+            let built = self.build(spec, &history.latest, true, earlier).await;
+            // What is missing may have been deleted since the controller gave this replica up.
+            if let Err(RestoreError::Diverged { why, .. }) = &built {
+                self.outbox.report_revocation(spec, assignment.epoch, why);
+            }
+            let outcome = built.as_ref().map(drop).map_err(ToString::to_string);
+            self.outbox.report(Report::Prepared(assignment.incarnation(), outcome));
+            built.ok()
+        })
+    }
+
+    /// Rebuilds a program that has been assigned here.
+    pub async fn take_over(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        use_drafts: bool,
+        preparation: Option<Preparation>,
+    ) -> Result<Replica, RestoreError> {
+        let earlier = Preparation::finish(preparation).await;
+        let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.restored.recovery.total_us());
+        let mut replica = self.build(spec, lineage, use_drafts, earlier).await?;
+        self.layers.keep(spec.id, &lineage.checkpoint.layers, &replica.layers);
+        let recovery = &mut replica.restored.recovery;
+        recovery.ahead_us = ahead_us.min(recovery.total_us());
+        Ok(replica)
+    }
+
+    /// Starts a worker from the checkpoint that a program has been sleeping on.
+    pub async fn wake(
+        &self,
+        spec: &Arc<Spec>,
+        checkpoint: Checkpoint,
+    ) -> Result<Replica, RestoreError> {
+        let load = || async {
+            let (layers, fetch_us) = self.fetch(spec, &checkpoint).await?;
+            self.load(spec, checkpoint.clone(), layers, Vec::new(), fetch_us).await
+        };
+        let epoch = checkpoint.layers.last().map(|layer| layer.epoch).unwrap_or_default();
+        self.or_with_fresh_copies(spec, epoch, load(), load).await
+    }
+
+    /// Replays all of `lineage`'s closed spans, going on from `earlier` if that has the same base.
+    async fn build(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        use_drafts: bool,
+        earlier: Option<Replica>,
+    ) -> Result<Replica, RestoreError> {
+        let build = |earlier| self.try_build(spec, lineage, use_drafts, earlier);
+        let earlier = earlier.filter(|it| it.restored.checkpoint == lineage.checkpoint);
+        let had_worker = earlier.as_ref().is_some_and(|earlier| earlier.worker.is_some());
+        let epoch = lineage.spans.last().map(|span| span.epoch).unwrap_or_default();
+        match self.or_with_fresh_copies(spec, epoch, build(earlier), || build(None)).await {
+            // A worker that has waited for its next round may have died meanwhile.
+            Err(RestoreError::WorkerLost(_)) if had_worker => {
+                Ok(build(None).await.map_err(|it| it.error)?)
+            }
+            built => built,
+        }
+    }
+
+    /// A copy on this disk may have gone bad, so corruption is worth a second try that verifies them.
+    async fn or_with_fresh_copies<F: Future<Output = Result<Replica, Failed>>>(
+        &self,
+        spec: &Spec,
+        epoch: Epoch,
+        first: F,
+        second: impl FnOnce() -> F,
+    ) -> Result<Replica, RestoreError> {
+        match first.await {
+            Err(Failed { error, is_corrupt: true }) => {
+                self.outbox.report_revocation(spec, epoch, &error.to_string());
+                self.layers.distrust(spec.id);
+                second().await
+            }
+            built => built,
+        }
+        .map_err(|failed| failed.error)
+    }
+
+    async fn try_build(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        use_drafts: bool,
+        earlier: Option<Replica>,
+    ) -> Result<Replica, Failed> {
+        let mut replica = match earlier {
+            Some(earlier) => earlier,
+            None => self.begin(spec, lineage, use_drafts).await?,
+        };
+        let mut tail = pin!(self.read(spec, lineage, replica.cursor));
+        let mut stopwatch = Stopwatch::start();
+        while let Some((span, stretch)) = tail.next().await {
+            let Stretch { mut chunks, end, written_at } = stretch?;
+            replica.restored.recovery.read_us += stopwatch.lap_us();
+            // A checkpoint can fall between two chunks of one entry.
+            chunks.retain(|(_, chunk)| chunk.sequence >= replica.restored_chunks());
+            if !chunks.is_empty() {
+                if replica.worker.is_none() {
+                    let Replica { restored: Restored { checkpoint, recovery, .. }, layers, .. } =
+                        replica;
+                    replica =
+                        self.load(spec, checkpoint, layers, Vec::new(), recovery.fetch_us).await?;
+                    replica.restored.recovery.read_us = recovery.read_us;
+                    stopwatch.lap_us();
+                }
+                self.replay(spec, &mut replica, span, chunks).await?;
+            }
+            replica.restored.recovery.replay_us += stopwatch.lap_us();
+            let shift = lineage.clock_shift.filter(|shift| shift.epoch == span.epoch);
+            if span.epoch == replica.last_live {
+                replica.restored.stopped_at = Some(written_at);
+            } else if let Some(shift) = shift {
+                replica.restored.stopped_at = Some(shift.apply(written_at));
+            }
+            replica.cursor = (span.epoch, end);
+        }
+        let spans = u32::try_from(lineage.spans.len()).unwrap_or(u32::MAX);
+        let tail = &mut replica.restored.tail;
+        tail.time = tail.time.max(SPAN_COST.saturating_mul(spans - spans.min(1)));
+        Ok(replica)
+    }
+
+    /// Gets as far as the last draft, or finds that the program may be asleep.
+    async fn begin(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        use_drafts: bool,
+    ) -> Result<Replica, Failed> {
+        let checkpoint = lineage.checkpoint.clone();
+        let drafts = if use_drafts { self.drafts.after(spec.id, lineage) } else { Vec::new() };
+        // Looking at the likely tail sets its reads going, to overlap with the restore.
+        let mut tail = pin!(self.read(spec, lineage, cursor_after(&drafts)));
+        _ = futures::poll!(tail.next());
+
+        let (layers, fetch_us) = self.fetch(spec, &checkpoint).await?;
+        if let (Some(top), []) = (layers.last(), &drafts[..])
+            && let Some(sleeper) = self.layers.sleeper(spec, top).await
+        {
+            let mut replica = Replica { layers, ..Replica::new(checkpoint, drafts) };
+            replica.restored.sleeper = Some(sleeper);
+            replica.restored.recovery.fetch_us = fetch_us;
+            return Ok(replica);
+        }
+        self.load(spec, checkpoint, layers, drafts, fetch_us).await
+    }
+
+    /// A checkpoint's layers, and how long it took to get them.
+    async fn fetch(
+        &self,
+        spec: &Spec,
+        checkpoint: &Checkpoint,
+    ) -> Result<(Vec<Layer>, u64), Failed> {
+        let mut stopwatch = Stopwatch::start();
+        // A sleeper must not be taken over by an executor that could not wake it.
+        let template = self.modules.template(&spec.module);
+        let (template, layers) =
+            tokio::join!(template, self.layers.fetch(spec.id, &checkpoint.layers));
+        template?;
+        Ok((layers?, stopwatch.lap_us()))
+    }
+
+    /// Starts a worker from a checkpoint's `layers`, and from as many of `drafts` as follow on.
+    async fn load(
+        &self,
+        spec: &Arc<Spec>,
+        checkpoint: Checkpoint,
+        mut layers: Vec<Layer>,
+        mut drafts: Vec<Draft>,
+        fetch_us: u64,
+    ) -> Result<Replica, Failed> {
+        let (mut stopwatch, template) =
+            (Stopwatch::start(), self.modules.template(&spec.module).await?);
+        let below = layers.len();
+        for draft in &drafts {
+            let layer = Layer::reopen(draft.object.clone()).ok();
+            let Some(layer) = layer.filter(|layer| layer.follows(layers.last())) else { break };
+            layers.push(layer);
+        }
+        drafts.truncate(layers.len() - below);
+        let mut replica = Replica::new(checkpoint, drafts);
+        replica.restored.recovery.fetch_us = fetch_us;
+
+        let _ticket = self.scheduler.admit(Work::Restore).await;
+        let worker = Worker::start(&*template, spec.memory_bytes)?;
+        let mut worker = Box::new(ScheduledWorker::new(worker, self.scheduler.clone()));
+        layers.into_iter().for_each(|layer| worker.send(Command::Layer(layer.source().clone())));
+        worker.send(Command::Start(spec.clone()));
+        loop {
+            match worker.recv().await? {
+                Event::Started => break,
+                Event::Failed(why) => {
+                    return Err(failed(&why, "restoring the checkpoint", &replica));
+                }
+                _ => {}
+            }
+        }
+        replica.restored.recovery.load_us = stopwatch.lap_us();
+        replica.worker = Some(worker);
+        Ok(replica)
+    }
+
+    async fn replay(
+        &self,
+        spec: &Spec,
+        replica: &mut Replica,
+        span: Span,
+        chunks: Vec<(Position, Chunk)>,
+    ) -> Result<(), Failed> {
+        let place =
+            |position| format!("epoch {}, log {}, position {position}", span.epoch, span.log);
+        for (position, chunk) in &chunks {
+            let (due, found) = (replica.restored.chunks, chunk.sequence);
+            if found != due {
+                let why = format!("{}: chunk {due} is due, but found {found}", place(*position));
+                return Err(
+                    RestoreError::Diverged { why, with_drafts: replica.has_drafts() }.into()
+                );
+            }
+            replica.restored.chunks += 1;
+            replica.restored.tail.bytes += chunk.records.len();
+        }
+        replica.last_live = span.epoch;
+
+        let (started, mut ticket) =
+            (Instant::now(), Some(self.scheduler.admit(Work::Restore).await));
+        let worker = replica.worker.as_mut().expect("it has been loaded");
+        let chunks = chunks.into_iter().map(|(position, chunk)| (position, chunk.records));
+        worker.send(Command::Replay(chunks.collect()));
+        loop {
+            match worker.recv().await? {
+                Event::Replayed => break,
+                Event::SlowReplay { position, calls } => {
+                    // It may never end, so other work must not wait for it.
+                    ticket.take();
+                    let place = format!("{}, after host call {calls}", place(position));
+                    self.outbox.tell(News::SlowReplay(spec.id, place));
+                }
+                Event::Failed(why) => {
+                    return Err(failed(&why, &place(why.position.unwrap_or_default()), replica));
+                }
+                _ => {}
+            }
+        }
+        replica.restored.tail.time += started.elapsed();
+        Ok(())
+    }
+
+    /// What the closed spans of `lineage` hold from `cursor` on.
+    fn read(
+        &self,
+        spec: &Spec,
+        lineage: &Lineage,
+        cursor: (Epoch, Position),
+    ) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
+        let program = spec.id;
+        stream::iter(lineage.spans.clone()).flat_map(move |span| {
+            let to = span.to.filter(|_| span.epoch >= cursor.0).unwrap_or_default();
+            let from = if span.epoch == cursor.0 { span.from.max(cursor.1) } else { span.from };
+            let incarnation = Incarnation { program, epoch: span.epoch };
+            self.tails.read(incarnation, span.log, from..to).map(move |stretch| (span, stretch))
+        })
+    }
+}
+
+fn failed(failure: &Failure, place: &str, replica: &Replica) -> Failed {
+    let error = RestoreError::new(failure, place, replica.has_drafts());
+    Failed { error, is_corrupt: failure.kind == FailureKind::Corrupt }
+}
+
+/// Times the steps of a restore.
+struct Stopwatch(Instant);
+
+impl Stopwatch {
+    fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    fn lap_us(&mut self) -> u64 {
+        micros(std::mem::replace(self, Self::start()).0.elapsed())
+    }
+}

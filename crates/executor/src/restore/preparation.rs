@@ -1,0 +1,30 @@
+//! A replica being built for a move or a suspected failure, which an assignment may take over.
+
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::replica::Replica;
+
+/// One round of it.
+pub struct Preparation {
+    round: AbortOnDropHandle<Option<Replica>>,
+    hurry: CancellationToken,
+}
+
+impl Preparation {
+    /// Starts `round`, which is given a token that is cancelled once somebody is waiting for it.
+    pub(super) fn start<F>(round: impl FnOnce(CancellationToken) -> F) -> Self
+    where
+        F: Future<Output = Option<Replica>> + Send + 'static,
+    {
+        let hurry = CancellationToken::new();
+        Self { round: AbortOnDropHandle::new(tokio::spawn(round(hurry.clone()))), hurry }
+    }
+
+    /// The replica, as soon as may be, if there is one and it went well.
+    pub(super) async fn finish(preparation: Option<Self>) -> Option<Replica> {
+        let Self { round, hurry } = preparation?;
+        hurry.cancel();
+        round.await.ok()?
+    }
+}

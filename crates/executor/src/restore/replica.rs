@@ -1,0 +1,94 @@
+//! A program that is not live, and how far it has been rebuilt.
+
+use std::time::Duration;
+
+use driftwood_image::Layer;
+use driftwood_protocol::control::Recovery;
+use driftwood_protocol::{Checkpoint, Epoch, Position};
+use driftwood_runtime::Sleeper;
+
+use crate::drafts::Draft;
+use crate::scheduled_worker::ScheduledWorker;
+
+/// What replaying some records costs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub time: Duration,
+    pub bytes: usize,
+}
+
+impl std::ops::Add for Cost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { time: self.time + other.time, bytes: self.bytes + other.bytes }
+    }
+}
+
+/// What an incarnation needs to know of the program that it is given.
+#[derive(Default)]
+pub struct Restored {
+    pub checkpoint: Checkpoint,
+    /// What was restored on top of that.
+    pub drafts: Vec<Draft>,
+    /// The sequence number of the next chunk.
+    pub chunks: u64,
+    /// What was replayed on top of the drafts.
+    pub tail: Cost,
+    /// When the program's last owner was last heard of, by the uptime of the last one that ran it.
+    pub stopped_at: Option<Duration>,
+    pub recovery: Recovery,
+    /// The program, if it has been idle since its checkpoint. It then has no worker.
+    pub sleeper: Option<Box<Sleeper>>,
+}
+
+pub struct Replica {
+    pub(super) restored: Restored,
+    pub(super) worker: Option<Box<ScheduledWorker>>,
+    /// A sleeper's layers, in case the log shows that it has run since.
+    pub(super) layers: Vec<Layer>,
+    /// The last incarnation that ran it.
+    pub(super) last_live: Epoch,
+    /// Everything before this position in this epoch's span has been replayed.
+    pub(super) cursor: (Epoch, Position),
+}
+
+impl Replica {
+    /// A replica of `checkpoint` and `drafts`, with nothing loaded yet.
+    pub(super) fn new(checkpoint: Checkpoint, drafts: Vec<Draft>) -> Self {
+        let label = drafts.last().map(|draft| draft.label);
+        let top = label.map(|label| label.layer).or(checkpoint.layers.last().copied());
+        Self {
+            last_live: top.map(|layer| layer.epoch).unwrap_or_default(),
+            cursor: cursor_after(&drafts),
+            worker: None,
+            layers: Vec::new(),
+            restored: Restored {
+                chunks: label.map_or(checkpoint.chunks, |label| label.chunks),
+                recovery: Recovery { drafts: drafts.len() as u64, ..Recovery::default() },
+                checkpoint,
+                drafts,
+                ..Restored::default()
+            },
+        }
+    }
+
+    pub fn into_parts(self) -> (Restored, Option<Box<ScheduledWorker>>) {
+        (self.restored, self.worker)
+    }
+
+    /// How many chunks were before the moment that was restored.
+    pub(super) fn restored_chunks(&self) -> u64 {
+        let Restored { checkpoint, drafts, .. } = &self.restored;
+        drafts.last().map_or(checkpoint.chunks, |draft| draft.label.chunks)
+    }
+
+    pub(super) fn has_drafts(&self) -> bool {
+        !self.restored.drafts.is_empty()
+    }
+}
+
+/// Where replay begins after `drafts`.
+pub(super) fn cursor_after(drafts: &[Draft]) -> (Epoch, Position) {
+    drafts.last().map(|Draft { label, .. }| (label.layer.epoch, label.from)).unwrap_or_default()
+}

@@ -1,0 +1,252 @@
+//! Decides when each piece of heavy work may start, here or in a worker.
+//!
+//! Guests are not scheduled here: each is a process, and the kernel does that. This keeps all else
+//! from crowding them out, and puts what a user is waiting for first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::platform::Platform;
+
+/// More calls than this would time out and be sent again when the store is slow.
+const STORE_CALLS_MAX: usize = 8;
+
+/// The kinds of work, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Work {
+    /// Loading code, opening layers and replaying. It never waits.
+    Restore,
+    /// Downloading a heap for a restore.
+    Download,
+    /// Capturing a few pages for a standby.
+    Draft,
+    /// Loading a restored memory.
+    Prefetch,
+    /// Capturing much of a heap, merging drafts, or checking a download.
+    Bulk,
+    /// Merging or verifying stored layers, which needs them in memory.
+    Maintenance,
+    /// Uploading a small layer, or listing.
+    StoreCall,
+    /// Uploading a heap.
+    Upload,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resource {
+    Cpu,
+    Store,
+}
+
+impl Work {
+    const ALL: [Self; 8] = [
+        Self::Restore,
+        Self::Download,
+        Self::Draft,
+        Self::Prefetch,
+        Self::Bulk,
+        Self::Maintenance,
+        Self::StoreCall,
+        Self::Upload,
+    ];
+
+    /// What it uses, and how many of its kind may run at once.
+    fn limit(self, cores: usize) -> (Resource, usize) {
+        match self {
+            Self::Restore => (Resource::Cpu, usize::MAX),
+            Self::Draft => (Resource::Cpu, cores),
+            Self::Prefetch => (Resource::Cpu, cores / 4),
+            Self::Bulk => (Resource::Cpu, cores / 2),
+            Self::Maintenance => (Resource::Cpu, 2),
+            Self::Download => (Resource::Store, 6),
+            Self::StoreCall => (Resource::Store, STORE_CALLS_MAX),
+            Self::Upload => (Resource::Store, 2),
+        }
+    }
+}
+
+/// The rule. Requests of one kind start in the order that they were made.
+struct RunQueue {
+    cores: usize,
+    last_number: u64,
+    waiting: BTreeSet<(Work, u64)>,
+    running: [usize; Work::ALL.len()],
+}
+
+impl RunQueue {
+    fn request(&mut self, work: Work) -> u64 {
+        self.last_number += 1;
+        self.waiting.insert((work, self.last_number));
+        self.last_number
+    }
+
+    /// The request is over, whether or not it was started.
+    fn finish(&mut self, work: Work, number: u64) {
+        if !self.waiting.remove(&(work, number)) {
+            self.running[work as usize] -= 1;
+        }
+    }
+
+    /// The next request that may start.
+    fn poll_start(&mut self) -> Option<u64> {
+        let first = |work| self.waiting.range((work, 0)..=(work, u64::MAX)).next().copied();
+        let (work, number) =
+            Work::ALL.into_iter().filter(|it| self.has_room(*it)).find_map(first)?;
+        self.waiting.remove(&(work, number));
+        self.running[work as usize] += 1;
+        Some(number)
+    }
+
+    /// One of each kind may always run, so that none starves.
+    fn has_room(&self, work: Work) -> bool {
+        let (resource, limit) = work.limit(self.cores);
+        let sharing = Work::ALL.into_iter().filter(|other| other.limit(self.cores).0 == resource);
+        let in_use: usize = sharing.map(|other| self.running[other as usize]).sum();
+        let capacity = if resource == Resource::Cpu { self.cores } else { STORE_CALLS_MAX };
+        let running = self.running[work as usize];
+        work == Work::Restore || running == 0 || running < limit && in_use < capacity
+    }
+}
+
+/// One executor's scheduler. Clones share it.
+#[derive(Clone)]
+pub struct Scheduler {
+    state: Arc<Mutex<(RunQueue, BTreeMap<u64, Waker>)>>,
+    platform: Arc<dyn Platform>,
+}
+
+/// A place in the queue, and then the right to run. Dropping it gives up either.
+pub struct Ticket {
+    scheduler: Scheduler,
+    work: Work,
+    number: u64,
+}
+
+impl Scheduler {
+    pub fn new(platform: Arc<dyn Platform>) -> Self {
+        let (waiting, running) = Default::default();
+        let queue = RunQueue { cores: platform.cores(), last_number: 0, waiting, running };
+        Self { state: Arc::new(Mutex::new((queue, BTreeMap::new()))), platform }
+    }
+
+    pub fn request(&self, work: Work) -> Ticket {
+        let number = self.update(|queue, _| queue.request(work));
+        Ticket { scheduler: self.clone(), work, number }
+    }
+
+    /// Waits until `work` may start.
+    pub async fn admit(&self, work: Work) -> Ticket {
+        let ticket = self.request(work);
+        poll_fn(|cx| ticket.poll_admitted(cx)).await;
+        ticket
+    }
+
+    /// Runs `job` on another thread, once `work` may start.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: Work,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.admit(work).await.run(job).await
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut RunQueue, &mut BTreeMap<u64, Waker>) -> T) -> T {
+        let (queue, wakers) = &mut *self.state.lock();
+        let result = change(queue, wakers);
+        while let Some(number) = queue.poll_start() {
+            wakers.remove(&number).into_iter().for_each(Waker::wake);
+        }
+        result
+    }
+}
+
+impl Ticket {
+    pub fn poll_admitted(&self, cx: &Context<'_>) -> Poll<()> {
+        let (queue, wakers) = &mut *self.scheduler.state.lock();
+        if !queue.waiting.contains(&(self.work, self.number)) {
+            return Poll::Ready(());
+        }
+        wakers.insert(self.number, cx.waker().clone());
+        Poll::Pending
+    }
+
+    /// Runs `job` on another thread. The ticket lasts as long as the job, even if the caller gives up.
+    pub async fn run<T: Send + 'static>(self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (platform, (done, result)) = (self.scheduler.platform.clone(), oneshot::channel());
+        platform.spawn_blocking(
+            self.work == Work::Restore,
+            Box::new(move || {
+                let result = catch_unwind(AssertUnwindSafe(job));
+                drop(self);
+                _ = done.send(result);
+            }),
+        );
+        match result.await {
+            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+            Err(_shutting_down) => std::future::pending().await,
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.scheduler.update(|queue, wakers| {
+            wakers.remove(&self.number);
+            queue.finish(self.work, self.number);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn queue_with(requests: &[(Work, usize)]) -> RunQueue {
+        let (waiting, running) = Default::default();
+        let mut queue = RunQueue { cores: 8, last_number: 0, waiting, running };
+        for &(work, count) in requests {
+            (0..count).for_each(|_| _ = queue.request(work));
+        }
+        while queue.poll_start().is_some() {}
+        queue
+    }
+
+    #[test]
+    fn first_checkpoints_leave_room_for_drafts() {
+        let mut queue = queue_with(&[(Work::Bulk, 133)]);
+        assert_eq!(queue.running[Work::Bulk as usize], 4);
+        let drafts = [(); 3].map(|()| queue.request(Work::Draft));
+        assert_eq!([(); 3].map(|()| queue.poll_start().unwrap()), drafts);
+    }
+
+    #[test]
+    fn restores_never_wait_and_hold_all_else_to_one_at_a_time() {
+        let queue = queue_with(&[(Work::Bulk, 9), (Work::Draft, 9), (Work::Restore, 30)]);
+        let running = [Work::Restore, Work::Draft, Work::Bulk].map(|it| queue.running[it as usize]);
+        assert_eq!(running, [30, 1, 1]);
+    }
+
+    #[test]
+    fn a_free_place_goes_to_the_most_urgent_kind_and_then_to_the_oldest() {
+        let mut queue = queue_with(&[(Work::Download, 1), (Work::StoreCall, 9)]);
+        let downloads = [(); 2].map(|()| queue.request(Work::Download));
+        assert_eq!(queue.poll_start(), None);
+        queue.finish(Work::StoreCall, 2);
+        assert_eq!([queue.poll_start(), queue.poll_start()], [Some(downloads[0]), None]);
+    }
+
+    #[test]
+    fn a_request_that_is_given_up_while_it_waits_frees_no_place() {
+        let mut queue = queue_with(&[(Work::Upload, 4)]);
+        queue.finish(Work::Upload, 3);
+        assert_eq!(queue.poll_start(), None);
+        queue.finish(Work::Upload, 1);
+        assert_eq!(queue.poll_start(), Some(4));
+    }
+}

@@ -1,0 +1,87 @@
+//! A sleeper's streams: where each stands, without the bytes that it holds.
+
+use std::collections::BTreeMap;
+
+use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::stream::{Progress, Summary};
+use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
+
+use super::Streams;
+use crate::host::net::stream::Place;
+
+pub(crate) struct RestingStreams {
+    placed: BTreeMap<StreamId, Resting>,
+    /// The highest ingress serial that it has admitted from each anchor.
+    accepted: BTreeMap<Boot, u64>,
+    pub awaits_route: bool,
+    pub summaries: Vec<Summary>,
+}
+
+struct Resting {
+    received: Progress,
+    /// All that it has written, unless the anchor has said that it reads no more.
+    sent: Option<Progress>,
+    acknowledged: Offset,
+    /// The `Ack` or `Stop` that it would say on a new link.
+    reminder: Option<Frame>,
+}
+
+impl Streams {
+    pub fn into_resting(mut self) -> RestingStreams {
+        let summaries = self.summaries();
+        let awaits_route = self.all.values().any(|it| matches!(it.place, Place::Unrouted { .. }));
+        let accepted = self.serials.iter().map(|(anchor, it)| (*anchor, it.ingress)).collect();
+        let placed = self.placed.iter().filter_map(|(id, key)| {
+            let stream = self.all.get_mut(key)?;
+            let resting = Resting {
+                received: stream.receiver.progress(),
+                sent: stream.sender.progress(),
+                acknowledged: stream.sender.acknowledged(),
+                reminder: stream.receiver.poll_frame(),
+            };
+            Some((*id, resting))
+        });
+        RestingStreams { placed: placed.collect(), accepted, awaits_route, summaries }
+    }
+}
+
+impl RestingStreams {
+    pub fn anchors(&self) -> impl Iterator<Item = Boot> {
+        self.placed.keys().map(|id| id.anchor)
+    }
+
+    pub fn holdings(&self, anchor: Boot) -> Holdings {
+        let seen =
+            |(id, it): (&StreamId, &Resting)| Seen { serial: id.serial, progress: it.received };
+        Holdings { accepted: self.accepted(anchor), streams: self.at(anchor).map(seen).collect() }
+    }
+
+    pub fn resync(&self, anchor: Boot, seen: &[Seen]) -> Option<Vec<(StreamId, Frame)>> {
+        let mut theirs: BTreeMap<_, _> = seen.iter().map(|it| (it.serial, it.progress)).collect();
+        let is_in_step = self.at(anchor).all(|(id, ours)| {
+            theirs.remove(&id.serial).is_some_and(|seen| ours.sent.is_none_or(|sent| sent == seen))
+        });
+        let reminders = self.at(anchor).filter_map(|(id, it)| Some((*id, it.reminder.clone()?)));
+        (is_in_step && theirs.is_empty()).then(|| reminders.collect())
+    }
+
+    /// When in doubt it says yes, which costs only a wake.
+    pub fn is_news(&self, id: StreamId, frame: &Frame) -> bool {
+        match (self.placed.get(&id), frame, id.serial) {
+            (None, Frame::Open(_), Serial::Ingress(serial)) => serial > self.accepted(id.anchor),
+            (None, ..) | (Some(Resting { sent: None, .. }), Frame::Ack(_) | Frame::Stop, _) => {
+                false
+            }
+            (Some(stream), Frame::Ack(offset), _) => *offset > stream.acknowledged,
+            (Some(_), ..) => true,
+        }
+    }
+
+    fn accepted(&self, anchor: Boot) -> u64 {
+        self.accepted.get(&anchor).copied().unwrap_or_default()
+    }
+
+    fn at(&self, anchor: Boot) -> impl Iterator<Item = (&StreamId, &Resting)> {
+        self.placed.iter().filter(move |(id, _)| id.anchor == anchor)
+    }
+}

@@ -1,0 +1,85 @@
+//! What must stay in memory of a program that has nothing to do: enough to attach to its anchors,
+//! and to tell when it is needed again.
+
+use std::time::Duration;
+
+use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::stream::Summary;
+use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
+
+use crate::Fault;
+use crate::checkpoint::{self, Owner};
+use crate::host::{Console, RestingStreams};
+
+/// A program that was blocked at its checkpoint, without its guest.
+///
+/// It never changes and makes no record. Whatever would need either is a reason to
+/// [restore](crate::Program::restore) the program from the same checkpoint. Its times are uptimes of
+/// the incarnation that captured it.
+pub struct Sleeper {
+    uptime: Duration,
+    timer: Option<Duration>,
+    streams: RestingStreams,
+    console: Console,
+}
+
+impl Sleeper {
+    /// Reads the `state` of a checkpoint's last layer. Returns `None` if the guest had work to do.
+    pub fn new(spec: &Spec, state: &[u8]) -> Result<Option<Self>, Fault> {
+        let owner = Owner { module: spec.module.clone(), uid: spec.uid.clone() };
+        let checkpoint::Decoded { state, idle, .. } = checkpoint::decode(&owner, state)?;
+        let (Some(idle), host) = (idle, state.host) else { return Ok(None) };
+        Ok(Some(Self {
+            uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),
+            timer: idle.timer_ns.map(Duration::from_nanos),
+            streams: host.net.streams.into_resting(),
+            console: host.console,
+        }))
+    }
+
+    /// When its clock was last set.
+    pub fn uptime(&self) -> Duration {
+        self.uptime
+    }
+
+    /// When its next timer is due.
+    pub fn timer(&self) -> Option<Duration> {
+        self.timer
+    }
+
+    /// Its side of the attach handshake.
+    pub fn attach(&self, anchor: Boot) -> Holdings {
+        self.streams.holdings(anchor)
+    }
+
+    /// If the anchor has seen exactly what the program has said, the acknowledgements that may have
+    /// been lost with a link. If not, only the program can say more, or find that it has diverged.
+    pub fn resync(&self, anchor: Boot, seen: &[Seen]) -> Option<Vec<(StreamId, Frame)>> {
+        self.streams.resync(anchor, seen)
+    }
+
+    /// Whether the program would make a record of `frame`.
+    pub fn is_news(&self, stream: StreamId, frame: &Frame) -> bool {
+        self.streams.is_news(stream, frame)
+    }
+
+    /// The anchors that hold its streams. Some come more than once.
+    pub fn anchors(&self) -> impl Iterator<Item = Boot> {
+        self.streams.anchors()
+    }
+
+    /// Whether it has a stream that waits for an anchor to be opened at.
+    pub fn awaits_route(&self) -> bool {
+        self.streams.awaits_route
+    }
+
+    /// Its connections and effects, oldest first.
+    pub fn streams(&self) -> Vec<Summary> {
+        self.streams.summaries.clone()
+    }
+
+    /// Standard output and error from `from` on, as far as they are still kept, and where that starts.
+    pub fn console(&self, from: Offset) -> (Offset, Vec<u8>) {
+        self.console.since(from)
+    }
+}

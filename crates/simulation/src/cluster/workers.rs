@@ -1,0 +1,93 @@
+//! An executor's workers, which faults can kill or stop one at a time.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use driftwood_runtime::Artifact;
+use driftwood_worker::{Command, Connection, Event, InProcess, Launcher, Sample, Template};
+use parking_lot::Mutex;
+
+use crate::world::{chance, now, tally};
+
+/// All the workers of one machine.
+#[derive(Clone, Default)]
+pub struct Workers(Arc<Mutex<Vec<Weak<Mutex<Fate>>>>>);
+
+#[derive(Default)]
+struct Fate {
+    is_killed: bool,
+    stopped_until: Duration,
+    executor: Option<Waker>,
+}
+
+impl Workers {
+    /// Launches as `launcher` does, where [`Self::harm`] can reach the workers.
+    pub fn launcher(&self, launcher: InProcess) -> Arc<dyn Launcher> {
+        Arc::new(Harmable(launcher, self.clone()))
+    }
+
+    /// Kills some of them, and stops some others `until` then.
+    pub fn harm(&self, until: Duration) {
+        for fate in self.0.lock().iter().filter_map(Weak::upgrade) {
+            let fate = &mut *fate.lock();
+            match chance::within(0..3) {
+                0 => fate.is_killed = true,
+                1 => fate.stopped_until = until,
+                _ => continue,
+            }
+            tally("workers harmed");
+            fate.executor.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+struct Harmable<T, S = Workers>(T, S);
+
+#[async_trait]
+impl Launcher for Harmable<InProcess> {
+    async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>> {
+        Ok(Arc::new(Harmable(self.0.load(artifact).await?, self.1.clone())))
+    }
+}
+
+impl Template for Harmable<Arc<dyn Template>> {
+    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
+        let (fate, mut all) = (Arc::<Mutex<Fate>>::default(), self.1.0.lock());
+        all.retain(|fate| fate.strong_count() > 0);
+        all.push(Arc::downgrade(&fate));
+        Ok(Box::new(Harmable(self.0.start(memory_bytes)?, fate)))
+    }
+
+    fn is_usable(&self) -> bool {
+        true
+    }
+}
+
+impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
+    fn push(&mut self, command: Command) {
+        self.0.push(command);
+    }
+
+    /// A stopped worker's events wait. The executor's watchdog has this polled again.
+    fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
+        let fate = &mut *self.1.lock();
+        fate.executor = Some(cx.waker().clone());
+        match fate {
+            Fate { is_killed: true, .. } => Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+            Fate { stopped_until, .. } if now() < *stopped_until => Poll::Pending,
+            Fate { .. } => self.0.poll_event(cx),
+        }
+    }
+
+    fn sample(&self) -> Option<Sample> {
+        let is_stopped = now() < self.1.lock().stopped_until;
+        Some(Sample { is_stopped, is_runnable: !is_stopped, cpu_ticks: 0 })
+    }
+
+    fn kill(&self) {
+        self.0.kill();
+    }
+}

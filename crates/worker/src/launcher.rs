@@ -1,0 +1,41 @@
+//! How an executor gets workers. A simulation supplies its own.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use async_trait::async_trait;
+use driftwood_runtime::Artifact;
+
+use crate::{Command, Event, Sample};
+
+/// Loads machine code where workers can start from it.
+#[async_trait]
+pub trait Launcher: Send + Sync + 'static {
+    /// Loads one module's. This may take a while, so it is done ahead of need.
+    async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>>;
+}
+
+/// One module's machine code, loaded.
+pub trait Template: Send + Sync {
+    /// Starts a worker for a program whose memory may grow to `memory_bytes`. It does not wait.
+    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>>;
+
+    /// Whether it can still start workers. If not, the code must be loaded again.
+    fn is_usable(&self) -> bool;
+}
+
+/// The way to one worker, which ends when this is dropped.
+pub trait Connection: Send {
+    /// Queues a command. It is sent while the connection is polled.
+    fn push(&mut self, command: Command);
+
+    /// Waits for the next event. The worker's death is an error.
+    fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>>;
+
+    /// What the kernel says of the process that owes us an answer.
+    fn sample(&self) -> Option<Sample>;
+
+    /// Kills that process.
+    fn kill(&self);
+}

@@ -1,0 +1,225 @@
+//! What an executor and a worker say to each other.
+//!
+//! ```text
+//!   Layer* ─▶ Start ─▶ Replay* ─▶ Anchors ─▶ GoLive ─▶ Frame, Run, Capture, … until it is killed
+//!             Started  Replayed   Agreed     Live      Chunk, Frame, Status, Captured, …
+//! ```
+//!
+//! Both are the same executable, so nothing here is versioned.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_image::Source;
+use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::stream::Summary;
+use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spec, StreamId};
+use driftwood_runtime::Fault;
+use driftwood_sandbox::descriptor;
+use serde::{Deserialize, Serialize};
+
+/// From an executor to a worker. Times are the machine's uptime, which the two share.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// The next layer of the image to start from, base first. Its bytes have been verified before.
+    Layer(#[serde(with = "SourceMessage")] Source),
+    /// Restore the program from those layers, or start it afresh if there were none.
+    Start(Arc<Spec>),
+    /// Replay these chunks, each with its place in its log.
+    Replay(Vec<(Position, Bytes)>),
+    /// Load the pages that the guest has not touched yet.
+    Prefetch,
+    /// The living anchors. The program attaches on each link that is new.
+    Anchors(Anchors),
+    /// An anchor has answered that.
+    Attached(Boot, Vec<Seen>),
+    /// End replay. The guest's clock goes on from where its last live incarnation's stopped.
+    GoLive {
+        /// That incarnation's uptime by then.
+        stopped_at: Option<Duration>,
+    },
+    /// A frame from an anchor.
+    Frame(StreamId, Frame),
+    /// The time in [`Activity::Blocked`] has come.
+    Run,
+    /// The answer to [`Event::AwaitingSync`].
+    Synced,
+    /// Make the next layer of the program's image.
+    Capture {
+        /// Whether it must hold every page, because the layers before it are lost.
+        is_base: bool,
+    },
+    /// Write chunks and layers at this level from now on.
+    FormatLevel(FormatLevel),
+    /// Answer with stdout and stderr from an offset on.
+    ReadConsole(Offset),
+    /// Answer with the program's connections and effects.
+    ListStreams,
+}
+
+/// From a worker to its executor.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// The answer to `Start`.
+    Started,
+    /// The answer to `Replay`.
+    Replayed,
+    /// Replay has made no host call for a while. This is repeated for as long as that lasts.
+    SlowReplay {
+        /// Where the chunk is.
+        position: Position,
+        /// How many host calls the guest has finished.
+        calls: u64,
+    },
+    /// The answer to `Prefetch`.
+    Prefetched,
+    /// Every living anchor that holds one of its streams has seen what the replay says it has.
+    Agreed,
+    /// The answer to `GoLive`.
+    Live {
+        /// Whether all that it has replayed is its own failure.
+        has_failed: bool,
+    },
+    /// Records to journal. Whatever follows must wait until they are durable.
+    Chunk(Bytes),
+    /// The program is strict, and will not run on until it is told that its chunks are durable.
+    AwaitingSync,
+    /// The program's side of the attach handshake.
+    Attach(Boot, LinkId, Holdings),
+    /// A frame for an anchor, which must be dropped if that link has gone.
+    Frame(Boot, LinkId, Serial, Frame),
+    /// The guest is in a long computation, and will be captured at its next host call. It makes no
+    /// chunk before then.
+    CaptureDeferred,
+    /// It has been captured, with exactly the chunks so far. `Layer` follows.
+    Captured {
+        /// How long the guest had to wait.
+        pause: Duration,
+    },
+    /// That capture, compressed.
+    Layer(#[serde(with = "SourceMessage")] Source),
+    /// The answer to `ReadConsole`, with the offset that it starts at.
+    Console(Offset, Bytes),
+    /// The answer to `ListStreams`.
+    Streams(Vec<Summary>),
+    /// The program cannot go on here. Only its console can still be read.
+    Failed(Failure),
+    /// Ends the answer to every batch of commands.
+    Status(Status),
+}
+
+/// What a worker is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// How many commands it has taken in.
+    pub commands: u64,
+    /// What its guest is doing.
+    pub activity: Activity,
+    /// Whether it is copying, compressing or loading pages beside the guest.
+    pub has_job: bool,
+    /// The size of the guest's memory.
+    pub memory_bytes: u64,
+    /// The CPU time of the guest's thread since the process began.
+    pub cpu: Duration,
+}
+
+/// What a guest is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Activity {
+    /// It goes on by itself.
+    Busy,
+    /// It waits for input.
+    Blocked {
+        /// When it wants [`Command::Run`] if none has come.
+        until: Option<Duration>,
+    },
+    /// It is strict, and waits for [`Command::Synced`].
+    AwaitingSync,
+    /// It has ended.
+    Exited {
+        /// Its exit code.
+        code: i32,
+        /// Whether anchors have acknowledged all its output.
+        is_drained: bool,
+        /// Whether it is attached to every anchor that holds one of its streams.
+        is_attached: bool,
+    },
+}
+
+impl Default for Activity {
+    fn default() -> Self {
+        Self::Blocked { until: None }
+    }
+}
+
+/// Why a program cannot go on here.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[error("{text}")]
+pub struct Failure {
+    /// What is to blame.
+    pub kind: FailureKind,
+    /// What an operator is told.
+    pub text: String,
+    /// The chunk that was being replayed, if one was.
+    pub position: Option<Position>,
+}
+
+/// What is to blame for a [`Failure`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FailureKind {
+    /// The guest, which would do the same anywhere.
+    Trap,
+    /// The replay, which is not what the journal or an anchor says happened.
+    Diverged,
+    /// The bytes of a layer or a chunk.
+    Corrupt,
+    /// This build, which cannot read them.
+    Unsupported,
+    /// This machine.
+    Host,
+}
+
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        let kind = match fault {
+            Fault::Trap { .. } => FailureKind::Trap,
+            Fault::Diverged { .. } => FailureKind::Diverged,
+            Fault::Corrupt(_) => FailureKind::Corrupt,
+            Fault::Unsupported(..) => FailureKind::Unsupported,
+            Fault::Host(_) => FailureKind::Host,
+        };
+        Self { kind, text: fault.to_string(), position: None }
+    }
+}
+
+/// Tells one of an executor's connections to an anchor from those before and after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkId(pub u64);
+
+/// A living anchor, as an executor sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    /// The present connection to it.
+    pub link: Option<LinkId>,
+    /// Whether new streams should go elsewhere.
+    pub draining: bool,
+    /// Whether it has had no link for so long that effects should not wait for it.
+    pub is_away: bool,
+}
+
+/// Every living anchor. One that is missing is dead for good.
+pub type Anchors = Arc<BTreeMap<Boot, Anchor>>;
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Source")]
+enum SourceMessage {
+    Memory(Bytes),
+    File {
+        #[serde(with = "descriptor")]
+        file: Arc<File>,
+        bytes: usize,
+    },
+}

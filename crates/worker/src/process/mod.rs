@@ -1,0 +1,110 @@
+//! Workers as processes. Each module has a zygote, which has loaded its code and forks them.
+
+mod serve;
+mod slices;
+mod world;
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use async_trait::async_trait;
+use driftwood_runtime::Artifact;
+use driftwood_sandbox::{Child, Zygote, descriptor};
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+
+pub use self::serve::serve;
+pub use self::world::SystemWorld;
+use crate::{Command, Connection, Event, Launcher, Sample, Template};
+
+/// A chunk holds about half a megabyte at most, and layers travel as files.
+const EVENT_BYTES_MAX: usize = 4 << 20;
+
+/// A zygote's first message: an artifact that the executor has verified, in a file that nobody can
+/// write to. It answers with a `Result<(), String>`.
+#[derive(Serialize, Deserialize)]
+struct Load(#[serde(with = "descriptor")] Arc<File>);
+
+/// A worker's first message, after which it confines itself.
+#[derive(Serialize, Deserialize)]
+struct Confine {
+    /// How far its guest's memory may grow.
+    memory_bytes: u64,
+}
+
+/// Launches workers that are confined processes.
+pub struct Processes {
+    /// Makes a command whose process calls [`serve`]. Its environment should be empty.
+    pub command: Box<dyn Fn() -> std::process::Command + Send + Sync>,
+    /// Machine code is mapped from nameless files here, so that its unused parts cost no memory.
+    pub dir: PathBuf,
+    /// The runtime that will carry workers' events.
+    pub runtime: Handle,
+}
+
+struct Loaded(Arc<Zygote>, Handle);
+
+#[async_trait]
+impl Launcher for Processes {
+    async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>> {
+        let dir = self.dir.clone();
+        let file = tokio::task::spawn_blocking(move || private_copy(artifact.bytes(), &dir));
+        let load = Load(Arc::new(file.await??));
+        let (zygote, loaded): (_, Result<(), String>) =
+            Zygote::spawn((self.command)(), &load).await?;
+        loaded.map_err(io::Error::other)?;
+        Ok(Arc::new(Loaded(zygote, self.runtime.clone())))
+    }
+}
+
+impl Template for Loaded {
+    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
+        let _runtime = self.1.enter();
+        let mut child = self.0.fork(EVENT_BYTES_MAX)?;
+        child.push(&Confine { memory_bytes });
+        Ok(Box::new(child))
+    }
+
+    fn is_usable(&self) -> bool {
+        self.0.is_alive()
+    }
+}
+
+impl Connection for Child {
+    fn push(&mut self, command: Command) {
+        Child::push(self, &command);
+    }
+
+    fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
+        self.poll_recv(cx)
+    }
+
+    fn sample(&self) -> Option<Sample> {
+        Child::sample(self)
+    }
+
+    fn kill(&self) {
+        Child::kill(self);
+    }
+}
+
+/// A file with no name, open only for reading. Every worker of the module inherits it, and none must
+/// be able to change the others' code. A disk that is full or broken costs only memory.
+fn private_copy(bytes: &[u8], dir: &Path) -> io::Result<File> {
+    let on_disk = std::fs::create_dir_all(dir).and_then(|()| tempfile::tempfile_in(dir));
+    let file = on_disk.and_then(|file| filled(file, bytes)).or_else(|_| memory_file(bytes))?;
+    File::open(format!("/proc/thread-self/fd/{}", file.as_raw_fd()))
+}
+
+fn memory_file(bytes: &[u8]) -> io::Result<File> {
+    filled(memfd_create("driftwood", MemfdFlags::CLOEXEC)?.into(), bytes)
+}
+
+fn filled(mut file: File, bytes: &[u8]) -> io::Result<File> {
+    file.write_all(bytes).map(|()| file)
+}

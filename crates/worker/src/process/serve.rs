@@ -1,0 +1,150 @@
+//! The `main` of a zygote, and of the workers that it forks.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, mpsc};
+
+use driftwood_image::Source;
+use driftwood_runtime::{Code, Engine};
+use driftwood_sandbox::{Channel, Limits, Wait, confine, fork_on_request, parent_channel};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use rustix::io::retry_on_intr;
+
+use super::world::thread_cpu;
+use super::{Confine, Load, SystemWorld, memory_file, slices};
+use crate::runner::{Done, Job, Runner};
+
+/// The executor carries every guest's events, so it comes first when cores are short.
+const GUEST_NICENESS: i32 = 5;
+/// Not the idle class: a job holds locks that its own guest may wait for.
+const JOB_NICENESS: i32 = 10;
+/// When memory runs out, the kernel should kill a worker and not the executor.
+const OOM_SCORE_ADJUSTMENT: &str = "500";
+/// A backstop against bugs. The guest's own limit is enforced by the runtime, and a capture reserves
+/// room for several copies of its memory.
+const MEMORY_PER_GUEST_MEMORY: u64 = 8;
+const OTHER_MEMORY_BYTES: u64 = 4 << 30;
+/// A chain's layers, and a few more.
+const FILES_MAX: u64 = 256;
+/// A larger layer goes to the executor as a file, so that events do not queue behind it.
+const INLINE_BYTES_MAX: usize = 32 << 10;
+
+/// Serves as a zygote, and in each fork as a worker, until the executor has gone.
+///
+/// # Safety
+///
+/// The process must have no other thread, and its standard input must come from
+/// [`Processes`](super::Processes).
+pub unsafe fn serve() -> io::Result<()> {
+    let (mut executor, engine) = (parent_channel()?, Engine::new());
+    let Load(artifact) = executor.recv()?;
+    // SAFETY: the executor has verified it, and keeps everybody from writing to it.
+    let code = unsafe { engine.map_trusted(artifact.try_clone()?) };
+    executor.send(&code.as_ref().map(drop).map_err(ToString::to_string))?;
+    let Ok(code) = code else { return Ok(()) };
+    // SAFETY: the caller's promise. Loading starts no thread.
+    let Some(channel) = unsafe { fork_on_request(executor) }? else { return Ok(()) };
+    match work(channel, engine, code) {
+        Err(error) if !is_hang_up(&error) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn is_hang_up(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset)
+}
+
+fn work(mut channel: Channel, engine: Engine, code: Code) -> io::Result<std::convert::Infallible> {
+    let Confine { memory_bytes } = channel.recv()?;
+    _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
+    be_nice(GUEST_NICENESS);
+    driftwood_image::open_kernel_interfaces();
+    // Keys for hashing pages come from this generator, which the zygote has used.
+    rand::rng().reseed().map_err(io::Error::other)?;
+    slices::start(engine)?;
+    let memory_bytes = memory_bytes.saturating_mul(MEMORY_PER_GUEST_MEMORY);
+    confine(Limits {
+        memory_bytes: memory_bytes.saturating_add(OTHER_MEMORY_BYTES),
+        files: FILES_MAX,
+    })?;
+
+    let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
+    loop {
+        while let Some(command) = channel.pop()? {
+            runner.handle_command(command);
+        }
+        jobs.finished.try_iter().for_each(|done| runner.handle_done(done));
+        runner.run(thread_cpu);
+        while let Some(job) = runner.poll_job() {
+            jobs.start(job)?;
+        }
+        while let Some(event) = runner.poll_event() {
+            channel.push(&event);
+        }
+        // An executor that is behind with this program's records holds it up here.
+        channel.flush(Wait::Yes)?;
+
+        if runner.has_job() && !runner.is_busy() {
+            jobs.wait_with(&channel)?;
+        }
+        let wait = if runner.has_job() || runner.is_busy() { Wait::No } else { Wait::Yes };
+        match channel.read(wait) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+            _ => {}
+        }
+    }
+}
+
+/// Runs each job on a thread of its own, so an idle worker has none.
+struct Jobs {
+    finish: mpsc::Sender<Done>,
+    finished: mpsc::Receiver<Done>,
+    /// Readable once something has been added to `finished`.
+    signal: Arc<OwnedFd>,
+}
+
+impl Jobs {
+    fn new() -> io::Result<Self> {
+        let (finish, finished) = mpsc::channel();
+        Ok(Self { finish, finished, signal: Arc::new(eventfd(0, EventfdFlags::NONBLOCK)?) })
+    }
+
+    fn start(&self, job: Job) -> io::Result<()> {
+        let (finish, signal) = (self.finish.clone(), self.signal.clone());
+        let thread = std::thread::Builder::new().name("job".into()).spawn(move || {
+            be_nice(JOB_NICENESS);
+            // The guest would wait for this job for ever.
+            let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run(job)));
+            let Ok(Ok(done)) = done else { std::process::exit(1) };
+            _ = finish.send(done);
+            _ = rustix::io::write(signal, &1u64.to_ne_bytes());
+        });
+        thread.map(drop)
+    }
+
+    /// Waits until a job has finished or `channel` can be read.
+    fn wait_with(&self, channel: &Channel) -> io::Result<()> {
+        let mut either =
+            [PollFd::new(channel, PollFlags::IN), PollFd::new(&*self.signal, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut either, None))?;
+        if !either[1].revents().is_empty() {
+            rustix::io::read(&*self.signal, &mut [0; 8])?;
+        }
+        Ok(())
+    }
+}
+
+fn run(job: Job) -> io::Result<Done> {
+    Ok(match job.run() {
+        Done::Compressed(Source::Memory(layer)) if layer.len() > INLINE_BYTES_MAX => {
+            Done::Compressed(Source::File { file: memory_file(&layer)?.into(), bytes: layer.len() })
+        }
+        done => done,
+    })
+}
+
+/// On Linux, niceness belongs to the thread. It cannot be lowered, so this may fail, harmlessly.
+fn be_nice(niceness: i32) {
+    _ = rustix::process::setpriority_process(None, niceness);
+}

@@ -1,0 +1,37 @@
+//! Ends a guest's time slice whenever its thread has used a few milliseconds of CPU.
+//!
+//! The kernel shares out the cores. Slices are for the program's own sake: between two, its output
+//! leaves and its commands are read. A timer on the thread's CPU clock is still while the guest is
+//! idle, and needs no thread of its own.
+
+use std::io;
+use std::sync::OnceLock;
+
+use driftwood_runtime::Engine;
+
+/// The kernel checks such timers at its own tick, so a slice may be up to 10 ms.
+const SLICE_NS: libc::c_long = 2_000_000;
+
+static ENGINE: OnceLock<Engine> = OnceLock::new();
+
+/// Starts the timer, for the calling thread and the life of the process.
+pub fn start(engine: Engine) -> io::Result<()> {
+    extern "C" fn tick(_: libc::c_int) {
+        ENGINE.get().inspect(|engine| engine.tick());
+    }
+    ENGINE.get_or_init(|| engine);
+    let slice = libc::timespec { tv_sec: 0, tv_nsec: SLICE_NS };
+    let schedule = libc::itimerspec { it_interval: slice, it_value: slice };
+    // SAFETY: zeros are a valid `sigaction`, and every pointer is to a live local. The handler makes
+    // one atomic load and one atomic add. With no `sigevent`, the timer raises `SIGALRM`.
+    let has_started = unsafe {
+        let (mut action, mut timer): (libc::sigaction, _) = std::mem::zeroed();
+        action.sa_sigaction = tick as extern "C" fn(_) as libc::sighandler_t;
+        action.sa_flags = libc::SA_RESTART | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGALRM, &action, std::ptr::null_mut()) == 0
+            && libc::timer_create(libc::CLOCK_THREAD_CPUTIME_ID, std::ptr::null_mut(), &mut timer)
+                == 0
+            && libc::timer_settime(timer, 0, &schedule, std::ptr::null_mut()) == 0
+    };
+    if has_started { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

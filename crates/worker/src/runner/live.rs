@@ -1,0 +1,227 @@
+//! A program that has been replayed: it agrees with its anchors, goes live, and runs on their input.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::{Frame, Serial, StreamId};
+use driftwood_runtime::{Fault, Input, Program, Step, World};
+
+use super::Outbox;
+use super::capture::Capture;
+use crate::attachments::Attachments;
+use crate::{Activity, Anchors, Command, Event};
+
+pub struct Live {
+    attachments: Attachments,
+    phase: Phase,
+    capture: Option<Capture>,
+    /// Input that waits for a deferred capture. The guest could not look at it before its next host
+    /// call anyway. The streams' windows bound it.
+    withheld: Vec<(StreamId, Frame)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The replay is being checked against what peers saw, before it can add to the journal.
+    Agreeing,
+    Agreed,
+    /// Running the guest might do something.
+    Runnable,
+    /// It would not: its last slice ended like this.
+    Resting(Step),
+}
+
+impl Live {
+    pub fn new(program: &Program) -> Self {
+        let mut attachments = Attachments::new(program.id().0);
+        for anchor in program.anchors() {
+            let streams = program.attach(anchor).streams;
+            if streams.iter().any(|stream| matches!(stream.serial, Serial::Ingress(_))) {
+                attachments.handle_user(anchor);
+            }
+        }
+        Self { attachments, phase: Phase::Agreeing, capture: None, withheld: Vec::new() }
+    }
+
+    pub fn obey(
+        &mut self,
+        command: Command,
+        program: &mut Program,
+        world: Arc<dyn World>,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fault> {
+        match command {
+            Command::Anchors(anchors) => self.handle_anchors(anchors, program, outbox),
+            Command::Attached(anchor, seen) => {
+                program.resync(anchor, &seen)?;
+                self.attachments.handle_attached(anchor);
+            }
+            // It was meant for an earlier link, or an earlier worker, and will come again.
+            Command::Frame(stream, _) if self.attachments.link(stream.anchor).is_none() => {}
+            Command::Frame(stream, frame) => self.handle_frame(stream, frame, program, &*world),
+            Command::GoLive { stopped_at } => {
+                program.go_live(world, stopped_at);
+                self.phase = Phase::Runnable;
+                outbox.events.push_back(Event::Live { has_failed: program.has_failed() });
+            }
+            Command::Synced => self.phase = Phase::Runnable,
+            Command::Capture { is_base } => {
+                if is_base {
+                    program.rebase();
+                }
+                self.capture = Some(Capture::default());
+            }
+            Command::Run => {}
+            _ => unreachable!("{command:?} came out of turn"),
+        }
+        if matches!(self.phase, Phase::Resting(step) if step != Step::AwaitingSync) {
+            self.phase = Phase::Runnable;
+        }
+        Ok(())
+    }
+
+    pub fn handle_precopied(&mut self) {
+        self.capture.iter_mut().for_each(Capture::handle_precopied);
+    }
+
+    pub fn run(
+        &mut self,
+        program: &mut Program,
+        world: &dyn World,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fault> {
+        if self.phase == Phase::Agreeing && self.has_heard_from_all(program) {
+            self.phase = Phase::Agreed;
+            outbox.events.push_back(Event::Agreed);
+        }
+        // Before the slice too, because a strict guest under load ends each by waiting for a sync.
+        self.advance_capture(program, world, outbox)?;
+        if self.phase == Phase::Runnable {
+            self.run_slice(program, world, outbox)?;
+            self.advance_capture(program, world, outbox)?;
+        }
+        Ok(())
+    }
+
+    pub fn activity(&self, program: &Program) -> Activity {
+        match self.phase {
+            Phase::Agreeing | Phase::Agreed => Activity::default(),
+            Phase::Resting(Step::Blocked { until }) => Activity::Blocked {
+                until: until.into_iter().chain(self.attachments.deadline()).min(),
+            },
+            Phase::Resting(Step::AwaitingSync) => Activity::AwaitingSync,
+            Phase::Resting(Step::Exited(code)) => Activity::Exited {
+                code,
+                is_drained: program.is_drained(),
+                is_attached: program.anchors().all(|it| self.attachments.link(it).is_some()),
+            },
+            Phase::Runnable | Phase::Resting(Step::Yielded) => Activity::Busy,
+        }
+    }
+
+    fn has_heard_from_all(&self, program: &Program) -> bool {
+        let Self { attachments, .. } = self;
+        program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
+    }
+
+    fn handle_anchors(&mut self, anchors: Anchors, program: &Program, outbox: &mut Outbox) {
+        for (anchor, link) in self.attachments.handle_anchors(anchors) {
+            outbox.events.push_back(Event::Attach(anchor, link, program.attach(anchor)));
+        }
+        // What came over a link that has gone will come again over the next.
+        self.withheld.retain(|(stream, _)| self.attachments.link(stream.anchor).is_some());
+    }
+
+    fn handle_frame(
+        &mut self,
+        stream: StreamId,
+        frame: Frame,
+        program: &mut Program,
+        world: &dyn World,
+    ) {
+        match frame {
+            Frame::Open(_) => self.attachments.handle_user(stream.anchor),
+            Frame::End { ending: Ending::Broken(Failure::AnchorLost), .. }
+            | Frame::Reset(Failure::AnchorLost) => {
+                self.attachments.handle_turned_away(world.uptime());
+            }
+            _ => {}
+        }
+        if self.is_withholding() {
+            self.withheld.push((stream, frame));
+        } else {
+            program.deliver(Input::Frame(stream, frame));
+        }
+    }
+
+    fn is_withholding(&self) -> bool {
+        self.capture.as_ref().is_some_and(Capture::is_deferred)
+    }
+
+    /// Runs the guest for one time slice, and passes on its records and then its output.
+    fn run_slice(
+        &mut self,
+        program: &mut Program,
+        world: &dyn World,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fault> {
+        let began = world.uptime();
+        if !self.is_withholding() {
+            self.deliver_routes(program, began);
+        }
+        let step = program.run();
+        if let Some(capture) = &mut self.capture {
+            capture.handle_run(world.uptime() - began);
+        }
+        // After any other fault the guest may have run on damaged memory, so the slice must not count.
+        if matches!(step, Ok(_) | Err(Fault::Trap { .. })) {
+            outbox.events.extend(program.take_chunk().map(|chunk| Event::Chunk(chunk.into())));
+            while let Some((StreamId { anchor, serial }, frame)) = program.poll_output() {
+                let link = self.attachments.link(anchor);
+                outbox.events.extend(link.map(|link| Event::Frame(anchor, link, serial, frame)));
+            }
+        }
+        self.phase = match step? {
+            Step::Yielded => Phase::Runnable,
+            step => Phase::Resting(step),
+        };
+        if self.phase == Phase::Resting(Step::AwaitingSync) {
+            outbox.events.push_back(Event::AwaitingSync);
+        }
+        Ok(())
+    }
+
+    /// Tells the program where to open streams, and which of their anchors it should not wait for.
+    fn deliver_routes(&mut self, program: &mut Program, now: Duration) {
+        if let Some(route) = self.attachments.poll_route(now) {
+            program.deliver(Input::Route(route));
+        }
+        for anchor in program.anchors() {
+            if self.attachments.is_dead(anchor) {
+                program.deliver(Input::AnchorLost(anchor));
+            } else if self.attachments.is_away(anchor) {
+                program.deliver(Input::AnchorAway(anchor));
+            }
+        }
+    }
+
+    fn advance_capture(
+        &mut self,
+        program: &mut Program,
+        world: &dyn World,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fault> {
+        let is_due = !matches!(self.phase, Phase::Resting(Step::AwaitingSync));
+        let Some(capture) = self.capture.as_mut().filter(|_| is_due) else { return Ok(()) };
+        // A retry must start from before the exit.
+        if program.exit_code().is_some() || capture.advance(program, world, outbox)? {
+            self.capture = None;
+            for (stream, frame) in self.withheld.drain(..) {
+                program.deliver(Input::Frame(stream, frame));
+                self.phase = Phase::Runnable;
+            }
+        }
+        Ok(())
+    }
+}

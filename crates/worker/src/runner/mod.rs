@@ -1,0 +1,262 @@
+//! What a worker does, with no socket and no thread: commands in, events and jobs out.
+
+mod capture;
+mod live;
+mod replay;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_image::{Image, Layer, Precopy, Prefetch, Snapshot, Source};
+use driftwood_protocol::{FormatLevel, Spec};
+use driftwood_runtime::{Code, Fault, Program, World};
+
+use self::live::Live;
+use self::replay::Replay;
+use crate::{Activity, Command, Event, Failure, Status};
+
+/// How often a guest that is busy, and has nothing else to say, reports the CPU time that it used.
+const STATUS_EVERY: Duration = Duration::from_millis(25);
+
+/// Work that is done beside the guest, on another thread.
+pub enum Job {
+    Precopy(Precopy),
+    Compress(Box<Snapshot>),
+    Prefetch(Prefetch),
+}
+
+/// The result of a [`Job`].
+pub enum Done {
+    Precopied,
+    Compressed(Source),
+    Prefetched,
+}
+
+impl Job {
+    pub fn run(self) -> Done {
+        match self {
+            Self::Precopy(precopy) => {
+                precopy.run();
+                Done::Precopied
+            }
+            Self::Compress(snapshot) => Done::Compressed(snapshot.encode().into()),
+            Self::Prefetch(prefetch) => {
+                prefetch.run();
+                Done::Prefetched
+            }
+        }
+    }
+}
+
+/// What the runner has for its driver.
+#[derive(Default)]
+struct Outbox {
+    events: VecDeque<Event>,
+    jobs: VecDeque<Job>,
+    /// How many jobs have been taken, and are not done.
+    running_jobs: usize,
+}
+
+enum Stage {
+    /// The layers that have come so far.
+    Loading(Vec<Source>),
+    Replaying(Box<Program>, Replay),
+    /// From the first `Anchors` on. It is live only after `GoLive`.
+    Attached(Box<Program>, Box<Live>),
+    /// The program is kept for its console, if it was ever started.
+    Failed(Option<Box<Program>>),
+}
+
+/// Takes one program from its layers to its end.
+pub struct Runner {
+    code: Code,
+    world: Arc<LevelledWorld>,
+    stage: Stage,
+    commands: u64,
+    /// The last status, and the uptime then.
+    reported: (Status, Duration),
+    outbox: Outbox,
+}
+
+impl Runner {
+    pub fn new(code: Code, world: Arc<dyn World>) -> Self {
+        Self {
+            code,
+            world: Arc::new(LevelledWorld { world, level: FormatLevel::OLDEST.0.into() }),
+            stage: Stage::Loading(Vec::new()),
+            commands: 0,
+            reported: Default::default(),
+            outbox: Outbox::default(),
+        }
+    }
+
+    pub fn handle_command(&mut self, command: Command) {
+        self.commands += 1;
+        if let Err(failure) = self.obey(command) {
+            self.fail(failure);
+        }
+    }
+
+    pub fn handle_done(&mut self, done: Done) {
+        self.outbox.running_jobs -= 1;
+        match (done, &mut self.stage) {
+            (Done::Precopied, Stage::Attached(_, live)) => live.handle_precopied(),
+            (Done::Precopied, _) => {}
+            (Done::Compressed(layer), _) => self.outbox.events.push_back(Event::Layer(layer)),
+            (Done::Prefetched, _) => self.outbox.events.push_back(Event::Prefetched),
+        }
+    }
+
+    /// Runs the guest for at most one time slice, and reports. `cpu` reads this thread's CPU time.
+    pub fn run(&mut self, cpu: impl FnOnce() -> Duration) {
+        let ran = match &mut self.stage {
+            Stage::Replaying(program, replay) => {
+                replay.run(program, &*self.world, &mut self.outbox)
+            }
+            Stage::Attached(program, live) => {
+                live.run(program, &*self.world, &mut self.outbox).map_err(Failure::from)
+            }
+            Stage::Loading(_) | Stage::Failed(_) => Ok(()),
+        };
+        if let Err(failure) = ran {
+            self.fail(failure);
+        }
+        self.report(cpu);
+    }
+
+    /// Whether to [run](Self::run) again without waiting for a command.
+    pub fn is_busy(&self) -> bool {
+        self.activity() == Activity::Busy
+    }
+
+    pub fn has_job(&self) -> bool {
+        self.outbox.running_jobs + self.outbox.jobs.len() > 0
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.outbox.events.pop_front()
+    }
+
+    /// A job to run. Its result must be [handed back](Self::handle_done).
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.outbox.jobs.pop_front().inspect(|_| self.outbox.running_jobs += 1)
+    }
+
+    fn obey(&mut self, command: Command) -> Result<(), Failure> {
+        let outbox = &mut self.outbox;
+        match (command, &mut self.stage) {
+            (Command::FormatLevel(level), _) => self.world.level.store(level.0, Ordering::Relaxed),
+            (Command::Layer(layer), Stage::Loading(layers)) => layers.push(layer),
+            (Command::Start(spec), Stage::Loading(layers)) => {
+                let program = start(&self.code, &spec, std::mem::take(layers))?;
+                self.stage = Stage::Replaying(Box::new(program), Replay::default());
+                outbox.events.push_back(Event::Started);
+            }
+            (Command::Replay(chunks), Stage::Replaying(_, replay)) => replay.begin(chunks),
+            (Command::Anchors(anchors), Stage::Replaying(..)) => {
+                let program = self.take_program().expect("it is replaying");
+                let live = Live::new(&program);
+                self.stage = Stage::Attached(program, Box::new(live));
+                return self.obey(Command::Anchors(anchors));
+            }
+            (Command::Prefetch, _) => match self.program().and_then(Program::prefetch) {
+                Some(prefetch) => self.outbox.jobs.push_back(Job::Prefetch(prefetch)),
+                None => self.outbox.events.push_back(Event::Prefetched),
+            },
+            (Command::ReadConsole(from), _) => {
+                let (from, bytes) =
+                    self.program().map_or((from, Vec::new()), |it| it.console(from));
+                self.outbox.events.push_back(Event::Console(from, Bytes::from(bytes)));
+            }
+            (Command::ListStreams, _) => {
+                let streams = self.program().map(Program::streams).unwrap_or_default();
+                self.outbox.events.push_back(Event::Streams(streams));
+            }
+            (command, Stage::Attached(program, live)) => {
+                live.obey(command, program, self.world.clone(), outbox)?;
+            }
+            (_, Stage::Failed(_)) => {}
+            (command, _) => unreachable!("{command:?} came out of turn"),
+        }
+        Ok(())
+    }
+
+    fn program(&self) -> Option<&Program> {
+        match &self.stage {
+            Stage::Replaying(program, _) | Stage::Attached(program, _) => Some(program),
+            Stage::Failed(program) => program.as_deref(),
+            Stage::Loading(_) => None,
+        }
+    }
+
+    fn take_program(&mut self) -> Option<Box<Program>> {
+        match std::mem::replace(&mut self.stage, Stage::Failed(None)) {
+            Stage::Replaying(program, _) | Stage::Attached(program, _) => Some(program),
+            Stage::Failed(program) => program,
+            Stage::Loading(_) => None,
+        }
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.stage = Stage::Failed(self.take_program());
+        self.outbox.events.push_back(Event::Failed(failure));
+    }
+
+    fn activity(&self) -> Activity {
+        match &self.stage {
+            Stage::Replaying(_, replay) if replay.is_under_way() => Activity::Busy,
+            Stage::Attached(program, live) => live.activity(program),
+            _ => Activity::default(),
+        }
+    }
+
+    fn report(&mut self, cpu: impl FnOnce() -> Duration) {
+        let ((last, last_at), now) = (self.reported, self.world.uptime());
+        let status = Status {
+            commands: self.commands,
+            activity: self.activity(),
+            has_job: self.has_job(),
+            memory_bytes: self.program().map_or(0, Program::memory_bytes) as u64,
+            cpu: last.cpu,
+        };
+        if status != last || !self.outbox.events.is_empty() || now >= last_at + STATUS_EVERY {
+            self.reported = (Status { cpu: cpu(), ..status }, now);
+            self.outbox.events.push_back(Event::Status(self.reported.0));
+        }
+    }
+}
+
+fn start(code: &Code, spec: &Spec, layers: Vec<Source>) -> Result<Program, Fault> {
+    if layers.is_empty() {
+        return Program::new(code, spec);
+    }
+    let layers = layers.into_iter().map(Layer::reopen).collect::<Result<_, _>>()?;
+    Program::restore(code, spec, Image::chain(layers)?)
+}
+
+/// The machine's clocks and entropy, with the format level that the executor last stated.
+struct LevelledWorld {
+    world: Arc<dyn World>,
+    level: AtomicU8,
+}
+
+impl World for LevelledWorld {
+    fn uptime(&self) -> Duration {
+        self.world.uptime()
+    }
+
+    fn wall(&self) -> Duration {
+        self.world.wall()
+    }
+
+    fn entropy(&self, out: &mut [u8]) {
+        self.world.entropy(out);
+    }
+
+    fn format_level(&self) -> FormatLevel {
+        FormatLevel(self.level.load(Ordering::Relaxed))
+    }
+}
