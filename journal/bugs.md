@@ -196,6 +196,7 @@ An independent review found the simulation's [excuses too wide](excuses.md). Nar
 | A faithful replay diverged (1 seed in 1,800). | Host calls that observed and said nothing ended in no chunk, so a draft or checkpoint could be a few calls ahead of the journal. An incarnation that was restored without it wrote its first record at an earlier call, and a later restore with it could not place that record. | The next try, without drafts or from the fallback, succeeded, and only a program's outcome was judged. | `a_checkpoint_is_never_ahead_of_the_journal_even_by_calls_that_observe_nothing` |
 | `undrain` returned, and the node stayed drained (1 seed in 5,000). | A leader that had been deposed without knowing it had never heard of the drain. With nothing to save, it said that it was done. Any command could do that. Each now waits for a commit that began after it. | Before it looked at the cluster's health, the simulation undrained every node once more. | `a_deposed_leader_does_not_call_a_command_done_because_it_has_nothing_to_change` |
 | An anchor that was cut off from the controllers alone was declared dead, and its users waited for the partition to end (4 seeds in 5,000). | Executors restarted meanwhile. The anchor took links only from the boots on its last list, so none reached it. It now [takes newcomers](excuses.md#letting-an-anchor-take-links-from-executors-that-it-has-not-heard-of) while it has no controller. | Long faults came singly, and stalls were not timed in storms. | `programs_go_on_through_random_faults_while_no_controller_reaches_their_anchor` |
+| Users waited for a partition to end, with a second controller idle (1 seed in 4,000). | The leader restarted while cut off from every executor. [Only losing executors](fencing.md#a-leader-that-can-finish-no-failover) made a leader resign, and this one had never had any. Its log was full of failed seals, which we first took for the cause. | The same. | `a_leader_that_no_executor_has_ever_reached_resigns_if_there_are_programs_to_run` |
 | A replica that diverged was not reported as revoked, nor was a replay that was begun again on fresh copies. A zombie whose layers had rightly been deleted could be. | Only an owner's turn to another lineage was reported, whatever the reason. | Nothing read those reports. | `a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_stores` for the second. The simulation and the lab fail on a false report. |
 | The test cited for seed 1050318 passed without its fix. | The program has to be stopped between the partition and its failover, and the test stopped it at any time in eight seconds. | Nobody had seen it fail. Its successor switches the relay off, and passes only if a seed notices. | `without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_their_anchor` |
 | Trimming a log to the latest lineage's floor, past the fallback's, failed no test. | Every test set the two floors to one position. | [No mutation testing](mutation-testing.md) had been done. | `a_live_log_keeps_what_only_a_fallback_needs` |
@@ -212,8 +213,6 @@ The first was found by an independent review, and the others [while fixing it](f
 
 ## Still open
 
-- A leader that is cut off from one bookie and from all executors but one keeps the lease, though it cannot seal the logs of executors that restarted
-  while a second bookie did too. Another controller could. Users wait until the partition ends. One seed in 4,000 showed it, in a storm during a siege.
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.

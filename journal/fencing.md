@@ -62,3 +62,18 @@ One that has lost the metadata store keeps its nodes, since it is probably the s
 If it was replaced meanwhile, it is keeping them from its successor. So a new leader dials the old
 one to say so, and a leader that has reached neither the store nor any other controller for 5 s
 resigns. So does one that has heard no node for 5 s.
+
+## A leader that can finish no failover
+
+A leader that hears no executor, or cannot seal a log that executors can write to, resigns after 5 s. At first, what it had inherited
+did not count, so that controllers would not take turns through an outage. The simulation then found a leader that restarted during
+a partition, took its own lease back, and kept it: it had never heard an executor, so it had not lost any.
+
+| Option | Why not |
+|---|---|
+| Each controller gets one turn for each problem, which the metadata records | An outage may end for one controller only, after it has had its turn. |
+| Followers tell the leader what they can reach | The partition may lie between the two. |
+| **Take turns, but every 15 s for an inherited problem** | |
+
+The price is a new leader every 17 s or so while every executor is down, or a seal waits for a journal node. Commands are repeated across that, but
+`driftwood events` begins afresh each time.

@@ -102,7 +102,7 @@ on a shared 32-core VM while the code changed. The first 29,000 [found three bug
 were fixed, and one of them fails: see below.
 
 With [narrower excuses](excuses.md), 6,800 seeds found three bugs. After those were fixed, 10,000 new seeds ran while the code changed, and
-[one fails](bugs.md#still-open).
+[one found a fourth](fencing.md#a-leader-that-can-finish-no-failover).
 
 ## What it leaves open
 

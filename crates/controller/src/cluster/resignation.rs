@@ -8,6 +8,9 @@ use super::{Cluster, Output, TICK};
 use crate::view::Cause;
 
 const RESIGN_AFTER: Duration = Duration::from_secs(5);
+/// A problem that a leader has had since its election is probably an outage, through which the
+/// controllers take turns at this pace. Another's turn must still come within the allowed stall.
+const RESIGN_AFTER_INHERITED: Duration = Duration::from_secs(15);
 const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// For how many ticks each reason to resign has held.
@@ -15,10 +18,9 @@ const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 pub struct Resignation {
     /// No node at all has spoken.
     alone_ticks: u32,
-    /// No executor has spoken, once one has.
-    no_executor_ticks: Option<u32>,
-    /// The log of an executor that we evicted has stayed unsealed though the journal works.
-    unsealed_ticks: u32,
+    /// The leader could not have finished a failover.
+    blocked_ticks: u32,
+    has_heard_executor: bool,
 }
 
 impl Cluster {
@@ -34,7 +36,7 @@ impl Cluster {
         let is_alone = TICK * self.resignation.alone_ticks > RESIGN_AFTER;
         let is_isolated = self.metadata_outage().is_some_and(|outage| outage > RESIGN_AFTER)
             && !self.followers.keys().any(|name| self.is_follower_up(name));
-        let cannot_fail_over = TICK * self.count_blocked_ticks() > RESIGN_AFTER;
+        let cannot_fail_over = self.has_long_been_blocked();
         let has_other_controller = || {
             self.settings.controllers.len() > 1
                 || self.executors.values().any(|executor| executor.vitals.controllers > 1)
@@ -44,20 +46,21 @@ impl Cluster {
         }
     }
 
-    /// A leader that has lost all executors, or the journal, can finish no failover, though another
-    /// might. What it inherited does not count, or controllers would take turns through an outage.
-    fn count_blocked_ticks(&mut self) -> u32 {
-        let is_ours =
-            |it: &Executor| it.eviction.is_some_and(|(cause, _)| cause != Cause::Inherited);
-        let is_unsealed = self.executors.values().any(is_ours)
-            && self.executors.values().any(Executor::is_healthy);
-        let (has_responsive_executor, counts) =
-            (self.has_responsive_executor(), &mut self.resignation);
-        counts.unsealed_ticks = consecutive_ticks(counts.unsealed_ticks, is_unsealed);
-        counts.no_executor_ticks = match counts.no_executor_ticks {
-            _ if has_responsive_executor => Some(0),
-            ticks => ticks.map(|ticks| ticks.saturating_add(1)),
+    /// A leader that hears no executor, or cannot seal a log though the journal works, can finish no
+    /// failover. It cannot know whether another controller could, except by letting that one try.
+    fn has_long_been_blocked(&mut self) -> bool {
+        let evictions = || self.executors.values().filter_map(|it| Some(it.eviction?.0));
+        let (is_blocked, is_inherited) = if self.has_responsive_executor() {
+            self.resignation.has_heard_executor = true;
+            let journal_works = self.executors.values().any(Executor::is_healthy);
+            let is_unsealed = journal_works && evictions().next().is_some();
+            (is_unsealed, evictions().all(|cause| cause == Cause::Inherited))
+        } else {
+            let has_heard_one = self.resignation.has_heard_executor;
+            (has_heard_one || !self.programs.is_empty(), !has_heard_one)
         };
-        counts.unsealed_ticks.max(counts.no_executor_ticks.unwrap_or(0))
+        let blocked_ticks = &mut self.resignation.blocked_ticks;
+        *blocked_ticks = consecutive_ticks(*blocked_ticks, is_blocked);
+        TICK * *blocked_ticks > if is_inherited { RESIGN_AFTER_INHERITED } else { RESIGN_AFTER }
     }
 }

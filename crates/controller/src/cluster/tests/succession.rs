@@ -129,7 +129,7 @@ fn a_leader_that_is_cut_off_before_it_has_met_the_other_controller_resigns_all_t
 }
 
 #[test]
-fn a_leader_that_cannot_seal_resigns_and_its_successor_does_not() {
+fn a_leader_that_cannot_seal_resigns_and_its_successor_takes_longer_to() {
     let mut world = World::with_programs(2, 2, 2);
     world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
     world.is_journal_down = true;
@@ -139,8 +139,23 @@ fn a_leader_that_cannot_seal_resigns_and_its_successor_does_not() {
 
     world.elect();
     world.has_resigned = false;
-    world.pass(secs(30));
-    assert!(!world.has_resigned);
+    world.pass(secs(14));
+    assert!(!world.has_resigned, "the journal is probably down for both");
+    world.pass(secs(2));
+    assert!(world.has_resigned, "by now it may be back for the other alone");
+}
+
+#[test]
+fn a_leader_that_no_executor_has_ever_reached_resigns_if_there_are_programs_to_run() {
+    for programs in [0, 2] {
+        let mut world = World::with_programs(2, 2, programs);
+        world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
+        world.node("e0").is_paused = true;
+        world.node("e1").is_paused = true;
+        world.elect();
+        world.pass(secs(16));
+        assert_eq!(world.has_resigned, programs > 0);
+    }
 }
 
 #[test]
