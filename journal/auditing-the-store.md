@@ -38,7 +38,7 @@ no copies to repair from.
 **The controller decides, and executors read.** We chose this. One order, `Audit`, has an executor read the
 store's copy and its own, and replace whichever is bad. The scrub, repair and the check before a copy is
 dropped are all that order. The executor's part has no state. The controller's is a state machine that saves
-nothing, and asks of the store only `get`, `put` and `list`, so another store can take its place.
+only what it has found damaged, which the next leader's scrub would take hours to find again. It asks of the store only `get`, `put` and `list`, so another store can take its place.
 
 ## Finding damage, and what that costs
 
@@ -65,10 +65,13 @@ an executor runs two audits at most, and a program that is being restored is lef
 ## When nobody has a copy
 
 An executor that cannot restore a program no longer ends it. It says so, and the program waits with no owner
-while the controller asks every holder. If an executor is down, its disk may have the last copy. Waiting for ever
-would leave users hanging on a machine that was retired, so the wait ends a minute after the last loss of an
-executor. That clock only decides when users are told: nothing is deleted, and a copy that returns later is put
-back for `retry`.
+while the controller asks every holder. If an executor is down, its disk may have the last copy. At first that wait ended a
+minute after the last loss of an executor, so that users would not hang on a machine that had been retired. But that made a clock
+the judge: a reboot of two minutes turned a program that was whole into a `diverged` one, and closed its connections. Now it waits until every
+executor has said what it holds or has been forgotten, and `status` names them.
+
+It waits for all executors that are down, and not only those that held the program. Knowing those would mean saving every former
+holder until its files are discarded, which is a write for each move, to shorten a wait that follows the loss of every other copy.
 
 ## Checking it
 
@@ -91,7 +94,6 @@ It passed 2,400 seeds, and chaos two runs of 90 s on replicated stores. We then 
 ## What is left
 
 - A full cache evicts its oldest file without asking the store.
-- A new leader forgets corruption that has not been repaired, until somebody reads that object again.
 - A program that traps loses its memory. If its last two checkpoints were both bad, and were not replaced yet, the
   evidence is gone. The simulation found this with checkpoints 70 ms apart and one layer in three damaged,
   and now has no program trap while writes are being damaged.

@@ -187,6 +187,13 @@ disks, and chaos never touched the store's.
 | A program was `diverged` while another executor had a good copy. | The executor that could not restore it gave the verdict alone. | `a_program_waits_for_the_executor_that_comes_back_with_its_last_copy` |
 | A program whose module was lost became `failed`. | Executors that lacked the code gave it up five times. | `a_lost_module_fails_no_program_and_is_a_problem_until_it_is_deployed_again` |
 
+A second look, at what that work had left open, fixed these.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| A program was `diverged` though an executor that had been down for over a minute had a good copy. | The wait for it [had a time limit](auditing-the-store.md#when-nobody-has-a-copy), and the test waited for half of that. | `a_program_waits_for_the_executor_that_comes_back_with_its_last_copy` |
+| After a change of leader, `status` was green with corrupt objects in the store, and nobody repaired them. | Damage was kept in the leader's memory, and a listing shows only what is missing. | `a_new_leader_knows_of_corruption_that_has_not_been_repaired` |
+
 ## Found once the checks excused less
 
 An independent review found the simulation's [excuses too wide](excuses.md). Narrowing them showed the first three within 7,000 seeds.

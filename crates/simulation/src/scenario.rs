@@ -230,7 +230,8 @@ async fn await_reclamation(operator: &Operator) {
 
 async fn check_reclaimed(operator: &Operator) -> Result<(), String> {
     let cluster = &operator.cluster;
-    let records = ["programs", "specs"].into_iter().flat_map(|dir| cluster.metadata.keys(dir));
+    let records =
+        ["programs", "specs", "damage"].into_iter().flat_map(|dir| cluster.metadata.keys(dir));
     if let Some(key) = records.chain(cluster.objects.keys("programs")).next() {
         return Err(format!("`{key}` outlives its program"));
     }

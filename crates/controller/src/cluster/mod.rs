@@ -221,7 +221,8 @@ pub struct Cluster {
 impl Cluster {
     /// Takes over from whichever leader left `records`.
     pub fn new(mut leader: Leader, records: Records, now: Duration) -> Self {
-        let Records { secrets, next_id, settings, boots, apps, programs, unreadable } = records;
+        let Records { secrets, next_id, settings, boots, apps, programs, damage, unreadable } =
+            records;
         let secrets = secrets.unwrap_or_else(|| Secrets {
             url_key: UrlKey(Secret(hex::encode(leader.rng.random::<[u8; 32]>()))),
             ..Secrets::default()
@@ -265,6 +266,7 @@ impl Cluster {
             events: Events::default(),
         };
         cluster.take_over(programs.into_iter().map(|(spec, saved)| Program::found(spec, saved)));
+        damage.into_iter().for_each(|objects| cluster.inherit_damage(objects));
         cluster
     }
 

@@ -158,6 +158,9 @@ impl Cluster {
                 }
                 (record.map(|it| encode(format, it)), Copy::Program(id, record.cloned()))
             }
+            Key::Damage(subject) => {
+                (self.audit.damage_record(subject).map(|it| encode(format, it)), Copy::Unneeded)
+            }
         };
         writes.push(Write { path: key.path(), value });
         copy

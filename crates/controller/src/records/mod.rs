@@ -9,6 +9,7 @@
 //!   apps/NAME           AppRecord
 //!   specs/ID            Spec, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
+//!   damage/SUBJECT      the Objects of a program or module that the checkpoint store lacks a good copy of
 //! ```
 //!
 //! Specs are encrypted because the store's own logs keep them after they are deleted.
@@ -21,6 +22,7 @@ mod value;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
 use driftwood_protocol::{Boot, Epoch, FormatRange, History, ProgramId, Spec, Term, Watermarks};
 use serde::{Deserialize, Serialize};
@@ -31,7 +33,7 @@ use crate::Vault;
 use crate::view::PastIncarnation;
 
 /// Every directory that holds records.
-pub const DIRECTORIES: [&str; 5] = ["cluster", "boots", "apps", "specs", "programs"];
+pub const DIRECTORIES: [&str; 6] = ["cluster", "boots", "apps", "specs", "programs", "damage"];
 pub const LEASE_KEY: &str = "cluster/leader";
 
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
@@ -43,6 +45,7 @@ pub enum Key {
     Boot(Boot),
     App(String),
     Program(ProgramId),
+    Damage(Subject),
 }
 
 impl Key {
@@ -54,6 +57,8 @@ impl Key {
             Self::Boot(boot) => format!("boots/{boot}"),
             Self::App(name) => format!("apps/{name}"),
             Self::Program(id) => format!("programs/{id}"),
+            Self::Damage(Subject::Program(id)) => format!("damage/program-{id}"),
+            Self::Damage(Subject::Module(hash)) => format!("damage/module-{}", hash.0),
         }
     }
 }
@@ -149,6 +154,7 @@ pub struct Records {
     pub boots: BTreeMap<Boot, BootRecord>,
     pub apps: BTreeMap<String, App>,
     pub programs: Vec<(Spec, ProgramRecord)>,
+    pub damage: Vec<Vec<Object>>,
     /// Records that cannot be decoded. The rest of the cluster can do without them.
     pub unreadable: Vec<String>,
 }
@@ -198,6 +204,7 @@ impl Records {
                 let spec = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
                 self.programs.push((decrypt(spec, vault)?, decode(value)?));
             }
+            ("damage", _) => self.damage.push(decode(value)?),
             _ => {}
         }
         Ok(())
@@ -222,6 +229,7 @@ mod tests {
         check_json::<AppRecord>("app");
         check_json::<Spec>("spec");
         check_json::<ProgramRecord>("program");
+        check_json::<Vec<Object>>("damage");
     }
 
     #[test]

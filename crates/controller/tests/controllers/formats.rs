@@ -12,8 +12,8 @@ use driftwood_protocol::{Boot, Epoch, FormatLevel, FormatRange, ModuleHash, Prog
 
 use crate::rig::{Rig, until};
 
-const DIRECTORIES: [&str; 7] =
-    ["cluster", "boots", "apps", "specs", "programs", "logs", "deleted-logs"];
+const DIRECTORIES: [&str; 8] =
+    ["cluster", "boots", "apps", "specs", "programs", "damage", "logs", "deleted-logs"];
 
 async fn put(rig: &Rig, key: &str, value: impl Into<Bytes>) {
     let put = Op::Put { key: key.into(), value: value.into(), expect: Expect::Absent };

@@ -6,8 +6,8 @@
 //!   the scrub, a copy to be dropped ─▶ unverified ─┘          └─▶ no holder has it: Rebase, or lost
 //! ```
 //!
-//! Executors do the reading and writing. Nothing here is saved: a new leader lists the store, and
-//! executors tell it what they are keeping.
+//! Executors do the reading and writing. Only the damage is saved, since a new leader would take
+//! hours to find corruption again. Executors tell it what they are keeping.
 
 mod object_states;
 mod problems;
@@ -25,6 +25,7 @@ use driftwood_protocol::{Boot, Checkpoint, ModuleHash, Position, ProgramId};
 use self::object_states::ObjectStates;
 use self::schedule::Schedule;
 use super::Cluster;
+use crate::records::Key;
 use crate::view::Ending;
 
 pub struct Audit {
@@ -40,14 +41,14 @@ pub struct Audit {
     scrubbing: BTreeSet<Subject>,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
-    /// When an executor was last evicted, or else when this leader was elected.
-    evicted_at: Duration,
 }
 
 /// The audit of one subject, and whatever waits for its result.
 #[derive(Default)]
 struct AuditTask {
     states: ObjectStates,
+    /// The damaged objects that the metadata store knows of, or is about to.
+    recorded: Vec<Object>,
     due_at: Option<Duration>,
     /// Whom to ask first, because its own copies are to be scrubbed.
     first: Option<Boot>,
@@ -68,7 +69,6 @@ impl Audit {
             schedule: Schedule::new(now, scrubbed),
             scrubbing: BTreeSet::new(),
             repaired: None,
-            evicted_at: now,
         }
     }
 
@@ -103,7 +103,6 @@ impl Audit {
         self.handle_hang_up(executor, now);
         self.tasks.values_mut().for_each(|it| it.states.handle_eviction(executor));
         self.retiring.remove(&executor);
-        self.evicted_at = now;
     }
 
     /// Whether a retiring executor's disk holds nothing that the store may lack.
@@ -120,6 +119,11 @@ impl Audit {
         damaged.any(|it| matches!(it, Object::Layer(_, layer) if checkpoint.layers.contains(layer)))
     }
 
+    /// What the metadata store should hold for `subject`.
+    pub fn damage_record(&self, subject: &Subject) -> Option<&Vec<Object>> {
+        self.tasks.get(subject).map(|task| &task.recorded).filter(|it| !it.is_empty())
+    }
+
     pub fn lacks_module(&self, module: &ModuleHash) -> bool {
         let task = self.tasks.get(&Subject::Module(module.clone()));
         task.is_some_and(|it| it.states.is_damaged())
@@ -133,6 +137,23 @@ impl Cluster {
             self.scrub_store();
             self.verify_modules_of_the_retiring();
             self.advance_audit_tasks();
+        }
+    }
+
+    /// Takes over the objects of one subject that an earlier leader knew to be damaged.
+    pub(super) fn inherit_damage(&mut self, objects: Vec<Object>) {
+        let Some(subject) = objects.first().map(Object::subject) else { return };
+        self.handle_damaged(&objects);
+        self.audit.open(subject, self.now).recorded = objects;
+    }
+
+    fn save_damage(&mut self, subject: &Subject) {
+        let Some(AuditTask { states, recorded, .. }) = self.audit.tasks.get_mut(subject) else {
+            return;
+        };
+        if !states.damaged().eq(recorded.iter()) {
+            *recorded = states.damaged().cloned().collect();
+            self.unsaved.routinely(Key::Damage(subject.clone()));
         }
     }
 

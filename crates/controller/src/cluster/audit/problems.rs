@@ -67,10 +67,16 @@ impl Cluster {
             )
         });
         let lost_programs = lost_programs.list().map(|names| {
-            format!(
-                "no good copy is left of a checkpoint of {names}: start any executor that is down, \
-                 with its disk, or put the objects back from a backup"
-            )
+            match Names::from_iter(&self.unsearched_disks()).list() {
+                Some(executors) => format!(
+                    "a good copy of a checkpoint of {names} may be left only on {executors}: start \
+                     what is down, with its disk, or give the copy up with `driftwood forget`"
+                ),
+                None => format!(
+                    "no good copy is left of a checkpoint of {names}: put the objects back from a \
+                     backup"
+                ),
+            }
         });
         let lost_modules = Names::from_iter(self.apps_of(&lost_modules)).list().map(|names| {
             format!("no good copy is left of a module of {names}: deploy that build again")

@@ -10,7 +10,7 @@ use driftwood_protocol::{Boot, History, ProgramId};
 use super::AuditTask;
 use crate::cluster::{Cluster, TICK};
 use crate::records::Key;
-use crate::view::{NodeRole, NodeState};
+use crate::view::{NodeRole, NodeView};
 
 /// Each audit holds one object in memory, and competes with restores for the store.
 const AUDITS_PER_EXECUTOR_MAX: usize = 2;
@@ -18,9 +18,6 @@ const INQUIRIES_PER_TICK: usize = 256;
 const ROUND_EVERY: Duration = Duration::from_secs(2);
 /// The slower pace for objects that are lost, which an operator may yet put back.
 const LOST_ROUND_EVERY: Duration = Duration::from_secs(30);
-/// How long a program waits for an executor that is down, whose disk may have the last good copy.
-/// After that its users are told, though a copy that turns up later is still put back for `retry`.
-const RESTART_WITHIN: Duration = Duration::from_secs(60);
 
 impl Cluster {
     pub(super) fn advance_audit_tasks(&mut self) {
@@ -72,6 +69,7 @@ impl Cluster {
         let named = self.named(subject);
         let replaced = self.audit_task(subject).states.retain(&named);
         self.count_repairs(replaced);
+        self.save_damage(subject);
         for former_holder in self.audit_task(subject).states.poll_released() {
             self.progressed = true;
             if let Subject::Program(id) = subject {
@@ -190,7 +188,7 @@ impl Cluster {
                 (task.unrestorable, task.has_retried_fallback) = (None, true);
                 self.reassign(id, None);
             }
-            (Some(_), None) if is_waiting && is_lost && !self.may_an_executor_restart() => {
+            (Some(_), None) if is_waiting && is_lost && self.unsearched_disks().is_empty() => {
                 let why = self.audit_task(&subject).unrestorable.take().unwrap_or_default();
                 let why = format!("no good copy of its checkpoint is left on any executor: {why}");
                 self.end_program(id, Outcome::Diverged(why));
@@ -199,11 +197,13 @@ impl Cluster {
         }
     }
 
-    fn may_an_executor_restart(&self) -> bool {
-        let is_unheard = |node: &crate::view::NodeView| {
+    /// The executors that have not said what their disks hold, above all those that are down. Any of
+    /// them may have a last good copy, so no program is given up until it is back or forgotten.
+    pub(super) fn unsearched_disks(&self) -> Vec<String> {
+        let is_unsearched = |node: &NodeView| {
             let has_reported = node.boot.is_some_and(|boot| self.audit.asked.contains_key(&boot));
-            node.role == NodeRole::Executor && (node.state == NodeState::Down || !has_reported)
+            node.role == NodeRole::Executor && !has_reported
         };
-        self.since(self.audit.evicted_at) < RESTART_WITHIN && self.nodes().iter().any(is_unheard)
+        self.nodes().into_iter().filter(is_unsearched).map(|node| node.name).collect()
     }
 }

@@ -116,19 +116,25 @@ fn a_drain_waits_until_the_store_has_what_only_that_executor_had() {
     }
 }
 
-#[test]
-fn a_program_waits_for_the_executor_that_comes_back_with_its_last_copy() {
+/// The program cannot be restored, and its last owner is down. Returns that, and the newest layer.
+fn with_only_hope_down() -> (World, String, Object) {
     let mut world = World::with_programs(2, 2, 1);
-    checkpoint(&mut world, "p0", &[1]);
+    let older = checkpoint(&mut world, "p0", &[1]);
     let layer = checkpoint(&mut world, "p0", &[2]);
-    let Object::Layer(id, top) = layer else { unreachable!() };
-    world.damaged = [layer.clone(), Object::Layer(id, Layer { serial: 1, ..top })].into();
+    world.damaged = [older, layer.clone()].into();
     let owner = world.owner("p0");
     world.kill(&[&owner]);
     cannot_restore(&mut world);
-    world.pass(secs(30));
+    (world, owner, layer)
+}
+
+#[test]
+fn a_program_waits_for_the_executor_that_comes_back_with_its_last_copy() {
+    let (mut world, owner, layer) = with_only_hope_down();
+    let id = world.incarnation("p0").program;
+    world.pass(secs(3_600));
     assert_eq!(world.state("p0"), ProgramState::Recovering);
-    assert!(world.has_problem(LOST));
+    assert!(world.has_problem(&format!("a checkpoint of p0 may be left only on {owner}")));
 
     world.boot(&owner, "r0");
     world.node(&owner).copies.insert(layer);
@@ -136,6 +142,44 @@ fn a_program_waits_for_the_executor_that_comes_back_with_its_last_copy() {
     world.pass(secs(3));
     assert_eq!(world.state("p0"), ProgramState::Running);
     assert_eq!((fallback(&world), world.cluster.status().problems), (None, Vec::new()));
+}
+
+#[test]
+fn the_wait_for_a_last_copy_ends_when_the_executor_returns_without_it_or_an_operator_says_so() {
+    let state_after = |step: fn(&mut World, String)| {
+        let (mut world, owner, _) = with_only_hope_down();
+        world.pass(secs(10));
+        step(&mut world, owner);
+        world.pass(secs(5));
+        assert!(!world.has_problem("may be left only on"));
+        world.state("p0")
+    };
+    assert_eq!(state_after(|world, owner| world.boot(&owner, "r0")), ProgramState::Diverged);
+    let forget = |world: &mut World, owner| _ = world.command(Command::Forget(owner)).unwrap();
+    assert_eq!(state_after(forget), ProgramState::Diverged);
+    let stop = |world: &mut World, _| _ = world.command(Command::Stop("p0".into())).unwrap();
+    assert_eq!(state_after(stop), ProgramState::Exited);
+}
+
+#[test]
+fn a_new_leader_knows_of_corruption_that_has_not_been_repaired() {
+    for is_module in [false, true] {
+        let mut world = World::with_programs(2, 2, 1);
+        let layer = checkpoint(&mut world, "p0", &[1]);
+        let object = if is_module { Object::Module(ModuleHash("one".into())) } else { layer };
+        world.node(&standby(&world)).copies.insert(object.clone());
+        (world.damaged, world.is_damage_silent) = ([object.clone()].into(), true);
+        world.is_store_down = true;
+        world.report(&world.owner("p0"), Report::Damaged(object));
+        world.pass(secs(1));
+
+        world.elect();
+        assert!(world.has_problem(LACKS));
+        world.is_store_down = false;
+        world.pass(secs(3));
+        assert_eq!((world.damaged.len(), world.has_problem(LACKS)), (0, false));
+        assert!(!world.metadata.keys().any(|key| key.starts_with("damage/")));
+    }
 }
 
 #[test]
