@@ -80,11 +80,14 @@ mod tests {
     proptest! {
         #[test]
         fn any_bytes_are_refused_or_make_a_usable_chain(
-            bytes in prop::collection::vec(prop_oneof![0..3_u8, any::<u8>()], 0..40),
+            body in prop::collection::vec(prop_oneof![0..3_u8, any::<u8>()], 0..40),
         ) {
-            if let Ok(chain) = decode_chain(&envelope::wrap(FormatLevel::V1, &bytes)) {
-                prop_assert!(chain.sealed_range().is_none_or(|range| range.start <= range.end));
-                prop_assert_eq!(decode_chain(&encode_chain(FormatLevel::V1, &chain)), Ok(chain));
+            // Bytes left over are refused, so few bodies are a chain, but many begin with one.
+            for length in 0..=body.len() {
+                if let Ok(chain) = decode_chain(&envelope::wrap(FormatLevel::V1, &body[..length])) {
+                    prop_assert!(chain.sealed_range().is_none_or(|range| range.start <= range.end));
+                    prop_assert_eq!(decode_chain(&encode_chain(FormatLevel::V1, &chain)), Ok(chain));
+                }
             }
         }
     }

@@ -52,6 +52,8 @@ fn no_seed_breaks_a_promise() {
         "objects restored",
         "excused: the server was down",
         "programs diverged",
+        "programs exited with an error",
+        "programs trapped",
         "programs last restored from drafts",
         "sustained faults",
         "storage reclaimed",

@@ -158,6 +158,24 @@ fn an_anchor_without_a_controller_takes_links_from_new_executors_but_not_from_se
 }
 
 #[test]
+fn a_zombie_that_an_anchor_without_a_controller_has_never_heard_of_is_fenced_by_its_epoch() {
+    let (mut board, user) = with_user();
+    attach(&mut board, B, 3, holding(USER, b""));
+    board.allow_unlisted();
+    let zombie = LinkId(9);
+    assert!(board.open_link(zombie, Boot(9)));
+
+    attach(&mut board, zombie, 2, holding(USER, b""));
+    send(&mut board, zombie, USER, data(0, b"boo"));
+    assert!(send(&mut board, zombie, Serial::Egress(1), open()).is_none());
+    let retirement = Retirement { program: PROGRAM, epoch: Epoch(2) };
+    board.handle_message(zombie, ToAnchor::Retire(retirement));
+
+    assert_eq!(received(&mut board, zombie), []);
+    assert_eq!(drain(&mut board, user), (vec![], None));
+}
+
+#[test]
 fn a_sealed_executor_is_cut_off_even_where_its_successor_never_came() {
     let (mut board, user) = with_user();
     board.allow(&[Boot(2)]);

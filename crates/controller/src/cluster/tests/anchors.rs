@@ -206,7 +206,10 @@ fn an_anchor_that_the_leader_cannot_reach_hears_of_an_ending_through_an_executor
         world.pass(secs(2));
         let ended = vec![Retirement { program: ProgramId(1), epoch: Epoch(1) }];
         let relay = Order::Relay(world.node("a0").hello.boot, ended);
-        assert!(world.node("e1").received.contains(&relay));
+        let received = world.node("e1").received.iter();
+        let mut relays: Vec<_> = received.filter(|it| matches!(it, Order::Relay(..))).collect();
+        relays.dedup();
+        assert_eq!(relays, [&relay]);
     }
 }
 
