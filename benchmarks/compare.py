@@ -2,15 +2,18 @@
 """Plays workloads in turn, several times over, and prints each one's median and worst figures.
 
     compare.py ROUNDS 'LABEL: ARGUMENTS OF driftwood-lab run'...
+
+LAB in the environment is the path of another build's `driftwood-lab`.
 """
 
 import json
+import os
 import statistics
 import subprocess
 import sys
 from pathlib import Path
 
-LAB = Path(__file__).resolve().parent.parent / "target/release/driftwood-lab"
+LAB = os.environ.get("LAB", Path(__file__).resolve().parent.parent / "target/release/driftwood-lab")
 
 
 def play(arguments):
@@ -25,8 +28,22 @@ def play(arguments):
     figures |= {name: delay["event"][f"{name}_ms"] for name in ["p50", "p99", "p999"]}
     if report["journal_bytes_per_event"] is not None:
         figures["journal_bytes"] = report["journal_bytes_per_event"]
+    figures["peak_rss_gb"] = sum(cost["peak_rss_mb"] for cost in report["roles"].values()) / 1000
+    figures["worst_stall"] = report["worst_stall_ms"]
+    for fault in report["faults"]:
+        name = f"{fault['do']}@{fault['at_s']:.0f}"
+        figures |= {name: fault["victim_stall_ms"], f"{name}_others": fault["bystander_stall_ms"]}
+    if not report["faults"]:
+        figures["burst_p99_ratio"] = burst_ratio(report["timeline"])
     waits = [kind for kind in ["first_token", "wake"] if delay[kind]["count"] > 0]
     return figures | {f"{kind}_p99": delay[kind]["p99_ms"] for kind in waits}
+
+
+def burst_ratio(timeline):
+    """The worst ten seconds' p99 over the whole run's, each as a median of seconds."""
+    p99 = [second["p99_ms"] for second in timeline if second["count"] > 0]
+    worst = max(statistics.median(p99[at : at + 10]) for at in range(max(1, len(p99) - 9)))
+    return worst / statistics.median(p99)
 
 
 def summary(name, runs):
