@@ -20,4 +20,4 @@ mod zygote;
 pub use channel::{AsyncChannel, Channel, Wait};
 pub use confine::{Limits, confine};
 pub use process::{Process, Sample};
-pub use zygote::{Child, Zygote, fork_on_request, parent_channel};
+pub use zygote::{Child, Zygote, fork_on_request, parent_channel, threads_on_request};

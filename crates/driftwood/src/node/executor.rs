@@ -85,6 +85,9 @@ impl Args {
                 command: Box::new(move || super::worker::command(&logging)),
                 dir: dir.join("modules"),
                 runtime: platform.io_runtime(),
+                shared: std::env::var("DRIFTWOOD_SHARED_WORKERS")
+                    .ok()
+                    .and_then(|it| it.parse().ok()),
             }),
             platform,
             monitor: Monitor::default(),

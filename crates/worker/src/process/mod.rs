@@ -6,9 +6,11 @@ mod world;
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -28,7 +30,12 @@ const EVENT_BYTES_MAX: usize = 4 << 20;
 /// A zygote's first message: an artifact that the executor has verified, in a file that nobody can
 /// write to. It answers with a `Result<(), String>`.
 #[derive(Serialize, Deserialize)]
-struct Load(#[serde(with = "descriptor")] Arc<File>);
+struct Load {
+    #[serde(with = "descriptor")]
+    artifact: Arc<File>,
+    /// Whether its workers are to be threads.
+    is_shared: bool,
+}
 
 /// A worker's first message, after which it confines itself.
 #[derive(Serialize, Deserialize)]
@@ -45,33 +52,40 @@ pub struct Processes {
     pub dir: PathBuf,
     /// The runtime that will carry workers' events.
     pub runtime: Handle,
+    /// Run each module's programs as threads of this many processes, and not in one each.
+    pub shared: Option<NonZero<usize>>,
 }
 
-struct Loaded(Arc<Zygote>, Handle);
+struct Loaded(Vec<Arc<Zygote>>, Handle, AtomicUsize);
 
 #[async_trait]
 impl Launcher for Processes {
     async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>> {
         let dir = self.dir.clone();
         let file = tokio::task::spawn_blocking(move || private_copy(artifact.bytes(), &dir));
-        let load = Load(Arc::new(file.await??));
-        let (zygote, loaded): (_, Result<(), String>) =
-            Zygote::spawn((self.command)(), &load).await?;
-        loaded.map_err(io::Error::other)?;
-        Ok(Arc::new(Loaded(zygote, self.runtime.clone())))
+        let load = Load { artifact: Arc::new(file.await??), is_shared: self.shared.is_some() };
+        let mut zygotes = Vec::new();
+        for _ in 0..self.shared.map_or(1, NonZero::get) {
+            let (zygote, loaded): (_, Result<(), String>) =
+                Zygote::spawn((self.command)(), &load).await?;
+            loaded.map_err(io::Error::other)?;
+            zygotes.push(zygote);
+        }
+        Ok(Arc::new(Loaded(zygotes, self.runtime.clone(), AtomicUsize::new(0))))
     }
 }
 
 impl Template for Loaded {
     fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
         let _runtime = self.1.enter();
-        let mut child = self.0.fork(EVENT_BYTES_MAX)?;
+        let turn = self.2.fetch_add(1, Ordering::Relaxed) % self.0.len();
+        let mut child = self.0[turn].fork(EVENT_BYTES_MAX)?;
         child.push(&Confine { memory_bytes });
         Ok(Box::new(child))
     }
 
     fn is_usable(&self) -> bool {
-        self.0.is_alive()
+        self.0.iter().all(|zygote| zygote.is_alive())
     }
 }
 

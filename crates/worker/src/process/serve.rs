@@ -37,17 +37,38 @@ const INLINE_BYTES_MAX: usize = 32 << 10;
 /// [`Processes`](super::Processes).
 pub unsafe fn serve() -> io::Result<()> {
     let (mut executor, engine) = (parent_channel()?, Engine::new());
-    let Load(artifact) = executor.recv()?;
+    let Load { artifact, is_shared } = executor.recv()?;
     // SAFETY: the executor has verified it, and keeps everybody from writing to it.
     let code = unsafe { engine.map_trusted(artifact.try_clone()?) };
     executor.send(&code.as_ref().map(drop).map_err(ToString::to_string))?;
     let Ok(code) = code else { return Ok(()) };
+    if is_shared {
+        return share(executor, engine, code);
+    }
     // SAFETY: the caller's promise. Loading starts no thread.
     let Some(channel) = unsafe { fork_on_request(executor) }? else { return Ok(()) };
     match work(channel, engine, code) {
         Err(error) if !is_hang_up(&error) => Err(error),
         _ => Ok(()),
     }
+}
+
+/// Runs every worker as a thread of this process.
+fn share(executor: Channel, engine: Engine, code: Code) -> io::Result<()> {
+    let no_handle = std::fs::File::open("/dev/null")?;
+    _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
+    driftwood_image::open_kernel_interfaces();
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(std::time::Duration::from_millis(2));
+            engine.tick();
+        }
+    });
+    confine(Limits { memory_bytes: u64::MAX, files: 64 * FILES_MAX })?;
+    driftwood_sandbox::threads_on_request(executor, no_handle, move |mut channel| {
+        be_nice(GUEST_NICENESS);
+        _ = channel.recv::<Confine>().and_then(|_| run_program(channel, code.clone()));
+    })
 }
 
 fn is_hang_up(error: &io::Error) -> bool {
@@ -68,7 +89,10 @@ fn work(mut channel: Channel, engine: Engine, code: Code) -> io::Result<std::con
         memory_bytes: memory_bytes.saturating_add(OTHER_MEMORY_BYTES),
         files: FILES_MAX,
     })?;
+    run_program(channel, code)
+}
 
+fn run_program(mut channel: Channel, code: Code) -> io::Result<std::convert::Infallible> {
     let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
     loop {
         while let Some(command) = channel.pop()? {
