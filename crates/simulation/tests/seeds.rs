@@ -46,7 +46,7 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 25, "some kind of fault never struck: {tally:#?}");
+    assert_eq!(faults, 26, "some kind of fault never struck: {tally:#?}");
     for rarity in [
         "effects sent again",
         "objects restored",
