@@ -66,6 +66,7 @@ pub use load::{Load, Options};
 pub use report::Report;
 pub use revocations::Damage;
 pub use run::{Target, run};
+pub use server::forecaster::Forecaster;
 pub use server::provider::Provider;
 pub use server::storyteller::Storyteller;
 pub use workload::{Range, Workload};

@@ -1,10 +1,13 @@
 //! The world that harnesses call out to: a streaming model and a tool. The `provider` and the
-//! `storyteller` are models too, for the official SDKs and for the demo.
+//! `storyteller` are models too, for the official SDKs and for the demo, and the `forecaster` is one for
+//! agent frameworks.
 
 mod anthropic;
+pub mod forecaster;
 pub mod model;
 pub mod openai;
 pub mod provider;
+mod responses;
 pub mod storyteller;
 mod timer;
 pub mod tool;
