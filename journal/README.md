@@ -13,6 +13,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
 - [No verdict by the clock](no-verdict-by-the-clock.md)
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
+- [Stock networking for Go](go-networking.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)

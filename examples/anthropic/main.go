@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"os"
 
-	"driftwood"
-
 	"github.com/anthropics/anthropic-sdk-go"
 	"github.com/anthropics/anthropic-sdk-go/option"
 	"github.com/coder/websocket"
@@ -49,9 +47,5 @@ func talk(w http.ResponseWriter, r *http.Request) {
 }
 
 func main() {
-	listener, err := driftwood.Listen()
-	if err != nil {
-		log.Fatal(err)
-	}
-	log.Fatal(http.Serve(listener, http.HandlerFunc(talk)))
+	log.Fatal(http.ListenAndServe("localhost:8080", http.HandlerFunc(talk)))
 }

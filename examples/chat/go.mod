@@ -3,7 +3,6 @@ module chat
 go 1.26.0
 
 require (
-	driftwood v0.0.0
 	github.com/coder/websocket v1.8.17
 	github.com/openai/openai-go/v3 v3.111.0
 )
@@ -14,5 +13,3 @@ require (
 	github.com/tidwall/pretty v1.3.0 // indirect
 	github.com/tidwall/sjson v1.2.5 // indirect
 )
-
-replace driftwood => ../../sdk/go

@@ -9,8 +9,6 @@ import (
 	"log"
 	"net/http"
 
-	"driftwood"
-
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 )
@@ -19,10 +17,6 @@ import (
 var page []byte
 
 func main() {
-	listener, err := driftwood.Listen()
-	if err != nil {
-		log.Fatal(err)
-	}
 	room := newRoom()
 	questions := make(chan string, 16)
 	go newAgent(room).answerAll(questions)
@@ -51,5 +45,5 @@ func main() {
 		}
 	})
 	log.Print("ready")
-	log.Fatal(http.Serve(listener, nil))
+	log.Fatal(http.ListenAndServe("localhost:8080", nil))
 }

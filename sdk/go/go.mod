@@ -1,3 +1,5 @@
-module driftwood
+module wasm-build
 
-go 1.24
+go 1.26.0
+
+tool wasm-build

@@ -3,7 +3,6 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
 use tempfile::TempDir;
@@ -145,10 +144,8 @@ impl Drop for Running {
 #[test]
 fn a_go_program_serves_a_user_from_a_model_and_replays_with_neither() {
     let dir = tempfile::tempdir().unwrap();
-    let mut go = Command::new("go");
-    go.args(["build", "-buildvcs=false", "-o"]).arg(dir.path().join("relay.wasm")).arg("./relay");
-    go.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../runtime/tests/guests"));
-    assert!(go.env("GOOS", "wasip1").env("GOARCH", "wasm").status().unwrap().success());
+    let relay = driftwood_lab::guest::build_wasm("crates/runtime/tests/guests/relay").unwrap();
+    fs::copy(relay, dir.path().join("relay.wasm")).unwrap();
 
     let model = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", model.local_addr().unwrap());

@@ -15,12 +15,10 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-
-	"driftwood"
 )
 
 func main() {
-	listener, err := driftwood.Listen()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"unsafe"
-
-	"driftwood"
 )
 
 var (
@@ -70,7 +68,7 @@ func carryOut(verb, argument string) (answer string, err error) {
 	case "posted":
 		answer = <-posted
 	case "dial":
-		raw, err = driftwood.Dial("tcp", argument)
+		raw, err = net.Dial("tcp", argument)
 		lines = bufio.NewReader(raw)
 	case "write":
 		_, err = io.WriteString(raw, argument+"\n")

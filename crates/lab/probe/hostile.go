@@ -3,10 +3,9 @@ package main
 import (
 	"crypto/rand"
 	"fmt"
+	"net"
 	"os"
 	"time"
-
-	"driftwood"
 )
 
 // None of these returns.
@@ -27,7 +26,7 @@ var behaviours = map[string]func(){
 	},
 	"flood-socket": func() {
 		for junk := make([]byte, 1<<20); ; {
-			if conn, err := driftwood.Dial("tcp", os.Getenv("SINK")); err == nil {
+			if conn, err := net.Dial("tcp", os.Getenv("SINK")); err == nil {
 				for err == nil {
 					_, err = conn.Write(junk)
 				}
@@ -39,7 +38,7 @@ var behaviours = map[string]func(){
 		for {
 			var hoard []interface{ Close() error }
 			for range 5000 {
-				if conn, err := driftwood.Dial("tcp", os.Getenv("SINK")); err == nil {
+				if conn, err := net.Dial("tcp", os.Getenv("SINK")); err == nil {
 					hoard = append(hoard, conn)
 				}
 			}

@@ -7,10 +7,10 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"net"
 	"net/http"
 	"os"
 
-	"driftwood"
 	"github.com/coder/websocket"
 )
 
@@ -18,7 +18,7 @@ func main() {
 	if behaviour := os.Getenv("BEHAVIOUR"); behaviour != "" {
 		behaviours[behaviour]()
 	}
-	listener, err := driftwood.Listen()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -49,25 +49,27 @@ pub fn build_project(client: &Client, project: &str) -> Result<PathBuf> {
 
 /// Builds a Go package, given relative to the repository, as a WASI 0.1 module.
 pub fn build_wasm(package: &str) -> Result<PathBuf> {
-    build(package, "wasm", &[("GOOS", "wasip1"), ("GOARCH", "wasm")])
+    let mut go = Command::new("go");
+    go.current_dir(repository().join("sdk/go"));
+    build(go.args(["tool", "wasm-build"]).arg(repository().join(package)), package, "wasm")
 }
 
 /// Builds a Go package, given relative to the repository, for this machine.
 pub fn build_native(package: &str) -> Result<PathBuf> {
-    build(package, "bin", &[("CGO_ENABLED", "0")])
+    let mut go = Command::new("go");
+    go.current_dir(repository().join(package)).env("CGO_ENABLED", "0");
+    build(go.args(["build", "-buildvcs=false", "-trimpath"]), package, "bin")
 }
 
-fn build(package: &str, extension: &str, env: &[(&str, &str)]) -> Result<PathBuf> {
+fn build(go: &mut Command, package: &str, extension: &str) -> Result<PathBuf> {
     let output = scratch()?.join(package.replace('/', "-")).with_extension(extension);
     // Tests ask at the same time. Go leaves an output alone if it is up to date, so only the
     // first of them writes.
     let lock = File::create(output.with_added_extension("lock"))?;
     lock.lock()?;
-    let built = Command::new("go")
-        .args(["build", "-buildvcs=false", "-trimpath", "-o"])
+    let built = go
+        .arg("-o")
         .arg(&output)
-        .current_dir(repository().join(package))
-        .envs(env.iter().copied())
         .output()
         .with_context(|| format!("cannot run `go build` in {package}; is Go installed?"))?;
     let complaint = String::from_utf8_lossy(&built.stderr);

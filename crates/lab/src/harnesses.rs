@@ -65,7 +65,7 @@ impl Launch<'_> {
         let binary = guest::build_native(PACKAGE)?;
         let start = |harness| {
             let mut command = Command::new(&binary);
-            command.envs(self.env(harness)).env("DRIFTWOOD_LISTEN", "127.0.0.1:0");
+            command.envs(self.env(harness));
             if let Some(cpus) = cpus {
                 cpus.confine(&mut command);
             }

@@ -18,7 +18,7 @@ const PROGRAMS: usize = 500;
 fn main() {
     let Some(artifact) = std::env::var_os("ARTIFACT") else {
         // Measured in a process whose allocator has no spare memory from compiling.
-        let module = prepare(&guests::go(&["build"], "./relay"), &Files::default()).unwrap();
+        let module = prepare(&guests::go("relay"), &Files::default()).unwrap();
         let mut child = Command::new(std::env::current_exe().unwrap());
         return print!(
             "{}",

@@ -28,7 +28,7 @@ const EVENT_GAP: Duration = Duration::from_millis(5);
 const CHUNKS_PER_BATCH: usize = 27;
 
 fn main() {
-    let wasm = guests::go(&["build", "-C", "../../../lab/harness"], ".");
+    let wasm = guests::go("../../../lab/harness");
     let code = guests::load("harness", &wasm, &Files::default());
     let env = [
         ("HARNESS", "0"),

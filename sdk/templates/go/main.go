@@ -16,8 +16,6 @@ import (
 	"strings"
 	"sync"
 
-	"driftwood" // in ./driftwood-sdk. Importing it also makes net/http's clients work.
-
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/openai/openai-go/v3"
@@ -78,10 +76,6 @@ func talk(w http.ResponseWriter, r *http.Request) {
 }
 
 func main() {
-	// The connections made to the program's URLs.
-	listener, err := driftwood.Listen()
-	if err != nil {
-		log.Fatal(err)
-	}
-	log.Fatal(http.Serve(listener, http.HandlerFunc(talk)))
+	// On Driftwood, this gets the connections made to the program's URLs, whatever the address.
+	log.Fatal(http.ListenAndServe("localhost:8080", http.HandlerFunc(talk)))
 }

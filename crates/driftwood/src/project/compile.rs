@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use driftwood_runtime::{Files, attach_files};
 
-use super::embedded::{JS_SDK, JS_TOOLCHAIN, PYTHON_SDK, PYTHON_TOOLCHAIN};
+use super::embedded::{GO_SDK, JS_SDK, JS_TOOLCHAIN, PYTHON_SDK, PYTHON_TOOLCHAIN};
 use super::sdk;
 use super::tool::{GO, NODE, NPM, PYTHON, run};
 use crate::report::Help;
@@ -22,12 +22,8 @@ const NPM_FLAGS: [&str; 4] =
 pub fn go(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     GO.require()?;
     let output = work.join("module.wasm");
-    let mut go = GO.command(dir);
-    go.envs([("GOOS", "wasip1"), ("GOARCH", "wasm")]).args([
-        "build",
-        "-buildvcs=false",
-        "-trimpath",
-    ]);
+    let mut go = GO.command(&sdk::unpack("go", &[], GO_SDK, |_| Ok(()))?);
+    go.args(["tool", "wasm-build"]).arg(dir);
     if !dir.join("vendor").exists() {
         // Adds to go.mod whatever the source has come to import.
         go.arg("-mod=mod").env("GOWORK", "off");

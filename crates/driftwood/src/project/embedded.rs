@@ -23,10 +23,6 @@ pub const GO_TEMPLATE: Tree = &[
     file!("templates/go", "go.mod"),
     file!("templates/go", "go.sum"),
     file!("templates/go", "main.go"),
-    file!("go", "driftwood.go" => "driftwood-sdk/driftwood.go"),
-    file!("go", "go.mod" => "driftwood-sdk/go.mod"),
-    file!("go", "native.go" => "driftwood-sdk/native.go"),
-    file!("go", "wasip1.go" => "driftwood-sdk/wasip1.go"),
 ];
 
 pub const PYTHON_TEMPLATE: Tree =
@@ -37,6 +33,17 @@ pub const TYPESCRIPT_TEMPLATE: Tree = &[
     file!("templates/typescript", "package.json"),
     file!("templates/typescript", "tsconfig.json"),
     file!("js", "driftwood.d.ts"),
+];
+
+pub const GO_SDK: Tree = &[
+    file!("go", "build.go"),
+    file!("go", "go.mod"),
+    file!("go", "overlay.go"),
+    file!("go", "std/net/dial.go"),
+    file!("go", "std/net/http/tls.go"),
+    file!("go", "std/net/listen.go"),
+    file!("go", "std/net/lookup.go"),
+    file!("go", "std/net/options.go"),
 ];
 
 pub const PYTHON_TOOLCHAIN: Tree = &[file!("python", "toolchain.txt")];

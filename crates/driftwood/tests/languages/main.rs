@@ -4,6 +4,7 @@ mod ageing;
 mod chat;
 mod endings;
 mod fetch;
+mod go;
 mod in_process;
 mod project;
 mod refusals;
@@ -12,6 +13,8 @@ mod refusals;
 mod rig;
 mod scripts;
 mod streams;
+#[allow(dead_code, reason = "not every language has a framework for each kind of tool")]
+mod turn;
 mod workloads;
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");

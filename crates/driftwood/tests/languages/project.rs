@@ -33,6 +33,19 @@ impl Project {
         Ok(project)
     }
 
+    /// With the files of a directory, given relative to the repository.
+    pub fn copy_of(dir: &str) -> Result<Self> {
+        let project = Self(tempfile::tempdir()?);
+        fs::create_dir(project.path(""))?;
+        for entry in fs::read_dir(guest::repository().join(dir))? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                fs::copy(entry.path(), project.path("").join(entry.file_name()))?;
+            }
+        }
+        Ok(project)
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(APP).join(name)
     }

@@ -58,13 +58,15 @@ impl Deployment {
         match tool {
             Tool::Local => {}
             Tool::Approved => {
-                let event = user.hear()?;
+                let event = user.receive()?;
                 ensure!(event.kind == "interrupt", "{event:?} came in place of an interrupt");
                 cluster.migrate(agent, None)?;
                 user.0.send("yes".into())?;
             }
             Tool::Mcp => {
-                wait::until("the tool's call", || Ok(!forecaster.requests("tools/call").is_empty()))?;
+                wait::until("the tool's call", || {
+                    Ok(!forecaster.requests("tools/call").is_empty())
+                })?;
                 cluster.migrate(agent, None)?;
                 forecaster.release_tool();
             }
@@ -97,7 +99,7 @@ impl Deployment {
 
 /// Appends the next piece of the answer, or returns false at its end.
 fn receive(user: &mut User, text: &mut String) -> Result<bool> {
-    let event = user.hear()?;
+    let event = user.receive()?;
     match event.kind.as_str() {
         "text" => *text += &event.text,
         "done" => return Ok(false),

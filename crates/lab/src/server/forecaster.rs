@@ -147,7 +147,8 @@ fn mcp(message: &Value, state: &State) -> Result<Response> {
                 "required": ["city"]}}]});
     } else if method == "tools/call" {
         let city = params["arguments"]["city"].as_str().context("the call names no city")?;
-        reply["result"] = json!({"content": [{"type": "text", "text": format!("sunny in {city}")}]});
+        reply["result"] =
+            json!({"content": [{"type": "text", "text": format!("sunny in {city}")}]});
     } else {
         reply["error"] = json!({"code": -32601, "message": "Method not found"});
     }

@@ -11,7 +11,7 @@ use crate::guests;
 use crate::rig::{ANCHOR, DISRUPTIONS, Disruption, FakeWorld, OTHER_ANCHOR, Rig, egress, spec};
 
 static RELAY: LazyLock<Code> =
-    LazyLock::new(|| guests::load("relay", &guests::go(&["build"], "./relay"), &Files::default()));
+    LazyLock::new(|| guests::load("relay", &guests::go("relay"), &Files::default()));
 
 const MODEL: StreamId =
     StreamId { anchor: OTHER_ANCHOR, serial: driftwood_protocol::Serial::Egress(1) };

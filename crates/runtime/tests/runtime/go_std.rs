@@ -22,8 +22,7 @@ fn passes(package: &str) {
         files.insert(format!("go/{name}"), "Tests of package os look for this file.");
     }
     files.insert("etc/hosts", "127.0.0.1 localhost\n");
-    let code =
-        guests::load(&package.replace('/', "-"), &guests::go(&["test", "-c"], package), &files);
+    let code = guests::load(&package.replace('/', "-"), &guests::go_tests(package), &files);
 
     let args = vec!["-test.short".into(), "-test.v".into()];
     let env =

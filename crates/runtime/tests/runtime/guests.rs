@@ -54,13 +54,24 @@ pub fn map(artifact: &Path) -> Code {
     unsafe { ENGINE.map_trusted(fs::File::open(artifact).unwrap()) }.unwrap()
 }
 
-/// Runs `go <verb> <package>` among the guests' sources.
-pub fn go(verb: &[&str], package: &str) -> Vec<u8> {
+/// Builds a Go package, given relative to the guests' sources, as `driftwood build` would.
+pub fn go(package: &str) -> Vec<u8> {
+    let mut go = Command::new("go");
+    go.current_dir(sources().join("../../../../sdk/go"));
+    go_output(go.args(["tool", "wasm-build"]).arg(sources().join(package)), package)
+}
+
+/// Builds the tests of a package of Go's standard library, as it is installed.
+pub fn go_tests(package: &str) -> Vec<u8> {
+    let mut go = Command::new("go");
+    go.current_dir(sources()).env("GOOS", "wasip1").env("GOARCH", "wasm");
+    go_output(go.args(["test", "-c", "-buildvcs=false", package]), package)
+}
+
+fn go_output(go: &mut Command, package: &str) -> Vec<u8> {
     let name = format!("go-{}.wasm", package.replace(['/', '.'], ""));
     let (output, _lock) = (scratch().join(&name), lock(&name));
-    let mut go = Command::new("go");
-    go.args(verb).args(["-buildvcs=false", "-o"]).arg(&output).arg(package);
-    run(go.current_dir(sources()).env("GOOS", "wasip1").env("GOARCH", "wasm"));
+    run(go.arg("-o").arg(&output));
     fs::read(output).unwrap()
 }
 

@@ -100,7 +100,7 @@ fn check(name: &str, build: impl FnOnce() -> Vec<u8>) {
 
 #[test]
 fn go_blocked_a_thousand_calls_deep_ends_as_if_it_had_never_moved() {
-    check("deep-go", || guests::go(&["build"], "./deep"));
+    check("deep-go", || guests::go("deep"));
 }
 
 #[test]

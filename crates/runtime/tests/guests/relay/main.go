@@ -11,8 +11,6 @@ import (
 	"net/http"
 	"os"
 	"strings"
-
-	"driftwood"
 )
 
 var model = cmp.Or(os.Getenv("MODEL_URL"), "http://model")
@@ -49,11 +47,7 @@ func relay(w http.ResponseWriter, r *http.Request) error {
 }
 
 func main() {
-	listener, err := driftwood.Listen()
-	if err != nil {
-		log.Fatal(err)
-	}
-	log.Fatal(http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	log.Fatal(http.ListenAndServe("localhost:8080", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := relay(w, r); err != nil {
 			log.Print(err)
 		}

@@ -1,0 +1,5 @@
+//! Go's standard networking, and the libraries that rely on it.
+
+mod libraries;
+mod network;
+mod postgres;

@@ -1,0 +1,101 @@
+// Checks each of the standard library's ways to the network, and exits with an error if one is wrong.
+// Its manifest grants $HTTPS_URL, tcp://localhost:$ECHO_PORT, tcp://db.invalid:5432 and tcp://other.invalid:1.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+)
+
+var ctx = context.Background()
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Panic(err)
+	}
+	return value
+}
+
+func expect(got any, want string) {
+	if !strings.Contains(fmt.Sprint(got), want) {
+		log.Panicf("got %q, want %q", fmt.Sprint(got), want)
+	}
+}
+
+func failure[T any](_ T, err error) error { return err }
+
+func echoes(conn net.Conn, err error) {
+	defer must(conn, err).Close()
+	must(conn, conn.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}))
+	must(conn, conn.(*net.TCPConn).SetNoDelay(true))
+	must(io.WriteString(conn, "hello"))
+	must(conn, conn.(*net.TCPConn).CloseWrite())
+	expect(string(must(io.ReadAll(conn))), "hello")
+}
+
+func dialing() {
+	echo := "localhost:" + os.Getenv("ECHO_PORT")
+	address := must(net.ResolveTCPAddr("tcp", echo))
+	echoes(net.Dial("tcp", echo))
+	echoes(net.DialTimeout("tcp4", address.String(), time.Hour))
+	echoes(net.DialTCP("tcp", nil, address))
+	echoes((&net.Dialer{Resolver: &net.Resolver{PreferGo: true}}).DialContext(ctx, "tcp", echo))
+
+	guarded := net.Dialer{Control: func(_, address string, _ syscall.RawConn) error { return errors.New("not " + address) }}
+	expect(failure(guarded.Dial("tcp", echo)), "not 127.0.0.1:")
+	expect(failure(net.Dial("udp", echo)), "Driftwood has no UDP")
+}
+
+func lookingUp() {
+	db, other := must(net.LookupHost("DB.invalid."))[0], must(net.DefaultResolver.LookupNetIP(ctx, "ip", "other.invalid"))[0]
+	expect(must(net.LookupIP("db.invalid")), db)
+	must(net.Dial("tcp", db+":5432")).Close()
+	expect(failure(net.Dial("tcp", other.Unmap().String()+":5432")), "no [[egress]] rule in driftwood.toml grants other.invalid:5432")
+	expect(errors.Is(failure(net.Dial("tcp", "db.invalid:5433")), os.ErrPermission), "true")
+	expect(failure(net.LookupHost("not a name")), "no such host")
+	expect(failure(net.LookupTXT("db.invalid")), "Driftwood has no UDP")
+}
+
+func fetching() {
+	own := &http.Transport{DialContext: new(net.Dialer).DialContext, ForceAttemptHTTP2: true}
+	for _, transport := range []http.RoundTripper{http.DefaultTransport, http.DefaultTransport.(*http.Transport).Clone(), own} {
+		client := http.Client{Transport: transport}
+		request := must(http.NewRequest("POST", os.Getenv("HTTPS_URL")+"/v1/messages", strings.NewReader("{}")))
+		request.Header.Set("X-Api-Key", os.Getenv("KEY"))
+		response := must(client.Do(request))
+		expect(response.Status, "200")
+		response.Body.Close()
+		expect(failure(client.Get("https://example.invalid")), "no [[egress]] rule in driftwood.toml grants example.invalid:443")
+	}
+}
+
+func listening() {
+	first := must(new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:8080"))
+	expect(first.Addr(), "127.0.0.1:8080")
+	expect(http.ListenAndServe(":9090", nil), "one listener for its users, and that is 127.0.0.1:8080")
+
+	private := httptest.NewServer(http.NotFoundHandler())
+	expect(must(http.Get(private.URL)).Status, "404")
+	private.Close()
+
+	first.Close()
+	must(net.ListenTCP("tcp", &net.TCPAddr{Port: 9090})).Close()
+}
+
+func main() {
+	dialing()
+	lookingUp()
+	fetching()
+	listening()
+	fmt.Println("all is well")
+}
