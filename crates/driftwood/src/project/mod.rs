@@ -5,6 +5,7 @@
 mod compile;
 mod embedded;
 mod sdk;
+mod sources;
 mod tool;
 
 use std::fs::{self, File};
@@ -13,6 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use driftwood_controller::Manifest;
 
+pub use self::sources::Sources;
 use crate::report::{Help, failure};
 
 const MANIFEST: &str = "driftwood.toml";
@@ -59,7 +61,7 @@ pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
 }
 
 /// The manifest at or in `path`: its text, and what it says, with paths that work from here.
-fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
+pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
     let path = if path.is_dir() { path.join(MANIFEST) } else { path.to_owned() };
     let text = fs::read_to_string(&path)
         .with_context(|| format!("cannot read {}", path.display()))

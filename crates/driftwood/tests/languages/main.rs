@@ -2,6 +2,7 @@
 
 mod ageing;
 mod chat;
+mod dev;
 mod endings;
 mod fetch;
 mod go;

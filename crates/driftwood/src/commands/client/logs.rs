@@ -14,10 +14,10 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The program
-    name: String,
+    pub name: String,
     /// Go on until it ends, through any move or failover
     #[arg(long, short)]
-    follow: bool,
+    pub follow: bool,
 }
 
 impl Args {

@@ -1,6 +1,7 @@
 //! The commands that call a cluster's API.
 
 mod deploy;
+mod dev;
 mod events;
 mod inspect;
 mod logs;
@@ -22,6 +23,7 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    Dev(dev::Args),
     Start(programs::Start),
     /// List the programs
     Ps(Format),
@@ -68,6 +70,7 @@ impl Command {
         let client = &cluster.endpoints()?.client();
         match self {
             Self::Deploy { manifest, format } => deploy::run(client, &manifest, format).await,
+            Self::Dev(args) => args.run(client).await,
             Self::Start(args) => args.run(client).await,
             Self::Ps(format) => format.print(&client.programs().await?, |it| programs::table(it)),
             Self::Inspect(it) => inspect::run(client, it).await,

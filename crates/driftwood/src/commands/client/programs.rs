@@ -37,11 +37,7 @@ impl Start {
         let progress = spinner(format!("starting {}", start.name));
         let program = client.start(start).await;
         drop(progress);
-        format.print(&program?, |program| {
-            let urls = program.urls.iter().filter(|_| program.outcome.is_none());
-            let urls = urls.map(|(anchor, url)| [format!("  {anchor}"), url.clone()]);
-            sentence(program) + &print::columns(urls)
-        })
+        format.print(&program?, sentence_and_urls)
     }
 }
 
@@ -75,6 +71,12 @@ pub fn sentence(program: &ProgramView) -> String {
         (None, Some(executor)) => format!("{name} is {state} on {executor}, in epoch {epoch}\n"),
         (None, None) => format!("{name} is waiting for an executor\n"),
     }
+}
+
+pub fn sentence_and_urls(program: &ProgramView) -> String {
+    let urls = program.urls.iter().filter(|_| program.outcome.is_none());
+    let urls = urls.map(|(anchor, url)| [format!("  {anchor}"), url.clone()]);
+    sentence(program) + &print::columns(urls)
 }
 
 pub fn table(programs: &[ProgramView]) -> String {
