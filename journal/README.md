@@ -14,6 +14,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [No verdict by the clock](no-verdict-by-the-clock.md)
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
 - [Stock networking for Go](go-networking.md)
+- [`driftwood dev`, and where an edit's time goes](edit-and-run.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)
