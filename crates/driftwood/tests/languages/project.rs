@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 use driftwood_lab::guest;
@@ -11,6 +12,11 @@ use tempfile::TempDir;
 use crate::DRIFTWOOD;
 
 pub const APP: &str = "agent";
+
+/// Go's cache would follow `XDG_CACHE_HOME`, and every test would compile the standard library.
+static GO_CACHE: LazyLock<String> = LazyLock::new(|| {
+    output(Command::new("go").args(["env", "GOCACHE"])).unwrap().trim_end().into()
+});
 
 pub struct Project(TempDir);
 
@@ -63,7 +69,7 @@ impl Project {
     pub fn driftwood(&self) -> Command {
         let mut command = Command::new(DRIFTWOOD);
         command.current_dir(&self.0).env("DRIFTWOOD_TOOLCHAINS", guest::toolchains());
-        command.env("XDG_CACHE_HOME", self.0.path());
+        command.env("XDG_CACHE_HOME", self.0.path()).env("GOCACHE", &*GO_CACHE);
         command
     }
 }
