@@ -15,6 +15,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
 - [Stock networking for Go](go-networking.md)
 - [`driftwood dev`, and where an edit's time goes](edit-and-run.md)
+- TypeScript: [AsyncLocalStorage](async-context.md), and [Node's modules, rejections and stacks](node-modules.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)

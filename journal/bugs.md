@@ -218,12 +218,21 @@ The first was found by an independent review, and the others [while fixing it](f
 | No controller could have led if listing the specs took over 10 s. | One time limit covered a whole listing. | Found by reading; it has not been seen. | None |
 | Most of the controller's tests gave executors 150 ms longer than real ones get. | Their executors posed as an older version by default. | Both sets of limits were valid. | `a_silent_executor_is_replicated_and_then_evicted` |
 
+## TypeScript, found by an independent review
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Concurrent traces ran together, and LangGraph neither streamed nor paused. | There was no `AsyncLocalStorage`, and packages' builds for browsers do without. | [It follows `await`](async-context.md): `contexts_built_in_modules_and_text_behave_as_in_node` |
+| `toLocaleString` ignored `timeZone`, and `localeCompare` put `B` before `a`. | The engine has no locale data, and does not say so. | [The right answer, or an exception](node-modules.md): the same test, and the next. |
+| A rejection that nobody handled vanished, and errors named no line of the author's. | The engine reports rejections only at the end, and saw only the bundle. | `what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line` |
+| An upload of 2 MB took a second, and `request.signal` never fired. | `serve` ignored `Expect: 100-continue`, which curl waits a second for, and read nothing after the request. | `a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave` |
+
 ## Still open
 
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
-- JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`, and each rejection that nobody handles.
+- JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`.
 
 ## Found by a property test, late
 

@@ -8,7 +8,7 @@ declare module "driftwood" {
      * messages arrive as `ArrayBuffer`s unless `binaryType` is changed.
      */
     websocket?(socket: WebSocket, request: Request): void | Promise<void>;
-    /** Answers every other HTTP request. */
+    /** Answers every other HTTP request. `request.signal` is aborted if the user leaves first. */
     fetch?(request: Request): Response | Promise<Response>;
   }
 
@@ -16,14 +16,23 @@ declare module "driftwood" {
   export function serve(handlers: Handlers): void;
 }
 
-declare const process: {
-  /** `[env]` in driftwood.toml, and `--env`. */
-  env: Record<string, string | undefined>;
-  /** `args` in driftwood.toml, from index 2. */
-  argv: string[];
-  exitCode: number;
-  exit(code?: number): never;
-};
+// For the rest of `process`, and for Node's modules, install `@types/node` and list it in tsconfig.json.
+declare var process: NodeJS.Process;
+
+declare namespace NodeJS {
+  interface Process {
+    /** `[env]` in driftwood.toml, and `--env`. */
+    env: ProcessEnv;
+    /** `args` in driftwood.toml, from index 2. */
+    argv: string[];
+    exitCode?: number | string;
+    exit(code?: number): never;
+  }
+
+  interface ProcessEnv {
+    [name: string]: string | undefined;
+  }
+}
 
 // Importing one of these files gives its text.
 declare module "*.html" {

@@ -1,6 +1,6 @@
 // The standard AbortController and AbortSignal.
 
-import { nativeSetTimeout } from "./lifetime.js";
+import { scheduleTask } from "./lifetime.js";
 import { callBack } from "./report.js";
 
 let abort;
@@ -32,7 +32,7 @@ export class AbortSignal extends EventTarget {
   /** As in Node.js, this does not keep the program from ending. */
   static timeout(ms) {
     const signal = new AbortSignal();
-    nativeSetTimeout(() => abort(signal, new DOMException("The operation timed out.", "TimeoutError")), ms);
+    scheduleTask(() => abort(signal, new DOMException("The operation timed out.", "TimeoutError")), ms);
     return signal;
   }
 

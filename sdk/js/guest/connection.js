@@ -1,15 +1,16 @@
-// A user's connection as a stream of bytes, with promises over the host's calls that never block.
+// A connection as a stream of bytes, with promises over the host's calls that never block.
 
 import * as ingress from "driftwood:host/ingress@0.1.0";
 
-import { nativeClearTimeout, nativeSetTimeout } from "./lifetime.js";
+import { cancelTask, scheduleTask } from "./lifetime.js";
 
 const PIECE_BYTES = 64 << 10;
+const MAX_LINE_BYTES = 64 << 10;
 
-/** Returns the id of a native timer. */
+/** Returns the id of a task. */
 export function when(event, callback) {
   ingress.tieNextTimer(event);
-  return nativeSetTimeout(callback, 0);
+  return scheduleTask(callback, 0);
 }
 
 export function concat(parts) {
@@ -38,6 +39,15 @@ export class Connection {
     }
   }
 
+  /** Throws if no rule allows it. A failure to reach the peer shows on a later read. */
+  static open(host, port) {
+    try {
+      return new Connection(ingress.connect(`${host}:${port}`));
+    } catch (error) {
+      throw new Error(`cannot connect to ${host}:${port}: ${error.message}`);
+    }
+  }
+
   constructor(handle) {
     this.#handle = handle;
   }
@@ -46,16 +56,27 @@ export class Connection {
   async read(count) {
     const parts = [this.#unread];
     for (let have = this.#unread.length; have < count; have += parts.at(-1).length) {
-      parts.push(await this.#receive());
+      parts.push(await this.#receiveMore());
     }
     const bytes = concat(parts);
     this.#unread = bytes.subarray(count);
     return bytes.subarray(0, count);
   }
 
-  /** A line of Latin-1, without its ending. The anchor has bounded the head of a request. */
+  /** From one to `mostBytes` bytes, or null at the end. Throws if the connection has broken. */
+  async readSome(mostBytes = Infinity) {
+    const bytes = this.#unread.length > 0 ? this.#unread : await this.#receive();
+    if (!bytes) return null;
+    this.#unread = bytes.subarray(mostBytes);
+    return bytes.subarray(0, mostBytes);
+  }
+
+  /** A line of Latin-1, without its ending. */
   async readLine() {
-    while (!this.#unread.includes(10)) this.#unread = concat([this.#unread, await this.#receive()]);
+    while (!this.#unread.includes(10)) {
+      if (this.#unread.length > MAX_LINE_BYTES) throw new RangeError("a line of HTTP is too long");
+      this.#unread = concat([this.#unread, await this.#receiveMore()]);
+    }
     return String.fromCharCode(...(await this.read(this.#unread.indexOf(10) + 1))).trimEnd();
   }
 
@@ -75,21 +96,33 @@ export class Connection {
     if (this.#unsent.length > 0) await new Promise((resolve) => this.#flushed.push(resolve));
   }
 
-  /** Fails a read in progress. What has been written is sent first. */
+  /** Tells the peer that nothing more will be written. It may still be read from. */
+  async shutdown() {
+    await this.flushed();
+    if (!this.#isClosing) ingress.shutdown(this.#handle);
+  }
+
+  /** Ends a read in progress. What has been written is sent first. */
   async close() {
     if (this.#isClosing) return;
     this.#isClosing = true;
     if (this.#reader) {
-      nativeClearTimeout(this.#reader.timer);
+      cancelTask(this.#reader.timer);
       this.#reader.resolve();
     }
     await this.flushed();
     ingress.close(this.#handle);
   }
 
+  async #receiveMore() {
+    const bytes = await this.#receive();
+    if (!bytes) throw new Error("the connection has ended");
+    return bytes;
+  }
+
   async #receive() {
     while (!this.#isClosing) {
-      // Waiting first gives other connections their turn, however fast this user sends.
+      // Waiting first gives other connections their turn, however fast this peer sends.
       await new Promise((resolve) => {
         this.#reader = { resolve, timer: when({ tag: "readable", val: this.#handle }, resolve) };
       });
@@ -104,7 +137,8 @@ export class Connection {
       if (bytes === undefined) break;
       if (bytes.length > 0) return bytes;
     }
-    throw new Error(this.isBroken ? "the connection has broken" : "the connection has ended");
+    if (this.isBroken) throw Object.assign(new Error("the connection has broken, or could not be made"), { code: "ECONNRESET" });
+    return null;
   }
 
   #flush() {

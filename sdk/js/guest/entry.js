@@ -1,23 +1,36 @@
 // The component's entry point.
 //
 // This module's body runs once, during the build, and every program starts from the memory that it
-// leaves. The project's own code runs only in `run`, so that it sees its environment, the clock and
-// entropy as any script would.
+// leaves. So nothing may draw on entropy, the clock or the environment before `run`, and that is
+// also when the project's own code and its dependencies are first run.
 
-import { installGlobals } from "./globals.js";
-import { keepAliveWhileBusy, whenIdle } from "./lifetime.js";
+// The first three fill in `__driftwood`, which the rest may call while they are being imported.
+import "./regexp.js";
+import { carryContextIntoCallbacks } from "./context.js";
+import { requireModule } from "./node/modules.js";
+import "./globals.js";
+
+import { beginTask, whenIdle } from "./lifetime.js";
+import { process, startProcess } from "./process.js";
+import { runProject, usesContext } from "./project.js";
+import { seedRandom } from "./random.js";
 import { report } from "./report.js";
+
+if (usesContext) carryContextIntoCallbacks();
 
 export const run = {
   async run() {
-    installGlobals();
-    keepAliveWhileBusy();
+    seedRandom();
+    startProcess();
+    beginTask();
     try {
-      await import("driftwood-main");
+      await runProject(__driftwood, requireModule);
     } catch (error) {
       report(error);
       process.exit(1);
     }
+    await whenIdle();
+    process.emit("beforeExit", process.exitCode ?? 0);
     await whenIdle();
     process.exit();
   },

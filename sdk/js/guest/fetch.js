@@ -4,7 +4,8 @@ import * as host from "driftwood:host/fetch@0.1.0";
 import { URL } from "whatwg-url-minimum";
 
 import { when } from "./connection.js";
-import { nativeClearTimeout } from "./lifetime.js";
+import { decompress } from "./decompress.js";
+import { cancelTask } from "./lifetime.js";
 import { Request } from "./request.js";
 
 const MAX_REDIRECTS = 20;
@@ -76,9 +77,10 @@ class Answer {
 
   #readHead() {
     const [status, statusText, headers] = host.head(this.#handle);
+    const encodings = headers.filter(([name]) => name.toLowerCase() === "content-encoding").map(([, value]) => value);
     const hasBody = this.#method !== "HEAD" && !BODILESS.includes(status);
     if (!hasBody) this.#close();
-    return new Response(hasBody ? this.#body() : null, { status, statusText, headers });
+    return new Response(hasBody ? decompress(this.#body(), encodings.join()) : null, { status, statusText, headers });
   }
 
   #body() {
@@ -128,7 +130,7 @@ class Answer {
 
   #close() {
     if (!Answer.#open.delete(this)) return;
-    if (this.#timer !== undefined) nativeClearTimeout(this.#timer);
+    if (this.#timer !== undefined) cancelTask(this.#timer);
     this.#signal.removeEventListener("abort", this.#handleAbort);
     host.close(this.#handle);
   }

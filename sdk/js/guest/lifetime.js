@@ -1,72 +1,86 @@
-// Ends the program when it has nothing left to wait for, as Node.js does.
+// The program's tasks, and its end when it has nothing left to wait for, as in Node.js.
 //
 // The engine ends it when `run` returns, and traps if it runs out of work before that, so the work
 // in progress has to be counted here.
 
-import { callBack } from "./report.js";
+import { enterContext } from "./context.js";
+import { reportRejections } from "./report.js";
 
-export const { setTimeout: nativeSetTimeout, clearTimeout: nativeClearTimeout } = globalThis;
+/** Looking after every task would double the number of times that a program is woken. */
+const REJECTION_CHECK_MS = 1000;
 
-/** The ids of timers, and the promises of requests and reads. */
+const { setTimeout: setEngineTimer, clearTimeout: clearEngineTimer } = globalThis;
+
+/** Timers, connections, and the promises of requests and reads. */
 const busy = new Set();
 let handleIdle;
+let isCheckScheduled = false;
 
-export function keepAliveWhileBusy() {
-  countTimers("setTimeout", "clearTimeout", { repeats: false });
-  countTimers("setInterval", "clearInterval", { repeats: true });
-  countCalls(globalThis, ["fetch"]);
-  countCalls(Response.prototype, ["arrayBuffer", "blob", "formData", "json", "text"]);
-  countCalls(ReadableStream.prototype, ["pipeTo"]);
-  countCalls(ReadableStreamDefaultReader.prototype, ["read"]);
+/** Runs `callback` as a task of its own, which does not keep the program alive. Returns an id. */
+export function scheduleTask(callback, delayMs) {
+  return setEngineTimer(() => {
+    beginTask();
+    callback();
+  }, delayMs);
+}
+
+export { clearEngineTimer as cancelTask };
+
+/** The engine has no hook for the end of a task, so a task's rejections are reported by the next. */
+export function beginTask() {
+  enterContext();
+  reportRejections();
+  if (isCheckScheduled) return;
+  isCheckScheduled = true;
+  setEngineTimer(() => {
+    isCheckScheduled = false;
+    enterContext();
+    reportRejections();
+  }, REJECTION_CHECK_MS);
+}
+
+export function hold(work) {
+  busy.add(work);
+}
+
+export function release(work) {
+  busy.delete(work);
+  // Let the code that was waiting for that work start more before checking for idleness.
+  if (busy.size === 0) scheduleTask(() => busy.size === 0 && handleIdle?.(), 0);
 }
 
 /** Never resolves once `keepAliveForever` has been called. */
 export function whenIdle() {
   return new Promise((resolve) => {
     handleIdle = resolve;
-    finish();
+    release();
   });
 }
 
-const originals = [];
+let isForever = false;
 
 /** A server has no end, and so no need to pay for counting every read. */
 export function keepAliveForever() {
-  busy.add("forever");
-  for (const [owner, name, original] of originals) owner[name] = original;
+  isForever = true;
+  hold("forever");
 }
 
-function finish(work) {
-  busy.delete(work);
-  // Let the code that was waiting for that work start more before checking for idleness.
-  if (busy.size === 0) nativeSetTimeout(() => busy.size === 0 && handleIdle?.(), 0);
-}
-
-function countTimers(setName, clearName, { repeats }) {
-  const { [setName]: set, [clearName]: clear } = globalThis;
-  globalThis[setName] = (callback, delay, ...args) => {
-    const id = set(() => {
-      callBack(callback, undefined, ...args);
-      if (!repeats) finish(id);
-    }, delay ?? 0);
-    busy.add(id);
-    return id;
-  };
-  globalThis[clearName] = (id) => {
-    if (!busy.has(id)) return;
-    clear(id);
-    finish(id);
-  };
+export function keepAliveWhileReading() {
+  countCalls(globalThis, ["fetch"]);
+  countCalls(Response.prototype, ["arrayBuffer", "blob", "formData", "json", "text"]);
+  countCalls(Blob.prototype, ["arrayBuffer", "bytes", "text"]);
+  countCalls(ReadableStream.prototype, ["pipeTo"]);
+  countCalls(ReadableStreamDefaultReader.prototype, ["read"]);
 }
 
 function countCalls(owner, names) {
   for (const name of names) {
     const original = owner[name];
-    originals.push([owner, name, original]);
     owner[name] = function (...args) {
       const promise = original.apply(this, args);
-      busy.add(promise);
-      return promise.finally(() => finish(promise));
+      if (isForever) return promise;
+      hold(promise);
+      return promise.finally(() => release(promise));
     };
   }
 }

@@ -1,41 +1,56 @@
-// The module `driftwood`: just enough of an HTTP/1.1 server for one request on each connection.
+// The module `driftwood`: a server that takes one request on each connection.
 
 import { concat, Connection } from "./connection.js";
+import { acceptUpgrade } from "./handshake.js";
+import { LAST_CHUNK, readBody, readRequestHead, whenEnded, writeChunk, writeHead } from "./http.js";
 import { keepAliveForever } from "./lifetime.js";
 import { callBack, report } from "./report.js";
 import { ACCEPTED, WebSocket } from "./websocket.js";
 
-const WEBSOCKET_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 const MAX_BODY_BYTES = 64 << 20;
 
-const encoder = new TextEncoder();
+let isServing = false;
 
 /** See driftwood.d.ts. */
 export function serve(handlers) {
   if (!handlers?.websocket && !handlers?.fetch) throw new TypeError("write serve({ websocket(socket) { … } })");
+  acceptForever((connection) => handle(connection, handlers));
+}
+
+/** Gives every user's connection to `handleConnection`, and closes it if that fails. */
+export function acceptForever(handleConnection) {
+  if (isServing) throw Object.assign(new Error("a program has one server, which gets all its users"), { code: "EADDRINUSE" });
+  isServing = true;
   keepAliveForever();
   (async () => {
     for (;;) {
       const connection = await Connection.accept();
       // A user who disconnects or sends invalid HTTP is not an error in the program.
-      handle(connection, handlers).catch(() => connection.close());
+      handleConnection(connection).catch(() => connection.close());
     }
   })();
 }
 
 async function handle(connection, handlers) {
-  const request = await readRequest(connection);
+  const departure = new AbortController();
+  const request = await readRequest(connection, departure.signal);
   const key = request.headers.get("sec-websocket-key");
   if (key && handlers.websocket) {
-    const digest = await crypto.subtle.digest("SHA-1", encoder.encode(key + WEBSOCKET_GUID));
-    const proof = btoa(String.fromCharCode(...new Uint8Array(digest)));
-    const headers = { upgrade: "websocket", connection: "Upgrade", "sec-websocket-accept": proof };
-    writeHead(connection, "101 Switching Protocols", Object.entries(headers));
-    const socket = new WebSocket(request.url.replace("http", "ws"), ACCEPTED, connection);
+    await acceptUpgrade(connection, key);
+    const socket = new WebSocket(request.url.replace("http", "ws"), { [ACCEPTED]: connection });
+    socket.addEventListener("close", () => departure.abort());
     return callBack(handlers.websocket, handlers, socket, request);
   }
-  await writeResponse(connection, request, await respond(handlers, request));
+  let isAnswered = false;
+  whenEnded(connection).then(() => isAnswered || departure.abort());
+  const response = await respond(handlers, request);
+  await writeResponse(connection, request, response).catch((error) => reportUnlessAborted(error, request));
+  isAnswered = true;
   await connection.close();
+}
+
+function reportUnlessAborted(error, { signal }) {
+  if (error !== signal.reason) report(error);
 }
 
 async function respond(handlers, request) {
@@ -45,39 +60,21 @@ async function respond(handlers, request) {
     if (response instanceof Response) return response;
     throw new TypeError("the `fetch` handler must return a Response");
   } catch (error) {
-    report(error);
+    reportUnlessAborted(error, request);
     return new Response("Internal Server Error\n", { status: 500 });
   }
 }
 
-async function readRequest(connection) {
-  const [method, target] = (await connection.readLine()).split(" ");
-  const headers = new Headers();
-  for (let line; (line = await connection.readLine()); ) {
-    const colon = line.indexOf(":");
-    headers.append(line.slice(0, colon), line.slice(colon + 1).trim());
-  }
-  const body = ["GET", "HEAD"].includes(method) ? undefined : await readBody(connection, headers);
-  return new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body });
-}
-
-async function readBody(connection, headers) {
-  let room = MAX_BODY_BYTES;
-  const take = (count) => {
-    if (!(count >= 0 && (room -= count) >= 0)) throw new RangeError("the request's body is too long");
-    return connection.read(count);
-  };
-  if (!headers.has("transfer-encoding")) return take(Number(headers.get("content-length")));
+async function readRequest(connection, signal) {
+  const { line: [method, target], headers } = await readRequestHead(connection);
   const parts = [];
-  for (let count; (count = parseInt(await connection.readLine(), 16)) !== 0; await connection.readLine()) {
-    parts.push(await take(count));
+  let room = MAX_BODY_BYTES;
+  for await (const part of readBody(connection, headers, 0)) {
+    if ((room -= part.length) < 0) throw new RangeError("the request's body is too long");
+    parts.push(part);
   }
-  return concat(parts);
-}
-
-function writeHead(connection, status, headers) {
-  const lines = headers.map(([name, value]) => `${name}: ${value}\r\n`);
-  connection.write(encoder.encode(`HTTP/1.1 ${status}\r\n${lines.join("")}\r\n`));
+  const body = ["GET", "HEAD"].includes(method) ? undefined : concat(parts);
+  return new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body, signal });
 }
 
 async function writeResponse(connection, request, { status, statusText, headers, body }) {
@@ -85,13 +82,13 @@ async function writeResponse(connection, request, { status, statusText, headers,
   const fields = [...headers].filter(([name]) => !["connection", "content-length", "transfer-encoding"].includes(name));
   fields.push(["connection", "close"]);
   if (!isBodiless) fields.push(["transfer-encoding", "chunked"]);
-  writeHead(connection, `${status} ${statusText}`, fields);
+  writeHead(connection, `HTTP/1.1 ${status} ${statusText}`, fields);
   if (isBodiless) return;
   for await (const chunk of body ?? []) {
     if (connection.isBroken) return;
-    if (chunk.length === 0) continue;
-    connection.write(concat([encoder.encode(`${chunk.length.toString(16)}\r\n`), chunk, encoder.encode("\r\n")]));
+    if (!(chunk instanceof Uint8Array)) throw new TypeError("the stream of a Response must give Uint8Arrays");
+    writeChunk(connection, chunk);
     await connection.flushed();
   }
-  connection.write(encoder.encode("0\r\n\r\n"));
+  connection.write(LAST_CHUNK);
 }

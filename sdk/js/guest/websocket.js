@@ -1,8 +1,10 @@
-// The standard WebSocket object, for the server's end of a connection.
+// The standard WebSocket object, for either end of a connection.
 
-import { concat } from "./connection.js";
+import { concat, Connection } from "./connection.js";
+import { bindContext } from "./context.js";
 import { encode, Opcode, read, Violation } from "./frames.js";
-import { nativeClearTimeout, nativeSetTimeout } from "./lifetime.js";
+import { parseUrl, requestUpgrade } from "./handshake.js";
+import { cancelTask, hold, release, scheduleTask } from "./lifetime.js";
 import { callBack } from "./report.js";
 
 const MAX_MESSAGE_BYTES = 64 << 20;
@@ -28,53 +30,68 @@ export class CloseEvent extends Event {
   }
 }
 
-/** Only this SDK can construct a WebSocket. */
+export class ErrorEvent extends Event {
+  constructor(type, { error, message = "" } = {}) {
+    super(type);
+    Object.assign(this, { error, message });
+  }
+}
+
+/** The option with which `serve` passes a connection whose handshake is done. */
 export const ACCEPTED = Symbol();
 
 export class WebSocket extends EventTarget {
-  binaryType = "arraybuffer";
   extensions = "";
   protocol = "";
-  readyState = OPEN;
   onopen = null;
   onmessage = null;
   onerror = null;
   onclose = null;
   #connection;
+  #isClient;
   #guards = new WeakMap();
   #closeTimer;
   /** Set while sends have to queue behind a Blob that is being read. */
   #backlog;
 
-  constructor(url, token, connection) {
-    if (token !== ACCEPTED) throw new TypeError("a harness cannot open WebSockets, only accept them with `serve`");
+  /** As in Node.js and Bun, `options` may be `{ protocols, headers }` in place of the protocols. */
+  constructor(url, options) {
     super();
-    this.url = url;
-    this.#connection = connection;
+    const accepted = options?.[ACCEPTED];
+    const target = accepted ? undefined : parseUrl(url);
+    this.url = target?.href ?? url;
+    this.#isClient = !accepted;
+    this.binaryType = accepted ? "arraybuffer" : "blob";
+    this.readyState = accepted ? OPEN : CONNECTING;
+    this.#connection = accepted;
+    hold(this);
     // By then, whoever is given this object has added listeners.
-    nativeSetTimeout(() => this.#run(), 0);
+    scheduleTask(bindContext(() => this.#run(target, options)), 0);
   }
 
   get bufferedAmount() {
-    return this.#connection.unsentBytes;
+    return this.#connection?.unsentBytes ?? 0;
   }
 
   send(data) {
+    if (this.readyState === CONNECTING) throw new DOMException("the WebSocket is not open yet", "InvalidStateError");
     if (this.readyState !== OPEN) return;
-    if (data instanceof Blob) this.#send(data.arrayBuffer().then((bytes) => encode(Opcode.BINARY, new Uint8Array(bytes))));
-    else if (data instanceof ArrayBuffer) this.#send(encode(Opcode.BINARY, new Uint8Array(data)));
+    if (data instanceof Blob) this.#send(data.bytes().then((bytes) => this.#frame(Opcode.BINARY, bytes)));
+    else if (data instanceof ArrayBuffer) this.#send(this.#frame(Opcode.BINARY, new Uint8Array(data)));
     else if (ArrayBuffer.isView(data)) {
-      this.#send(encode(Opcode.BINARY, new Uint8Array(data.buffer, data.byteOffset, data.byteLength)));
-    } else this.#send(encode(Opcode.TEXT, encoder.encode(data)));
+      this.#send(this.#frame(Opcode.BINARY, new Uint8Array(data.buffer, data.byteOffset, data.byteLength)));
+    } else this.#send(this.#frame(Opcode.TEXT, encoder.encode(data)));
   }
 
   close(code = 1000, reason = "") {
-    if (this.readyState !== OPEN) return;
+    if (this.readyState >= CLOSING) return;
     const text = encoder.encode(reason);
     if (text.length > 123) throw new SyntaxError("the reason for closing is over 123 bytes");
+    const wasOpen = this.readyState === OPEN;
     this.readyState = CLOSING;
-    this.#send(encode(Opcode.CLOSE, new Uint8Array([code >> 8, code, ...text])));
-    this.#closeTimer = nativeSetTimeout(() => this.#connection.close(), CLOSE_PATIENCE_MS);
+    if (!wasOpen) return void this.#connection?.close();
+    this.#send(this.#frame(Opcode.CLOSE, new Uint8Array([code >> 8, code, ...text])));
+    this.#closeTimer = scheduleTask(() => this.#connection.close(), CLOSE_PATIENCE_MS);
   }
 
   // The engine would not report an async listener that fails.
@@ -89,6 +106,10 @@ export class WebSocket extends EventTarget {
 
   removeEventListener(type, listener, options) {
     if (this.#guards.has(listener)) super.removeEventListener(type, this.#guards.get(listener), options ?? false);
+  }
+
+  #frame(opcode, payload) {
+    return encode(opcode, payload, this.#isClient);
   }
 
   #send(frame) {
@@ -106,31 +127,48 @@ export class WebSocket extends EventTarget {
     if (handler) callBack(handler, this, event);
   }
 
-  async #run() {
-    this.#emit(new Event("open"));
+  async #run(target, options) {
     let ending = { code: ABNORMAL };
     try {
+      if (this.#isClient) await this.#connect(target, options);
+      this.#emit(new Event("open"));
       ending = { ...parseClose(await this.#receiveUntilClose()), wasClean: true };
       this.close(ending.code === NO_STATUS ? undefined : ending.code);
     } catch (error) {
       if (error instanceof Violation) this.close(error.code, error.message);
       this.readyState = CLOSED;
-      if (error instanceof Violation || this.#connection.isBroken) this.#emit(new Event("error"));
+      // A user who leaves without a word is no error of a server's.
+      const isError = this.#isClient || error instanceof Violation || this.#connection.isBroken;
+      if (isError) this.#emit(new ErrorEvent("error", { error, message: error.message }));
     }
     this.readyState = CLOSED;
-    if (this.#closeTimer !== undefined) nativeClearTimeout(this.#closeTimer);
+    if (this.#closeTimer !== undefined) cancelTask(this.#closeTimer);
     await this.#backlog;
-    this.#connection.close();
+    this.#connection?.close();
     this.#emit(new CloseEvent("close", ending));
+    release(this);
   }
 
-  /** Returns the payload of the user's close frame. */
+  async #connect(url, options) {
+    const checkWanted = () => {
+      if (this.readyState !== CONNECTING) throw new Error("the WebSocket was closed before it opened");
+    };
+    checkWanted();
+    this.#connection = Connection.open(url.hostname, url.port || (url.protocol === "wss:" ? 443 : 80));
+    const isList = typeof options === "string" || Array.isArray(options);
+    this.protocol = await requestUpgrade(this.#connection, url, isList ? { protocols: options } : options);
+    checkWanted();
+    this.readyState = OPEN;
+  }
+
+  /** Returns the payload of the peer's close frame. */
   async #receiveUntilClose() {
     let message;
     for (;;) {
-      const { isFinal, opcode, payload } = await read(this.#connection, MAX_MESSAGE_BYTES - (message?.bytes ?? 0));
+      const room = MAX_MESSAGE_BYTES - (message?.bytes ?? 0);
+      const { isFinal, opcode, payload } = await read(this.#connection, room, !this.#isClient);
       if (opcode === Opcode.CLOSE) return payload;
-      if (opcode === Opcode.PING) this.#send(encode(Opcode.PONG, payload));
+      if (opcode === Opcode.PING) this.#send(this.#frame(Opcode.PONG, payload));
       if (opcode === Opcode.PING || opcode === Opcode.PONG) continue;
       if (opcode > Opcode.BINARY || (opcode === Opcode.CONTINUATION) !== (message !== undefined)) {
         throw new Violation(1002, "unexpected frame");

@@ -2,7 +2,7 @@
 //
 // There is no recovery code. When its machine dies, its variables, its sockets and the model's
 // half-finished answer carry on somewhere else. It has the web's APIs (fetch, streams, timers,
-// crypto) and not those of Node.js; driftwood.d.ts describes the rest.
+// crypto) and most of Node's modules; driftwood.d.ts describes the rest.
 
 import { serve } from "driftwood";
 import OpenAI from "openai";

@@ -54,14 +54,30 @@ pub fn python(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
 
 pub fn typescript(dir: &Path, main: &str, work: &Path) -> anyhow::Result<PathBuf> {
     NODE.require()?;
-    NPM.require()?;
     let sdk = sdk::unpack("js", JS_TOOLCHAIN, JS_SDK, |tools| {
+        NPM.require()?;
         run(NPM.command(tools).arg("ci").args(NPM_FLAGS)).context("cannot install componentize-js")
     })?;
-    if dir.join("package.json").exists() {
-        run(NPM.command(dir).arg("install").args(NPM_FLAGS))
-            .context("cannot install its dependencies")?;
-    }
+    sdk::once(&sdk.join("prepared"), || {
+        run(NODE.command(&sdk).arg("prepare.js")).context("cannot prepare the JavaScript engine")
+    })?;
+    install_packages(dir, work).context("cannot install its dependencies")?;
     run(NODE.command(work).arg(sdk.join("build.js")).arg(dir.join(main)).arg(work))?;
     Ok(work.join(COMPONENT))
+}
+
+/// Runs `npm install`, which takes seconds even with nothing to do, unless neither what the project
+/// asks for nor what npm has installed has changed since it last did.
+fn install_packages(dir: &Path, work: &Path) -> anyhow::Result<()> {
+    let state = || {
+        let files = ["package.json", "package-lock.json", "node_modules/.package-lock.json"];
+        files.map(|name| fs::read(dir.join(name)).unwrap_or_default()).concat()
+    };
+    let installed = work.join("installed");
+    if !dir.join("package.json").exists() || fs::read(&installed).is_ok_and(|old| old == state()) {
+        return Ok(());
+    }
+    NPM.require()?;
+    run(NPM.command(dir).arg("install").args(NPM_FLAGS))?;
+    Ok(fs::write(installed, state())?)
 }

@@ -35,6 +35,12 @@ pub fn unpack(
     Ok(dir)
 }
 
+/// Has `make` fill `dir`, unless that has succeeded before. Other builds wait for it meanwhile.
+pub fn once(dir: &Path, make: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let _one_at_a_time = lock(dir)?;
+    complete(dir, &[], |_| make())
+}
+
 fn complete(
     dir: &Path,
     tree: Tree,

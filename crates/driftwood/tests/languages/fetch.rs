@@ -28,6 +28,15 @@ fn answer(agent: &mut InProcess) -> Result<()> {
                 Ending::Clean,
             );
         }
+        // The query has the encoding and the body. Only brotli's is ended, so the others must stream.
+        "/encoded" => {
+            let query = Vec::from_iter(request.split([' ', '?', '=']).skip(2).take(2));
+            let body = query[1].split(',').map(str::parse).collect::<Result<Vec<u8>, _>>()?;
+            let head = format!("HTTP/1.1 200 OK\r\ncontent-encoding: {}\r\n", query[0]);
+            let length = if query[0] == "br" { body.len() } else { 1000 };
+            let head = format!("{head}content-length: {length}\r\n\r\n");
+            agent.send(stream, &[head.as_bytes(), &body].concat());
+        }
         "/broken" => {
             agent.send(stream, CHUNKED);
             agent.end(stream, b"", Ending::Broken(Failure::PeerLost));
@@ -46,7 +55,7 @@ fn fetch_follows_the_standard_and_lets_go_of_answers_that_nobody_reads() -> Resu
     let project = Project::bare("typescript", "main.ts", include_str!("fetch.ts"))?;
     let mut agent = InProcess::start(&project, &[])?;
     agent.rig.disruption = Disruption::Move;
-    (0..30).try_for_each(|_| answer(&mut agent))?;
+    (0..33).try_for_each(|_| answer(&mut agent))?;
     agent.rig.disruption = Disruption::Nothing;
     // The slack is for answers that have been dropped since the last collection.
     assert_flat(&mut agent, 3000, 32 << 10, answer)

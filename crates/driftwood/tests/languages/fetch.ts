@@ -26,6 +26,13 @@ async function standard() {
     check(`${sent}`, sent.test(await echo(request.clone())) && sent.test(await echo(request)));
   }
 
+  const compressed = { gzip: "H4sIAAAAAAAAA0pMT8zMU0jMS1FIRGUBAAAA//8=", deflate: "eJxKTE/MzFNIzEtRSERlAQAAAP//", br: "GxgA+CUAahBhSoGH3Dc=" };
+  for (const [encoding, bytes] of Object.entries(compressed)) {
+    const reader = (await fetch(`http://model/encoded?${encoding}=${Buffer.from(bytes, "base64").join()}`)).body!.getReader();
+    check(encoding, new TextDecoder().decode((await reader.read()).value) === "again and again and again");
+    await reader.cancel();
+  }
+
   const post = { method: "POST", body: "once", headers: { authorization: "mine" } };
   check("303", /^GET \/echo(?!.*(once|mine))/s.test(await echo("http://model/303", post)));
   check("307", /^POST \/echo.*once$/s.test(await echo("http://model/307", post)));

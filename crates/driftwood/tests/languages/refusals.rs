@@ -41,11 +41,9 @@ fn a_python_import_that_nothing_provides_is_found_by_the_build() -> Result<()> {
 }
 
 #[test]
-fn a_javascript_package_that_needs_native_code_or_node_is_named() -> Result<()> {
+fn a_javascript_package_that_needs_native_code_is_named() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", "import 'quick'")?;
     project.write("node_modules/quick/index.js", "require('./build/quick.node')")?;
     assert_refused(project.build(), "`quick` has native code", "pure JavaScript");
-    project.write("node_modules/quick/index.js", "require('node:net')")?;
-    assert_refused(project.build(), "`quick` imports `node:net`", "work in a browser");
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `driftwood:host/ingress`: users' connections, for guests that cannot wait on a pollable.
+//! `driftwood:host/ingress`: connections in and out, for guests that cannot wait on a pollable.
 //!
 //! A JavaScript engine polls only for its own timers and requests. Without this, its guest would
 //! have to look for input at intervals, journaling each look and never falling asleep. The
@@ -31,13 +31,25 @@ functions! { call;
         Ok(socket) => Some(call.handles.insert(Connection(socket))?),
         Err(_) => None,
     };
+    "ingress#connect"(address) => call.open_connection(address)?;
     "ingress#read"(connection) => call.read_connection(connection)?;
     "ingress#write"(connection, bytes) => call.write_connection(connection, bytes)?;
+    "ingress#shutdown"(connection) => call.host.net.shut_write(call.handles.get::<Connection>(connection)?.0);
     "ingress#close"(connection) => call.host.net.close(call.handles.take::<Connection>(connection)?.0);
     "ingress#tie-next-timer"(event: Value) => call.tie_next_timer(event)?;
 }
 
 impl Call<'_> {
+    fn open_connection(&mut self, address: &str) -> Outcome<Handle> {
+        let reason = match self.host.connect(address) {
+            Ok(socket) => return self.handles.insert(Connection(socket)),
+            Err(Error::NotGranted) => "no rule in driftwood.toml allows it",
+            Err(Error::TooManyOpen) => "too many connections are open",
+            Err(_) => "that is not a host and a port",
+        };
+        Err(Stop::Fail(reason.to_owned().into()))
+    }
+
     fn read_connection(&mut self, connection: Handle) -> Outcome<Option<Vec<u8>>> {
         let Connection(socket) = *self.handles.get(connection)?;
         let mut bytes = vec![0; self.host.net.unread(socket).clamp(1, PIECE_BYTES)];

@@ -15,6 +15,7 @@ mod names;
 mod poll;
 mod random;
 mod sockets;
+mod stdio;
 mod streams;
 
 use driftwood_component::{Value, Violation};

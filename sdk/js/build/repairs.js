@@ -3,8 +3,6 @@
 
 import { readFile } from "node:fs/promises";
 
-const LIBRARY = new URL("../node_modules/@bytecodealliance/componentize-js/lib/", import.meta.url);
-
 function replace(source, pattern, replacement, what) {
   if (source.search(pattern) < 0) throw new Error(`cannot find ${what} in this componentize-js`);
   return source.replace(pattern, replacement);
@@ -26,13 +24,8 @@ function dropLogging(bindings) {
   return replace(bindings, /^ *_debugLog\('\[Instruction[^;]*;$/gm, "", "the bindings' logging");
 }
 
-/** Applies to every component that this process makes afterwards. */
-export async function repairBindings() {
-  const tuning = await readFile(new URL("collector.js", import.meta.url), "utf8");
-  const { splicer } = await import(new URL("spidermonkey-embedding-splicer.js", LIBRARY));
-  const { spliceBindings } = splicer;
-  splicer.spliceBindings = (...args) => {
-    const { jsBindings, ...rest } = spliceBindings(...args);
-    return { ...rest, jsBindings: `${dropLogging(freeArguments(jsBindings))}\n${tuning}` };
-  };
+/** Returns the generated bindings with every repair made. */
+export async function repairBindings(bindings) {
+  const script = (name) => readFile(new URL(name, import.meta.url), "utf8");
+  return [dropLogging(freeArguments(bindings)), await script("rejections.js"), await script("collector.js")].join("\n");
 }

@@ -1,0 +1,108 @@
+// Bundles a project and its dependencies into the module that guest/entry.js imports.
+
+import { isBuiltin } from "node:module";
+import { basename, dirname } from "node:path";
+
+import { build, formatMessages } from "esbuild";
+
+import { builtins } from "./builtins.js";
+import { positionTable } from "./positions.js";
+import { applyEdits, findEdits } from "./rewrite.js";
+
+const NO_NATIVE_CODE = "native code cannot run in a harness; use a pure JavaScript package, or call a service";
+
+// Packages load their addons through these, by names that a bundler cannot follow.
+const ADDON = /\.node$|^(bindings|node-gyp-build(-optional-packages)?|@mapbox\/node-pre-gyp)$/;
+
+/** The package that a file belongs to, or else the file. */
+const ownerOf = (path) => path.match(/.*node_modules\/((?:@[^/]+\/)?[^/]+)/)?.[1] ?? path;
+
+export async function bundleProject(main) {
+  const [map, { text }] = (await bundle(main)).outputFiles;
+  // As a function, the project's code runs when the program starts, and not during the build. It
+  // begins on the first line, so that the source map's line numbers still hold.
+  const source = `export async function runProject(__driftwood, require) {${text}}`;
+  const usesContext = text.includes("async_hooks");
+  const edits = findEdits(source, { usesContext });
+  const positions = positionTable(JSON.parse(map.text), source, edits);
+  return `${applyEdits(source, edits)}
+    export const usesContext = ${usesContext}, positions = ${JSON.stringify(positions)};`;
+}
+
+/** Asking a plugin about every import is slow, so it is asked only about those that have failed. */
+async function bundle(main, unresolved = new Set()) {
+  try {
+    return await build(options(main, unresolved));
+  } catch ({ errors }) {
+    const names = errors.flatMap(({ text }) => text.match(/^Could not resolve "(.*)"$/)?.[1] ?? []);
+    if (names.some((name) => !unresolved.has(name))) return bundle(main, new Set([...unresolved, ...names]));
+    const native = errors.find((error) => error.detail === NO_NATIVE_CODE);
+    if (native) throw new Error(`${native.text}\nhelp: ${NO_NATIVE_CODE}`);
+    throw new Error("\n" + (await formatMessages(errors, { kind: "error" })).join("").trimEnd());
+  }
+}
+
+function options(main, unresolved) {
+  const file = `/${basename(main)}`;
+  const constants = { __dirname: "/", __filename: file, "import.meta": { url: `file://${file}`, dirname: "/", filename: file, main: true } };
+  return {
+    stdin: { contents: `import ${JSON.stringify(main)};`, resolveDir: dirname(main) },
+    absWorkingDir: dirname(main),
+    bundle: true,
+    format: "esm",
+    target: "es2022",
+    // The builds for Cloudflare Workers expect what we have: the web's APIs and Node's modules.
+    // Those for browsers do without AsyncLocalStorage, and so lose features without a word.
+    platform: "neutral",
+    conditions: ["workerd", "worker"],
+    mainFields: ["module", "main"],
+    loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
+    define: Object.fromEntries(Object.entries(constants).map(([name, value]) => [name, JSON.stringify(value)])),
+    plugins: [builtins((name) => name === "driftwood" || isBuiltin(name)), addons, secondChance(unresolved)],
+    // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.
+    minifyWhitespace: true,
+    lineLimit: 200,
+    legalComments: "none",
+    logLevel: "silent",
+    outfile: "project.js",
+    sourcemap: "external",
+    sourcesContent: false,
+    write: false,
+  };
+}
+
+const addons = {
+  name: "addons",
+  setup(bundler) {
+    bundler.onResolve({ filter: ADDON }, ({ importer }) => ({
+      errors: [{ text: `\`${ownerOf(importer)}\` has native code`, detail: NO_NATIVE_CODE }],
+    }));
+  },
+};
+
+/**
+ * A package may have builds only for browsers and for Node.js. And a library may load an optional
+ * dependency on demand, which has to fail then, as it would in Node.js, and not during the build.
+ */
+const secondChance = (unresolved) => ({
+  name: "second chance",
+  setup(bundler) {
+    if (unresolved.size === 0) return;
+    const filter = new RegExp(`^(${[...unresolved].map((name) => name.replace(/[^\w@/-]/g, "\\$&")).join("|")})$`);
+    bundler.onResolve({ filter }, async ({ path, kind, importer, resolveDir }) => {
+      for (const platform of ["neutral", "browser", "node"]) {
+        const found = await resolveFor(platform, bundler.initialOptions, path, { kind, resolveDir });
+        if (found) return { path: found };
+      }
+      const isOptional = importer.includes("node_modules") && ["dynamic-import", "require-call"].includes(kind);
+      if (isOptional) return { path, external: true };
+    });
+  },
+});
+
+async function resolveFor(platform, { conditions, mainFields }, path, from) {
+  let found;
+  const setup = (bundler) => bundler.onStart(async () => void (found = await bundler.resolve(path, from)));
+  await build({ platform, conditions, mainFields, bundle: true, logLevel: "silent", plugins: [{ name: "resolve", setup }] });
+  return found.path;
+}

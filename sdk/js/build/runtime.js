@@ -1,0 +1,63 @@
+// Bundles guest/, the part of the SDK that runs inside every program.
+
+import { builtinModules, createRequire, isBuiltin } from "node:module";
+import { fileURLToPath } from "node:url";
+
+import { build } from "esbuild";
+
+import { builtins } from "./builtins.js";
+import { applyEdits, findEdits } from "./rewrite.js";
+import { collationRanks, unicodeProperties } from "./unicode.js";
+
+const require = createRequire(import.meta.url);
+
+/** guest/ imports these as `generated:NAME`. Each is text, which a program parses only if it must. */
+const GENERATED = {
+  collation: collationRanks,
+  "node-outline": () => JSON.stringify(nodeOutline()),
+  properties: unicodeProperties,
+};
+
+export async function bundleRuntime() {
+  const guest = fileURLToPath(new URL("../guest/", import.meta.url));
+  // In guest/, `node:util` is our module and `util` is the package that it is made from.
+  const isOurs = (name, importer) => isBuiltin(name) && (name.startsWith("node:") || !importer.startsWith(guest));
+  const { outputFiles } = await build({
+    entryPoints: [`${guest}entry.js`],
+    external: ["wasi:*", "driftwood:*", "./project.js"],
+    bundle: true,
+    format: "esm",
+    platform: "browser",
+    target: "es2022",
+    // What rewritten code calls, here and in the project. See rewrite.js.
+    banner: { js: "const __driftwood = {};" },
+    // Left to itself, the bundler would make this a constant.
+    define: { "process.env.NODE_ENV": "process.env.NODE_ENV" },
+    plugins: [builtins(isOurs), generated],
+    minifyWhitespace: true,
+    write: false,
+  });
+  const [{ text }] = outputFiles;
+  return applyEdits(text, findEdits(text, { usesContext: true }));
+}
+
+const generated = {
+  name: "generated",
+  setup(bundler) {
+    bundler.onResolve({ filter: /^generated:/ }, ({ path }) => ({ path: path.split(":")[1], namespace: "generated" }));
+    bundler.onLoad({ filter: /^/, namespace: "generated" }, ({ path }) => ({ contents: GENERATED[path](), loader: "text" }));
+  },
+};
+
+/** For each of Node's modules, as JSON: the names of its functions, and its tables of constants. */
+function nodeOutline() {
+  const outline = (name) => {
+    const module = require(name);
+    const entries = Object.entries(module);
+    const isTable = ([key]) => name === "constants" || ["constants", "METHODS", "STATUS_CODES"].includes(key);
+    const functions = entries.filter(([, value]) => typeof value === "function").map(([key]) => key);
+    return JSON.stringify({ functions, constants: Object.fromEntries(entries.filter(isTable)) });
+  };
+  const names = builtinModules.filter((name) => !/^(_|node:)/.test(name));
+  return Object.fromEntries(names.map((name) => [name, outline(name)]));
+}

@@ -1,0 +1,120 @@
+// `node:crypto`: random numbers, hashes and key derivation. It has no ciphers and no signatures.
+
+import { Buffer } from "node:buffer";
+import { Transform } from "node:stream";
+
+import { hkdf as deriveHkdf } from "@noble/hashes/hkdf.js";
+import { hmac } from "@noble/hashes/hmac.js";
+import { md5, ripemd160, sha1 } from "@noble/hashes/legacy.js";
+import { pbkdf2 as derivePbkdf2 } from "@noble/hashes/pbkdf2.js";
+import { scrypt as deriveScrypt } from "@noble/hashes/scrypt.js";
+import { sha224, sha256, sha384, sha512 } from "@noble/hashes/sha2.js";
+import { sha3_256, sha3_384, sha3_512 } from "@noble/hashes/sha3.js";
+
+const HASHES = { md5, ripemd160, sha1, sha224, sha256, sha384, sha512, "sha3-256": sha3_256, "sha3-384": sha3_384, "sha3-512": sha3_512 };
+/** The most that `getRandomValues` gives at once. */
+const DRAW_BYTES = 65536;
+
+export const webcrypto = globalThis.crypto;
+export const { subtle } = webcrypto;
+export const getRandomValues = (array) => webcrypto.getRandomValues(array);
+export const randomUUID = () => webcrypto.randomUUID();
+export const getHashes = () => Object.keys(HASHES);
+
+function hashNamed(name) {
+  const found = HASHES[name.toLowerCase().replace(/^(rsa-)?sha-?(?=1|2|384|512)/, "sha")];
+  if (!found) throw new Error(`the hash ${name} is not supported on Driftwood, which has ${getHashes().join(", ")}`);
+  return found;
+}
+
+function bytesOf(data, encoding) {
+  if (typeof data === "string") return Buffer.from(data, encoding);
+  if (ArrayBuffer.isView(data)) return new Uint8Array(data.buffer, data.byteOffset, data.byteLength);
+  if (data instanceof ArrayBuffer) return new Uint8Array(data);
+  throw new TypeError("the data must be a string, a Buffer, a typed array or an ArrayBuffer");
+}
+
+/** The form of `compute` that takes a callback as its last argument. */
+const withCallback = (compute) => (...args) => {
+  const callback = args.pop();
+  process.nextTick(callback, null, compute(...args));
+};
+
+/** For the functions whose callback may be left out. */
+const withOptionalCallback = (compute) => (...args) => (typeof args.at(-1) === "function" ? withCallback(compute) : compute)(...args);
+
+export class Hash extends Transform {
+  #state;
+
+  constructor(state) {
+    super();
+    this.#state = state;
+  }
+
+  update(data, encoding) {
+    this.#state.update(bytesOf(data, encoding));
+    return this;
+  }
+
+  digest(encoding = "buffer") {
+    const digest = Buffer.from(this.#state.digest());
+    return encoding === "buffer" ? digest : digest.toString(encoding);
+  }
+
+  copy() {
+    return new Hash(this.#state.clone());
+  }
+
+  _transform(bytes, _, done) {
+    this.update(bytes);
+    done();
+  }
+
+  _flush(done) {
+    done(null, this.digest());
+  }
+}
+
+export const createHash = (name) => new Hash(hashNamed(name).create());
+export const createHmac = (name, key) => new Hash(hmac.create(hashNamed(name), bytesOf(key)));
+export const hash = (name, data, encoding = "hex") => createHash(name).update(data).digest(encoding);
+
+export function randomFillSync(target, offset = 0, count = undefined) {
+  const unit = target.BYTES_PER_ELEMENT ?? 1;
+  const bytes = bytesOf(target).subarray(offset * unit, count === undefined ? undefined : (offset + count) * unit);
+  for (let at = 0; at < bytes.length; at += DRAW_BYTES) getRandomValues(bytes.subarray(at, at + DRAW_BYTES));
+  return target;
+}
+
+export const randomFill = withCallback(randomFillSync);
+export const randomBytes = withOptionalCallback((count) => randomFillSync(Buffer.alloc(count)));
+
+export const randomInt = withOptionalCallback((...bounds) => {
+  const [least, limit] = bounds.length === 1 ? [0, ...bounds] : bounds;
+  const range = limit - least;
+  if (!Number.isSafeInteger(range) || range < 1 || range >= 2 ** 48) throw new RangeError("the range must hold from 1 to 2^48 - 1 integers");
+  for (;;) {
+    // A draw from the last, incomplete run of `range` numbers would favour the small ones.
+    const draw = randomBytes(6).readUIntBE(0, 6);
+    if (draw < 2 ** 48 - (2 ** 48 % range)) return least + (draw % range);
+  }
+});
+
+export function timingSafeEqual(one, other) {
+  const [left, right] = [bytesOf(one), bytesOf(other)];
+  if (left.length !== right.length) throw new RangeError("Input buffers must have the same byte length");
+  return left.reduce((difference, byte, at) => difference | (byte ^ right[at]), 0) === 0;
+}
+
+export const pbkdf2Sync = (password, salt, iterations, length, name) =>
+  Buffer.from(derivePbkdf2(hashNamed(name), bytesOf(password), bytesOf(salt), { c: iterations, dkLen: length }));
+
+export const hkdfSync = (name, key, salt, info, length) =>
+  deriveHkdf(hashNamed(name), bytesOf(key), bytesOf(salt), bytesOf(info), length).slice().buffer;
+
+export function scryptSync(password, salt, length, options = {}) {
+  const { cost = 16384, blockSize = 8, parallelization = 1, N = cost, r = blockSize, p = parallelization } = options;
+  return Buffer.from(deriveScrypt(bytesOf(password), bytesOf(salt), { N, r, p, dkLen: length }));
+}
+
+export const [pbkdf2, hkdf, scrypt] = [pbkdf2Sync, hkdfSync, scryptSync].map(withCallback);

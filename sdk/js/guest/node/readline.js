@@ -1,0 +1,43 @@
+// `node:readline`, for splitting a stream into lines. A program has no terminal to ask questions on.
+
+import { EventEmitter, on } from "node:events";
+import { StringDecoder } from "node:string_decoder";
+
+export class Interface extends EventEmitter {
+  #isClosed = false;
+
+  constructor(options) {
+    super();
+    const decoder = new StringDecoder();
+    let [partial, isAfterReturn] = ["", false];
+    this.input = options.input ?? options;
+    this.input.on("data", (data) => {
+      const text = typeof data === "string" ? data : decoder.write(data);
+      const lines = (partial + (isAfterReturn ? text.replace(/^\n/, "") : text)).split(/\r\n|\r|\n/);
+      [partial, isAfterReturn] = [lines.pop(), text.endsWith("\r")];
+      for (const line of lines) this.#emitLine(line);
+    });
+    this.input.on("error", (error) => this.emit("error", error));
+    this.input.on("end", () => {
+      if (partial) this.#emitLine(partial);
+      this.close();
+    });
+  }
+
+  close() {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    this.input.pause();
+    this.emit("close");
+  }
+
+  async *[Symbol.asyncIterator]() {
+    if (!this.#isClosed) for await (const [line] of on(this, "line", { close: ["close"] })) yield line;
+  }
+
+  #emitLine(line) {
+    if (!this.#isClosed) this.emit("line", line);
+  }
+}
+
+export const createInterface = (options) => new Interface(options);

@@ -1,0 +1,87 @@
+// Node's `process`, and `performance`'s clock.
+
+import { getArguments, getEnvironment } from "wasi:cli/environment@0.2.0";
+import { exitWithCode } from "wasi:cli/exit@0.2.0";
+import { now } from "wasi:clocks/monotonic-clock@0.2.0";
+import { EventEmitter } from "node:events";
+
+import { print } from "./console.js";
+import { findModule, unsupported } from "./node/modules.js";
+import { queueMicrotask } from "./timers.js";
+
+/** The release whose modules ours imitate. Libraries choose their ways by it. */
+const NODE_VERSION = "22.16.0";
+
+let origin;
+let isExiting = false;
+
+export const process = Object.assign(new EventEmitter(), {
+  arch: "wasm32",
+  argv: [],
+  env: {},
+  execArgv: [],
+  exitCode: undefined,
+  features: {},
+  pid: 1,
+  platform: "linux",
+  release: { name: "node" },
+  title: "driftwood",
+  version: `v${NODE_VERSION}`,
+  versions: { node: NODE_VERSION },
+  [Symbol.toStringTag]: "process",
+
+  cwd: () => "/",
+  emitWarning: (warning) => console.error(`Warning: ${warning?.message ?? warning}`),
+  getBuiltinModule: findModule,
+  getgid: () => 0,
+  getuid: () => 0,
+  hrtime: Object.assign(hrtime, { bigint: now }),
+  nextTick: (callback, ...args) => queueMicrotask(() => callback(...args)),
+  uptime: () => performance.now() / 1000,
+
+  exit(code = process.exitCode) {
+    process.exitCode = code;
+    if (!isExiting) {
+      isExiting = true;
+      process.emit("exit", code ?? 0);
+    }
+    exitWithCode(process.exitCode & 0xff);
+  },
+});
+
+for (const name of ["abort", "chdir", "cpuUsage", "kill", "memoryUsage", "resourceUsage"]) process[name] = unsupported(`process.${name}`);
+
+// Made on first use, since most programs never load Node's streams.
+const STANDARD_STREAMS = {
+  stdin: ({ Readable }) => Object.assign(Readable.from([]), { fd: 0 }),
+  stdout: ({ Writable }) => output(Writable, 1),
+  stderr: ({ Writable }) => output(Writable, 2),
+};
+for (const [name, make] of Object.entries(STANDARD_STREAMS)) {
+  let stream;
+  Object.defineProperty(process, name, { get: () => (stream ??= make(findModule("stream"))), configurable: true });
+}
+
+function output(Writable, fd) {
+  const write = (bytes, _, done) => {
+    print(fd === 2, bytes);
+    done();
+  };
+  return Object.assign(new Writable({ write }), { fd });
+}
+
+function hrtime([seconds, nanoseconds] = [0, 0]) {
+  const elapsed = now() - BigInt(seconds) * 1_000_000_000n - BigInt(nanoseconds);
+  return [Number(elapsed / 1_000_000_000n), Number(elapsed % 1_000_000_000n)];
+}
+
+// The engine's own clock has 24 bits of precision, which after a day means steps of 8 ms.
+performance.now = () => Number(now() - origin) / 1e6;
+
+export function startProcess() {
+  origin = now();
+  Object.defineProperty(performance, "timeOrigin", { value: Date.now() });
+  Object.assign(process.env, Object.fromEntries(getEnvironment()));
+  // As in Node.js, the arguments proper start at index 2.
+  process.argv.push("driftwood", ...getArguments());
+}

@@ -1,0 +1,103 @@
+// Timers as Node.js has them: objects that can be unreferenced, and that also work as numbers.
+
+import { bindContext } from "./context.js";
+import { cancelTask, hold, release, scheduleTask } from "./lifetime.js";
+import { callBack } from "./report.js";
+
+const MAX_DELAY_MS = 2 ** 31 - 1;
+
+/** The pending timers whose numbers have been asked for. */
+const numbered = new Map();
+let lastNumber = 0;
+
+class Timeout {
+  #callback;
+  #delayMs;
+  #repeats;
+  #task;
+  #number;
+  #isReferenced = true;
+
+  constructor(callback, args, delayMs, repeats) {
+    if (typeof callback !== "function") throw new TypeError("a timer's callback must be a function");
+    this.#callback = bindContext(() => callBack(callback, this, ...args));
+    this.#delayMs = delayMs >= 0 && delayMs <= MAX_DELAY_MS ? Math.ceil(delayMs) : 0;
+    this.#repeats = repeats;
+    this.refresh();
+  }
+
+  /** Starts the delay again from now, even if the timer has fired. */
+  refresh() {
+    if (!this.#callback) return this;
+    if (this.#task !== undefined) cancelTask(this.#task);
+    this.#task = scheduleTask(() => this.#fire(), this.#delayMs);
+    if (this.#isReferenced) hold(this);
+    return this;
+  }
+
+  ref() {
+    this.#isReferenced = true;
+    if (this.#task !== undefined) hold(this);
+    return this;
+  }
+
+  unref() {
+    this.#isReferenced = false;
+    release(this);
+    return this;
+  }
+
+  hasRef() {
+    return this.#isReferenced;
+  }
+
+  close() {
+    if (this.#task !== undefined) cancelTask(this.#task);
+    this.#task = this.#callback = undefined;
+    this.#finish();
+    return this;
+  }
+
+  [Symbol.dispose]() {
+    this.close();
+  }
+
+  [Symbol.toPrimitive]() {
+    this.#number ??= ++lastNumber;
+    if (this.#task !== undefined) numbered.set(this.#number, this);
+    return this.#number;
+  }
+
+  #fire() {
+    this.#task = undefined;
+    if (this.#repeats) this.refresh();
+    this.#callback();
+    if (this.#task === undefined) this.#finish();
+  }
+
+  #finish() {
+    numbered.delete(this.#number);
+    release(this);
+  }
+}
+
+export const setTimeout = (callback, delayMs, ...args) => new Timeout(callback, args, delayMs, false);
+export const setInterval = (callback, delayMs, ...args) => new Timeout(callback, args, delayMs, true);
+export const setImmediate = (callback, ...args) => new Timeout(callback, args, 0, false);
+
+export function clearTimeout(timer) {
+  (timer instanceof Timeout ? timer : numbered.get(Number(timer)))?.close();
+}
+
+export { clearTimeout as clearImmediate, clearTimeout as clearInterval };
+
+const queueEngineMicrotask = globalThis.queueMicrotask;
+
+export function queueMicrotask(callback) {
+  if (typeof callback !== "function") throw new TypeError("a microtask must be a function");
+  queueEngineMicrotask(bindContext(() => callBack(callback)));
+}
+
+for (const [timer, name] of [[setTimeout, "setTimeout"], [setImmediate, "setImmediate"]]) {
+  timer[Symbol.for("nodejs.util.promisify.custom")] = (...args) => __driftwood.require("timers/promises")[name](...args);
+}
