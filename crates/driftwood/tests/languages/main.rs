@@ -14,8 +14,8 @@ mod refusals;
 mod rig;
 mod scripts;
 mod streams;
-#[allow(dead_code, reason = "not every language has a framework for each kind of tool")]
 mod turn;
+mod typescript;
 mod workloads;
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");

@@ -1,0 +1,110 @@
+//! The connections that a TypeScript program makes, and what it learns of those made to it.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+use anyhow::{Context, Result};
+use driftwood_lab::{Cluster, wait};
+use tungstenite::protocol::CloseFrame;
+use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::{Message, WebSocket};
+
+use crate::DRIFTWOOD;
+use crate::chat::get;
+use crate::project::Project;
+
+fn with_timeout(socket: TcpStream) -> Result<TcpStream> {
+    socket.set_read_timeout(Some(wait::TIMEOUT))?;
+    Ok(socket)
+}
+
+/// Connects to the anchor, and returns the URL's path too.
+fn connect(url: &str) -> Result<(TcpStream, &str)> {
+    let (host, path) = url.trim_start_matches("ws://").split_once('/').context("no path")?;
+    Ok((with_timeout(TcpStream::connect(host)?)?, path))
+}
+
+fn open_websocket(url: &str) -> Result<WebSocket<TcpStream>> {
+    Ok(tungstenite::client(url, connect(url)?.0)?.0)
+}
+
+/// Sends the head of a request, and returns the first line of the answer with the rest unread.
+fn send_head(method: &str, url: &str, headers: &str) -> Result<(String, BufReader<TcpStream>)> {
+    let (mut socket, path) = connect(url)?;
+    write!(socket, "{method} /{path} HTTP/1.1\r\nHost: anchor\r\n{headers}\r\n")?;
+    let (mut line, mut rest) = (String::new(), BufReader::new(socket));
+    rest.read_line(&mut line)?;
+    Ok((line, rest))
+}
+
+fn relay_through_a_move_and_a_kill(cluster: &Cluster, url: &str, at: &TcpListener) -> Result<()> {
+    let mut user = open_websocket(url)?;
+    let mut upstream = tungstenite::accept(with_timeout(at.accept()?.0)?)?;
+    assert_eq!(user.read()?, "open".into());
+    let mut exchange = |message: Message| -> Result<()> {
+        user.send(message.clone())?;
+        assert!(upstream.read()? == message);
+        upstream.send(message.clone())?;
+        assert!(user.read()? == message);
+        Ok(())
+    };
+    exchange("naïve 🌊".into())?;
+    cluster.migrate("a", None)?;
+    exchange(Message::binary(Vec::from_iter((0..=250).cycle().take(70_001))))?;
+    let killed = cluster.executor_of("a")?;
+    cluster.kill(&killed)?;
+    exchange("still here".into())?;
+    upstream.close(Some(CloseFrame { code: CloseCode::Library(4000), reason: "bye".into() }))?;
+    assert!(upstream.read()?.is_close());
+    drop(upstream);
+    assert_eq!(user.read()?, "closed with 4000 bye".into());
+    cluster.restart(&killed)
+}
+
+#[test]
+fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() -> Result<()> {
+    let project = Project::bare("typescript", "main.ts", include_str!("server.ts"))?;
+    project.write("package.json", r#"{"dependencies": {"ws": "8.23.4"}}"#)?;
+    project.build()?;
+    let (upstream, page) = (TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
+    let (upstream_at, page_at) = (upstream.local_addr()?, page.local_addr()?);
+    let cluster = Cluster::builder(DRIFTWOOD).executors(2).up()?;
+    cluster.deploy(&format!(
+        "name = 'app'\nmodule = {:?}\n\
+         egress = [{{ to = 'tcp://{upstream_at}' }}, {{ to = 'http://{page_at}' }}]\n\
+         env = {{ UPSTREAM = 'ws://{upstream_at}', PAGE = 'http://{page_at}' }}",
+        project.path("agent.wasm")
+    ))?;
+    let url = cluster.start("app", "a", &[])?.urls["anchor-0"].clone();
+
+    for client in ["standard", "ws"] {
+        relay_through_a_move_and_a_kill(&cluster, &format!("{url}{client}"), &upstream)?;
+    }
+    let refusal = open_websocket(&format!("{url}unlisted"))?.read()?;
+    assert!(refusal.to_text()?.contains("unlisted.example:443: no rule"), "{refusal}");
+
+    let server = thread::spawn(move || -> Result<bool> {
+        let socket = page.accept()?.0;
+        let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+        let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+        write!(&socket, "HTTP/1.1 200 OK\r\ncontent-length: 6\r\n\r\na page")?;
+        Ok(head.to_lowercase().contains("idempotency-key"))
+    });
+    assert!(get(&format!("{url}proxy"))?.contains("a page"));
+    assert!(server.join().unwrap()?, "a request of node:http's was not an effect");
+
+    // Without the interim answer this would wait for ever, where curl waits for a second.
+    let headers = "Expect: 100-continue\r\nContent-Length: 2000000\r\n";
+    let (interim, mut rest) = send_head("PUT", &format!("{url}upload"), headers)?;
+    assert!(interim.starts_with("HTTP/1.1 100"), "{interim}");
+    rest.get_mut().write_all(&vec![0; 2_000_000])?;
+    let mut answer = String::new();
+    rest.read_to_string(&mut answer)?;
+    assert!(answer.contains("2000000 bytes"), "{answer}");
+
+    let (_, reader) = send_head("GET", &format!("{url}endless"), "")?;
+    assert!(get(&url)?.contains("0 left early"));
+    drop(reader);
+    wait::until("the request's signal", || Ok(get(&url)?.contains("1 left early")))
+}

@@ -1,0 +1,105 @@
+// Node's built-in modules and globals.
+
+import assert from "node:assert/strict";
+import crypto from "node:crypto";
+import { tracingChannel } from "node:diagnostics_channel";
+import { lookup } from "node:dns";
+import EventEmitter, { on, once, setMaxListeners } from "events";
+import { writeSync } from "node:fs";
+import fs from "node:fs/promises";
+import { createRequire } from "node:module";
+import { isIP } from "node:net";
+import path from "node:path";
+import querystring from "node:querystring";
+import { createInterface } from "node:readline";
+import { PassThrough, Readable, Writable } from "node:stream";
+import { text } from "node:stream/consumers";
+import { pipeline } from "node:stream/promises";
+import { setTimeout as delay } from "node:timers/promises";
+import { fileURLToPath, parse, pathToFileURL } from "node:url";
+import util from "node:util";
+import zlib from "node:zlib";
+
+import { probe, sleep } from "./probes.js";
+
+const failure = (work) => (async () => work())().then(() => "none", (error) => error.code ?? error.name);
+
+probe("assert", () => Promise.all([failure(() => assert.deepEqual({ a: [1] }, { a: [1] })), failure(() => assert.equal(1, "1"))]));
+probe("Buffer", () =>
+  ["utf8", "base64", "base64url", "hex", "latin1", "utf16le"].map((encoding) => {
+    const encoded = Buffer.from("naïve 🌊?>>~").toString(encoding, 1);
+    return [encoded, Buffer.byteLength(encoded, encoding), Buffer.from(encoded, encoding).toString()];
+  }),
+);
+probe("hashes", () => [
+  ["md5", "sha1", "SHA-256", "sha512", "sha3-256"].map((name) => crypto.createHash(name).update("a").update("62", "hex").digest("base64url")),
+  crypto.createHmac("sha256", "key").update("text").digest("hex"),
+  crypto.pbkdf2Sync("word", "salt", 3, 8, "sha1").toString("hex"),
+  crypto.scryptSync("word", "salt", 8, { N: 16 }).toString("hex"),
+]);
+probe("random", () => [crypto.randomBytes(70_000).length, crypto.randomUUID().length, crypto.randomInt(4, 5)]);
+probe("diagnostics", async () => {
+  const [channel, phases] = [tracingChannel("probe"), []];
+  const note = (_, name) => phases.push(name);
+  channel.subscribe({ start: note, end: note, asyncStart: note, asyncEnd: note, error: note });
+  return [await failure(() => channel.tracePromise(() => Promise.reject(new RangeError()))), phases];
+});
+probe("events", async () => {
+  const emitter = new EventEmitter();
+  setMaxListeners(5, emitter, new AbortController().signal);
+  setTimeout(() => emitter.emit("a", 1, 2) && emitter.emit("error", new TypeError()));
+  const all = on(emitter, "a");
+  return [await once(emitter, "a"), (await all.next()).value, await failure(() => all.next()), emitter.listenerCount("a")];
+});
+probe("files", async () => {
+  const dir = await fs.mkdtemp("/tmp/probe");
+  await fs.writeFile(`${dir}/a`, "one");
+  await fs.appendFile(`${dir}/a`, " two");
+  const seen = [await fs.readFile(`${dir}/a`, "utf8"), await fs.readdir(dir)];
+  await fs.rm(dir, { recursive: true });
+  return [...seen, await failure(() => fs.stat(dir))];
+});
+probe("loading", async () => [
+  createRequire(import.meta.url)("node:path") === path,
+  (await import(["node", "path"].join(":"))).default === path,
+  await failure(() => createRequire(import.meta.url)("absent")),
+]);
+probe("addresses", () => ["1.2.3.4", "1.2.3.", "256.1.1.1", "::1", "1::2::3"].map(isIP));
+probe("lookup", () => util.promisify(lookup)("10.0.0.1", { all: true }));
+probe("paths", () => [path.join("/a", "../b", "c\\d"), path.relative("/a/b", "/a/c"), path.parse("/a/b.tar.gz")]);
+probe("URLs", () => [parse("http://a:1/b?c=d", true).query, fileURLToPath(pathToFileURL("/a b")), querystring.stringify({ a: [1, "é"] })]);
+probe("lines", async () => {
+  const lines = [];
+  for await (const line of createInterface({ input: Readable.from(["a\r", "\nb\n\nc"]) })) lines.push(line);
+  return lines;
+});
+probe("streams", async () => {
+  const output = new PassThrough();
+  Readable.toWeb(Readable.fromWeb(new Response("both ways").body)).pipeTo(Writable.toWeb(output));
+  return text(output);
+});
+probe("aborted pipe", () => {
+  const signal = AbortSignal.timeout(1);
+  return Promise.all([failure(() => new ReadableStream().pipeTo(new WritableStream(), { signal })), sleep(5)]);
+});
+probe("timers", async () => {
+  const fired = [];
+  clearTimeout(Number(setTimeout(() => fired.push("cleared"))));
+  const forever = setInterval(() => {}, 1e6).unref();
+  await util.promisify(setTimeout)(2);
+  return [fired, forever.hasRef(), await delay(1, "value"), await failure(() => delay(1e6, 0, { signal: AbortSignal.abort() }))];
+});
+probe("util", () => [
+  util.format("%s is %d:", "it", 4, { a: new Map([[1, [new Set("b")]]]), bytes: Buffer.from("a") }),
+  util.isDeepStrictEqual(new Set([{}]), new Set([{}])),
+  util.types.isPromise(sleep(0)),
+]);
+probe("zlib", async () => {
+  const output = new PassThrough();
+  await pipeline(Readable.from(["in ", "pieces"]), zlib.createGzip(), zlib.createGunzip(), output);
+  const whole = await util.promisify(zlib.deflate)("whole");
+  const brotli = zlib.brotliDecompressSync(Buffer.from("iwKAYnJvdGxpAw==", "base64"));
+  const cut = await failure(() => zlib.inflateSync(whole.subarray(0, 6)));
+  return [await text(output), zlib.inflateSync(whole).toString(), brotli.toString(), cut !== "none"];
+});
+probe("stdout", () => [process.stdout.write("half a line, "), writeSync(1, "by descriptor, ")]);
