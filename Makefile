@@ -25,7 +25,7 @@ test: lint deps componentizers browser postgres
 # formats" in CONTRIBUTING.md first.
 fixtures:
 	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib \
-		--test controllers --test image --test messages --test run --test runtime level_1
+		--test controllers --test encryption --test image --test messages --test run --test runtime level_1
 
 # Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
 mutants:

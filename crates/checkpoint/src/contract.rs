@@ -28,6 +28,7 @@ async fn objects_of_any_size_come_back_whole(store: &Store) {
         let key = format!("contract/sizes/{size}");
         store.put(&key, contents.clone()).await.unwrap();
         assert!(store.get(&key).await.unwrap() == contents, "{key} came back changed");
+        assert_eq!(store.key_id(&key).await, Ok(store.keys().progress().writes));
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod backend;
 mod cache;
+mod ciphertext;
 #[cfg(feature = "contract")]
 pub mod contract;
 mod disk;

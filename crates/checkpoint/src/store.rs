@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_encryption::{Keys, TRAILER_BYTES};
+use driftwood_protocol::{KeyId, UnsupportedFormat};
 use driftwood_tls::Credentials;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use memmap2::MmapMut;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 
-use crate::backend;
+use crate::{backend, ciphertext};
 
 /// How long to wait for a response, or for the next part of one.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,10 +36,15 @@ pub enum Error {
     /// The store answered that it has no object with this key.
     #[error("the checkpoint store has no object `{0}`")]
     NotFound(String),
-    /// The store's copy failed the check that was given to [`Cache::warm`](crate::Cache::warm).
+    /// The store's copy is not what the cluster put there, or it failed the check that was given to
+    /// [`Cache::warm`](crate::Cache::warm).
     #[error("the checkpoint store's copy of `{0}` is corrupt")]
     Corrupt(String),
-    /// Try again. A write may or may not have happened, and may yet.
+    /// The object may be sound, but another version of Driftwood is needed to read it.
+    #[error("`{0}` in the checkpoint store cannot be read here: {1}")]
+    Unsupported(String, UnsupportedFormat),
+    /// Try again: the store did not answer, or this node has yet to be sent the key. A write may or
+    /// may not have happened, and may yet.
     #[error("the checkpoint store is unavailable: {0}")]
     Unavailable(String),
     /// Only from [`Store::open`].
@@ -60,34 +67,46 @@ pub enum Error {
 ///
 /// No call waits for ever, and none waits out an outage: callers retry. Nothing here fences,
 /// because S3 services disagree about conditional writes; a key should have only one writer.
+///
+/// The backend sees keys and sizes, and otherwise only ciphertext.
 #[derive(Clone, Debug)]
-pub struct Store(Arc<dyn ObjectStore>);
+pub struct Store {
+    objects: Arc<dyn ObjectStore>,
+    keys: Keys,
+}
 
 impl Store {
     /// Opens `file:///dir`, or `s3://bucket[/prefix][?endpoint=http://host:port][&region=name]`
     /// with credentials from the usual `AWS_*` variables. It does not contact a server.
     ///
     /// With `tls`, an `endpoint` may be a member of the cluster, and is shown that we are one.
-    pub fn open(url: &str, tls: Option<&Credentials>) -> Result<Self, Error> {
+    pub fn open(url: &str, tls: Option<&Credentials>, keys: Keys) -> Result<Self, Error> {
         backend::open(url, tls)
-            .map(Self)
+            .map(|objects| Self::new(objects, keys))
             .map_err(|reason| Error::BadUrl { url: url.to_owned(), reason: reason.to_string() })
     }
 
     /// A store in this process's memory, which uses no threads.
     pub fn memory() -> Self {
-        Self::new(Arc::new(InMemory::new()))
+        Self::new(Arc::new(InMemory::new()), Keys::for_tests())
     }
 
     /// A store over any backend.
-    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self(objects)
+    pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
+        Self { objects, keys }
+    }
+
+    /// What it encrypts and decrypts with.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
     }
 
     /// Writes an object, which is durable on return.
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
+        let write_key = self.keys.for_writing().map_err(|why| ciphertext::error(key, why))?;
+        let contents = ciphertext::encrypt(&write_key, key, &contents).await?;
         let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        match within(TIMEOUT + upload, key, self.0.put(&path(key)?, contents.into())).await {
+        match within(TIMEOUT + upload, key, self.objects.put(&path(key)?, contents.into())).await {
             Err(Error::NotFound(_)) => Err(unavailable(key, "its bucket does not exist")),
             result => result.map(drop),
         }
@@ -95,13 +114,29 @@ impl Store {
 
     /// Reads a whole object.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
-        let first = within(TIMEOUT, key, self.0.get(&path(key)?)).await?;
+        Ok(self.get_with_key_id(key).await?.0)
+    }
+
+    /// Reads a whole object, and says which key it was encrypted with.
+    pub async fn get_with_key_id(&self, key: &str) -> Result<(Bytes, KeyId), Error> {
+        ciphertext::decrypt(&self.keys, key, self.download(key).await?).await
+    }
+
+    /// Says which key an object is encrypted with, having read only its last bytes.
+    pub async fn key_id(&self, key: &str) -> Result<KeyId, Error> {
+        let options = GetOptions::new().with_range(Some(GetRange::Suffix(TRAILER_BYTES as u64)));
+        let path = path(key)?;
+        let read = async { self.objects.get_opts(&path, options).await?.bytes().await };
+        let end = within(TIMEOUT, key, read).await?;
+        self.keys.key_of(&end).map_err(|why| ciphertext::error(key, why))
+    }
+
+    async fn download(&self, key: &str) -> Result<MmapMut, Error> {
+        let first = within(TIMEOUT, key, self.objects.get(&path(key)?)).await?;
         let meta = first.meta.clone();
         let size = usize::try_from(meta.size).ok().filter(|size| *size <= MAX_OBJECT_BYTES);
         let size = size.ok_or_else(|| unavailable(key, "it is too large to be ours"))?;
-
-        // Unlike `malloc`, a mapping of its own is sure to go back to the kernel when dropped.
-        let mut contents = MmapMut::map_anon(size).map_err(|error| unavailable(key, error))?;
+        let mut contents = ciphertext::buffer(key, size)?;
 
         // The first response offers the whole object, and is abandoned after one part.
         let mut first = Some(first);
@@ -110,7 +145,7 @@ impl Store {
             parts.push(self.get_part(&meta, first.take(), index * PART_BYTES, part));
         }
         stream::iter(parts).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;
-        Ok(Bytes::from_owner(contents))
+        Ok(contents)
     }
 
     async fn get_part(
@@ -126,7 +161,7 @@ impl Store {
             Some(response) => response,
             None => {
                 let options = GetOptions::new().with_range(Some(range.clone()));
-                within(TIMEOUT, key, self.0.get_opts(&meta.location, options)).await?
+                within(TIMEOUT, key, self.objects.get_opts(&meta.location, options)).await?
             }
         };
         if (response.meta.size, &response.meta.e_tag) != (meta.size, &meta.e_tag) {
@@ -147,7 +182,7 @@ impl Store {
 
     /// Deletes an object, if it exists.
     pub async fn delete(&self, key: &str) -> Result<(), Error> {
-        match within(TIMEOUT, key, self.0.delete(&path(key)?)).await {
+        match within(TIMEOUT, key, self.objects.delete(&path(key)?)).await {
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
         }
@@ -157,7 +192,7 @@ impl Store {
     pub async fn delete_all(&self, keys: &[String]) -> Result<(), Error> {
         let Some(first) = keys.first() else { return Ok(()) };
         let paths: Vec<_> = keys.iter().map(|key| path(key)).collect::<Result<_, _>>()?;
-        let mut outcomes = self.0.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let mut outcomes = self.objects.delete_stream(stream::iter(paths).map(Ok).boxed());
         loop {
             match next(first, &mut outcomes).await {
                 Ok(Some(_)) | Err(Error::NotFound(_)) => {}
@@ -170,7 +205,7 @@ impl Store {
     /// prefix's last `/`.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let directory = path(prefix.rsplit_once('/').map_or("", |(directory, _)| directory))?;
-        let mut listing = self.0.list(Some(&directory));
+        let mut listing = self.objects.list(Some(&directory));
         let mut keys = Vec::new();
         while let Some(object) = next(prefix, &mut listing).await? {
             if object.location.as_ref().starts_with(prefix) {
@@ -206,6 +241,6 @@ async fn within<T>(
     }
 }
 
-fn unavailable(key: &str, reason: impl Display) -> Error {
+pub(crate) fn unavailable(key: &str, reason: impl Display) -> Error {
     Error::Unavailable(format!("`{key}`: {reason}"))
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use driftwood_checkpoint::object_store::memory::InMemory;
 use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStore};
 use driftwood_checkpoint::{Cache, Error, Store, Trust};
+use driftwood_encryption::Keys;
 use driftwood_image::Source;
 use tempfile::{TempDir, tempdir};
 
@@ -168,7 +169,7 @@ async fn retain_discards_only_under_its_prefix_and_spares_readers() {
 async fn callers_join_a_download_that_is_under_way() {
     let download = Duration::from_secs(2);
     let slow = ThrottleConfig { wait_get_per_call: download, ..ThrottleConfig::default() };
-    let store = Store::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)));
+    let store = Store::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)), Keys::for_tests());
     store.put(KEY, OBJECT).await.unwrap();
     let dir = tempdir().unwrap();
     let cache = Cache::open(dir.path(), store.clone(), 1000);

@@ -1,6 +1,7 @@
 //! The backends that need no server, and an S3 server that says nothing.
 
 use driftwood_checkpoint::{Error, Store, contract};
+use driftwood_encryption::Keys;
 
 #[tokio::test]
 async fn the_memory_store_keeps_the_contract() {
@@ -10,7 +11,9 @@ async fn the_memory_store_keeps_the_contract() {
 #[tokio::test]
 async fn the_file_store_keeps_the_contract() {
     let dir = tempfile::tempdir().unwrap();
-    let store = Store::open(&format!("file://{}/not/yet", dir.path().display()), None).unwrap();
+    let store =
+        Store::open(&format!("file://{}/not/yet", dir.path().display()), None, Keys::for_tests())
+            .unwrap();
     // Spawning also shows that every call's future is `Send`.
     tokio::spawn(async move { contract::check(&store).await }).await.unwrap();
 }
@@ -26,7 +29,7 @@ async fn a_paused_server_gives_timeouts_not_hangs() {
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
     #[allow(deprecated, reason = "ring is the one provider that this workspace builds")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let store = Store::new(std::sync::Arc::new(s3.build().unwrap()));
+    let store = Store::new(std::sync::Arc::new(s3.build().unwrap()), Keys::for_tests());
 
     let errors = [
         store.put("key", "value".into()).await.err(),
@@ -44,11 +47,16 @@ async fn a_paused_server_gives_timeouts_not_hangs() {
 #[test]
 fn a_bad_url_is_explained() {
     assert!(
-        Store::open("s3://bucket/prefix?endpoint=http://127.0.0.1:1&region=here", None).is_ok()
+        Store::open(
+            "s3://bucket/prefix?endpoint=http://127.0.0.1:1&region=here",
+            None,
+            Keys::for_tests()
+        )
+        .is_ok()
     );
     for (url, hint) in [("/tmp", "file:///dir"), ("s3://", "bucket"), ("s3://b?host=h", "endpoint")]
     {
-        let message = Store::open(url, None).unwrap_err().to_string();
+        let message = Store::open(url, None, Keys::for_tests()).unwrap_err().to_string();
         assert!(message.contains(hint), "{message}");
     }
 }

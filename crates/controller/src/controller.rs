@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_checkpoint::Store;
+use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Listener, Network};
@@ -33,7 +34,7 @@ pub struct Config {
     pub api_url: String,
     /// What an operator may tune.
     pub policy: Policy,
-    /// Encrypts secrets at rest.
+    /// Encrypts what must not be read from the metadata store.
     pub vault: Vault,
     /// How to reach other nodes.
     pub network: Arc<dyn Network>,
@@ -52,6 +53,8 @@ pub struct Stores {
     pub journal: Journal,
     /// Checkpoints and modules.
     pub store: Store,
+    /// What the journal and the checkpoint store were opened with. A leader fills it in.
+    pub keys: Keys,
 }
 
 /// A controller that listens, and is ready to run.

@@ -4,7 +4,7 @@ use driftwood_protocol::control::Assignment;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cluster::Cluster;
-use crate::view::{AppView, Event, Inspection, NodeView, ProgramView, SecretView};
+use crate::view::{AppView, Event, Inspection, KeysView, NodeView, ProgramView, SecretView};
 use crate::view::{Refusal, RefusalKind, StatusView};
 use crate::{Answer, Command};
 
@@ -90,6 +90,11 @@ impl Handle {
     /// The secrets, without their values.
     pub async fn secrets(&self) -> Result<Vec<SecretView>, Refusal> {
         self.read(Cluster::secrets).await
+    }
+
+    /// The keys, without their values, and what the last [`Command::CountKeys`] found.
+    pub async fn keys(&self) -> Result<KeysView, Refusal> {
+        self.read(Cluster::keys).await
     }
 
     /// The cluster in brief.

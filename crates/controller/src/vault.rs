@@ -1,4 +1,5 @@
-//! Encrypts the cluster's secrets, so that a copy of the metadata store does not give them away.
+//! Encrypts the cluster's secrets, data keys, manifests and environments, so that a copy of the
+//! metadata store does not give them away.
 
 use driftwood_protocol::control::{CodeKey, Secret};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -9,6 +10,8 @@ use sha2::{Digest, Sha256};
 #[derive(Clone, Debug)]
 pub struct Vault {
     key: LessSafeKey,
+    /// The key that is being replaced. It only decrypts.
+    old_key: Option<LessSafeKey>,
     code_key: CodeKey,
 }
 
@@ -19,8 +22,15 @@ impl Vault {
         let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, material), b"compiled code");
         Self {
             key: LessSafeKey::new(key.expect("a SHA-256 is as long as a key")),
+            old_key: None,
             code_key: CodeKey(Secret(hex::encode(derived))),
         }
+    }
+
+    /// Also reads what the vault of `material` has encrypted. A leader encrypts all of that again.
+    #[must_use]
+    pub fn replacing(self, material: &[u8]) -> Self {
+        Self { old_key: Some(Self::new(material).key), ..self }
     }
 
     /// The key for compiled code. Executors are given it, and it tells nothing of the vault's own.
@@ -37,8 +47,17 @@ impl Vault {
 
     /// Undoes [`encrypt`](Self::encrypt), unless the key is another or a byte has changed.
     pub(crate) fn decrypt(&self, encrypted: &[u8]) -> Option<Vec<u8>> {
-        let (nonce, text) = encrypted.split_first_chunk()?;
-        let (nonce, mut text) = (Nonce::assume_unique_for_key(*nonce), text.to_vec());
-        self.key.open_in_place(nonce, Aad::empty(), &mut text).ok().map(|text| text.to_vec())
+        open(&self.key, encrypted).or_else(|| self.decrypt_old(encrypted))
     }
+
+    /// The same, only for what is still under the old key.
+    pub(crate) fn decrypt_old(&self, encrypted: &[u8]) -> Option<Vec<u8>> {
+        open(self.old_key.as_ref()?, encrypted)
+    }
+}
+
+fn open(key: &LessSafeKey, encrypted: &[u8]) -> Option<Vec<u8>> {
+    let (nonce, text) = encrypted.split_first_chunk()?;
+    let (nonce, mut text) = (Nonce::assume_unique_for_key(*nonce), text.to_vec());
+    key.open_in_place(nonce, Aad::empty(), &mut text).ok().map(|text| text.to_vec())
 }

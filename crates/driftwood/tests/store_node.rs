@@ -7,6 +7,7 @@ use std::{env, fs};
 
 use driftwood::probe;
 use driftwood_checkpoint::{Error, Store, contract};
+use driftwood_encryption::Keys;
 
 const SECRET: &str = "the secret";
 
@@ -51,8 +52,12 @@ fn the_s3_server_keeps_the_contract_and_what_it_acknowledged() {
         let dir = tempfile::tempdir().unwrap();
         let [b, c] = [(); 2].map(|()| rand::random_range(1..=254));
         let address = format!("127.{b}.{c}.1:9100");
-        let store =
-            Store::open(&format!("s3://driftwood?endpoint=http://{address}"), None).unwrap();
+        let store = Store::open(
+            &format!("s3://driftwood?endpoint=http://{address}"),
+            None,
+            Keys::for_tests(),
+        )
+        .unwrap();
 
         let server = Server::start(dir.path(), &address, SECRET).await;
         contract::check(&store).await;

@@ -1,10 +1,12 @@
-//! Checks the store's copy of an object against this disk's, and replaces whichever is bad.
+//! Checks the store's copy of an object against this disk's, and replaces whichever is bad. A
+//! good one that is under an old key is stored again, which is how sleepers get off that key.
 //!
 //! Nothing is decided or remembered here. The controller says what to check, and when.
 
 use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error};
 use driftwood_image::Corrupt;
+use driftwood_protocol::KeyId;
 use driftwood_protocol::audit::{Condition, Object};
 use driftwood_protocol::control::Report;
 use driftwood_runtime::module_hash;
@@ -36,19 +38,22 @@ impl Auditor {
     }
 
     async fn audit(&self, object: &Object) -> Result<Condition, Error> {
-        let key = object.key();
+        let (key, store) = (object.key(), self.cache.store());
         let was_cached = self.cache.contains(&key);
         match (self.cache.verify(&key).await, self.download(object).await) {
-            (_, Err(outage @ Error::Unavailable(_))) => Err(outage),
-            (None, Ok(stored)) if was_cached => {
+            (_, Err(unread @ (Error::Unavailable(_) | Error::Unsupported(..)))) => Err(unread),
+            // The store's copy is overwritten only while there is another, and is then read again.
+            (Some(_), Ok((stored, key_id))) if store.keys().is_old(key_id) => {
+                store.put(&key, stored).await?;
+                self.download(object).await.map(|_| Condition::Sound)
+            }
+            (None, Ok((stored, _))) if was_cached => {
                 self.cache.insert(&key, stored).await;
                 Ok(Condition::Sound)
             }
             (_, Ok(_)) => Ok(Condition::Sound),
             (Some(local), Err(_)) => match self.sound(object, local).await {
-                Ok(local) => {
-                    self.cache.store().put(&key, local).await.map(|()| Condition::Restored)
-                }
+                Ok(local) => store.put(&key, local).await.map(|()| Condition::Restored),
                 Err(_) => Ok(Condition::Damaged),
             },
             (None, Err(_)) => Ok(Condition::Damaged),
@@ -80,14 +85,16 @@ impl Auditor {
         self.outbox.report(Report::Damaged(object));
     }
 
-    fn report_if_damaged(&self, object: &Object, error: &Error) {
+    /// Does the same if that is what `error` means.
+    pub fn report_if_damaged(&self, object: &Object, error: &Error) {
         if matches!(error, Error::NotFound(_) | Error::Corrupt(_)) {
             self.report(object.clone());
         }
     }
 
-    async fn download(&self, object: &Object) -> Result<Bytes, Error> {
-        self.sound(object, self.cache.store().get(&object.key()).await?).await
+    async fn download(&self, object: &Object) -> Result<(Bytes, KeyId), Error> {
+        let (bytes, key_id) = self.cache.store().get_with_key_id(&object.key()).await?;
+        Ok((self.sound(object, bytes).await?, key_id))
     }
 
     /// Passes `bytes` on if they are a good copy of `object`.

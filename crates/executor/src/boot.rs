@@ -61,7 +61,7 @@ pub struct Node {
 
 impl Node {
     pub async fn run_boot(&self, boot: Boot, writer: LogWriter) -> BootEnd {
-        let Executor { platform, network, journal, monitor, limits, .. } = &self.executor;
+        let Executor { platform, network, monitor, .. } = &self.executor;
         let ((reports, outgoing), (news, incoming)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let ports = self.ports(Outbox { news, reports, monitor: monitor.clone() });
@@ -77,14 +77,7 @@ impl Node {
         let connections =
             Connections::new(boot, network.clone(), links, outbox, platform.io_runtime());
         let (pins, outbox) = (Arc::new(pins), ports.outbox.clone());
-        let supervisor = Supervisor::new(
-            ports,
-            platform.clone(),
-            journal.clone(),
-            *limits,
-            pins.clone(),
-            connections,
-        );
+        let supervisor = Supervisor::new(ports, &self.executor, pins.clone(), connections);
         tokio::select! {
             biased;
             sealed = AbortOnDropHandle::new(writing) => {
@@ -147,13 +140,14 @@ impl Node {
             heartbeat: QUICK_HEARTBEAT,
         };
         let (log, meters, vitals) = (log.clone(), meters.clone(), vitals.clone());
-        let controllers = executor.controllers.len();
+        let (controllers, keys) = (executor.controllers.len(), executor.keys.clone());
         let probe: Arc<Probe> = Arc::new(move || {
             let slow_figures = vitals.lock().clone();
             Vitals {
                 durable: log.durable(),
                 stalled_ms: millis(log.stalled_for()),
                 store_down: meters.is_store_down(),
+                keys: keys.progress(),
                 controllers,
                 commit_us: meters.commit_us.get(),
                 journal_bytes: meters.journal_bytes.get(),

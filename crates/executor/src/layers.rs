@@ -38,7 +38,11 @@ pub enum LayerError {
 impl LayerError {
     /// Whether the store has lost or damaged the layer, rather than being down or too new for us.
     pub fn is_damage(&self) -> bool {
-        !matches!(self, Self::Store(Error::Unavailable(_)) | Self::Corrupt(Corrupt::Unsupported(_)))
+        !matches!(
+            self,
+            Self::Store(Error::Unavailable(_) | Error::Unsupported(..))
+                | Self::Corrupt(Corrupt::Unsupported(_))
+        )
     }
 }
 
@@ -231,7 +235,7 @@ impl Layers {
         let gets = below.iter().map(|layer| async {
             let (key, layer) = (layer.key(program), Object::Layer(program, *layer));
             let object = retry(&self.meters, || self.cache.get(&key)).await;
-            object.inspect_err(|_| self.auditor.report(layer))
+            object.inspect_err(|error| self.auditor.report_if_damaged(&layer, error))
         });
         let objects = try_join_all(gets).await?;
         let all: Vec<_> = objects.iter().cloned().chain([top]).collect();

@@ -49,6 +49,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_checkpoint::Cache;
+use driftwood_encryption::Keys;
 use driftwood_journal::{Journal, LogWriter};
 use driftwood_net::{Listener, Network};
 use driftwood_protocol::{Boot, UnsupportedFormat};
@@ -90,6 +91,8 @@ pub struct Executor {
     pub journal: Journal,
     /// The checkpoint store, behind this executor's disk.
     pub cache: Cache,
+    /// What the journal and the store were opened with. The controller sends what goes in it.
+    pub keys: Keys,
     /// Reaches other nodes.
     pub network: Arc<dyn Network>,
     /// The machine.

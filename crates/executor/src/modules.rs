@@ -43,6 +43,15 @@ impl From<LoadError> for CodeError {
     }
 }
 
+impl From<Error> for CodeError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unsupported(_, format) => Self::Unsupported(format),
+            _ => Self::Unusable(error.to_string()),
+        }
+    }
+}
+
 /// The modules that this process has loaded or is loading. They outlive its boots.
 pub struct Templates {
     engine: Mutex<Engine>,
@@ -174,16 +183,20 @@ impl Modules {
         }
         let store = self.auditor.cache.store();
         let key = hash.artifact_key(&self.templates.engine().fingerprint());
-        if let Ok(bytes) = retry(&self.meters, || store.get(&key)).await {
-            match self.blocking(hash, |it, hash| it.verify_and_keep(hash, bytes)).await {
-                Ok(artifact) => return Ok(artifact),
-                Err(CodeError::Unusable(why)) => self.refuse_code(hash, "in the store", &why),
-                Err(CodeError::Unsupported(_)) => {}
+        let stored = match retry(&self.meters, || store.get(&key)).await {
+            Ok(bytes) => {
+                Some(self.blocking(hash, |it, hash| it.verify_and_keep(hash, bytes)).await)
             }
+            Err(Error::NotFound(_)) => None,
+            Err(error) => Some(Err(error.into())),
+        };
+        match stored {
+            Some(Ok(artifact)) => return Ok(artifact),
+            Some(Err(CodeError::Unusable(why))) => self.refuse_code(hash, "in the store", &why),
+            Some(Err(CodeError::Unsupported(_))) | None => {}
         }
 
-        let module = self.fetch_module(hash).await;
-        let module = module.map_err(|error| CodeError::Unusable(error.to_string()))?;
+        let module = self.fetch_module(hash).await?;
         let compile = move |templates: &Templates, hash: &ModuleHash| {
             templates.verify_and_keep(hash, templates.engine().compile(&module)?.into())
         };
@@ -206,7 +219,7 @@ impl Modules {
             let module = retry(&self.meters, || self.auditor.cache.get(&key)).await?;
             self.auditor.sound(&object, module).await
         };
-        module.await.inspect_err(|_| self.auditor.report(object.clone()))
+        module.await.inspect_err(|error| self.auditor.report_if_damaged(&object, error))
     }
 
     async fn blocking<T: Send + 'static>(

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
+use crate::Executor;
 use crate::connections::Connections;
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
@@ -44,6 +46,7 @@ pub struct Supervisor {
     ports: Arc<Ports>,
     platform: Arc<dyn Platform>,
     journal: Journal,
+    keys: Keys,
     limits: CheckpointLimits,
     pins: Arc<Pins>,
     connections: Connections,
@@ -61,17 +64,16 @@ pub struct Supervisor {
 impl Supervisor {
     pub fn new(
         ports: Arc<Ports>,
-        platform: Arc<dyn Platform>,
-        journal: Journal,
-        limits: CheckpointLimits,
+        executor: &Executor,
         pins: Arc<Pins>,
         connections: Connections,
     ) -> Self {
         Self {
             ports,
-            platform,
-            journal,
-            limits,
+            platform: executor.platform.clone(),
+            journal: executor.journal.clone(),
+            keys: executor.keys.clone(),
+            limits: executor.limits,
             pins,
             connections,
             anchors: Anchors::default(),
@@ -172,6 +174,10 @@ impl Supervisor {
     }
 
     fn handle_cluster_info(&mut self, cluster_info: ClusterInfo) {
+        if let Some(ring) = &cluster_info.keys {
+            self.keys.set(ring, cluster_info.format);
+            self.ports.log.start();
+        }
         self.journal.set_format_level(cluster_info.format);
         if self.ports.clock.set_format_level(cluster_info.format) {
             self.post_to_all(|| Mail::FormatLevel(cluster_info.format));

@@ -14,6 +14,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use driftwood_encryption::Keys;
 use driftwood_journal::{Journal, LogWriter};
 use driftwood_protocol::{Boot, Position};
 use futures::future::try_join_all;
@@ -34,7 +35,12 @@ async fn main() -> Result<()> {
         return Err("see the top of examples/measure.rs for the arguments".into());
     };
     let open = || -> Result<_> {
-        Ok(Journal::open(journal, driftwood_metadata::open(metadata, None)?, None)?)
+        Ok(Journal::open(
+            journal,
+            driftwood_metadata::open(metadata, None)?,
+            None,
+            Keys::for_tests(),
+        )?)
     };
     let journal = open()?;
     let entry = Bytes::from(vec![7; bytes.parse()?]);

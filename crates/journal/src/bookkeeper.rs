@@ -10,9 +10,10 @@ use driftwood_bookkeeper::{self as bookkeeper, Client, Event, Repairs, Writer};
 use tracing::debug;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, LedgerEvent, LedgerId, LedgerWriter, Ledgers, MAX_ENTRY_BYTES, Redundancy};
+use crate::ledgers::MAX_LEDGER_ENTRY_BYTES;
+use crate::{Error, LedgerEvent, LedgerId, LedgerWriter, Ledgers, Redundancy};
 
-const _: () = assert!(MAX_ENTRY_BYTES <= bookkeeper::MAX_PAYLOAD_BYTES);
+const _: () = assert!(MAX_LEDGER_ENTRY_BYTES <= bookkeeper::MAX_PAYLOAD_BYTES);
 
 /// Ledgers on a BookKeeper cluster.
 pub struct BookKeeper(Client);

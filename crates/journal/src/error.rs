@@ -13,7 +13,7 @@ pub struct Sealed;
 /// Why a call failed. Every call may safely be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Too few nodes answered, or a disk failed. Try again.
+    /// Too few nodes answered, a disk failed, or this node has yet to be sent the key. Try again.
     #[error("the journal is unavailable: {0}")]
     Unavailable(String),
     /// The log cannot be created, because it has been sealed.
@@ -30,7 +30,7 @@ pub enum Error {
         /// From the first position that was not found to the end of what was asked for.
         range: Range<Position>,
     },
-    /// Stored bytes fail their checksum or make no sense.
+    /// Stored bytes fail their checksum or their authentication, or make no sense.
     #[error("the journal is corrupt: {0}")]
     Corrupt(String),
     /// This part of the journal is sound, but another version of Driftwood is needed to read it.

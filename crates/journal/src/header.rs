@@ -5,7 +5,7 @@
 //!
 //! ```text
 //!   entry 0      start, as `format` lays it out
-//!   entry 1 + n  the log's entry at position start + n, untouched
+//!   entry 1 + n  the log's entry at position start + n, encrypted
 //! ```
 
 use driftwood_protocol::Position;

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_bookkeeper::{Client, Recent, ZooKeeper, transport};
+use driftwood_encryption::Keys;
 use driftwood_metadata::Metadata;
-use driftwood_protocol::{Boot, FormatLevel, Position};
+use driftwood_protocol::{Boot, FormatLevel, KeyId, Position};
 use driftwood_tls::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
@@ -15,7 +16,8 @@ use tokio::sync::watch;
 use crate::chain::Chain;
 use crate::chains::Chains;
 use crate::{
-    BookKeeper, Error, Files, LedgerId, Ledgers, LogWriter, Redundancy, Rolling, read, seal,
+    BookKeeper, Error, Files, LedgerId, Ledgers, LogWriter, Redundancy, Rolling, ciphertext, read,
+    seal,
 };
 
 const DELETES_IN_FLIGHT: usize = 8;
@@ -27,18 +29,20 @@ pub struct Journal {
     pub(crate) chains: Chains,
     /// Only for reads, which can tell when a chain is out of date.
     pub(crate) recent_chains: Arc<Recent<Boot, Chain>>,
+    pub(crate) keys: Keys,
     pub(crate) rolling: Rolling,
     pub(crate) format_level: watch::Sender<FormatLevel>,
 }
 
 impl Journal {
-    /// A journal that keeps its entries in `ledgers` and its chains in `metadata`.
-    pub fn new(ledgers: Arc<dyn Ledgers>, metadata: Arc<dyn Metadata>) -> Self {
+    /// A journal that keeps its entries in `ledgers`, encrypted with `keys`, and its chains in `metadata`.
+    pub fn new(ledgers: Arc<dyn Ledgers>, metadata: Arc<dyn Metadata>, keys: Keys) -> Self {
         let format_level = watch::Sender::new(FormatLevel::OLDEST);
         Self {
             ledgers,
             chains: Chains { metadata, format_level: format_level.subscribe() },
             format_level,
+            keys,
             recent_chains: Arc::default(),
             rolling: Rolling::default(),
         }
@@ -49,6 +53,7 @@ impl Journal {
         url: &str,
         metadata: Arc<dyn Metadata>,
         tls: Option<&Credentials>,
+        keys: Keys,
     ) -> Result<Self, Error> {
         let ledgers: Arc<dyn Ledgers> = match url.split_once("://") {
             Some(("file", dir)) if dir.starts_with('/') => Arc::new(Files::open(dir)?),
@@ -57,7 +62,7 @@ impl Journal {
             ),
             _ => return Err(Error::Url(url.to_owned())),
         };
-        Ok(Self::new(ledgers, metadata))
+        Ok(Self::new(ledgers, metadata, keys))
     }
 
     /// Changes when the writers created from this handle move on to a new ledger.
@@ -91,7 +96,13 @@ impl Journal {
     /// The log may be live. The caller must know that the range is durable: beyond that, this may
     /// return entries that a seal leaves out.
     pub async fn read(&self, log: Boot, range: Range<Position>) -> Result<Vec<Bytes>, Error> {
-        read::read(self, log, range).await
+        let entries = read::read(self, log, range.clone()).await?;
+        ciphertext::decrypt(&self.keys, log, range.start, entries).await
+    }
+
+    /// The oldest key that the log's entries are encrypted with, unless none was found.
+    pub async fn oldest_key(&self, log: Boot) -> Result<Option<KeyId>, Error> {
+        ciphertext::oldest_key(self, log).await
     }
 
     /// Deletes the ledgers that the writer is done with and that overlap none of `keep`.

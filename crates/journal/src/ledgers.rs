@@ -7,12 +7,15 @@ use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use driftwood_encryption::ciphertext_bytes;
 use driftwood_protocol::Boot;
 
 use crate::Error;
 
 /// The largest entry that a log takes.
 pub const MAX_ENTRY_BYTES: usize = 4 << 20;
+/// The largest that a ledger must take.
+pub(crate) const MAX_LEDGER_ENTRY_BYTES: usize = ciphertext_bytes(MAX_ENTRY_BYTES);
 
 /// Names a ledger. Because the chain hands these out in order, a writer that dies while creating a
 /// ledger leaves it where [`Journal::delete`](crate::Journal::delete) knows to look.

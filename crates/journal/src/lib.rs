@@ -13,11 +13,15 @@
 //! Sealing first freezes the chain, so that the writer cannot escape into a new ledger, and then
 //! fences every open ledger in it.
 //!
+//! Entries are encrypted before they reach a ledger. Chains and ledgers' headers, which hold only
+//! positions, are not.
+//!
 //! This crate must not know what entries contain, or why a log is sealed or trimmed.
 
 mod bookkeeper;
 mod chain;
 mod chains;
+mod ciphertext;
 #[cfg(feature = "contract")]
 pub mod contract;
 mod error;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use driftwood_encryption::{Keys, ciphertext_bytes};
 use driftwood_journal::contract::{self, assert_holds, commit, entry, positions};
 use driftwood_journal::{Error, Files, Journal, Memory};
 use driftwood_protocol::Boot;
@@ -25,15 +26,23 @@ async fn files_keep_the_contract() {
 /// A log of five entries whose writer has crashed, and the directory of its ledger.
 async fn crashed(dir: &TempDir) -> (Journal, PathBuf) {
     let metadata = Arc::new(driftwood_metadata::Memory::new());
-    let journal =
-        Journal::open(&format!("file://{}", dir.path().display()), metadata, None).unwrap();
+    let journal = Journal::open(
+        &format!("file://{}", dir.path().display()),
+        metadata,
+        None,
+        Keys::for_tests(),
+    )
+    .unwrap();
     commit(&mut journal.create(LOG).await.unwrap(), 0..5).await;
     (journal, dir.path().join(format!("{LOG}-0")))
 }
 
-fn damage(path: PathBuf, position: u64) {
-    let (mut bytes, entry) = (fs::read(&path).unwrap(), entry(position));
-    let place = bytes.windows(entry.len()).position(|window| window == entry).unwrap();
+/// Flips a bit at the start of an entry. It, and the ledger's header before it, each follow a length
+/// and a checksum.
+fn damage(path: PathBuf, position: usize) {
+    let (mut bytes, stored) = (fs::read(&path).unwrap(), ciphertext_bytes(entry(0).len()));
+    let header = u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize - 1;
+    let place = 8 + header + position * (8 + stored) + 8;
     bytes[place] ^= 1;
     fs::write(path, bytes).unwrap();
 }

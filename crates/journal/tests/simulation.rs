@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_bookkeeper::simulated::Simulated;
+use driftwood_encryption::Keys;
 use driftwood_journal::contract::{append, assert_holds, entry, in_time, positions};
 use driftwood_journal::{BookKeeper, Error, Journal, Redundancy, Rolling};
 use driftwood_protocol::{Boot, Position};
@@ -42,7 +43,8 @@ async fn whenever_a_writer_dies_and_whenever_its_log_is_deleted_no_ledger_is_lef
     for (seed, life_ms, deleted_at_ms) in (0..400).map(|seed| (seed, seed % 20, seed / 20)) {
         let cluster = Simulated::new(3, seed);
         let ledgers = Arc::new(BookKeeper::new(cluster.client()));
-        let journal = Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()));
+        let journal =
+            Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests());
         let live = tokio::time::timeout(Duration::from_millis(life_ms), async {
             let _writer = journal.create(LOG).await;
             std::future::pending::<()>().await;
@@ -78,7 +80,7 @@ async fn run(seed: u64) -> Position {
     let rolling = Rolling { full_bytes: rng.random_range(500..50_000), ..Rolling::default() };
     let process = || {
         let ledgers = Arc::new(BookKeeper::new(cluster.client()));
-        Journal::new(ledgers, metadata.clone()).with_rolling(rolling)
+        Journal::new(ledgers, metadata.clone(), Keys::for_tests()).with_rolling(rolling)
     };
 
     let (progress, committed) = watch::channel(Position(0));

@@ -36,6 +36,8 @@ pub struct Cluster {
     replicated: bool,
     show_logs: bool,
     revocations: Mutex<Revocations>,
+    /// Held while some copies of objects are being damaged, or are yet to be put back.
+    pub(crate) damaging: Mutex<()>,
 }
 
 /// An entry of `cluster.json`.
@@ -134,8 +136,8 @@ impl ClusterBuilder {
         let mut dir = TempDir::with_prefix_in("cluster-", guest::scratch()?)?;
         dir.disable_cleanup(std::env::var_os("DRIFTWOOD_LAB_KEEP").is_some());
         let client = Client::local(binary, dir.path(), cpus, settings);
-        let revocations = Mutex::default();
-        let cluster = Cluster { client, dir, replicated, show_logs: true, revocations };
+        let (revocations, damaging) = Default::default();
+        let cluster = Cluster { client, dir, replicated, show_logs: true, revocations, damaging };
         let up = format!("up --detach --executors {executors} --racks {racks} --anchors {anchors}");
         let flags = [replicated.then_some("--replicated"), tls.then_some("--tls")];
         let args: Vec<_> = up.split(' ').chain(flags.into_iter().flatten()).collect();

@@ -1,32 +1,34 @@
 //! Silent damage to the copies of checkpoints and modules, in the store or on an executor's disk.
 //!
-//! An object is harmed only while the other place has the same bytes. So there is always a good
-//! copy, and the checker excuses nothing.
+//! An object is harmed only while the other place has it too, and no other damage is going on. So
+//! there is always a good copy, and the checker excuses nothing.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::{Cluster, Role};
 use crate::revocations::Damage;
 use crate::{disk, wait};
 
 const WATCH_EVERY: Duration = Duration::from_millis(20);
-/// A cached file is its object and then a checksum.
-const CHECKSUM_BYTES: usize = 8;
 
-/// An object, and the executors' files that match it.
+/// An object, and the executors' intact files of it.
 struct Copies {
     stored: PathBuf,
     cached: Vec<PathBuf>,
     sound: Vec<u8>,
+    /// What the store's file held once it had been damaged.
+    damaged: Option<Vec<u8>>,
 }
 
 impl Copies {
+    /// An object that is written again has another ciphertext, which cannot be checked from here.
     fn is_stored(&self) -> bool {
-        fs::read(&self.stored).is_ok_and(|stored| stored == self.sound)
+        fs::read(&self.stored).is_ok_and(|stored| Some(stored) != self.damaged)
     }
 
     /// Like the store itself, this never shows half a file.
@@ -45,15 +47,17 @@ impl Cluster {
     /// survives damage in between. So an object is put back if its last copy goes, and at `until`
     /// if the cluster has not done so. Returns how many the cluster restored.
     pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<usize> {
+        let Some(_alone) = self.damaging.try_lock() else { return Ok(0) };
         self.expect_damage(Damage::Store);
         let mut damaged = self.copies()?;
-        for Copies { stored, .. } in &damaged {
+        for Copies { stored, damaged, .. } in &mut damaged {
             // It may have been collected since.
             _ = if is_lost {
-                fs::remove_file(stored).is_ok()
+                fs::remove_file(&stored).is_ok()
             } else {
                 disk::corrupt(stored).is_ok()
             };
+            *damaged = fs::read(stored).ok();
         }
         let mut restored = 0;
         while !damaged.is_empty() {
@@ -76,6 +80,7 @@ impl Cluster {
     /// Corrupts, under a running executor, each of its files that the store has a copy of.
     /// Returns how many.
     pub fn damage_cache(&self, executor: &str) -> Result<usize> {
+        let Some(_alone) = self.damaging.try_lock() else { return Ok(0) };
         self.expect_damage(Damage::DiskOf(executor.to_owned()));
         let dir = self.node(executor)?.dir;
         let files = self.copies()?.into_iter().flat_map(|copies| copies.cached);
@@ -91,17 +96,27 @@ impl Cluster {
         let caches = nodes.iter().flat_map(|node| fs::read_dir(node.dir.join("cache")));
         let mut all = Vec::<Copies>::new();
         for file in caches.flatten().flatten() {
-            let stored = bucket.join(file.file_name().to_string_lossy().replace("%2F", "/"));
+            let key = file.file_name().to_string_lossy().replace("%2F", "/");
+            let stored = bucket.join(&key);
             let (Ok(sound), Ok(cached)) = (fs::read(&stored), fs::read(file.path())) else {
                 continue;
             };
-            if cached.len() == sound.len() + CHECKSUM_BYTES && cached.starts_with(&sound) {
+            if is_intact(&key, &cached) {
                 match all.iter_mut().find(|copies| copies.stored == stored) {
                     Some(copies) => copies.cached.push(file.path()),
-                    None => all.push(Copies { stored, cached: vec![file.path()], sound }),
+                    None => {
+                        all.push(Copies { stored, cached: vec![file.path()], sound, damaged: None })
+                    }
                 }
             }
         }
         Ok(all)
     }
+}
+
+/// A cached file is its object and then a checksum.
+fn is_intact(key: &str, cached: &[u8]) -> bool {
+    cached.split_last_chunk().is_some_and(|(object, checksum)| {
+        xxh3_64_with_seed(object, xxh3_64(key.as_bytes())).to_le_bytes() == *checksum
+    })
 }

@@ -20,8 +20,8 @@ use crate::link::Retirement;
 pub use crate::secret::{CodeKey, Secret, UrlKey};
 use crate::stream::Summary;
 use crate::{
-    Boot, Checkpoint, ClockShift, Epoch, FormatLevel, FormatRange, History, Layer, ModuleHash,
-    Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
+    Boot, Checkpoint, ClockShift, Epoch, FormatLevel, FormatRange, History, KeyProgress, KeyRing,
+    Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
 };
 
 /// How often each end of a control connection shows that it is alive.
@@ -220,6 +220,8 @@ pub struct ClusterInfo {
     pub anchors: BTreeMap<Boot, AnchorContact>,
     /// Signs modules' machine code, which comes from disks and a store that others may write to.
     pub code_key: CodeKey,
+    /// Encrypt checkpoints and journal entries. A new cluster has none until its first commit.
+    pub keys: Option<KeyRing>,
     /// The level at which to write whatever another node may read, as the metadata store holds it.
     pub format: FormatLevel,
 }
@@ -310,6 +312,8 @@ pub struct Vitals {
     pub unreachable: BTreeMap<Boot, u64>,
     /// Whether it is repeating a call that the checkpoint store has failed.
     pub store_down: bool,
+    /// Which of the cluster's keys it has, and which it writes with.
+    pub keys: KeyProgress,
     /// How many controllers it was given. The leader may not have met them all.
     pub controllers: usize,
     /// Whether it is too busy or too full for new programs. Failovers may still come.

@@ -54,6 +54,11 @@ counter! {
     Term
 }
 
+counter! {
+    /// One of the keys that checkpoints and journal entries are encrypted with. The first is 1.
+    KeyId
+}
+
 number! {
     /// One life of a node, drawn at random when it joins. An executor's boot also names its log.
     Boot, "{:016x}"

@@ -12,6 +12,7 @@ pub mod envelope;
 pub mod fixtures;
 mod format_level;
 mod id;
+mod keys;
 mod lineage;
 pub mod link;
 mod page;
@@ -22,6 +23,7 @@ pub mod stream;
 
 pub use format_level::*;
 pub use id::*;
+pub use keys::*;
 pub use lineage::*;
 pub use page::*;
 pub use spec::*;

@@ -46,6 +46,8 @@ impl Operator {
     }
 
     pub async fn deploy(&self) {
+        self.execute(Command::Reserve(BUILD.hash.clone())).await;
+        self.cluster.store_build().await;
         for app in APPS {
             let manifest = format!("name = '{app}'\nmodule = ''\njournal = '{app}'\n{EGRESS}");
             let manifest = manifest.parse().expect("the manifest is valid");
@@ -134,6 +136,25 @@ impl Operator {
                 self.attempt(Command::Migrate(name, Migrate { to, from_epoch: None })).await;
             }
         }
+    }
+
+    /// Keeps adding keys and retiring old ones, and waits for neither to finish.
+    pub async fn rotate_keys(self) {
+        let rotate = async {
+            loop {
+                sleep(chance::millis(0..6_000)).await;
+                self.attempt(Command::RotateKey).await;
+                sleep(chance::millis(0..6_000)).await;
+                self.retire_keys().await;
+            }
+        };
+        self.faults_over.run_until_cancelled(rotate).await;
+    }
+
+    /// Retires whichever keys the cluster takes for unneeded.
+    pub async fn retire_keys(&self) {
+        self.attempt(Command::CountKeys).await;
+        self.attempt(Command::RetireKeys).await;
     }
 
     /// Drains a node, and undrains it again, often before the drain is done.

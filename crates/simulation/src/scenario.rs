@@ -142,6 +142,7 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
         sleep(REPAIRED_WITHIN + chance::millis(0..if has_lost_disk { 1 } else { 35_000 })).await;
         await_health(operator).await;
         await_whole_store(operator).await;
+        retire_keys(operator).await;
         tally("redundancy tests");
         Nemesis::new(operator.cluster.clone()).test_redundancy().await;
         visit_all(operator).await;
@@ -187,8 +188,17 @@ async fn await_whole_store(operator: &Operator) {
     }
 }
 
+async fn retire_keys(operator: &Operator) {
+    operator.retire_keys().await;
+    let ring = operator.retry("list the keys", async |leader| leader.keys().await).await;
+    (1..ring.keys.first().map_or(0, |key| key.id.0)).for_each(|_| tally("keys retired"));
+}
+
 async fn open(operator: Operator) {
     operator.deploy().await;
+    if chance::one_in(3) {
+        operator.tasks.spawn(operator.clone().rotate_keys());
+    }
     join_all((0..chance::within(1..4)).map(|index| operator.clone().start(format!("p{index}"))))
         .await;
 }

@@ -21,7 +21,10 @@ use super::{ENDED_HEADER, OFFSET_HEADER, Upload};
 use crate::check_name;
 use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
-use crate::view::{AppView, Drain, Event, Inspection, Migrate, NodeView, ProgramView, SecretView};
+use crate::view::{
+    AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProgramView,
+    SecretView,
+};
 use crate::view::{Refusal, Retry, Start, StatusView, StreamView};
 
 /// How long to retry when no controller listens, when none leads, and when a command is pending.
@@ -92,6 +95,21 @@ impl Client {
     /// The secrets, without their values.
     pub async fn secrets(&self) -> Result<Vec<SecretView>, Refusal> {
         self.get("/v1/secrets").await
+    }
+
+    /// The keys, without their values. If there are several, the stores are read to count their uses.
+    pub async fn keys(&self) -> Result<KeysView, Refusal> {
+        self.get("/v1/keys").await
+    }
+
+    /// Returns a new key, once every executor encrypts with it.
+    pub async fn rotate_key(&self) -> Result<KeyView, Refusal> {
+        parse(&self.call(Method::POST, "/v1/keys/rotate", Bytes::new()).await?)
+    }
+
+    /// Deletes the keys that nothing stored needs, and returns the others.
+    pub async fn retire_keys(&self) -> Result<KeysView, Refusal> {
+        parse(&self.call(Method::POST, "/v1/keys/retire", Bytes::new()).await?)
     }
 
     /// One program in full.

@@ -13,6 +13,8 @@
 //!   GET    /v1/programs/NAME/streams       its connections and effects
 //!   GET    /v1/programs/NAME/past          names /v1/objects/KEY and /v1/journal/LOG?from=N&to=N
 //!   POST   /v1/nodes/NAME/drain            Drain; also /undrain
+//!   GET    /v1/keys                        reads the stores if there are several
+//!   POST   /v1/keys/rotate                 also /retire
 //!   PUT    /v1/secrets/NAME?app=A&host=H   the value as text; DELETE removes it
 //! ```
 
@@ -106,6 +108,9 @@ pub fn router(
         .route("/v1/nodes/{name}/drain", post(routes::drain))
         .route("/v1/nodes/{name}/undrain", post(routes::undrain))
         .route("/v1/format/raise", post(routes::raise_format))
+        .route("/v1/keys", get(routes::keys))
+        .route("/v1/keys/rotate", post(routes::rotate_key))
+        .route("/v1/keys/retire", post(routes::retire_keys))
         .route("/v1/secrets", get(routes::secrets))
         .route("/v1/secrets/{name}", put(routes::set_secret).delete(routes::remove_secret))
         .route_layer(to_leader.clone())

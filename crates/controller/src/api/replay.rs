@@ -1,4 +1,4 @@
-//! What `driftwood replay` downloads. It is passed on unread.
+//! What `driftwood replay` downloads. It is decrypted, and otherwise passed on unread.
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::Api;
 use crate::view::Refusal;
-use crate::view::RefusalKind::{Invalid, NotFound, Unavailable};
+use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unavailable};
 
 /// The most entries of a log that one call returns.
 pub const ENTRIES_MAX: u64 = 128;
@@ -27,10 +27,17 @@ pub async fn object(State(api): State<Api>, Path(key): Path<String>) -> Result<B
         return Err(NotFound.because("that is not the key of a module or a layer"));
     };
     [owner, object].into_iter().try_for_each(|part| crate::check_name("an object", part))?;
-    api.store.get(&key).await.map_err(|error| match error {
-        driftwood_checkpoint::Error::NotFound(_) => NotFound.because(error.to_string()),
-        _ => Unavailable.because(error.to_string()),
-    })
+    api.store.get(&key).await.map_err(store_refusal)
+}
+
+/// Clients try again only while something is unavailable.
+pub(super) fn store_refusal(error: driftwood_checkpoint::Error) -> Refusal {
+    let kind = match error {
+        driftwood_checkpoint::Error::NotFound(_) => NotFound,
+        driftwood_checkpoint::Error::Unavailable(_) => Unavailable,
+        _ => Conflict,
+    };
+    kind.because(error.to_string())
 }
 
 #[derive(Deserialize)]

@@ -11,8 +11,9 @@ use http::StatusCode;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::replay::store_refusal;
 use super::{Api, ENDED_HEADER, OFFSET_HEADER};
-use crate::view::{AppView, Event, Inspection, NodeView, ProgramView};
+use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
 use crate::view::{Refusal, RefusalKind, SecretView, Start, StatusView, StreamView};
 use crate::{Answer, Command, Leadership};
 
@@ -134,7 +135,7 @@ async fn stored_console(
 ) -> Result<(Offset, Bytes), Refusal> {
     let stored = match store.get(&id.console_key()).await {
         Err(Error::NotFound(_)) => Bytes::new(),
-        stored => stored.map_err(|error| RefusalKind::Unavailable.because(error.to_string()))?,
+        stored => stored.map_err(store_refusal)?,
     };
     let Some((start, text)) = stored.split_first_chunk() else { return Ok((from, Bytes::new())) };
     let start = Offset(u64::from_be_bytes(*start));
@@ -160,6 +161,24 @@ pub async fn forget(State(api): State<Api>, Path(name): Path<String>) -> Done {
 
 pub async fn raise_format(State(api): State<Api>) -> Done {
     api.carry_out(Command::RaiseFormat).await
+}
+
+pub async fn keys(State(api): State<Api>) -> Reply<KeysView> {
+    api.handle.command(Command::CountKeys).await?;
+    api.handle.keys().await.map(Json)
+}
+
+pub async fn rotate_key(State(api): State<Api>) -> Reply<KeyView> {
+    api.handle.command(Command::RotateKey).await?;
+    let mut keys = api.handle.keys().await?.keys.into_iter();
+    let current = keys.find(|key| key.state == KeyState::Current);
+    current.map(Json).ok_or_else(|| RefusalKind::Pending.because("no key has been saved yet"))
+}
+
+pub async fn retire_keys(State(api): State<Api>) -> Reply<KeysView> {
+    api.handle.command(Command::CountKeys).await?;
+    api.handle.command(Command::RetireKeys).await?;
+    api.handle.keys().await.map(Json)
 }
 
 pub async fn secrets(State(api): State<Api>) -> Reply<Vec<SecretView>> {

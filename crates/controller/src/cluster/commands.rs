@@ -48,6 +48,12 @@ pub enum Command {
     Forget(String),
     /// Raise the cluster's format level to the newest that any node reads, if all do.
     RaiseFormat,
+    /// Done once every executor encrypts with a new key.
+    RotateKey,
+    /// Done once the stores have been read to see which keys are still needed.
+    CountKeys,
+    /// Delete the keys that the last count found to be unneeded.
+    RetireKeys,
     /// Set a secret. An empty half of the binding stays as it was, or is left to the first deploy.
     SetSecret(String, Secret, Binding),
     /// Delete a secret, and its binding.
@@ -114,6 +120,12 @@ impl Cluster {
             }
             Command::Forget(name) => self.forget(&name).map(|()| Goal::Saved(Key::Settings)),
             Command::RaiseFormat => self.raise_format().map(|()| Goal::Saved(Key::Settings)),
+            Command::RotateKey => self.rotate_key().map(Goal::Rotated),
+            Command::CountKeys => {
+                self.count_keys();
+                Ok(Goal::KeysCounted)
+            }
+            Command::RetireKeys => self.retire_keys().map(|()| Goal::Saved(Key::DataKeys)),
             Command::SetSecret(name, value, binding) => self.set_secret(name, value, binding),
             Command::RemoveSecret(name) => self.remove_secret(&name),
             Command::ReadConsole(name, from) => {

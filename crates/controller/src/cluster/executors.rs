@@ -254,6 +254,7 @@ impl Cluster {
         ClusterInfo {
             anchors: self.anchor_contacts(),
             code_key: self.leader.vault.code_key().clone(),
+            keys: self.rotation.saved.clone(),
             format: self.saved_format,
         }
     }

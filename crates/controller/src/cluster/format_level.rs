@@ -52,6 +52,7 @@ impl Cluster {
                 self.leader.name.clone(),
                 format!("raised the format level to {level}"),
             );
+            self.use_keys();
             self.send_cluster_info();
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::{Epoch, ModuleHash, ProgramId};
+use driftwood_protocol::{Epoch, KeyId, ModuleHash, ProgramId};
 
 use super::moves::Purpose;
 use super::program::Program;
@@ -35,6 +35,8 @@ pub enum Goal {
     Gone(ProgramId),
     Drained(String),
     Undrained(String),
+    Rotated(KeyId),
+    KeysCounted,
     Console(ProgramId),
     Streams(ProgramId),
 }
@@ -107,6 +109,8 @@ impl Cluster {
             Goal::Gone(id) => require(!self.programs.contains_key(id), || "it is being removed")?,
             Goal::Drained(name) => self.check_drained(name)?,
             Goal::Undrained(name) => self.check_undrained(name)?,
+            &Goal::Rotated(key) => self.check_rotated(key)?,
+            Goal::KeysCounted => self.check_counted(waiter.since)?,
             &Goal::Console(id) => {
                 self.check_ended(id)?;
                 return Ok(Answer::ConsoleStored(id));
@@ -231,6 +235,9 @@ impl Cluster {
     }
 }
 
-fn require<T: Into<String>>(holds: bool, otherwise: impl FnOnce() -> T) -> Result<(), Refusal> {
+pub(super) fn require<T: Into<String>>(
+    holds: bool,
+    otherwise: impl FnOnce() -> T,
+) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(Pending.because(otherwise())) }
 }

@@ -23,6 +23,7 @@ mod format_level;
 mod goals;
 mod housekeeping;
 mod jobs;
+mod keys;
 mod moves;
 mod placement;
 mod ports;
@@ -47,7 +48,9 @@ use bytes::Bytes;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report, Role};
 use driftwood_protocol::control::{Secret, UrlKey, millis};
-use driftwood_protocol::{Boot, FormatLevel, FormatRange, ModuleHash, Position, ProgramId, Term};
+use driftwood_protocol::{
+    Boot, FormatLevel, FormatRange, KeyRing, ModuleHash, Position, ProgramId, Term,
+};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -64,6 +67,8 @@ use self::executors::Executor;
 use self::goals::Waiter;
 use self::housekeeping::Housekeeping;
 pub use self::jobs::{Finding, Job, Layers};
+use self::keys::Rotation;
+pub use self::keys::{Census, Expected};
 use self::program::Program;
 use self::resignation::Resignation;
 use self::retirements::Retirements;
@@ -118,6 +123,8 @@ pub enum Input {
     JobDone(Job, Option<Finding>),
     /// The answer to `FindMissing`, in the same order, unless the store gave none.
     Missing(Option<Vec<Object>>),
+    /// The answer to `TakeCensus`, or why there is none.
+    Census(Result<Census, String>),
 }
 
 /// How a connection ended.
@@ -143,6 +150,10 @@ pub enum Output {
     Job(Job),
     /// List the checkpoint store, to see which of these it lacks.
     FindMissing(Vec<Object>),
+    /// Read the stores with these keys from now on, and write to them at this level.
+    UseKeys(KeyRing, FormatLevel),
+    /// Find out which keys the stores' contents are encrypted with.
+    TakeCensus(Expected),
     /// Another controller may be better placed, so let it lead.
     Resign,
 }
@@ -164,6 +175,10 @@ impl Leader {
     fn encrypt(&mut self, record: &impl Serialize) -> Bytes {
         encrypt(self.format, record, &self.vault, self.rng.random())
     }
+
+    fn random_key(&mut self) -> Secret {
+        Secret(hex::encode(self.rng.random::<[u8; 32]>()))
+    }
 }
 
 /// The cluster as its leader sees it.
@@ -175,6 +190,7 @@ pub struct Cluster {
     outputs: VecDeque<Output>,
 
     saved_format: FormatLevel,
+    rotation: Rotation,
     secrets: Secrets,
     next_id: ProgramId,
     settings: Settings,
@@ -183,6 +199,8 @@ pub struct Cluster {
     apps: BTreeMap<String, App>,
     programs: BTreeMap<ProgramId, Program>,
     unreadable: Vec<String>,
+    /// Records whose saved copy is encrypted with the key file that is being replaced.
+    under_old_key: BTreeSet<Key>,
     unsaved: Unsaved,
 
     sessions: BTreeMap<SessionId, Session>,
@@ -221,15 +239,26 @@ pub struct Cluster {
 impl Cluster {
     /// Takes over from whichever leader left `records`.
     pub fn new(mut leader: Leader, records: Records, now: Duration) -> Self {
-        let Records { secrets, next_id, settings, boots, apps, programs, damage, unreadable } =
-            records;
+        let Records {
+            keys,
+            secrets,
+            next_id,
+            settings,
+            boots,
+            apps,
+            programs,
+            damage,
+            unreadable,
+            under_old_key,
+        } = records;
         let secrets = secrets.unwrap_or_else(|| Secrets {
-            url_key: UrlKey(Secret(hex::encode(leader.rng.random::<[u8; 32]>()))),
+            url_key: UrlKey(leader.random_key()),
             ..Secrets::default()
         });
         let scrubbed = programs.choose(&mut leader.rng).map(|(spec, _)| Subject::Program(spec.id));
         let mut cluster = Self {
             saved_format: leader.format,
+            rotation: Rotation::new(keys, &mut leader),
             leader,
             now,
             elected_at: now,
@@ -242,6 +271,7 @@ impl Cluster {
             apps,
             programs: BTreeMap::new(),
             unreadable,
+            under_old_key,
             unsaved: Unsaved::new(now),
             sessions: BTreeMap::new(),
             executors: BTreeMap::new(),
@@ -272,6 +302,8 @@ impl Cluster {
 
     fn take_over(&mut self, programs: impl Iterator<Item = Program>) {
         self.record_event(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
+        self.use_keys();
+        self.unsaved.urgently(Key::DataKeys);
         self.unsaved.urgently(Key::Secrets);
         self.unsaved.urgently(Key::Settings);
         self.know_controller(self.leader.name.clone(), self.leader.formats);
@@ -297,6 +329,7 @@ impl Cluster {
             }
             self.add_program(program);
         }
+        self.encrypt_records_again();
         self.inherit_retirements();
         for boot in half_evicted {
             self.evict(boot, Cause::Inherited);
@@ -320,6 +353,7 @@ impl Cluster {
             Input::Refused(boot) => self.handle_refused(boot),
             Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),
+            Input::Census(census) => self.handle_census(census),
         }
     }
 
@@ -344,6 +378,7 @@ impl Cluster {
         self.review_standbys();
         self.run_housekeeping();
         self.audit_store();
+        self.advance_rotation();
         self.unsaved.tick();
         self.progressed = true;
     }

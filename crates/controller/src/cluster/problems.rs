@@ -37,7 +37,13 @@ impl Cluster {
         });
         let unreadable = Names::from_iter(&self.unreadable)
             .are("unreadable in the metadata store: nothing is cleaned up until that is repaired");
-        outage.into_iter().chain(unreadable).collect()
+        let old_key = (!self.under_old_key.is_empty()).then(|| {
+            format!(
+                "{} records are still being moved to the new --secrets-key-file: keep the old one",
+                self.under_old_key.len()
+            )
+        });
+        outage.into_iter().chain(unreadable).chain(old_key).collect()
     }
 
     fn executor_problems(&self) -> Vec<String> {

@@ -10,7 +10,7 @@ use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::link::Retirement;
-use driftwood_protocol::{Boot, Epoch, FormatLevel, ProgramId};
+use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
 
 use super::{Cluster, Output};
 use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, spec_path};
@@ -39,6 +39,7 @@ pub struct Unsaved {
 /// What was written, for the records whose saved form matters.
 enum Copy {
     Format(FormatLevel),
+    Keys(KeyRing),
     Boot(Boot, Option<BootRecord>),
     Program(ProgramId, Option<ProgramRecord>),
     Unneeded,
@@ -106,6 +107,16 @@ impl Cluster {
         (self.unsaved.in_flight.is_some() && waited > UNAVAILABLE_AFTER).then_some(waited)
     }
 
+    /// Saves again whatever is still under the key file that is being replaced.
+    pub(super) fn encrypt_records_again(&mut self) {
+        for key in self.under_old_key.clone() {
+            if let Key::Program(id) = key {
+                self.program(id).is_spec_dirty = true;
+            }
+            self.unsaved.routinely(key);
+        }
+    }
+
     pub(super) fn begin_commit(&mut self) {
         let is_urgent = !self.unsaved.urgent.is_empty();
         let must_renew = self.since(self.unsaved.last_begun_at) >= RENEW_EVERY
@@ -138,12 +149,16 @@ impl Cluster {
     fn write(&mut self, key: &Key, writes: &mut Vec<Write>) -> Copy {
         let format = self.leader.format;
         let (value, copy) = match key {
+            Key::DataKeys => {
+                let ring = &self.rotation.ring;
+                (Some(self.leader.encrypt(ring)), Copy::Keys(ring.clone()))
+            }
             Key::Secrets => (Some(self.leader.encrypt(&self.secrets)), Copy::Unneeded),
             Key::NextId => (Some(encode(format, &self.next_id)), Copy::Unneeded),
             Key::Settings => (Some(encode(format, &self.settings)), Copy::Format(format)),
             Key::App(name) => {
                 let record = self.apps.get(name).cloned().map(AppRecord::from);
-                (record.map(|it| encode(format, &it)), Copy::Unneeded)
+                (record.map(|it| self.leader.encrypt(&it)), Copy::Unneeded)
             }
             &Key::Boot(boot) => {
                 let record = self.boots.get(&boot);
@@ -171,7 +186,8 @@ impl Cluster {
         let mut retirements = Vec::new();
         let mut membership_changed = false;
         self.progressed = true;
-        for (_, copy) in copies {
+        for (key, copy) in copies {
+            self.under_old_key.remove(&key);
             match copy {
                 Copy::Boot(boot, record) => membership_changed |= self.boot_saved(boot, record),
                 Copy::Program(id, Some(record)) => {
@@ -179,6 +195,7 @@ impl Cluster {
                 }
                 Copy::Program(id, None) => retirements.push(self.program_deleted(id)),
                 Copy::Format(level) => self.format_saved(level),
+                Copy::Keys(ring) => self.keys_saved(ring),
                 Copy::Unneeded => {}
             }
         }

@@ -1,5 +1,6 @@
 //! The task of a leading controller: it carries inputs to the state machine, and outputs away.
 
+mod census;
 mod session;
 mod tasks;
 
@@ -240,6 +241,11 @@ impl LeaderTerm {
             Output::FindMissing(objects) => {
                 let task = tasks::find_missing(self.stores.store.clone(), objects);
                 self.background.spawn(async move { Done::Input(Input::Missing(task.await)) });
+            }
+            Output::UseKeys(ring, format) => self.stores.keys.set(&ring, format),
+            Output::TakeCensus(expected) => {
+                let task = census::take(self.stores.clone(), expected);
+                self.background.spawn(async move { Done::Input(Input::Census(task.await)) });
             }
             Output::Resign => return Err(Deposed::Resigned),
         }

@@ -126,6 +126,7 @@ async fn scan_store(store: &Store) -> Result<Finding, Failure> {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_encryption::Keys;
     use driftwood_protocol::{Epoch, Layer};
 
     use super::*;
@@ -133,8 +134,9 @@ mod tests {
     #[tokio::test]
     async fn collecting_spares_named_layers_newer_ones_the_console_and_other_programs() {
         let metadata = Arc::new(driftwood_metadata::Memory::new());
-        let journal = Journal::new(Arc::new(driftwood_journal::Memory::new()), metadata.clone());
-        let stores = Stores { metadata, journal, store: Store::memory() };
+        let (ledgers, keys) = (Arc::new(driftwood_journal::Memory::new()), Keys::for_tests());
+        let journal = Journal::new(ledgers, metadata.clone(), keys.clone());
+        let stores = Stores { metadata, journal, store: Store::memory(), keys };
         let (id, other) = (ProgramId(1), ProgramId(10));
         let layer = |epoch, serial| Layer { epoch: Epoch(epoch), serial, bytes: 1 };
         let [base, zombies, merged, newest, pending] =

@@ -2,17 +2,18 @@
 //!
 //! ```text
 //!   cluster/leader      Lease, rewritten by every commit. Its format level is the cluster's.
+//!   cluster/keys        KeyRing, encrypted
 //!   cluster/secrets     Secrets, encrypted
 //!   cluster/next-id     the first ProgramId that was never used
 //!   cluster/settings    Settings
 //!   boots/BOOT          BootRecord
-//!   apps/NAME           AppRecord
+//!   apps/NAME           AppRecord, encrypted
 //!   specs/ID            Spec, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //!   damage/SUBJECT      the Objects of a program or module that the checkpoint store lacks a good copy of
 //! ```
 //!
-//! Specs are encrypted because the store's own logs keep them after they are deleted.
+//! Apps and specs are encrypted because the store's own logs keep them after they are deleted.
 //!
 //! These types and all that they contain are a stored format: `tests/fixtures` has a sample of each.
 
@@ -24,10 +25,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
-use driftwood_protocol::{Boot, Epoch, FormatRange, History, ProgramId, Spec, Term, Watermarks};
+use driftwood_protocol::{
+    Boot, Epoch, FormatRange, History, KeyRing, ProgramId, Spec, Term, Watermarks,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::app::{App, AppRecord};
+use self::value::is_under_old_key;
 pub use self::value::{decode, decrypt, encode, encrypt, split_level, to_json};
 use crate::Vault;
 use crate::view::PastIncarnation;
@@ -39,6 +43,7 @@ pub const LEASE_KEY: &str = "cluster/leader";
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
+    DataKeys,
     Secrets,
     NextId,
     Settings,
@@ -51,6 +56,7 @@ pub enum Key {
 impl Key {
     pub fn path(&self) -> String {
         match self {
+            Self::DataKeys => "cluster/keys".into(),
             Self::Secrets => "cluster/secrets".into(),
             Self::NextId => "cluster/next-id".into(),
             Self::Settings => "cluster/settings".into(),
@@ -148,6 +154,7 @@ impl ProgramRecord {
 /// Everything in the store, as a new leader finds it.
 #[derive(Clone, Debug, Default)]
 pub struct Records {
+    pub keys: Option<KeyRing>,
     pub secrets: Option<Secrets>,
     pub next_id: Option<ProgramId>,
     pub settings: Settings,
@@ -157,6 +164,8 @@ pub struct Records {
     pub damage: Vec<Vec<Object>>,
     /// Records that cannot be decoded. The rest of the cluster can do without them.
     pub unreadable: Vec<String>,
+    /// Records that are encrypted with the key file that is being replaced.
+    pub under_old_key: BTreeSet<Key>,
 }
 
 /// A record without which no controller can lead cannot be decoded.
@@ -179,6 +188,12 @@ impl Records {
                 Err(problem) => records.unreadable.push(format!("`{path}` ({problem})")),
             }
         }
+        // Both are in a cluster's first commit. With new keys, every checkpoint would look corrupt.
+        if records.secrets.is_some() && records.keys.is_none() {
+            let problem = "it is missing, and no checkpoint can be decrypted without it\n\
+                           help: restore it from a backup of the metadata store";
+            return Err(Unreadable { path: Key::DataKeys.path(), problem: problem.into() });
+        }
         Ok(records)
     }
 
@@ -190,7 +205,14 @@ impl Records {
         vault: &Vault,
     ) -> Result<(), String> {
         match path.split_once('/').unwrap_or_default() {
-            ("cluster", "secrets") => self.secrets = Some(decrypt(value, vault)?),
+            ("cluster", "keys") => {
+                self.keys = Some(decrypt(value, vault)?);
+                self.note_key(Key::DataKeys, value, vault);
+            }
+            ("cluster", "secrets") => {
+                self.secrets = Some(decrypt(value, vault)?);
+                self.note_key(Key::Secrets, value, vault);
+            }
             ("cluster", "next-id") => self.next_id = Some(decode(value)?),
             ("cluster", "settings") => self.settings = decode(value)?,
             ("boots", boot) => {
@@ -198,16 +220,23 @@ impl Records {
                 self.boots.insert(Boot(boot), decode(value)?);
             }
             ("apps", name) => {
-                _ = self.apps.insert(name.to_owned(), decode::<AppRecord>(value)?.into())
+                self.apps.insert(name.to_owned(), decrypt::<AppRecord>(value, vault)?.into());
+                self.note_key(Key::App(name.to_owned()), value, vault);
             }
             ("programs", id) => {
-                let spec = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
-                self.programs.push((decrypt(spec, vault)?, decode(value)?));
+                let stored = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
+                let (spec, record): (Spec, _) = (decrypt(stored, vault)?, decode(value)?);
+                self.note_key(Key::Program(spec.id), stored, vault);
+                self.programs.push((spec, record));
             }
             ("damage", _) => self.damage.push(decode(value)?),
             _ => {}
         }
         Ok(())
+    }
+
+    fn note_key(&mut self, record: Key, value: &[u8], vault: &Vault) {
+        self.under_old_key.extend(is_under_old_key(value, vault).then_some(record));
     }
 }
 
@@ -223,6 +252,7 @@ mod tests {
     #[test]
     fn records_are_as_at_level_1() {
         check_json::<Lease>("lease");
+        check_json::<KeyRing>("keys");
         check_json::<Secrets>("secrets");
         check_json::<Settings>("settings");
         check_json::<BootRecord>("boot");

@@ -35,8 +35,13 @@ pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, String> {
 pub fn decrypt<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, String> {
     from_json(&vault.decrypt(split_level(value)?.1).ok_or(
         "it is encrypted with a key that this controller lacks\n\
-         help: give every controller the same --secrets-key-file",
+         help: give every controller the same --secrets-key-file, and while that is being \
+         replaced, the one before as --old-secrets-key-file",
     )?)
+}
+
+pub fn is_under_old_key(value: &[u8], vault: &Vault) -> bool {
+    split_level(value).is_ok_and(|(_, body)| vault.decrypt_old(body).is_some())
 }
 
 /// The level that wrote `value`, if this build reads it, and the rest of the value.

@@ -1,6 +1,7 @@
 //! The JSON that the API takes and gives. Times are milliseconds since 1970.
 
 mod events;
+mod keys;
 mod nodes;
 mod programs;
 mod refusal;
@@ -14,6 +15,7 @@ use driftwood_protocol::{FormatLevel, ModuleHash, Term};
 use serde::{Deserialize, Serialize};
 
 pub use self::events::{Event, Failover, Recovered};
+pub use self::keys::{KeyState, KeyView, KeysView};
 pub use self::nodes::{Cause, NodeRole, NodeState, NodeView};
 pub use self::programs::{
     Ending, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
@@ -32,7 +34,7 @@ macro_rules! display_as_json {
     )*};
 }
 
-display_as_json!(ProgramState, NodeRole, NodeState, StreamKind);
+display_as_json!(KeyState, ProgramState, NodeRole, NodeState, StreamKind);
 
 /// The answer to `status`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,14 +47,16 @@ impl Running {
 impl Rig {
     pub fn stores(&self) -> Stores {
         let (journal, store) = (self.journal.clone(), self.store.clone());
-        Stores { metadata: Arc::new(self.metadata.clone()), journal, store }
+        let keys = store.keys().clone();
+        Stores { metadata: Arc::new(self.metadata.clone()), journal, store, keys }
     }
 
     pub fn new() -> Self {
         let metadata = Memory::new();
         let ledgers = Arc::new(driftwood_journal::Memory::new());
-        let journal = Journal::new(ledgers, Arc::new(metadata.clone()));
-        Self { network: Arc::default(), metadata, journal, store: Store::memory() }
+        let store = Store::memory();
+        let journal = Journal::new(ledgers, Arc::new(metadata.clone()), store.keys().clone());
+        Self { network: Arc::default(), metadata, journal, store }
     }
 
     /// Makes `c0` or `c1`, and its view of the metadata store.

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use driftwood_controller::api::{self, Access};
 use driftwood_controller::{Config, Controller, Policy, Vault};
+use driftwood_encryption::Keys;
 use driftwood_protocol::control::Secret;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -51,9 +52,13 @@ pub struct Args {
     /// address]
     #[arg(long = "node-name", value_name = "HOST:PORT=NAME", value_parser = assignment)]
     node_names: Vec<(String, String)>,
-    /// Encrypt secrets, and sign compiled code, with the random bytes in this file, the same on every controller
+    /// Encrypt secrets and the cluster's keys, and sign compiled code, with the random bytes in this
+    /// file, the same on every controller
     #[arg(long, env = "DRIFTWOOD_SECRETS_KEY_FILE", value_name = "FILE")]
     secrets_key_file: PathBuf,
+    /// The file that --secrets-key-file replaces. It is needed until `status` stops asking for it
+    #[arg(long, env = "DRIFTWOOD_OLD_SECRETS_KEY_FILE", value_name = "FILE")]
+    old_secrets_key_file: Option<PathBuf>,
     /// How long an executor may be silent before its programs are failed over. One that has been late
     /// recently is given up to 1.5 s more
     #[arg(long, env = "DRIFTWOOD_EVICT_AFTER_MS", value_name = "MS", default_value_t = 250)]
@@ -81,8 +86,9 @@ impl Args {
 
     async fn serve(self, security: &Security, access: Access) -> anyhow::Result<()> {
         let metadata = self.stores.open_metadata(security)?;
-        let journal = self.stores.open_journal(metadata.clone(), security)?;
-        let store = self.stores.open_store(security)?;
+        let keys = Keys::new(StdRng::from_os_rng());
+        let journal = self.stores.open_journal(metadata.clone(), security, &keys)?;
+        let store = self.stores.open_store(security, &keys)?;
 
         // First, so that a controller whose own port is open can stand in for the others.
         let shared = self.shared_listen.map(shared_port::join);
@@ -95,7 +101,7 @@ impl Args {
         );
         let config = self.config(api_url.clone(), security)?;
         let compiler = Arc::new(Compiler(config.vault.code_key().clone()));
-        let stores = driftwood_controller::Stores { metadata, journal, store };
+        let stores = driftwood_controller::Stores { metadata, journal, store, keys };
         tokio::spawn(stores.journal.clone().warm_up(rand::random()));
         let controller = Controller::bind(config, stores.clone()).await;
         let controller =
@@ -134,10 +140,18 @@ impl Args {
                 evict_after: Duration::from_millis(self.evict_after_ms),
                 rebalance: !self.no_rebalance,
             },
-            vault: read_key(&self.secrets_key_file)?,
+            vault: self.vault()?,
             network: security.network(),
             rng: StdRng::from_os_rng(),
             wall: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        })
+    }
+
+    fn vault(&self) -> anyhow::Result<Vault> {
+        let vault = Vault::new(&read_key(&self.secrets_key_file)?);
+        Ok(match &self.old_secrets_key_file {
+            Some(old) => vault.replacing(&read_key(old)?),
+            None => vault,
         })
     }
 
@@ -153,7 +167,7 @@ impl Args {
     }
 }
 
-fn read_key(path: &Path) -> anyhow::Result<Vault> {
+fn read_key(path: &Path) -> anyhow::Result<Vec<u8>> {
     let key = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     if key.len() < KEY_BYTES_MIN {
         return Err(failure(
@@ -161,5 +175,5 @@ fn read_key(path: &Path) -> anyhow::Result<Vault> {
             format!("make one with `head -c {KEY_BYTES_MIN} /dev/urandom`"),
         ));
     }
-    Ok(Vault::new(&key))
+    Ok(key)
 }

@@ -6,10 +6,13 @@ use std::time::Duration;
 use anyhow::Context;
 use driftwood_checkpoint::Cache;
 use driftwood_controller::cluster_format;
+use driftwood_encryption::Keys;
 use driftwood_executor::{CheckpointLimits, DraftListener, Executor, Linux, Monitor, Platform};
 use driftwood_protocol::control::millis;
 use driftwood_runtime::Engine;
 use driftwood_worker::Processes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -63,6 +66,7 @@ impl Args {
         let dir = self.identity.create_dir()?;
         let listener = self.listen_for_drafts(security).await?;
         let metadata = self.stores.open_metadata(security)?;
+        let keys = Keys::new(StdRng::from_os_rng());
         let executor = Executor {
             name: self.identity.name,
             rack: self.identity.rack,
@@ -74,12 +78,13 @@ impl Args {
                     .within(Duration::from_millis(self.checkpoint_after_ms))
             },
             engine: Engine::new(),
-            journal: self.stores.open_journal(metadata.clone(), security)?,
+            journal: self.stores.open_journal(metadata.clone(), security, &keys)?,
             cache: Cache::open(
                 dir.join("cache"),
-                self.stores.open_store(security)?,
+                self.stores.open_store(security, &keys)?,
                 u64::from(self.cache_gib) << 30,
             ),
+            keys,
             network: security.network(),
             launcher: Arc::new(Processes {
                 command: Box::new(move || super::worker::command(&logging)),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use driftwood_bookkeeper::ZooKeeper;
 use driftwood_checkpoint::Store;
+use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 
@@ -71,8 +72,10 @@ impl Stores {
         &self,
         metadata: Arc<dyn Metadata>,
         security: &Security,
+        keys: &Keys,
     ) -> anyhow::Result<Journal> {
-        Journal::open(&self.journal, metadata, security.tls()).context("cannot open --journal")
+        Journal::open(&self.journal, metadata, security.tls(), keys.clone())
+            .context("cannot open --journal")
     }
 
     /// Where the journal's servers are listed, unless it is embedded.
@@ -81,8 +84,8 @@ impl Stores {
     }
 
     /// Opens the checkpoint store.
-    pub fn open_store(&self, security: &Security) -> anyhow::Result<Store> {
-        Store::open(&self.store, security.tls()).context("cannot open --store")
+    pub fn open_store(&self, security: &Security, keys: &Keys) -> anyhow::Result<Store> {
+        Store::open(&self.store, security.tls(), keys.clone()).context("cannot open --store")
     }
 }
 

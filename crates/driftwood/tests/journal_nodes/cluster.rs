@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use driftwood_bookkeeper::{
     BookieState, Catalog, Client, Stream, Tcp, Transport, ZooKeeper, serves,
 };
+use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_journal::contract::eventually;
 use rustix::process::{Pid, Signal, kill_process};
@@ -47,7 +48,8 @@ impl Cluster {
 
     pub fn journal(&self) -> Journal {
         let metadata = driftwood_metadata::open(&format!("zk://{}", self.servers()), None).unwrap();
-        Journal::open(&format!("bk://{}", self.servers()), metadata, None).unwrap()
+        Journal::open(&format!("bk://{}", self.servers()), metadata, None, Keys::for_tests())
+            .unwrap()
     }
 
     pub fn catalog(&self) -> ZooKeeper {

@@ -14,6 +14,7 @@ use driftwood_protocol::control::CodeKey;
 use driftwood_runtime::{Engine, Files, prepare};
 use memchr::memmem;
 
+use crate::search::object;
 use crate::{DRIFTWOOD, cluster};
 
 const GENUINE: &str = "genuine";
@@ -61,6 +62,8 @@ fn file_in(dir: &Path, prefix: &str) -> Result<PathBuf> {
 struct Copies {
     module: PathBuf,
     in_store: PathBuf,
+    /// The store's key for that.
+    key: String,
     on_disk: PathBuf,
 }
 
@@ -72,9 +75,11 @@ fn deploy(cluster: &Cluster, app: &str, word: &str) -> Result<Copies> {
     cluster.deploy(&format!("name = '{app}'\nmodule = {module:?}"))?;
     let hash = driftwood_runtime::module_hash(&prepare(&wasm, &Files::default())?);
     let stored = cluster.dir().join("embedded/store").join(hash.prefix());
+    let in_store = file_in(&stored, "compiled-")?;
     Ok(Copies {
+        key: format!("{}{}", hash.prefix(), in_store.file_name().unwrap_or_default().display()),
         module: stored.join("module"),
-        in_store: file_in(&stored, "compiled-")?,
+        in_store,
         on_disk: cluster.node(EXECUTOR)?.dir.join("modules").join(hash.0),
     })
 }
@@ -90,9 +95,15 @@ fn machine_code_that_the_cluster_did_not_compile_for_a_module_is_reported_and_re
 -> Result<()> {
     let cluster = cluster().executors(1).up()?;
     let copies = deploy(&cluster, "app", GENUINE)?;
-    let another_apps = fs::read(deploy(&cluster, "other", FORGED)?.in_store)?;
-    let genuine = fs::read(&copies.in_store)?;
-    let fakes = [tampered(&copies.in_store)?, forgery()?, another_apps, genuine[..99].to_vec()];
+    let other = deploy(&cluster, "other", FORGED)?;
+    let genuine = fs::read(&copies.on_disk)?;
+    let fakes = [
+        tampered(&copies.on_disk)?,
+        forgery()?,
+        fs::read(other.on_disk)?,
+        fs::read(other.in_store)?,
+        genuine[..99].to_vec(),
+    ];
 
     for (round, fake) in fakes.iter().enumerate() {
         cluster.kill(EXECUTOR)?;
@@ -100,7 +111,7 @@ fn machine_code_that_the_cluster_did_not_compile_for_a_module_is_reported_and_re
         fs::write(&copies.on_disk, fake)?;
         cluster.restart(EXECUTOR)?;
         assert_eq!(output_of_a_new_program(&cluster, &format!("p{round}"))?, GENUINE);
-        assert!(fs::read(&copies.in_store)? == genuine && fs::read(&copies.on_disk)? == genuine);
+        assert!(object(&cluster, &copies.key)? == genuine && fs::read(&copies.on_disk)? == genuine);
         let events = cluster.cli(&["events"])?;
         for place in ["the copy on its disk", "the copy in the store"] {
             assert_eq!(events.matches(place).count(), round + 1, "{events}");

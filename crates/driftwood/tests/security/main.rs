@@ -4,10 +4,12 @@ mod bindings;
 mod code;
 mod connection_floods;
 mod egress;
+mod encryption;
 mod forwarder;
 mod keys;
 mod listening;
 mod neighbours;
+mod search;
 mod secrets;
 mod tls;
 

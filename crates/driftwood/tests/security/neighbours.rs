@@ -14,7 +14,7 @@ use driftwood_protocol::{Boot, FormatRange};
 
 use crate::{cluster, file_of};
 
-const PATHS: [&str; 15] = [
+const PATHS: [&str; 16] = [
     "/",
     "/metrics",
     "/healthz",
@@ -23,6 +23,7 @@ const PATHS: [&str; 15] = [
     "/v1/nodes",
     "/v1/apps",
     "/v1/secrets",
+    "/v1/keys",
     "/v1/programs",
     "/v1/programs/telltale",
     "/v1/programs/telltale/logs",

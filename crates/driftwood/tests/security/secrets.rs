@@ -2,11 +2,11 @@
 //!
 //! A search that finds nothing proves nothing by itself. So the server's answer carries a marker,
 //! which does reach the heap, the journal and the checkpoint, and the same search must find that.
+//! The journal and the checkpoint are searched decrypted, as an executor would see them.
 
 use std::fs::{self, File};
-use std::io::Read;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use driftwood_lab::{Cluster, Role, wait};
@@ -14,9 +14,9 @@ use memchr::memmem;
 use rustix::process::{getpid, set_child_subreaper};
 
 use crate::forwarder::{self, Forwarder, PLAIN_REQUEST, server};
+use crate::search::{contains, entries_of, files_with, layers_of, marker};
 use crate::{cluster, restart_with};
 
-const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 const PAGE_BYTES: u64 = 4096;
 
 #[test]
@@ -25,7 +25,7 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
     set_child_subreaper(Some(getpid()))?;
     let cluster = cluster().up()?;
     restart_with(&cluster, &[("DRIFTWOOD_LOG", "debug")])?;
-    let [secret, marker] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
+    let [secret, marker] = [(); 2].map(|()| marker());
     let (address, heads) = server(format!("HTTP/1.1 204 No Content\r\nMarker: {marker}\r\n\r\n"))?;
     cluster.cli(&["secret", "set", "KEY", &secret])?;
     let rule =
@@ -40,17 +40,16 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
         assert!(!is_in_memory(&cluster, &executor, &secret)?);
     }
 
-    let embedded = cluster.dir().join("embedded");
-    assert!(!files_with(&embedded.join("journal"), &marker, decompress).is_empty());
+    let entries = || entries_of(&cluster, forwarder::NAME);
+    wait::until("the journal to hold the marker", || Ok(contains(&entries()?, &marker)))?;
+    assert!(!contains(&entries()?, &secret));
     cluster.migrate(forwarder::NAME, None)?;
-    wait::until("a checkpoint to hold the marker", || {
-        Ok(!files_with(&embedded.join("store"), &marker, decompress).is_empty())
-    })?;
-    assert!(!files_with(&embedded.join("metadata"), "${secret.KEY}", <[u8]>::to_vec).is_empty());
-    assert!(!files_with(&cluster.dir().join("logs"), "DEBUG", <[u8]>::to_vec).is_empty());
-    for view in [<[u8]>::to_vec, decompress] {
-        assert_eq!(files_with(cluster.dir(), &secret, view), Vec::<PathBuf>::new());
-    }
+    let layers = || layers_of(&cluster, forwarder::NAME);
+    wait::until("a checkpoint to hold the marker", || Ok(contains(&layers()?, &marker)))?;
+    assert!(!contains(&layers()?, &secret));
+    assert!(!files_with(&cluster.dir().join("embedded/metadata"), "cluster/secrets").is_empty());
+    assert!(!files_with(&cluster.dir().join("logs"), "DEBUG").is_empty());
+    assert_eq!(files_with(cluster.dir(), &secret), Vec::<PathBuf>::new());
     for command in ["inspect forwarder", "logs forwarder", "events", "secret list", "status"] {
         assert!(!cluster.cli(&command.split(' ').collect::<Vec<_>>())?.contains(&secret));
     }
@@ -65,14 +64,16 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
 #[test]
 fn a_programs_environment_is_not_left_in_the_metadata_nodes_own_logs() -> Result<()> {
     let cluster = cluster().replicated(true).executors(1).up()?;
-    let [private, marker] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
-    Forwarder::start(&cluster, PLAIN_REQUEST, &format!("env = {{ MARKER = '{marker}' }}"))?;
+    let [private, in_manifest] = [(); 2].map(|()| marker());
+    Forwarder::start(&cluster, PLAIN_REQUEST, &format!("env = {{ MARKER = '{in_manifest}' }}"))?;
     cluster.start(forwarder::NAME, "private", &[("NOTE", private.clone())])?;
     cluster.remove("private")?;
     for node in cluster.names(Role::Metadata)? {
         let dir = cluster.node(&node)?.dir;
-        assert!(!files_with(&dir, &marker, <[u8]>::to_vec).is_empty());
-        assert_eq!(files_with(&dir, &private, <[u8]>::to_vec), Vec::<PathBuf>::new());
+        assert!(!files_with(&dir, "specs/2").is_empty());
+        for text in [&private, &in_manifest] {
+            assert_eq!(files_with(&dir, text), Vec::<PathBuf>::new());
+        }
     }
     Ok(())
 }
@@ -96,24 +97,4 @@ fn is_in_memory(cluster: &Cluster, node: &str, text: &str) -> Result<bool> {
         }
     }
     Ok(false)
-}
-
-/// The files under `path` in whose `view` the `text` appears.
-fn files_with(path: &Path, text: &str, view: fn(&[u8]) -> Vec<u8>) -> Vec<PathBuf> {
-    if let Ok(entries) = fs::read_dir(path) {
-        return entries.flatten().flat_map(|entry| files_with(&entry.path(), text, view)).collect();
-    }
-    let seen = view(&fs::read(path).unwrap_or_default());
-    memmem::find(&seen, text.as_bytes()).map(|_| path.to_owned()).into_iter().collect()
-}
-
-/// The contents of every zstd frame, wherever it starts.
-fn decompress(bytes: &[u8]) -> Vec<u8> {
-    let mut contents = Vec::new();
-    for start in memmem::find_iter(bytes, &ZSTD_MAGIC) {
-        if let Ok(decoder) = zstd::Decoder::with_buffer(&bytes[start..]) {
-            _ = decoder.single_frame().read_to_end(&mut contents);
-        }
-    }
-    contents
 }

@@ -44,15 +44,24 @@ impl Output {
 pub struct Log {
     commit: Mutex<GroupCommit<Output>>,
     /// How far it is durable, and since when. The heartbeat reads this, and must wait for no program.
-    committed: Mutex<(Position, Duration)>,
+    /// Nothing until the log has started.
+    committed: Mutex<Option<(Position, Duration)>>,
+    started: Notify,
     work: Notify,
     clock: Arc<Clock>,
 }
 
 impl Log {
     pub fn new(clock: Arc<Clock>) -> Self {
-        let committed = Mutex::new((Position::default(), clock.uptime()));
-        Self { commit: Mutex::default(), committed, work: Notify::new(), clock }
+        let (commit, committed, started, work) = Default::default();
+        Self { commit, committed, started, work, clock }
+    }
+
+    /// Lets entries be written, once this boot has been sent the keys. Until then even idle ones would
+    /// be in the clear, or under a key from an earlier boot that may since have been retired.
+    pub fn start(&self) {
+        self.committed.lock().get_or_insert((Position::default(), self.clock.uptime()));
+        self.started.notify_one();
     }
 
     /// Appends a chunk, given with its sequence number.
@@ -87,16 +96,18 @@ impl Log {
     }
 
     pub fn durable(&self) -> Position {
-        self.committed.lock().0
+        self.committed.lock().unwrap_or_default().0
     }
 
-    /// How long ago [`Self::durable`] last rose.
+    /// How long ago [`Self::durable`] last rose. Waiting for the keys does not count.
     pub fn stalled_for(&self) -> Duration {
-        self.clock.uptime().saturating_sub(self.committed.lock().1)
+        let rose_at = self.committed.lock().map(|(_, at)| at);
+        rose_at.map_or(Duration::ZERO, |at| self.clock.uptime().saturating_sub(at))
     }
 
     /// Moves batches to the journal and outputs to the world, until the log is sealed.
     pub async fn write(&self, mut writer: LogWriter, meters: &Meters) -> Sealed {
+        self.started.notified().await;
         let mut encoder = Encoder::default();
         let (mut batches, mut outputs) = (Vec::new(), Vec::new());
         let mut in_flight = VecDeque::new();
@@ -108,7 +119,7 @@ impl Log {
                     Ok(upto) => {
                         self.commit.lock().handle_commit(upto);
                         let now = self.clock.uptime();
-                        *self.committed.lock() = (upto, now);
+                        *self.committed.lock() = Some((upto, now));
                         while let Some((_, since)) = in_flight.pop_front_if(|(at, _)| *at < upto) {
                             meters.commit_us.add(now.saturating_sub(since).as_micros());
                         }

@@ -255,6 +255,7 @@ impl Segment {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_encryption::Keys;
     use driftwood_protocol::{Epoch, ProgramId};
     use futures::TryStreamExt;
 
@@ -279,7 +280,8 @@ mod tests {
     #[tokio::test]
     async fn a_reader_that_comes_after_the_split_gets_its_chunks_without_another_read() {
         let metadata = Arc::new(driftwood_metadata::Memory::new());
-        let journal = Journal::new(Arc::new(driftwood_journal::Memory::new()), metadata);
+        let journal =
+            Journal::new(Arc::new(driftwood_journal::Memory::new()), metadata, Keys::for_tests());
         let (mut writer, mut encoder) = (journal.create(LOG).await.unwrap(), Encoder::default());
         for sequence in 0..END {
             let mut batch = Batch::default();

@@ -67,6 +67,9 @@ impl From<LayerError> for RestoreError {
             LayerError::Corrupt(why @ Corrupt::Unsupported(_)) => {
                 Self::Unsupported(why.to_string())
             }
+            LayerError::Store(why @ driftwood_checkpoint::Error::Unsupported(..)) => {
+                Self::Unsupported(why.to_string())
+            }
             _ => Self::Damaged(error.to_string()),
         }
     }

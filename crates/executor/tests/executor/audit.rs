@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_encryption::Keys;
+use driftwood_protocol::KeyId;
 use driftwood_protocol::audit::{Condition, Object};
 use driftwood_protocol::control::{Order, Report, Status};
 use tokio::time::sleep;
@@ -121,4 +123,44 @@ async fn a_standby_that_became_the_owner_keeps_a_departed_programs_layers_until_
     }
     rig.order(Order::Discard(PROGRAM));
     until_cached_is(&mut rig, &layer, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_moves_a_layer_to_the_current_key_but_never_overwrites_its_only_copy() {
+    let (mut rig, _user) = Rig::with_user().await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let (layer, store) = (layers(&rig).remove(0), rig.cache.store().clone());
+    rig.rotate_key();
+    assert_eq!(audit(&mut rig, &layer).await, Condition::Sound);
+    assert_eq!(store.key_id(&layer.key()).await, Ok(KeyId(2)));
+
+    rig.rotate_key();
+    rig.cache.retain(&PROGRAM.prefix(), |_| false);
+    assert_eq!(audit(&mut rig, &layer).await, Condition::Sound);
+    assert_eq!(store.key_id(&layer.key()).await, Ok(KeyId(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_under_a_key_that_has_yet_to_arrive_is_not_taken_for_damaged() {
+    let (mut rig, _user) = Rig::with_user().await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let layer = layers(&rig).remove(0);
+    rig.rotate_key();
+    assert_eq!(audit(&mut rig, &layer).await, Condition::Sound);
+
+    rig.cache.store().keys().set(&Keys::ring_for_tests(), Default::default());
+    assert_eq!(audit(&mut rig, &layer).await, Condition::Unknown);
+    rig.rotate_key();
+    assert_eq!(audit(&mut rig, &layer).await, Condition::Sound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_boot_writes_nothing_until_it_is_sent_the_keys_and_does_not_look_stalled_meanwhile() {
+    let mut rig = Rig::new().await;
+    rig.during(sleep(MINUTE)).await;
+    assert_eq!((rig.vitals.durable.0, rig.vitals.stalled_ms), (0, 0));
+
+    rig.rotate_key();
+    rig.until(|report| matches!(report, Report::Vitals(it) if it.durable.0 > 0)).await;
+    assert_eq!(rig.journal.oldest_key(rig.boot).await, Ok(Some(KeyId(2))));
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use driftwood_encryption::Keys;
 use driftwood_protocol::control::{Report, Status};
 use driftwood_protocol::{Boot, FormatLevel, Position, envelope};
 use driftwood_runtime::module_hash;
@@ -68,6 +69,11 @@ async fn a_layer_of_another_level_is_refused_and_left_as_it_is() {
         assert_eq!(cache.store().get(&key).await.unwrap(), layer_at(level, &sound));
         assert_eq!(rig.program.history.latest.checkpoint, checkpoint);
     }
+
+    // The layer is of this level, and only its encryption is of the next.
+    cache.store().keys().set(&Keys::ring_for_tests(), OTHER_LEVELS[1]);
+    cache.store().put(&key, sound.clone()).await.unwrap();
+    assert_refused(&mut rig, "layer", OTHER_LEVELS[1]).await;
 
     cache.store().put(&key, sound).await.unwrap();
     cache.retain("", |_| false);

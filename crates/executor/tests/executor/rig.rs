@@ -7,6 +7,7 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_bookkeeper::simulated::Simulated;
 use driftwood_checkpoint::{Cache, Store};
+use driftwood_encryption::Keys;
 use driftwood_executor::{CheckpointLimits, Executor};
 use driftwood_journal::{BookKeeper, Journal, Rolling};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, handshake};
@@ -50,10 +51,15 @@ impl Rig {
         let mut control = cables.listen("").await.unwrap();
         let server = cables.listen("").await.unwrap();
         let metadata = Arc::new(driftwood_metadata::Memory::new());
-        let journal = Journal::new(Arc::new(BookKeeper::new(bookies.client())), metadata)
-            .with_rolling(Rolling { full_bytes: 200, ..Rolling::default() });
+        let store = Store::memory();
+        let journal = Journal::new(
+            Arc::new(BookKeeper::new(bookies.client())),
+            metadata,
+            store.keys().clone(),
+        )
+        .with_rolling(Rolling { full_bytes: 200, ..Rolling::default() });
         let disk = tempfile::tempdir().unwrap();
-        let cache = Cache::open(disk.path(), Store::memory(), u64::MAX);
+        let cache = Cache::open(disk.path(), store, u64::MAX);
         let spec = Arc::new(deploy(cache.store()).await);
         tokio::spawn(executor(&cables, &journal, &cache).run(None, Default::default()));
 
@@ -84,7 +90,7 @@ impl Rig {
             server,
             boot,
             vitals: Vitals::default(),
-            cluster_info: ClusterInfo::default(),
+            cluster_info: ClusterInfo { keys: Some(Keys::ring_for_tests()), ..Default::default() },
             program: Assignment { spec, epoch: Default::default(), history: History::default() },
             anchors: Vec::new(),
             orders,
@@ -134,12 +140,21 @@ impl Rig {
         self.order(Order::ClusterInfo(self.cluster_info.clone()));
     }
 
+    /// Sends the executor a new key, and has it write with that.
+    pub fn rotate_key(&mut self) {
+        let ring = self.cluster_info.keys.as_mut().unwrap();
+        ring.current = ring.current.next();
+        ring.keys.insert(ring.current, Secret(ring.current.to_string()));
+        self.order(Order::ClusterInfo(self.cluster_info.clone()));
+    }
+
     pub fn order(&self, order: Order) {
         self.orders.send(order).unwrap();
     }
 
     /// Begins the program's next incarnation.
     pub fn assign(&mut self) {
+        self.order(Order::ClusterInfo(self.cluster_info.clone()));
         self.program.epoch = self.program.epoch.next();
         self.program.history.open(self.program.epoch, self.boot, self.vitals.durable);
         self.order(Order::Assign(self.program.clone()));
@@ -223,6 +238,7 @@ fn executor(cables: &Arc<Cables>, journal: &Journal, cache: &Cache) -> Executor 
         engine,
         journal: journal.clone(),
         cache: cache.clone(),
+        keys: cache.store().keys().clone(),
         network: cables.clone(),
         monitor: Default::default(),
     }

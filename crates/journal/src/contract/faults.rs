@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use driftwood_encryption::{Keys, ciphertext_bytes};
 use driftwood_metadata::{self as metadata, Metadata, Op, Version, Versioned};
 use driftwood_protocol::Boot;
 use parking_lot::Mutex;
@@ -45,14 +46,15 @@ impl Rig {
     pub fn new(ledgers: Arc<dyn Ledgers>) -> Self {
         let metadata: Arc<dyn Metadata> = Arc::new(metadata::Memory::new());
         let faults = Arc::<Mutex<Faults>>::default();
-        let full_bytes = usize::try_from(LEDGER_ENTRIES).unwrap() * ENTRY_BYTES;
+        let full_bytes = usize::try_from(LEDGER_ENTRIES).unwrap() * ciphertext_bytes(ENTRY_BYTES);
         let faulty = Journal::new(
             Arc::new(Faulty(ledgers.clone(), faults.clone())),
             Arc::new(Faulty(metadata.clone(), faults.clone())),
+            Keys::for_tests(),
         );
         Self {
             log: Boot(RandomState::new().hash_one(())),
-            journal: Journal::new(ledgers.clone(), metadata),
+            journal: Journal::new(ledgers.clone(), metadata, Keys::for_tests()),
             faulty: faulty.with_rolling(Rolling { full_bytes, ..Rolling::default() }),
             ledgers,
             faults,

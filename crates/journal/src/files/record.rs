@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind, Read};
 
 use bytes::Bytes;
 
-use crate::MAX_ENTRY_BYTES;
+use crate::ledgers::MAX_LEDGER_ENTRY_BYTES;
 
 pub fn encode(number: u64, entry: &[u8], out: &mut Vec<u8>) {
     let length = u32::try_from(entry.len() + 1).expect("entries are a few mebibytes at most");
@@ -26,7 +26,8 @@ pub fn decode(number: u64, input: &mut impl Read) -> io::Result<Option<Bytes>> {
         let mut fields = [[0; 4]; 2];
         input.read_exact(fields.as_flattened_mut())?;
         let [length, expected] = fields.map(u32::from_le_bytes);
-        let Some(length) = (length as usize).checked_sub(1).filter(|&n| n <= MAX_ENTRY_BYTES)
+        let Some(length) =
+            (length as usize).checked_sub(1).filter(|&n| n <= MAX_LEDGER_ENTRY_BYTES)
         else {
             return Ok(None);
         };

@@ -12,6 +12,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::linker::{Linker, Spare};
 use super::pipeline::{Action, Pipeline, Rolling};
+use crate::ciphertext::Encryptor;
 use crate::{LedgerEvent, LedgerWriter, Sealed};
 
 /// How late a ledger that gets no entries may be left.
@@ -23,13 +24,19 @@ const BURST_ENTRIES: usize = 256;
 pub async fn run(
     rolling: Rolling,
     format_level: watch::Receiver<FormatLevel>,
+    encryptor: Encryptor,
     linker: Linker,
     first: Spare,
     queue: mpsc::UnboundedReceiver<Bytes>,
     progress: watch::Sender<Position>,
 ) {
-    let mut driver =
-        Driver { pipeline: Pipeline::new(rolling), format_level, linker, ledgers: BTreeMap::new() };
+    let mut driver = Driver {
+        pipeline: Pipeline::new(rolling),
+        format_level,
+        encryptor,
+        linker,
+        ledgers: BTreeMap::new(),
+    };
     driver.adopt(first);
     driver.drive(queue, &progress).await.ok();
 }
@@ -37,6 +44,7 @@ pub async fn run(
 struct Driver {
     pipeline: Pipeline,
     format_level: watch::Receiver<FormatLevel>,
+    encryptor: Encryptor,
     linker: Linker,
     ledgers: BTreeMap<u64, Box<dyn LedgerWriter>>,
 }
@@ -65,7 +73,9 @@ impl Driver {
                         return Ok(());
                     }
                     let now = Instant::now();
-                    burst.drain(..).for_each(|entry| self.pipeline.handle_append(entry, now));
+                    for entry in burst.drain(..) {
+                        self.pipeline.handle_append(self.encryptor.encrypt(&entry).await, now);
+                    }
                 }
                 _ = ticks.tick() => self.pipeline.handle_tick(Instant::now()),
             }

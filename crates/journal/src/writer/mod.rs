@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::linker::Linker;
 pub use self::pipeline::Rolling;
+use crate::ciphertext::Encryptor;
 use crate::{Error, Journal, MAX_ENTRY_BYTES, Sealed};
 
 /// Appends to one log. Dropping it is like a crash: entries not yet durable may or may not survive.
@@ -37,14 +38,16 @@ pub struct LogWriter {
 impl LogWriter {
     pub(crate) async fn create(journal: Journal, log: Boot) -> Result<Self, Error> {
         let (rolling, level) = (journal.rolling, journal.format_level.subscribe());
+        let encryptor = Encryptor::new(journal.keys.clone(), log);
         let (linker, first) = Linker::start(journal, log).await?;
         let (entries, queue) = mpsc::unbounded_channel();
         let (progress, committed) = watch::channel(Position(0));
-        let driver = tokio::spawn(driver::run(rolling, level, linker, first, queue, progress));
+        let driver =
+            tokio::spawn(driver::run(rolling, level, encryptor, linker, first, queue, progress));
         Ok(Self { entries, committed, next: Position(0), _driver: AbortOnDropHandle::new(driver) })
     }
 
-    /// Sends `entry` on its way, and returns its position.
+    /// Sends `entry` on its way, and returns its position. It goes nowhere until there is a key.
     ///
     /// # Panics
     ///

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Cache;
 use driftwood_controller::{Handle, Leadership};
+use driftwood_encryption::{Keys, Place};
 use driftwood_executor::{CheckpointLimits, Monitor, TailLimit};
 use driftwood_journal::Rolling;
 use parking_lot::{Mutex, MutexGuard};
@@ -41,6 +42,8 @@ pub struct Cluster {
     flawed: Option<Host>,
     rolling: Rolling,
     machines: Mutex<BTreeMap<Host, Computer>>,
+    /// Those of every controller that has run.
+    controller_keys: Mutex<Vec<Keys>>,
     history: Mutex<History>,
 }
 
@@ -85,13 +88,11 @@ impl Cluster {
                 ..Rolling::default()
             },
             machines: Mutex::new(hosts.iter().map(|&host| (host, Computer::default())).collect()),
+            controller_keys: Mutex::default(),
             history: Mutex::new(History::new(hosts.clone(), flawed.is_some())),
             hosts,
         });
         tracing::info!(hosts = ?cluster.hosts, limits = ?cluster.limits, flawed = ?cluster.flawed);
-        cluster.objects.insert(&BUILD.hash.key(), BUILD.module.clone());
-        cluster.objects.insert(&BUILD.artifact_key, BUILD.artifact.clone());
-        cluster.objects.insert(FLAWED_ARTIFACT_KEY, BUILD.flawed_artifact.clone());
         for &host in &cluster.hosts {
             cluster.set_wall_clock(host);
             cluster.boot(host);
@@ -111,6 +112,20 @@ impl Cluster {
         };
         self.history().handle_known_anchors(is_known, now() + 3 * TRACK_EVERY);
         world::at(now() + TRACK_EVERY, move || self.track_dead_anchors());
+    }
+
+    /// Puts the guest in the store, as the API would. Some controller must have led by now.
+    pub async fn store_build(&self) {
+        let led = self.controller_keys.lock().iter().find_map(|keys| keys.for_writing().ok());
+        let (write_key, module_key) = (led.expect("a leader has keys"), BUILD.hash.key());
+        for (stored_as, read_as, object) in [
+            (module_key.as_str(), &module_key, &BUILD.module),
+            (&BUILD.artifact_key, &BUILD.artifact_key, &BUILD.artifact),
+            (FLAWED_ARTIFACT_KEY, &BUILD.artifact_key, &BUILD.flawed_artifact),
+        ] {
+            let object = write_key.encrypt_to_vec(Place::Object(read_as), object).await;
+            self.objects.insert(stored_as, object.into());
+        }
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Membership, Trust};
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_controller::{Controller, Policy, Stores};
+use driftwood_encryption::Keys;
 use driftwood_executor::{DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
@@ -58,6 +59,7 @@ impl Cluster {
             world: platform.clone(),
             delay: Arc::new(job_time),
         };
+        let keys = no_keys();
         Executor {
             name: host.to_string(),
             rack: rack(host),
@@ -65,8 +67,9 @@ impl Cluster {
             module_dir: None,
             limits: self.limits,
             engine: guest::engine(),
-            journal: self.journal(),
-            cache: self.open_cache(host, Store::new(Arc::new(objects))),
+            journal: self.journal(&keys),
+            cache: self.open_cache(host, Store::new(Arc::new(objects), keys.clone())),
+            keys,
             network: Arc::new(Tcp),
             launcher: self.workers(host).launcher(workers),
             platform,
@@ -118,10 +121,13 @@ impl Cluster {
             rng: StdRng::seed_from_u64(chance::bits()),
             wall: self.wall(host),
         };
+        let keys = no_keys();
+        self.controller_keys.lock().push(keys.clone());
         let stores = Stores {
             metadata: Arc::new(self.metadata.clone()),
-            journal: self.journal(),
-            store: Store::new(Arc::new(self.objects.clone())),
+            journal: self.journal(&keys),
+            store: Store::new(Arc::new(self.objects.clone()), keys.clone()),
+            keys,
         };
         let controller = Controller::bind(config, stores).await.expect("its address is free");
         self.on(host, |computer| computer.controller = Some(controller.handle()));
@@ -129,16 +135,24 @@ impl Cluster {
         world::violate(error);
     }
 
-    fn journal(&self) -> Journal {
+    fn journal(&self, keys: &Keys) -> Journal {
         let client =
             driftwood_bookkeeper::Client::new(Arc::new(self.catalog.clone()), Arc::new(Tcp));
-        Journal::new(Arc::new(BookKeeper::new(client)), Arc::new(self.metadata.clone()))
-            .with_rolling(self.rolling)
+        Journal::new(
+            Arc::new(BookKeeper::new(client)),
+            Arc::new(self.metadata.clone()),
+            keys.clone(),
+        )
+        .with_rolling(self.rolling)
     }
 
     fn control_addresses(&self) -> Vec<String> {
         self.all(Host::Controller).iter().map(|host| format!("{host}:1")).collect()
     }
+}
+
+fn no_keys() -> Keys {
+    Keys::new(StdRng::seed_from_u64(chance::bits()))
 }
 
 /// Some executors do without, as those started with no `--listen` do.

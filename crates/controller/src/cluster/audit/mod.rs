@@ -158,7 +158,7 @@ impl Cluster {
     }
 
     /// The objects of `subject` that the metadata store names, or is about to.
-    fn named(&self, subject: &Subject) -> BTreeSet<Object> {
+    pub(super) fn named(&self, subject: &Subject) -> BTreeSet<Object> {
         match subject {
             Subject::Module(module) => {
                 let named = self.module_users.get_key_value(module);

@@ -13,7 +13,10 @@ const EXECUTORS_PER_SCRUB: usize = 16;
 
 impl Cluster {
     /// Every subject after `cursor`, in order.
-    fn subjects_after(&self, cursor: Option<&Subject>) -> impl Iterator<Item = Subject> {
+    pub(in crate::cluster) fn subjects_after(
+        &self,
+        cursor: Option<&Subject>,
+    ) -> impl Iterator<Item = Subject> {
         let (modules, programs) = match cursor {
             None => (Some(Unbounded), Unbounded),
             Some(Subject::Module(module)) => (Some(Excluded(module.clone())), Unbounded),

@@ -7,6 +7,7 @@ mod commands;
 mod failover;
 mod format_level;
 mod housekeeping;
+mod keys;
 mod moves;
 mod node;
 mod secrets;

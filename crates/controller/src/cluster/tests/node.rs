@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::audit::{Condition, Object, Subject};
 use driftwood_protocol::control::*;
-use driftwood_protocol::{Boot, FormatRange, Layer, ModuleHash, Pages, Position, ProgramId};
+use driftwood_protocol::{
+    Boot, FormatRange, KeyProgress, Layer, ModuleHash, Pages, Position, ProgramId,
+};
 
 use crate::cluster::{SessionId, TICK};
 
@@ -100,7 +102,12 @@ impl Node {
                 let leftovers = Report::Leftovers(leftovers.collect());
                 return kept.into_iter().map(|id| self.adopt(id)).chain([leftovers]).collect();
             }
-            Order::ClusterInfo(cluster_info) => self.cluster_info = cluster_info,
+            Order::ClusterInfo(cluster_info) => {
+                if let Some(ring) = &cluster_info.keys {
+                    self.vitals.keys = KeyProgress { reads: ring.newest(), writes: ring.current };
+                }
+                self.cluster_info = cluster_info;
+            }
             Order::Modules(page) => {
                 if let Some(modules) = self.module_pages.add(page.clone()) {
                     self.modules = modules;

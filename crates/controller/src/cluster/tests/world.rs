@@ -35,6 +35,10 @@ pub struct World {
     pub metadata: BTreeMap<String, Bytes>,
     /// What the nodes and leaders that start from now on can read.
     pub formats: FormatRange,
+    /// What the leaders that start from now on are given.
+    pub vault: Vault,
+    /// What the next census finds. Without one it fails.
+    pub census: Option<Census>,
     pub is_metadata_down: bool,
     pub is_journal_down: bool,
     pub is_store_down: bool,
@@ -61,11 +65,7 @@ pub struct World {
     ticks: u64,
 }
 
-fn vault() -> Vault {
-    Vault::new(b"key")
-}
-
-fn leader(term: Term, formats: FormatRange) -> Leader {
+fn leader(term: Term, formats: FormatRange, vault: &Vault) -> Leader {
     let (name, rng) = (format!("c{}", term.0 % 2), StdRng::seed_from_u64(term.0));
     Leader {
         name,
@@ -73,7 +73,7 @@ fn leader(term: Term, formats: FormatRange) -> Leader {
         format: FormatLevel::NEWEST,
         formats,
         policy: Policy::default(),
-        vault: vault(),
+        vault: vault.clone(),
         rng,
     }
 }
@@ -81,13 +81,16 @@ fn leader(term: Term, formats: FormatRange) -> Leader {
 impl World {
     /// Executors `e0`, `e1`… dealt over racks, anchors `a0` and `a1`, and an app `chat`.
     pub fn new(executors: usize, racks: usize) -> Self {
-        let now = secs(1_000_000);
+        let (now, vault) = (secs(1_000_000), Vault::new(b"key"));
+        let leader = leader(Term(1), FormatRange::SUPPORTED, &vault);
         let mut world = Self {
-            cluster: Cluster::new(leader(Term(1), FormatRange::SUPPORTED), Records::default(), now),
+            cluster: Cluster::new(leader, Records::default(), now),
             now,
             nodes: BTreeMap::new(),
             metadata: BTreeMap::new(),
             formats: FormatRange::SUPPORTED,
+            vault,
+            census: None,
             is_metadata_down: false,
             is_journal_down: false,
             is_store_down: false,
@@ -178,9 +181,12 @@ impl World {
 
     /// Replaces the leader. Its commit in flight is lost. Nodes that are awake find the new one.
     pub fn elect(&mut self) {
-        let records = Records::decode(&self.metadata, &vault()).unwrap();
-        self.cluster =
-            Cluster::new(leader(self.cluster.leader.term.next(), self.formats), records, self.now);
+        let records = Records::decode(&self.metadata, &self.vault).unwrap();
+        self.cluster = Cluster::new(
+            leader(self.cluster.leader.term.next(), self.formats, &self.vault),
+            records,
+            self.now,
+        );
         self.held_commit = None;
         self.held_seals.clear();
         self.inputs.clear();
@@ -349,6 +355,10 @@ impl World {
             Output::FindMissing(mut objects) => {
                 objects.retain(|object| self.damaged.contains(object) && !self.is_damage_silent);
                 self.inputs.push_back(Input::Missing((!self.is_store_down).then_some(objects)));
+            }
+            Output::UseKeys(..) => {}
+            Output::TakeCensus(_) => {
+                self.inputs.push_back(Input::Census(self.census.take().ok_or("no answer".into())));
             }
             Output::Resign => self.has_resigned = true,
         }

@@ -4,6 +4,7 @@ mod deploy;
 mod dev;
 mod events;
 mod inspect;
+mod key;
 mod logs;
 mod nodes;
 mod programs;
@@ -63,6 +64,9 @@ pub enum Command {
     /// Manage the values that anchors put in place of ${secret.NAME}
     #[command(subcommand)]
     Secret(secret::Command),
+    /// Manage the keys that checkpoints and journal entries are encrypted with
+    #[command(subcommand)]
+    Key(key::Command),
 }
 
 impl Command {
@@ -89,6 +93,7 @@ impl Command {
             }
             Self::Events(format) => format.print(&client.events().await?, |it| events::text(it)),
             Self::Secret(command) => command.run(client).await,
+            Self::Key(command) => command.run(client).await,
         }
     }
 }
