@@ -49,6 +49,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
 - [Sleep](sleep.md)
 - [Auditing the store](auditing-the-store.md)
+- [Encrypting what is stored](encrypting-what-is-stored.md)
 - [A guest that makes no host call for hours](long-computations.md)
 
 **Failover and moves**
