@@ -53,7 +53,7 @@ use driftwood_encryption::Keys;
 use driftwood_journal::{Journal, LogWriter};
 use driftwood_net::{Listener, Network};
 use driftwood_protocol::{Boot, UnsupportedFormat};
-use driftwood_runtime::Engine;
+use driftwood_runtime::{CodeGenerator, Engine};
 use driftwood_worker::Launcher;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -83,8 +83,10 @@ pub struct Executor {
     pub module_dir: Option<PathBuf>,
     /// How often programs are checkpointed, and how soon they sleep.
     pub limits: CheckpointLimits,
-    /// Verifies machine code, and compiles what nobody else has.
+    /// Verifies and signs machine code.
     pub engine: Engine,
+    /// Compiles what nobody else has.
+    pub compiler: Arc<dyn CodeGenerator>,
     /// Starts workers.
     pub launcher: Arc<dyn Launcher>,
     /// Keeps logs.
@@ -125,8 +127,12 @@ impl Executor {
             listener.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
         let receive = listener.map(|it| drafts::receive(it.listener, drafts.clone()));
         let _receiving = receive.map(tokio::spawn).map(AbortOnDropHandle::new);
-        let templates =
-            Templates::new(self.engine.clone(), self.launcher.clone(), self.module_dir.clone());
+        let templates = Templates::new(
+            self.engine.clone(),
+            self.compiler.clone(),
+            self.launcher.clone(),
+            self.module_dir.clone(),
+        );
         let node =
             Node { executor: self, templates: templates.into(), drafts, drafts_address, leave };
 

@@ -13,7 +13,7 @@ use driftwood_checkpoint::Error;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{CodeKey, Report};
 use driftwood_protocol::{ModuleHash, UnsupportedFormat};
-use driftwood_runtime::{Artifact, Engine, LoadError};
+use driftwood_runtime::{Artifact, CodeGenerator, Engine, LoadError};
 use driftwood_worker::{Launcher, Template};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -55,6 +55,7 @@ impl From<Error> for CodeError {
 /// The modules that this process has loaded or is loading. They outlive its boots.
 pub struct Templates {
     engine: Mutex<Engine>,
+    compiler: Arc<dyn CodeGenerator>,
     launcher: Arc<dyn Launcher>,
     /// Machine code is kept here, so that a restart need not download it.
     dir: Option<PathBuf>,
@@ -64,8 +65,13 @@ pub struct Templates {
 type Cell = OnceCell<Arc<dyn Template>>;
 
 impl Templates {
-    pub fn new(engine: Engine, launcher: Arc<dyn Launcher>, dir: Option<PathBuf>) -> Self {
-        Self { engine: Mutex::new(engine), launcher, dir, cells: Mutex::default() }
+    pub fn new(
+        engine: Engine,
+        compiler: Arc<dyn CodeGenerator>,
+        launcher: Arc<dyn Launcher>,
+        dir: Option<PathBuf>,
+    ) -> Self {
+        Self { engine: Mutex::new(engine), compiler, launcher, dir, cells: Mutex::default() }
     }
 
     /// The module's cell, which is a new one if its zygote has died.
@@ -198,7 +204,8 @@ impl Modules {
 
         let module = self.fetch_module(hash).await?;
         let compile = move |templates: &Templates, hash: &ModuleHash| {
-            templates.verify_and_keep(hash, templates.engine().compile(&module)?.into())
+            let artifact = templates.engine().compile_with(&*templates.compiler, &module)?;
+            templates.verify_and_keep(hash, artifact.into())
         };
         let artifact = self.blocking(hash, compile).await?;
         if let Err(error) = store.put(&key, artifact.bytes().clone()).await {

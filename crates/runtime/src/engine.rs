@@ -36,6 +36,12 @@ pub struct Engine {
     tracking: Mode,
 }
 
+/// Turns a module into machine code. An [`Engine`] does that in this process.
+pub trait CodeGenerator: Send + Sync {
+    /// Wasmtime's ELF for a module. It takes seconds and every core.
+    fn generate(&self, module: &[u8]) -> Result<Vec<u8>, LoadError>;
+}
+
 /// A loaded module. Its programs share its machine code, its files and untouched initial memory.
 #[derive(Clone)]
 pub struct Code {
@@ -99,16 +105,20 @@ impl Engine {
     /// Compiles a module from [`prepare`](crate::prepare) into an artifact, which takes seconds
     /// and every core. A module that was not prepared runs too, but cannot be checkpointed.
     pub fn compile(&self, module: &[u8]) -> Result<Vec<u8>, LoadError> {
+        self.compile_with(self, module)
+    }
+
+    /// The same, with `generator` doing all but the naming and signing.
+    pub fn compile_with(
+        &self,
+        generator: &dyn CodeGenerator,
+        module: &[u8],
+    ) -> Result<Vec<u8>, LoadError> {
         let section = module::section_of(module)?;
         module::decode_files(section)?;
         let section = section.map(Bytes::copy_from_slice);
         let metadata = ModuleMetadata { module: module::module_hash(module).0, section };
-        let elf = self.linker.engine().precompile_module(module);
-        Ok(artifact::pack(
-            elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))?,
-            &metadata,
-            &self.key,
-        ))
+        Ok(artifact::pack(generator.generate(module)?, &metadata, &self.key))
     }
 
     /// Accepts an artifact that was signed with this engine's key. That may be any module's, so check
@@ -158,6 +168,13 @@ impl Engine {
             module: ModuleHash(metadata.module),
             tracking: self.tracking,
         })
+    }
+}
+
+impl CodeGenerator for Engine {
+    fn generate(&self, module: &[u8]) -> Result<Vec<u8>, LoadError> {
+        let elf = self.linker.engine().precompile_module(module);
+        elf.map_err(|error| LoadError::Invalid(format!("{error:#}")))
     }
 }
 

@@ -75,6 +75,9 @@ pub enum LoadError {
     /// Its stack could not be made saveable.
     #[error(transparent)]
     Transform(#[from] driftwood_continuation::TransformError),
+    /// A compiler in another process has refused it, in these words.
+    #[error("{0}")]
+    Compiler(String),
     /// Compiled code cannot be trusted. Compiling the module again replaces it.
     #[error("the compiled module is unusable: {0}")]
     Artifact(String),

@@ -30,7 +30,7 @@ mod sleeper;
 mod world;
 
 pub use artifact::Artifact;
-pub use engine::{Code, Engine};
+pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};
 pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, Files};

@@ -2,21 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
+use serde::{Deserialize, Serialize};
 
 /// The most that a confined process may use.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {
     /// Private, writable memory, touched or not. Address space that is only reserved is free.
     pub memory_bytes: u64,
     /// Open descriptors.
     pub files: u64,
+    /// CPU time, in whole seconds, after which it dies of `SIGXCPU`.
+    pub cpu: Option<Duration>,
 }
+
+/// A process that ignores `SIGXCPU` is killed after this much more CPU time.
+const CPU_GRACE_S: u64 = 5;
 
 /// System calls that reach nothing outside the process but the descriptors that it was given.
 const HARMLESS: &[libc::c_long] = &[
@@ -70,15 +77,18 @@ const MEMORY_IOCTL_GROUPS: [u8; 2] = [0xAA, b'f'];
 /// A call that is not allowed fails with `ENOSYS`, as on a kernel that lacks it. Libraries are
 /// written to cope with that, so a new version of one does not kill every child.
 pub fn confine(limits: Limits) -> io::Result<()> {
-    for (resource, limit) in [
-        (Resource::Data, limits.memory_bytes),
-        (Resource::Fsize, limits.memory_bytes),
-        (Resource::Nofile, limits.files),
-        (Resource::Core, 0),
-    ] {
+    let cpu = limits.cpu.map(|cpu| (Resource::Cpu, cpu.as_secs(), CPU_GRACE_S));
+    let always = [
+        (Resource::Data, limits.memory_bytes, 0),
+        (Resource::Fsize, limits.memory_bytes, 0),
+        (Resource::Nofile, limits.files, 0),
+        (Resource::Core, 0, 0),
+    ];
+    for (resource, limit, grace) in always.into_iter().chain(cpu) {
         // Whoever started us may have set a lower limit, which cannot be raised.
-        let limit = rustix::process::getrlimit(resource).maximum.unwrap_or(u64::MAX).min(limit);
-        setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+        let ceiling = rustix::process::getrlimit(resource).maximum.unwrap_or(u64::MAX);
+        let [current, maximum] = [limit, limit + grace].map(|it| Some(it.min(ceiling)));
+        setrlimit(resource, Rlimit { current, maximum })?;
     }
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     seccompiler::apply_filter_all_threads(&filter().map_err(io::Error::other)?)

@@ -131,7 +131,7 @@ impl Child {
     }
 }
 
-/// The zygote's end of the socket from [`Zygote::spawn`], which is its standard input.
+/// A new process's end of the socket to its parent, which is its standard input.
 pub fn parent_channel() -> io::Result<Channel> {
     let socket = io::stdin().as_fd().try_clone_to_owned()?;
     // Children must not inherit a second way to it.

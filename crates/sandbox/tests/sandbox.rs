@@ -41,7 +41,7 @@ fn serve() -> io::Result<()> {
     // SAFETY: no thread has been started.
     let Some(mut channel) = unsafe { fork_on_request(parent) }? else { return Ok(()) };
     let zygote = getppid().expect("it has a parent");
-    confine(Limits { memory_bytes: MEMORY_BYTES as u64, files: 16 })?;
+    confine(Limits { memory_bytes: MEMORY_BYTES as u64, files: 16, cpu: None })?;
     loop {
         let worked = match &*channel.recv::<String>()? {
             "thread" => std::thread::spawn(|| ()).join().is_ok(),

@@ -44,7 +44,7 @@ pub(super) async fn deploy(State(api): State<Api>, body: Bytes) -> Result<Json<A
         .map_err(|error| RefusalKind::Invalid.because(format!("this is not an upload: {error}")))?;
     drop(body);
     let manifest: Manifest = manifest.parse()?;
-    // A separate task keeps the lock and stores the result even if the caller disconnects.
+    // A separate task keeps its turn and stores the result even if the caller disconnects.
     let stored = tokio::spawn(store_module(api.clone(), wasm, files)).await;
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
 
@@ -59,10 +59,11 @@ async fn store_module(
     wasm: Bytes,
     files: BTreeMap<String, Bytes>,
 ) -> Result<ModuleHash, Refusal> {
-    let _compiling = api.compile_lock.lock().await;
-    let compiler = api.compiler.clone();
+    let (compiler, admitted) = (api.compiler.clone(), api.compile_queue.admit().await);
     let (hash, module) = off_thread(move || compiler.prepare(&wasm, files)).await?;
+    drop(admitted);
     let module = Bytes::from(module);
+    let _turn = (api.compile_queue.lock(&hash).await, api.compile_queue.admit().await);
     api.handle.command(Command::Reserve(hash.clone())).await?;
 
     let unavailable =

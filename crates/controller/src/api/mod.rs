@@ -20,6 +20,7 @@
 
 mod access;
 mod client;
+mod compile_queue;
 mod dashboard;
 mod deploy;
 mod forward;
@@ -42,6 +43,7 @@ use http::StatusCode;
 
 pub use self::access::Access;
 pub use self::client::{Client, Console};
+use self::compile_queue::CompileQueue;
 pub use self::deploy::{Compiler, Upload};
 pub use self::server::serve;
 pub use self::status::StoreHealth;
@@ -62,9 +64,7 @@ struct Api {
     journal: Journal,
     store_health: Arc<dyn StoreHealth>,
     compiler: Arc<dyn Compiler>,
-    /// Held while compiling, which takes every core. A deploy that waited for it may find that its
-    /// module has been compiled meanwhile.
-    compile_lock: Arc<tokio::sync::Mutex<()>>,
+    compile_queue: Arc<CompileQueue>,
     transport: Transport,
 }
 
@@ -84,7 +84,7 @@ pub fn router(
         journal,
         store_health,
         compiler,
-        compile_lock: Arc::default(),
+        compile_queue: Arc::new(CompileQueue::new()),
         transport: Transport::new(tls),
     };
     let upload = post(deploy::deploy).layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));

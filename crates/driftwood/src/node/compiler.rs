@@ -1,15 +1,43 @@
-//! The compiler with which a controller prepares what is deployed.
+//! `driftwood node compiler`, which controllers and executors start for themselves.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_compiler::{Allowance, Confined};
 use driftwood_controller::api;
 use driftwood_protocol::ModuleHash;
-use driftwood_protocol::control::CodeKey;
 use driftwood_runtime::Engine;
 
-/// Makes an engine for each use, because one that has compiled keeps its scratch space for life.
-pub(super) struct Compiler(pub CodeKey);
+/// What a node lets its compiler spend on one module.
+#[derive(Debug, clap::Args)]
+pub struct CompileLimits {
+    /// CPU time for compiling a module. Each MiB of the module adds 10 s
+    #[arg(long, env = "DRIFTWOOD_COMPILE_CPU_S", value_name = "S", default_value_t = 60)]
+    compile_cpu_s: u32,
+    /// Memory for compiling a module. Each MiB of the module adds 64 MiB
+    #[arg(long, env = "DRIFTWOOD_COMPILE_MEMORY_MIB", value_name = "MIB", default_value_t = 2048)]
+    compile_memory_mib: u32,
+}
+
+impl CompileLimits {
+    pub(super) fn compiler(&self) -> Confined {
+        Confined {
+            command: Box::new(|| super::child_command("compiler")),
+            allowance: Allowance {
+                cpu: Duration::from_secs(self.compile_cpu_s.into()),
+                memory_bytes: u64::from(self.compile_memory_mib) << 20,
+            },
+        }
+    }
+}
+
+/// The compiler with which a controller prepares what is deployed.
+pub(super) struct Compiler {
+    pub confined: Confined,
+    /// Has the cluster's key, and only signs.
+    pub engine: Engine,
+}
 
 impl api::Compiler for Compiler {
     fn prepare(
@@ -17,22 +45,22 @@ impl api::Compiler for Compiler {
         wasm: &[u8],
         files: BTreeMap<String, Bytes>,
     ) -> Result<(ModuleHash, Vec<u8>), String> {
-        let module = releasing_memory(|| driftwood_runtime::prepare(wasm, &files.into()))
-            .map_err(|it| it.to_string())?;
+        let module = releasing_memory(|| self.confined.prepare(wasm, files))
+            .map_err(|error| error.to_string())?;
         Ok((driftwood_runtime::module_hash(&module), module))
     }
 
     fn compile(&self, module: &[u8]) -> Result<Vec<u8>, String> {
-        releasing_memory(|| Engine::new().with_key(self.0.clone()).compile(module))
+        releasing_memory(|| self.engine.compile_with(&self.confined, module))
             .map_err(|error| error.to_string())
     }
 
     fn fingerprint(&self) -> String {
-        Engine::new().fingerprint()
+        self.engine.fingerprint()
     }
 }
 
-/// Runs `work`, which takes hundreds of megabytes that glibc would otherwise keep for good.
+/// Runs `work`, whose copies of the module and its code glibc would otherwise keep for good.
 fn releasing_memory<T>(work: impl FnOnce() -> T) -> T {
     #[cfg(target_env = "gnu")]
     // SAFETY: it has no preconditions. Any fixed threshold keeps glibc from raising its own, and

@@ -11,10 +11,11 @@ use driftwood_controller::api::{self, Access};
 use driftwood_controller::{Config, Controller, Policy, Vault};
 use driftwood_encryption::Keys;
 use driftwood_protocol::control::Secret;
+use driftwood_runtime::Engine;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::compiler::Compiler;
+use super::compiler::{CompileLimits, Compiler};
 use super::flags::{Identity, Stores, public_host};
 use super::shared_port;
 use super::store_health::StoreNodes;
@@ -48,6 +49,8 @@ pub struct Args {
     advertise: Option<String>,
     #[command(flatten)]
     stores: Stores,
+    #[command(flatten)]
+    compile_limits: CompileLimits,
     /// What `status` should call the journal, metadata or store node at an address [default: that
     /// address]
     #[arg(long = "node-name", value_name = "HOST:PORT=NAME", value_parser = assignment)]
@@ -100,7 +103,10 @@ impl Args {
             listener.port()
         );
         let config = self.config(api_url.clone(), security)?;
-        let compiler = Arc::new(Compiler(config.vault.code_key().clone()));
+        let compiler = Arc::new(Compiler {
+            confined: self.compile_limits.compiler(),
+            engine: Engine::new().with_key(config.vault.code_key().clone()),
+        });
         let stores = driftwood_controller::Stores { metadata, journal, store, keys };
         tokio::spawn(stores.journal.clone().warm_up(rand::random()));
         let controller = Controller::bind(config, stores.clone()).await;

@@ -16,6 +16,7 @@ use rand::rngs::StdRng;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
+use super::compiler::CompileLimits;
 use super::flags::{Controllers, Identity, Stores, public_host};
 use crate::logging::Logging;
 use crate::metrics::Metrics;
@@ -33,6 +34,8 @@ pub struct Args {
     controllers: Controllers,
     #[command(flatten)]
     stores: Stores,
+    #[command(flatten)]
+    compile_limits: CompileLimits,
     /// Where other executors send drafts of the programs that would fail over to this one.
     /// Without this, failovers take about three times as long
     #[arg(long, value_name = "HOST:PORT")]
@@ -78,6 +81,7 @@ impl Args {
                     .within(Duration::from_millis(self.checkpoint_after_ms))
             },
             engine: Engine::new(),
+            compiler: Arc::new(self.compile_limits.compiler()),
             journal: self.stores.open_journal(metadata.clone(), security, &keys)?,
             cache: Cache::open(
                 dir.join("cache"),

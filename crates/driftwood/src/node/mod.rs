@@ -12,6 +12,9 @@ pub mod store;
 pub(crate) mod store_health;
 mod worker;
 
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
 use clap::builder::FalseyValueParser;
 use driftwood_tls::Role;
 use rustix::fs::Mode;
@@ -52,6 +55,9 @@ enum Launcher {
     Exporter(exporter::Args),
     #[command(hide = true)]
     Worker(worker::Args),
+    /// Prepare or compile one module, confined
+    #[command(hide = true)]
+    Compiler,
 }
 
 impl Args {
@@ -74,9 +80,18 @@ impl Args {
             Launcher::Metadata(args) => args.run(acting_as(Role::Metadata)?),
             Launcher::Store(args) => args.run(acting_as(Role::Store)?),
             Launcher::Worker(args) => args.run(),
+            Launcher::Compiler => Ok(driftwood_compiler::serve()?),
             Launcher::Exporter(args) => args.run(security),
         }
     }
+}
+
+/// Starts a process that will confine itself. It inherits no environment, where credentials may be.
+fn child_command(role: &str) -> Command {
+    // This very build, even if its file has been replaced by an upgrade.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("driftwood").args(["node", role]).env_clear();
+    command
 }
 
 /// Runs a node's tasks on all cores. Nodes have no clean shutdown: being killed is the one way to

@@ -1,6 +1,5 @@
 //! `driftwood node worker`, which executors start for themselves.
 
-use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use crate::logging::Logging;
@@ -18,10 +17,9 @@ impl Args {
     }
 }
 
-/// The command that starts one. It inherits no environment, where credentials may be.
+/// The command that starts one.
 pub fn command(logging: &Logging) -> Command {
-    // This very build, even if its file has been replaced by an upgrade.
-    let mut command = Command::new("/proc/self/exe");
-    command.arg0("driftwood").args(["node", "worker"]).args(logging.flags()).env_clear();
+    let mut command = super::child_command("worker");
+    command.args(logging.flags());
     command
 }

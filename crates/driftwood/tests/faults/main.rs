@@ -6,6 +6,7 @@
 
 mod anchors;
 mod audits;
+mod compilers;
 mod crashes;
 mod disks;
 mod effects;
@@ -22,6 +23,7 @@ mod zombies;
 
 use driftwood_controller::view::Inspection;
 use driftwood_lab::{Cluster, ClusterBuilder, Range, Workload};
+use rustix::process::{Pid, Signal, kill_process};
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 
@@ -31,6 +33,17 @@ fn cluster() -> ClusterBuilder {
 
 fn inspect(cluster: &Cluster, program: &str) -> anyhow::Result<Inspection> {
     Ok(serde_json::from_str(&cluster.cli(&["inspect", program, "--json"])?)?)
+}
+
+fn signal(pid: i32, signal: Signal) -> anyhow::Result<()> {
+    Ok(kill_process(Pid::from_raw(pid).expect("it is a process"), signal)?)
+}
+
+/// Deploys `wasm` as `app`, with `settings` added to its manifest.
+fn deploy_wasm(cluster: &Cluster, app: &str, wasm: &[u8], settings: &str) -> anyhow::Result<()> {
+    let path = cluster.dir().join(format!("{app}.wasm"));
+    std::fs::write(&path, wasm)?;
+    cluster.deploy(&format!("name = {app:?}\nmodule = {path:?}\n{settings}")).map(drop)
 }
 
 /// One harness that rewrites much of its heap in every turn. Its tail is slow to replay, so its

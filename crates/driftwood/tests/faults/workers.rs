@@ -4,9 +4,9 @@ use std::fs;
 
 use anyhow::Result;
 use driftwood_lab::{Cluster, Load, Workload, tree, wait};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
-use crate::cluster;
+use crate::{cluster, deploy_wasm, signal};
 
 /// The zygote and the worker of a cluster's only program.
 fn processes(cluster: &Cluster, program: &str) -> Result<(i32, i32)> {
@@ -18,10 +18,6 @@ fn processes(cluster: &Cluster, program: &str) -> Result<(i32, i32)> {
         Ok(found.is_some())
     })?;
     Ok(found.expect("it was waited for"))
-}
-
-fn signal(pid: i32, signal: Signal) -> Result<()> {
-    Ok(kill_process(Pid::from_raw(pid).expect("it is a process"), signal)?)
 }
 
 fn survives(executors: usize, harm: impl Fn(i32, i32) -> Result<()>) -> Result<()> {
@@ -100,9 +96,7 @@ fn a_guest_that_cannot_be_interrupted_holds_up_no_neighbour_and_can_be_stopped()
                 (loop $again (call $down (i32.const 50_000)) (br $again))))"#
     ))?;
     let cluster = cluster().executors(1).up()?;
-    let path = cluster.dir().join("stuck.wasm");
-    fs::write(&path, module)?;
-    cluster.deploy(&format!("name = \"stuck\"\nmodule = {path:?}"))?;
+    deploy_wasm(&cluster, "stuck", &module, "")?;
     let names = ["a", "b", "c"];
     names.iter().try_for_each(|name| cluster.start("stuck", name, &[]).map(drop))?;
 

@@ -235,6 +235,7 @@ fn executor(cables: &Arc<Cables>, journal: &Journal, cache: &Cache) -> Executor 
         limits: CheckpointLimits::default().within(Duration::from_secs(1)),
         launcher: Arc::new(driftwood_worker::InProcess { engine: engine.clone(), world, delay }),
         platform,
+        compiler: Arc::new(engine.clone()),
         engine,
         journal: journal.clone(),
         cache: cache.clone(),

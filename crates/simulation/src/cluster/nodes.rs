@@ -67,6 +67,7 @@ impl Cluster {
             module_dir: None,
             limits: self.limits,
             engine: guest::engine(),
+            compiler: Arc::new(guest::engine()),
             journal: self.journal(&keys),
             cache: self.open_cache(host, Store::new(Arc::new(objects), keys.clone())),
             keys,

@@ -88,6 +88,7 @@ fn work(mut channel: Channel, engine: Engine, code: Code) -> io::Result<std::con
     confine(Limits {
         memory_bytes: memory_bytes.saturating_add(OTHER_MEMORY_BYTES),
         files: FILES_MAX,
+        cpu: None,
     })?;
     run_program(channel, code)
 }
