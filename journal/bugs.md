@@ -118,6 +118,7 @@ Found by an independent review, and by following up what it found.
 | A link from one program's page gave its URL to another program, and a redirect to `/hi` ended in a 404. | `Referer` was removed only if it held the receiver's own URL, and `Location` was not rewritten. | No test had two programs' pages, or a redirect. | The same |
 | Write access to the bucket ran native code on executors. | Compiled code had [a checksum and no signature](signing-compiled-code.md). | Tests damaged artifacts, and never fixed the checksum afterwards. | `machine_code_that_the_cluster_did_not_compile_for_a_module_is_reported_and_replaced` |
 | Writing to an executor's cached file changed code that was already loaded. | The file was checked, and then mapped. | Files were only damaged while the executor was down. | `writing_to_an_executors_copy_after_it_was_checked_changes_no_code` |
+| Eighteen programs of one app made every other app's requests fail with a 503. | An anchor's memory for requests went to whoever asked first. It was also charged until the answer began, and not until the request had been sent: too long for a slow model, too short for a server that answers without reading. | The test had one greedy program. | `an_app_whose_requests_fill_an_anchor_is_refused_more_while_other_apps_are_not` |
 
 ## Found by the review after drafts
 

@@ -47,7 +47,7 @@ impl Hub {
             upstreams,
             settings: Mutex::default(),
             has_settings: SetOnce::new(),
-            switchboard: Mutex::default(),
+            switchboard: Mutex::new(Switchboard::new(options.request_bytes)),
         })
     }
 
@@ -105,7 +105,7 @@ impl Port {
         self.hub.switchboard().read_ahead_bytes(self.slot)
     }
 
-    /// Sets how many bytes of a request the task holds, unless that breaks a budget.
+    /// Sets how many bytes of a request the task holds, unless that is more than its share.
     pub fn charge(&self, bytes: usize) -> bool {
         self.hub.switchboard().charge(self.slot, bytes)
     }

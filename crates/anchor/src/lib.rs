@@ -37,4 +37,5 @@ pub use outside::OutsideTcp;
 pub use reserved::{FilteredTcp, Reserved};
 pub use scheduler::paced_runtime;
 pub use site::Domain;
+pub use switchboard::REQUEST_BYTES_DEFAULT;
 pub use trust::Trust;

@@ -20,7 +20,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use crate::egress::Upstreams;
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
-use crate::switchboard::Phase;
+use crate::switchboard::{Phase, REQUEST_BYTES_DEFAULT};
 use crate::{Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Trust, ingress, link};
 
 /// How often to ask the controller whether programs that peers are waiting for have ended.
@@ -55,11 +55,18 @@ pub struct Options {
     pub domain: Option<Domain>,
     /// How long a peer may take no output at all, once its program has finished with it.
     pub linger: Duration,
+    /// The memory that all programs share for requests that have not been sent yet.
+    pub request_bytes: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { tls: None, domain: None, linger: LINGER_DEFAULT }
+        Self {
+            tls: None,
+            domain: None,
+            linger: LINGER_DEFAULT,
+            request_bytes: REQUEST_BYTES_DEFAULT,
+        }
     }
 }
 

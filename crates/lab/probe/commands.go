@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -64,6 +65,14 @@ func carryOut(verb, argument string) (answer string, err error) {
 		select {
 		case posted <- fmt.Sprint(answer, err):
 		default:
+		}
+	case "upload":
+		// It leaves the answer's body unread, and so the request under way.
+		url, size, _ := strings.Cut(argument, " ")
+		mebibytes, _ := strconv.Atoi(size)
+		var response *http.Response
+		if response, err = http.Post(url, "", bytes.NewReader(make([]byte, mebibytes<<20))); err == nil {
+			answer = strconv.Itoa(response.StatusCode)
 		}
 	case "posted":
 		answer = <-posted

@@ -71,7 +71,6 @@ pub async fn perform(port: Port, rule: EgressRule, key: String, attempt: u8) {
         () = port.until(|stream| stream.is_cut().then_some(())) => return,
         started = start => started,
     };
-    port.charge(0);
     let (notice, outcome) = match started {
         Ok(exchange) => return effect.finish(exchange).await,
         Err(NoAnswer::Retryable) => return port.with(|stream| stream.cut(Failure::Unknown)),
@@ -214,10 +213,10 @@ impl Effect<'_> {
         let abandoned = async {
             tokio::select! {
                 biased;
-                never = upload.run_and_wait(&mut socket.writer) => match never {},
+                never = upload.run_and_wait(&mut socket.writer, self.port) => match never {},
                 () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
             }
-            _ = timeout(ABANDONED_UPLOAD_TIMEOUT, upload.run(&mut socket.writer)).await;
+            _ = timeout(ABANDONED_UPLOAD_TIMEOUT, upload.run(&mut socket.writer, self.port)).await;
             sleep(ABANDONED_GRACE).await;
         };
         let begun = tokio::select! {
@@ -262,7 +261,7 @@ impl Effect<'_> {
         if start.is_ok() {
             tokio::select! {
                 biased;
-                never = upload.run_and_wait(&mut socket.writer) => match never {},
+                never = upload.run_and_wait(&mut socket.writer, self.port) => match never {},
                 _ = poll_fn(|cx| self.poll_body(&mut answer, &mut socket.reader, cx)) => {}
             }
         }
@@ -326,7 +325,7 @@ struct Upload {
 
 impl Upload {
     /// Cancel safe. A failure is left for the reader to find, as an answer may come before it.
-    async fn run(&mut self, writer: &mut Writer) {
+    async fn run(&mut self, writer: &mut Writer, port: &Port) {
         while !self.unsent.is_empty() {
             let slice = &self.unsent[..self.unsent.len().min(SLICE_BYTES)];
             let Ok(count @ 1..) = writer.write(slice).await else { return };
@@ -337,13 +336,14 @@ impl Upload {
         }
         // An empty view would keep the whole prompt alive for as long as the answer streams.
         self.unsent = Bytes::new();
+        port.charge(0);
         self.done = writer.flush().await.is_ok();
     }
 
     /// Uploads and then never returns, so that the other branch of a `select!` decides when to
     /// stop.
-    async fn run_and_wait(&mut self, writer: &mut Writer) -> Infallible {
-        self.run(writer).await;
+    async fn run_and_wait(&mut self, writer: &mut Writer, port: &Port) -> Infallible {
+        self.run(writer, port).await;
         pending().await
     }
 }

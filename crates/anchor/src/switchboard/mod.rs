@@ -4,12 +4,15 @@
 //! something for them.
 
 mod attach;
+mod budget;
 mod links;
 mod stream;
 
 use std::collections::BTreeMap;
 use std::task::Waker;
 
+use budget::Budget;
+pub use budget::REQUEST_BYTES_DEFAULT;
 use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
 use driftwood_protocol::{Boot, Epoch, Frame, ProgramId, Serial};
@@ -22,8 +25,6 @@ pub use stream::{Demand, Output, Stream};
 const STREAMS_PER_PROGRAM_MAX: usize = 4096;
 /// Minutes of a model's stream, so that the provider never notices a failover.
 const READ_AHEAD_BYTES_MAX: usize = 8 << 20;
-const REQUEST_BYTES_PER_PROGRAM_MAX: usize = 256 << 20;
-const REQUEST_BYTES_TOTAL_MAX: usize = 2 << 30;
 
 /// The index of a socket's stream, valid until it [hangs up](Switchboard::hang_up).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +70,6 @@ struct Program {
     streams: BTreeMap<Serial, Slot>,
     users: usize,
     dials: usize,
-    request_bytes: usize,
 }
 
 impl Program {
@@ -88,7 +88,14 @@ pub struct Switchboard {
     streams: Slab<Stream>,
     phase: Phase,
     sockets: usize,
-    request_bytes: usize,
+    budget: Budget,
+}
+
+impl Switchboard {
+    /// Its programs share `request_bytes` for their requests.
+    pub fn new(request_bytes: usize) -> Self {
+        Self { budget: Budget::new(request_bytes), ..Self::default() }
+    }
 }
 
 /// The controller's side.
@@ -308,18 +315,17 @@ impl Switchboard {
         result
     }
 
-    /// Sets how many bytes of a request the slot's owner holds, unless that breaks a budget.
+    /// Sets how many bytes of a request the slot's owner holds, unless that is more than its share.
     pub fn charge(&mut self, slot: Slot, bytes: usize) -> bool {
         let stream = &mut self.streams[slot.0];
-        let program = self.programs.entry(stream.program).or_default();
-        let of_program = program.request_bytes - stream.charged_bytes + bytes;
-        let of_all = self.request_bytes - stream.charged_bytes + bytes;
-        let fits = of_program <= REQUEST_BYTES_PER_PROGRAM_MAX && of_all <= REQUEST_BYTES_TOTAL_MAX;
-        if fits {
-            (stream.charged_bytes, program.request_bytes) = (bytes, of_program);
-            self.request_bytes = of_all;
+        let app = self.programs.get(&stream.program).map_or("", |program| &program.app);
+        if bytes <= stream.charged_bytes {
+            self.budget.give_back(stream.program, stream.charged_bytes - bytes);
+        } else if !self.budget.take(stream.program, app, bytes - stream.charged_bytes) {
+            return false;
         }
-        fits
+        stream.charged_bytes = bytes;
+        true
     }
 
     /// The app of the program that has the stream.

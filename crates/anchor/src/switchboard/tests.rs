@@ -282,7 +282,7 @@ fn a_token_waits_behind_one_frame_of_a_large_upload_at_most() {
 fn one_program_cannot_use_up_the_room_for_requests() {
     let (mut board, greedy) = with_user();
     let (sibling, neighbour) = (board.admit(PROGRAM).unwrap(), board.admit(ProgramId(8)).unwrap());
-    assert!(board.charge(greedy, REQUEST_BYTES_PER_PROGRAM_MAX));
+    assert!(board.charge(greedy, budget::PROGRAM_BYTES_MAX));
     assert!(!board.charge(sibling, 1));
     assert!(board.charge(neighbour, 1));
     board.hang_up(greedy);

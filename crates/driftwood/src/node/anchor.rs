@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_anchor::{
-    Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, Membership, Options, Reserved, Trust,
-    paced_runtime,
+    Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, Membership, Options,
+    REQUEST_BYTES_DEFAULT, Reserved, Trust, paced_runtime,
 };
 use driftwood_protocol::Boot;
 use driftwood_tls::Acceptor;
@@ -57,6 +57,9 @@ pub struct Args {
     /// Drop a peer that takes no output for this long, once its program has closed the connection
     #[arg(long, env = "DRIFTWOOD_LINGER_S", default_value_t = LINGER_DEFAULT.as_secs())]
     linger_s: u64,
+    /// The memory that all programs share for requests that have not been sent yet
+    #[arg(long, env = "DRIFTWOOD_REQUESTS_MIB", default_value_t = REQUEST_BYTES_DEFAULT >> 20)]
+    requests_mib: usize,
     /// The most cores to use. Only one is used until that one falls behind
     #[arg(long, env = "DRIFTWOOD_ANCHOR_THREADS", default_value = "8")]
     threads: NonZeroUsize,
@@ -106,6 +109,7 @@ impl Args {
             tls: user_tls,
             domain: self.domain,
             linger: Duration::from_secs(self.linger_s),
+            request_bytes: self.requests_mib.saturating_mul(1 << 20),
         };
         let mut anchor = Anchor::bind_with(config, options).await?;
         anchor.set_egress_filter(outside);

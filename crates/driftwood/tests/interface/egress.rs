@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 
 use anyhow::Result;
+use driftwood_lab::{Cluster, guest};
 
 use crate::rig::{User, cluster, move_then_crash};
 
@@ -130,5 +131,34 @@ fn an_effect_outlives_its_executor_and_its_anchor_and_only_its_credentials_chang
     let (_, second) = request(&listener)?;
     assert!(first.contains("Bearer old"), "{first}");
     assert_eq!(first.replace("Bearer old", "Bearer new"), second);
+    Ok(())
+}
+
+#[test]
+fn an_app_whose_requests_fill_an_anchor_is_refused_more_while_other_apps_are_not() -> Result<()> {
+    let (listener, address) = server()?;
+    // It begins each answer and reads nothing, so the anchor has to keep the requests.
+    std::thread::spawn(move || {
+        let head = b"HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n";
+        let sockets = listener.incoming().flatten();
+        sockets.map(|mut socket| (socket.write_all(head), socket)).collect::<Vec<_>>()
+    });
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).executors(1).anchors(1);
+    let cluster = builder.set("DRIFTWOOD_REQUESTS_MIB", "128").up()?;
+    let module = guest::build_wasm("crates/lab/probe")?;
+    for app in ["greedy", "other"] {
+        let egress = format!("[[egress]]\nto = 'http://{address}'");
+        cluster.deploy(&format!("name = '{app}'\nmodule = {module:?}\n{egress}"))?;
+    }
+    let upload = |app, name: &str, mib| {
+        let mut user = User::connect(&cluster.start(app, name, &[])?, "anchor-0")?;
+        user.ask(&format!("upload http://{address}/ {mib}"))
+    };
+
+    let greedy = (0..8).map(|n| upload("greedy", &format!("greedy-{n}"), 16));
+    let greedy = greedy.collect::<Result<Vec<_>>>()?;
+    assert_eq!([&greedy[0], &greedy[7]], ["200", "503"], "{greedy:?}");
+    assert_eq!(upload("greedy", "modest", 2)?, "200");
+    assert_eq!(upload("other", "other", 16)?, "200");
     Ok(())
 }
