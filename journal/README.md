@@ -32,6 +32,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [A web origin for each program](web-origins.md)
 - [Signing compiled code](signing-compiled-code.md)
 - [Confining the compiler](confining-the-compiler.md)
+- [Counting a program's memory](counting-memory.md)
 
 **The stores**
 - [Why BookKeeper](why-bookkeeper.md), [why ZooKeeper](why-zookeeper.md), and [which S3 server](choosing-an-s3-server.md)

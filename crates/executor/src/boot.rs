@@ -68,7 +68,11 @@ impl Node {
         let Layers { meters, auditor, .. } = ports.restorer.layers.clone();
 
         let address = self.drafts_address.clone();
-        let vitals = Arc::new(Mutex::new(Vitals { address, ..Vitals::default() }));
+        let vitals = Arc::new(Mutex::new(Vitals {
+            address,
+            memory: platform.memory(),
+            ..Vitals::default()
+        }));
         let (orders, _uplink) = self.connect(boot, &ports.log, &meters, &vitals, outgoing);
         let log = ports.log.clone();
         let writing = platform.io_runtime().spawn(async move { log.write(writer, &meters).await });

@@ -17,6 +17,7 @@
 mod platform;
 
 mod drafts;
+mod memory;
 mod meters;
 mod monitor;
 mod scheduler;
@@ -122,7 +123,7 @@ impl Executor {
         listener: Option<DraftListener>,
         leave: CancellationToken,
     ) -> Result<(), UnsupportedFormat> {
-        let drafts = Arc::<DraftStore>::default();
+        let drafts = Arc::new(DraftStore::within(self.platform.memory()));
         let drafts_address =
             listener.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
         let receive = listener.map(|it| drafts::receive(it.listener, drafts.clone()));

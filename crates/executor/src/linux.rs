@@ -5,28 +5,35 @@
 //! | `heartbeat` | The connection to the controller. |
 //! | `io` | Links, the log's writer and every incarnation: all that an event passes through. |
 //! | Tokio's own | The supervisor, restores, and transfers of layers and drafts. |
+//! | `memory` | Measuring what the executor and its workers use. |
 //! | `background` | Merging and verifying layers. |
 //!
 //! No guest runs in this process.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
 use driftwood_worker::SystemWorld;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::memory;
 use crate::platform::Platform;
 
 /// Granted only with the privilege to raise priorities.
 const HEARTBEAT_NICENESS: i32 = -15;
 /// Not the idle class: a starved thread may hold `mmap_lock`.
 const BACKGROUND_NICENESS: i32 = 10;
+const MEASURE_MEMORY_EVERY: Duration = Duration::from_secs(1);
 
 /// The [`Platform`] of a real executor.
 pub struct Linux {
     cores: usize,
+    memory: Arc<Mutex<Memory>>,
     heartbeat: Handle,
     io: Handle,
     main: Handle,
@@ -36,7 +43,9 @@ pub struct Linux {
 impl Linux {
     /// Starts its threads, which last as long as the process. Call it on the runtime that the
     /// executor will use, before any connection is made.
-    pub fn new() -> io::Result<Self> {
+    ///
+    /// The executor counts on no more memory than `memory_limit`, if the machine has more.
+    pub fn new(memory_limit: Option<u64>) -> io::Result<Self> {
         keep_allocator_lean();
         let background = Builder::new_current_thread()
             .thread_name("background")
@@ -44,6 +53,7 @@ impl Linux {
             .build()?;
         Ok(Self {
             cores: std::thread::available_parallelism()?.get(),
+            memory: watch_memory(memory::capacity_bytes().min(memory_limit.unwrap_or(u64::MAX)))?,
             io: start_runtime("io", || ())?,
             heartbeat: start_runtime("heartbeat", prepare_heartbeat_thread)?,
             main: Handle::current(),
@@ -72,12 +82,12 @@ impl Platform for Linux {
     }
 
     fn is_short_of_memory(&self) -> bool {
-        let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
-        let field = |name| {
-            let value = info.lines().find_map(|line| line.strip_prefix(name))?;
-            value.split_whitespace().next()?.parse::<u64>().ok()
-        };
-        field("MemAvailable:").zip(field("MemTotal:")).is_some_and(|(free, all)| free < all / 20)
+        let Memory { capacity_bytes, used_bytes } = self.memory();
+        used_bytes > capacity_bytes / 10 * 9 || memory::is_machine_full()
+    }
+
+    fn memory(&self) -> Memory {
+        *self.memory.lock()
     }
 
     fn trim_memory(&self) {
@@ -97,6 +107,19 @@ impl Platform for Linux {
     fn io_runtime(&self) -> Handle {
         self.io.clone()
     }
+}
+
+fn watch_memory(capacity_bytes: u64) -> io::Result<Arc<Mutex<Memory>>> {
+    let latest = Arc::new(Mutex::new(memory::measure(capacity_bytes)));
+    let shared = latest.clone();
+    std::thread::Builder::new().name("memory".into()).spawn(move || {
+        loop {
+            std::thread::sleep(MEASURE_MEMORY_EVERY);
+            let measured = memory::measure(capacity_bytes);
+            *shared.lock() = measured;
+        }
+    })?;
+    Ok(latest)
 }
 
 /// Starts a runtime with one thread, and returns once that has run `prepare`.
@@ -155,7 +178,7 @@ mod tests {
     #[tokio::test]
     async fn the_heartbeats_socket_is_not_in_the_table_that_closes_last() {
         let (found, seen) = oneshot::channel();
-        Linux::new().unwrap().spawn_heartbeat(Box::pin(async {
+        Linux::new(None).unwrap().spawn_heartbeat(Box::pin(async {
             let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let link =
                 |owner| std::fs::read_link(format!("/proc/{owner}/fd/{}", socket.as_raw_fd()));

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use driftwood_protocol::FormatLevel;
+use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
@@ -17,6 +18,11 @@ pub trait Platform: World + 'static {
 
     /// Whether so little memory is free that no new program should come here.
     fn is_short_of_memory(&self) -> bool;
+
+    /// How much memory the executor may use, and recently did.
+    fn memory(&self) -> Memory {
+        Memory::default()
+    }
 
     /// Gives the system back what memory has been freed.
     fn trim_memory(&self) {}

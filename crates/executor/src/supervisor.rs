@@ -155,6 +155,8 @@ impl Supervisor {
         self.announce_anchors();
 
         vitals.unreachable = self.unreachable();
+        vitals.memory = self.platform.memory();
+        vitals.programs = self.slots.len() + self.preparations.len();
         vitals.memory_bytes = 0;
         let (mut answers, mut answer_delay) = (0, Duration::ZERO);
         for Slot { gauges, counted, .. } in self.slots.values_mut() {

@@ -35,9 +35,8 @@ impl Buffer {
         self.len += bytes.len();
     }
 
-    /// How many more bytes fit.
-    pub fn room(&self) -> usize {
-        self.map.len() - self.len
+    pub fn overwrite(&mut self, at: usize, bytes: &[u8]) {
+        self.map[at..self.len][..bytes.len()].copy_from_slice(bytes);
     }
 
     pub fn freeze(self) -> Bytes {

@@ -110,7 +110,8 @@ impl Changes {
             self.want_all();
             return 0;
         };
-        let pages = self.make_room(&written, memory_bytes);
+        self.cover(memory_bytes);
+        let pages = written.iter().map(Range::len).sum();
         let mut contents = [0; PAGE_BYTES];
         for page in written.into_iter().flatten() {
             let start = std::ptr::with_exposed_provenance(self.address + page * PAGE_BYTES);
@@ -130,18 +131,14 @@ impl Changes {
     fn begin_pass(&mut self, memory_bytes: usize) -> Vec<Range<usize>> {
         let written = self.scanner.and_then(|scanner| scanner.take_written(memory_bytes).ok());
         let all = || std::iter::once(0..memory_bytes / PAGE_BYTES).collect();
-        let candidates: Vec<_> = written.filter(|_| !self.wants_all).unwrap_or_else(all);
-        self.make_room(&candidates, memory_bytes);
-        candidates
+        self.cover(memory_bytes);
+        written.filter(|_| !self.wants_all).unwrap_or_else(all)
     }
 
-    /// Returns how many pages the candidates have.
-    fn make_room(&mut self, candidates: &[Range<usize>], memory_bytes: usize) -> usize {
+    /// Pages that the memory has grown by began as zeros.
+    fn cover(&mut self, memory_bytes: usize) {
         let known = self.hashes.len().max(memory_bytes / PAGE_BYTES);
         self.hashes.resize(known, hasher::ZEROS);
-        let pages = candidates.iter().map(Range::len).sum();
-        self.copies.reserve(pages);
-        pages
     }
 
     fn consider(&mut self, page: usize, contents: &[u8]) {

@@ -118,6 +118,11 @@ impl Layer {
         &self.source
     }
 
+    /// The size of the memory that it was taken from.
+    pub fn memory_bytes(&self) -> usize {
+        self.header.memory_bytes
+    }
+
     /// Whether this builds on `below`, or is a base if there is none.
     pub fn follows(&self, below: Option<&Self>) -> bool {
         self.header.parent == below.map_or(Id::BASELINE, |below| below.header.id)

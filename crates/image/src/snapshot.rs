@@ -11,29 +11,33 @@ use crate::buffer::Buffer;
 use crate::layer::{Header, Id, MAX_STATE_BYTES};
 use crate::writer::{Writer, ZSTD_LEVEL, narrow};
 
-/// Room to spare, so that the pass during the pause seldom has to map any.
-const SPARE_PAGES: usize = 2048;
+/// Enough that the pass during the pause seldom has to map another buffer.
+const BUFFER_PAGES: usize = 2048;
 
-/// Pages in the order that they were copied. Of two copies of a page, the later counts.
+/// The latest copy of each page. A guest that rewrites its pages as fast as they are copied thus
+/// costs one copy of its memory, however many passes are made.
 #[derive(Default)]
 pub(crate) struct Copies {
-    pages: Vec<u32>,
+    /// Where each page is, counting pages through the buffers.
+    slots: BTreeMap<u32, usize>,
     buffers: Vec<Buffer>,
     /// Of every page's number and hash so far.
     digest: Sha256,
 }
 
 impl Copies {
-    /// Makes room for `pages` more.
-    pub fn reserve(&mut self, pages: usize) {
-        if self.buffers.last().map_or(0, Buffer::room) < pages * PAGE_BYTES {
-            self.buffers.push(Buffer::with_capacity((pages + SPARE_PAGES) * PAGE_BYTES));
-        }
-    }
-
     pub fn push(&mut self, page: usize, contents: &[u8], hash: u64) {
-        self.pages.push(narrow(page));
-        self.buffers.last_mut().expect("room was reserved").extend(contents);
+        let next = self.slots.len();
+        let slot = *self.slots.entry(narrow(page)).or_insert(next);
+        if slot == self.buffers.len() * BUFFER_PAGES {
+            self.buffers.push(Buffer::with_capacity(BUFFER_PAGES * PAGE_BYTES));
+        }
+        let buffer = &mut self.buffers[slot / BUFFER_PAGES];
+        if slot == next {
+            buffer.extend(contents);
+        } else {
+            buffer.overwrite(slot % BUFFER_PAGES * PAGE_BYTES, contents);
+        }
         self.add_to_digest(page, hash);
     }
 
@@ -42,11 +46,12 @@ impl Copies {
         self.digest.update([number as u64, hash].map(u64::to_le_bytes).as_flattened());
     }
 
-    fn newest(&self) -> BTreeMap<u32, &[u8]> {
-        let contents = self.buffers.iter().flat_map(|buffer| buffer.chunks(PAGE_BYTES));
-        let mut newest = BTreeMap::new();
-        newest.extend(self.pages.iter().copied().zip(contents));
-        newest
+    /// In the order of their numbers.
+    fn pages(&self) -> impl ExactSizeIterator<Item = (u32, &[u8])> {
+        self.slots.iter().map(|(&page, slot)| {
+            let buffer = &self.buffers[slot / BUFFER_PAGES];
+            (page, &buffer[slot % BUFFER_PAGES * PAGE_BYTES..][..PAGE_BYTES])
+        })
     }
 }
 
@@ -99,7 +104,7 @@ impl Snapshot {
 
     /// How many bytes of changed pages this holds.
     pub fn changed_bytes(&self) -> usize {
-        self.copies.newest().len() * PAGE_BYTES
+        self.copies.pages().len() * PAGE_BYTES
     }
 
     /// Compresses this into a layer. That takes milliseconds per megabyte, so do it where no guest
@@ -107,7 +112,7 @@ impl Snapshot {
     pub fn encode(&self) -> Bytes {
         let stored_state =
             zstd::bulk::compress(&self.state, ZSTD_LEVEL).expect("any bytes can be compressed");
-        let pages = self.copies.newest();
+        let pages = self.copies.pages();
         let mut writer = Writer::new(self.header, &stored_state, pages.len(), 0);
         for (page, contents) in pages {
             writer.push_page(page, contents);

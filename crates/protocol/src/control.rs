@@ -320,6 +320,10 @@ pub struct Vitals {
     pub overloaded: bool,
     /// The linear memory of its programs that are awake.
     pub memory_bytes: u64,
+    /// All that it and its workers take, and may.
+    pub memory: Memory,
+    /// How many programs and replicas it had by then.
+    pub programs: usize,
     /// Time spent running guests since it booted.
     pub busy_us: u64,
     /// Data frames delivered to guests since it booted.
@@ -330,6 +334,24 @@ pub struct Vitals {
     pub journal_bytes: u64,
     /// Bytes written to the checkpoint store since it booted.
     pub checkpoint_bytes: u64,
+}
+
+/// An executor's memory. Both figures are zero if it does not know them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    /// The least of the machine's memory, its cgroup's limit and its `--memory-mib`.
+    pub capacity_bytes: u64,
+    /// The private memory of all its processes.
+    pub used_bytes: u64,
+}
+
+impl Memory {
+    /// The most that one guest's memory and tables may take. A guest that has rewritten them all is
+    /// there four times while it is checkpointed: as itself, as a copy, as a layer, and as the layer
+    /// before that, which is still being stored.
+    pub fn room_bytes(self) -> u64 {
+        self.capacity_bytes / 4
+    }
 }
 
 /// What an incarnation is doing.
@@ -354,6 +376,9 @@ pub enum Status {
     /// Like `Released`, because a lineage that might have worked has a missing or corrupt layer.
     /// The text says what went wrong with each. Another executor may have a good copy.
     Unrestorable(Position, String),
+    /// Like `Released`, because it needs so many bytes, which is more than the executor's
+    /// [room](Memory::room_bytes).
+    NoRoom(Position, u64),
     /// The program is over, and all its records lie before this durable position.
     Ended(Position, Outcome),
 }

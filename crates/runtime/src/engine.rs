@@ -49,6 +49,7 @@ pub struct Code {
     module: ModuleHash,
     bundle: Arc<Bundle>,
     tracking: Mode,
+    room_bytes: u64,
 }
 
 impl Engine {
@@ -167,6 +168,7 @@ impl Engine {
             bundle: Arc::new(module::bundle(&files)?),
             module: ModuleHash(metadata.module),
             tracking: self.tracking,
+            room_bytes: u64::MAX,
         })
     }
 }
@@ -188,6 +190,17 @@ impl Code {
     /// The module that this was compiled from.
     pub fn module(&self) -> &ModuleHash {
         &self.module
+    }
+
+    /// The same code, whose programs stop with [`Fault::NoRoom`](crate::Fault::NoRoom) before their
+    /// memory grows past `room_bytes`, counting their tables.
+    #[must_use]
+    pub fn with_room(self, room_bytes: u64) -> Self {
+        Self { room_bytes, ..self }
+    }
+
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.room_bytes
     }
 
     pub(crate) fn linked(&self) -> &InstancePre<Context> {

@@ -33,6 +33,10 @@ pub enum Fault {
     /// succeed.
     #[error("this machine cannot run the program: {0}")]
     Host(String),
+    /// The same, because its memory and tables would take so many bytes. See
+    /// [`Code::with_room`](crate::Code::with_room).
+    #[error("this machine has no room for a program of {0} bytes")]
+    NoRoom(u64),
 }
 
 impl Fault {

@@ -16,7 +16,7 @@ use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrac
 use crate::Fault;
 use crate::engine::{Code, RESERVED_BYTES};
 use crate::format::{convert, stored};
-use crate::limits::{Exceeded, Limits, check_memory};
+use crate::limits::{Exceeded, Limits, NoRoom, check_memory};
 use crate::module::{ENTRY, MEMORY};
 use crate::preview2::Misuse;
 use crate::recorder::{Attempt, Import, Recorder, State};
@@ -111,7 +111,8 @@ impl Guest {
         memory_limit: u64,
     ) -> Result<Self, Fault> {
         let mut vm = Vm::new(code, recorder)?;
-        check_memory(vm.memory.data_size(&vm.store), memory_limit)
+        let table_bytes = recorder.lock().table_bytes;
+        check_memory(vm.memory.data_size(&vm.store) + table_bytes, memory_limit)
             .map_err(|exceeded| fault_of(exceeded.into()))?;
         // SAFETY: the engine reserves this much for each memory, privately, and never moves or
         // discards any of it. The tracker is dropped before the store.
@@ -130,7 +131,7 @@ impl Guest {
         let mut vm = Vm::new(code, recorder)?;
         let missing = image.memory_len().saturating_sub(vm.memory.data_size(&vm.store)) as u64;
         let pages = missing / vm.memory.page_size(&vm.store);
-        vm.memory.grow(&mut vm.store, pages).map_err(Fault::host)?;
+        vm.memory.grow(&mut vm.store, pages).map_err(fault_of)?;
         continuation::restore(&mut vm.store, vm.instance, &saved.continuation).map_err(
             |error| Fault::Corrupt(format!("the saved stack does not fit the module: {error:#}")),
         )?;
@@ -198,7 +199,7 @@ impl Guest {
 
 impl Vm {
     fn new(code: &Code, recorder: &Arc<Mutex<Recorder>>) -> Result<Box<Self>, Fault> {
-        let limits = Limits::new(recorder.clone());
+        let limits = Limits::new(recorder.clone(), code.room_bytes());
         let context = Context {
             recorder: recorder.clone(),
             memory: None,
@@ -261,6 +262,9 @@ impl Vm {
 
 /// Classifies an error as a trap, which is deterministic, or as a failure of this machine.
 fn fault_of(error: wasmtime::Error) -> Fault {
+    if let Some(NoRoom(bytes)) = error.downcast_ref() {
+        return Fault::NoRoom(*bytes);
+    }
     // How soon the native stack runs out depends on this machine, and on when the guest was saved.
     let trap = error.downcast_ref().filter(|trap| **trap != Trap::StackOverflow);
     let reason = (trap.map(Trap::to_string))

@@ -15,7 +15,7 @@ use crate::{Files, LoadError, preview1, preview2};
 pub(crate) const ENTRY: &str = "_start";
 pub(crate) const MEMORY: &str = "memory";
 
-/// Tables are not counted in a program's memory limit.
+/// Each costs a little, even while it is empty.
 const MAX_TABLES: u32 = 32;
 
 /// The custom section that holds a prepared module's level and its [`Files`].

@@ -15,6 +15,9 @@ pub enum Lost {
     /// It could not be started, has died, or has sent something malformed.
     #[error("its worker has gone: {0}")]
     Gone(#[from] io::Error),
+    /// It has met a bug.
+    #[error("its worker panicked: {0:.300}")]
+    Crashed(String),
     /// It owed an answer, and has been killed.
     #[error("its worker was killed, because {0}")]
     Stuck(&'static str),
@@ -61,8 +64,10 @@ impl Worker {
     /// Sends what is queued, and waits for its next event.
     pub fn poll_recv(&mut self, cx: &mut Context<'_>) -> Poll<Result<Event, Lost>> {
         if let Poll::Ready(event) = self.connection.poll_event(cx)? {
-            if let Event::Status(status) = event {
-                self.status = status;
+            match event {
+                Event::Status(status) => self.status = status,
+                Event::Crashed(message) => return Poll::Ready(Err(Lost::Crashed(message))),
+                _ => {}
             }
             self.watchdog = None;
             return Poll::Ready(Ok(event));

@@ -107,6 +107,8 @@ pub enum Event {
     Streams(Vec<Summary>),
     /// The program cannot go on here. Only its console can still be read.
     Failed(Failure),
+    /// It has panicked, with this message, and will exit.
+    Crashed(String),
     /// Ends the answer to every batch of commands.
     Status(Status),
 }
@@ -180,6 +182,8 @@ pub enum FailureKind {
     Unsupported,
     /// This machine.
     Host,
+    /// This machine, which has no room for a program of so many bytes.
+    NoRoom(u64),
 }
 
 impl From<Fault> for Failure {
@@ -190,6 +194,7 @@ impl From<Fault> for Failure {
             Fault::Corrupt(_) => FailureKind::Corrupt,
             Fault::Unsupported(..) => FailureKind::Unsupported,
             Fault::Host(_) => FailureKind::Host,
+            Fault::NoRoom(bytes) => FailureKind::NoRoom(bytes),
         };
         Self { kind, text: fault.to_string(), position: None }
     }

@@ -1,22 +1,26 @@
-//! Programs that some executors cannot read, because another version of Driftwood stored them.
+//! Programs that some executors cannot take: another version of Driftwood stored them, which the
+//! cluster's format level is meant to prevent, or they are too large.
 //!
-//! The cluster's format level is meant to prevent this. If it happens all the same, the program is
-//! not to blame: it is offered to each executor in turn, and then waits for one that has not refused.
-//! Refusals are not saved, so a new leader asks everybody once more.
+//! The program is not to blame. It is offered to the other executors, and then waits for one that has
+//! not refused. Refusals are not saved, so a new leader asks everybody once more.
 
 use std::collections::BTreeSet;
 
-use driftwood_protocol::{Boot, Position, ProgramId};
+use driftwood_protocol::control::Outcome;
+use driftwood_protocol::{Boot, Epoch, Position, ProgramId};
 
 use super::Cluster;
 use super::problems::programs_wait;
-use super::program::Program;
+use super::program::{Activity, Program};
 use crate::view::Ending;
 
-/// Who has failed to read a program. An executor's build lasts as long as its boot, and so does this.
+/// Who cannot take a program. An executor's build and capacity last as long as its boot, and so does
+/// this.
 pub struct Refusals {
     by: BTreeSet<Boot>,
     last_reason: String,
+    /// What kind of executor would do.
+    remedy: &'static str,
 }
 
 impl Program {
@@ -37,10 +41,39 @@ impl Cluster {
         let last_reason = why.replace('\n', "; ");
         let text = format!("{} could not read it: {last_reason}", self.executors[&owner].name);
         self.record_event(self.programs[&id].spec.name.clone(), text);
+        self.refuse(id, Refusals { by: [owner].into(), last_reason, remedy: "of another version" });
+    }
 
+    /// A program fails only if it asks for more than it has ever had, and no executor has that much.
+    /// One that merely cannot be restored has come from a larger executor, which may come back.
+    pub(super) fn handle_no_room(&mut self, owner: Boot, id: ProgramId, at: Position, bytes: u64) {
+        let program = &self.programs[&id];
+        let asks_for_more =
+            program.activity == Activity::Running || program.record.epoch == Epoch(1);
+        self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
+        let rooms =
+            || self.executors.iter().map(|(&boot, it)| (boot, it.vitals.memory.room_bytes()));
+        let most = rooms().map(|(_, room)| room).max().unwrap_or(0);
+        let need = format!("it needs {} MiB of memory", bytes.div_ceil(1 << 20));
+        if asks_for_more && most < bytes {
+            let text = format!(
+                "{need}, and no executor has room for more than {} MiB, a quarter of its own; \
+                 start a larger executor, and `driftwood retry` it",
+                most >> 20
+            );
+            return self.end_program(id, Outcome::Failed(text));
+        }
+        let too_small = rooms().filter(|(_, room)| *room < bytes).map(|(boot, _)| boot);
+        let by = too_small.chain([owner]).collect();
+        let text = format!("left {}, which is too small: {need}", self.executors[&owner].name);
+        self.record_event(self.programs[&id].spec.name.clone(), text);
+        self.refuse(id, Refusals { by, last_reason: need, remedy: "with more memory" });
+    }
+
+    fn refuse(&mut self, id: ProgramId, mut refusals: Refusals) {
         let earlier = self.program(id).refusals.take().into_iter().flat_map(|it| it.by);
-        let by = earlier.filter(|boot| self.executors.contains_key(boot)).chain([owner]).collect();
-        self.program(id).refusals = Some(Box::new(Refusals { by, last_reason }));
+        refusals.by.extend(earlier.filter(|boot| self.executors.contains_key(boot)));
+        self.program(id).refusals = Some(Box::new(refusals));
         self.reassign(id, None);
     }
 
@@ -50,8 +83,9 @@ impl Cluster {
         let mut refused = unassigned.filter_map(|it| Some((&it.spec.name, it.refusals.as_ref()?)));
         let (name, refusals) = refused.next()?;
         Some(format!(
-            "{} for an executor of another version, and nothing is lost; `{name}` was refused because {}",
+            "{} for an executor {}, and nothing is lost; `{name}` was refused because {}",
             programs_wait(1 + refused.count()),
+            refusals.remedy,
             refusals.last_reason
         ))
     }

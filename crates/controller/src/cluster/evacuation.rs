@@ -148,6 +148,7 @@ impl Cluster {
             self.rebalancer.is_active = true;
             let destination = &self.executors[&to];
             if destination.accepts_new_programs()
+                && destination.memory_pressure() <= self.executors[&from].memory_pressure()
                 && destination.replicas.is_empty()
                 && let Some(id) = self.easiest_to_move(from, to)
             {

@@ -121,6 +121,16 @@ impl Executor {
     pub fn load(&self) -> usize {
         self.owned.len() + self.replicas.len()
     }
+
+    /// By how many tenths its memory is more than half full. Up to half, only the number of programs
+    /// matters. Those that it has been given since it measured are taken to be like the others.
+    pub fn memory_pressure(&self) -> u64 {
+        let Vitals { memory, programs, .. } = self.vitals;
+        let each = memory.used_bytes / programs.max(1) as u64;
+        let expected =
+            memory.used_bytes + each * self.load().saturating_sub(programs.max(1)) as u64;
+        expected.checked_div(memory.capacity_bytes / 10).unwrap_or(0).saturating_sub(5)
+    }
 }
 
 impl Cluster {

@@ -49,6 +49,14 @@ pub struct PlacementFailure {
     pub given_up: u32,
 }
 
+/// A run of lost workers, with no progress in between.
+#[derive(Default)]
+pub struct LostWorkers {
+    pub count: u32,
+    /// Where and how the last was lost.
+    pub last: String,
+}
+
 impl PlacementFailure {
     pub fn is_fresh(&self, now: Duration) -> bool {
         now < self.at + BACK_OFF
@@ -152,6 +160,8 @@ impl Cluster {
         self.close_released(owner, id, at, Ending::GivenUp);
         let (text, now) = (format!("left {}: {why}", self.executors[&owner].name), self.now);
         let program = self.program(id);
+        let lost = program.lost_workers.get_or_insert_default();
+        (lost.count, lost.last) = (lost.count + 1, text.clone());
         let last = program.placement_failure.take();
         let given_up = last.as_ref().map_or(0, |last| last.given_up);
         program.placement_failure =

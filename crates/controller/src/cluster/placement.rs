@@ -9,8 +9,8 @@ use super::Cluster;
 use super::executors::{Departure, Executor};
 
 impl Cluster {
-    /// The best executor of those that are `eligible`: one that is in good order, then the least
-    /// loaded, then the one in the least loaded rack.
+    /// The best executor of those that are `eligible`: one that is in good order, then the one with the
+    /// most memory to spare, then the least loaded, then the one in the least loaded rack.
     pub(super) fn best_executor(
         &self,
         module: &ModuleHash,
@@ -19,7 +19,8 @@ impl Cluster {
     ) -> Option<Boot> {
         let rank = |boot: Boot, it: &Executor| {
             let lacks_module = !it.modules.contains(module);
-            (Some(boot) == avoid, it.is_cut_off, lacks_module, it.vitals.overloaded, it.load())
+            let fullness = (it.vitals.overloaded, it.memory_pressure(), it.load());
+            (Some(boot) == avoid, it.is_cut_off, lacks_module, fullness)
         };
         let rack_load = |executor: &Executor| self.rack_loads.get(&executor.rack);
         let candidates = self.executors.iter().filter(|(boot, it)| eligible(**boot, it));

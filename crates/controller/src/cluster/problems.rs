@@ -12,6 +12,8 @@ use crate::view::{NodeState, NodeView, ProgramState};
 const NAMES_MAX: usize = 5;
 /// Longer than it takes to dial an anchor that has just joined.
 const UNREACHED_MS: u64 = 2_000;
+/// One or two may have been killed by an operator, or for a neighbour's sake.
+const LOST_WORKERS_MIN: u32 = 3;
 
 impl Cluster {
     /// Causes come before their effects.
@@ -120,9 +122,25 @@ impl Cluster {
         let unwell = by_state.into_iter().filter_map(|(state, names)| {
             names.programs_are(&format!("{state}: {}", advice(state)?))
         });
-        let causes = [unassigned, self.compatibility_problem(), self.slow_replays()];
+        let causes =
+            [unassigned, self.compatibility_problem(), self.slow_replays(), self.lost_workers()];
         let unprotected = unprotected.programs_are("without a standby, until one has been chosen");
         causes.into_iter().flatten().chain(unwell).chain(unprotected).collect()
+    }
+
+    fn lost_workers(&self) -> Option<String> {
+        let programs = self.programs.values();
+        let losses = programs.filter_map(|it| Some((&it.spec.name, it.lost_workers.as_ref()?)));
+        let mut repeated = losses.filter(|(_, lost)| lost.count >= LOST_WORKERS_MIN);
+        let (name, lost) = repeated.next()?;
+        let others = Names::from_iter(repeated.map(|(name, _)| name)).list();
+        Some(format!(
+            "{name} keeps losing its worker, {} times with no checkpoint in between, and last {}; \
+             see that executor's log, or `driftwood stop {name}`{}",
+            lost.count,
+            lost.last,
+            others.map(|names| format!("; the same goes for {names}")).unwrap_or_default()
+        ))
     }
 
     fn slow_replays(&self) -> Option<String> {

@@ -9,7 +9,7 @@ use driftwood_protocol::{
 };
 
 use super::compatibility::Refusals;
-use super::moves::{PlacementFailure, Replica};
+use super::moves::{LostWorkers, PlacementFailure, Replica};
 use super::{Cluster, count_down};
 use crate::records::{Key, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
@@ -37,6 +37,8 @@ pub struct Program {
     /// useless.
     pub deferred: Deferred,
     pub placement_failure: Option<PlacementFailure>,
+    /// Its workers that were lost since it last stored a checkpoint or slept.
+    pub lost_workers: Option<Box<LostWorkers>>,
     pub refusals: Option<Box<Refusals>>,
     /// The event of the failover that it is recovering in.
     pub failover: Option<u64>,
@@ -75,6 +77,7 @@ impl Program {
             releasing: None,
             deferred: Deferred::default(),
             placement_failure: None,
+            lost_workers: None,
             refusals: None,
             failover: None,
         }
@@ -207,7 +210,7 @@ impl Cluster {
         let program = self.program(id);
         program.record.outcome = Some(outcome);
         program.record.stopping = false;
-        (program.failover, program.placement_failure) = (None, None);
+        (program.failover, program.placement_failure, program.lost_workers) = (None, None, None);
         let spec = program.spec.clone();
         if !program.needs_module() {
             program.record.history = History::default();
@@ -247,10 +250,14 @@ impl Cluster {
                 self.program(id).recovery = Some(recovery);
                 self.went_live(owner, id, Activity::Running);
             }
-            Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
+            Status::Sleeping => {
+                self.program(id).lost_workers = None;
+                self.went_live(owner, id, Activity::Sleeping);
+            }
             Status::Released(at) => self.handle_released(owner, id, at),
             Status::WorkerLost(at, why) => self.handle_worker_lost(owner, id, at, &why),
             Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
+            Status::NoRoom(at, bytes) => self.handle_no_room(owner, id, at, bytes),
             Status::Unrestorable(at, why) => self.handle_unrestorable(id, at, why),
             Status::Ended(at, outcome) => {
                 let ending = match outcome {
@@ -297,6 +304,7 @@ impl Cluster {
         }
         self.save_history(id, owner);
         if is_new {
+            self.program(id).lost_workers = None;
             self.warm(id);
         }
     }

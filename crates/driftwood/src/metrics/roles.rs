@@ -33,6 +33,9 @@ impl Monitored for driftwood_executor::Monitor {
 
         let (stalled, unlinked) = (it.stalled_ms as f64 / 1e3, it.unreachable.len());
         page.gauge("executor_memory_bytes", "Linear memory of waking programs.", it.memory_bytes);
+        let memory = it.memory;
+        page.gauge("executor_memory_used_bytes", "Of all its processes.", memory.used_bytes);
+        page.gauge("executor_memory_capacity_bytes", "What they may use.", memory.capacity_bytes);
         page.gauge("executor_stalled_seconds", "Time since an entry was durable.", stalled);
         page.gauge("executor_unreachable_anchors", "Anchors that it has no link to.", unlinked);
         page.flag("executor_store_down", "Whether it waits for the store.", it.store_down);

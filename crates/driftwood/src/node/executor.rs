@@ -47,6 +47,11 @@ pub struct Args {
     /// With 0, every wake and failover reads the store
     #[arg(long, env = "DRIFTWOOD_CACHE_GIB", default_value_t = 64)]
     cache_gib: u32,
+    /// The memory that it and its workers may count on. One program gets a quarter at most
+    /// [default: the machine's, or its cgroup's limit]
+    #[arg(long, env = "DRIFTWOOD_MEMORY_MIB", value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u32).range(64..))]
+    memory_mib: Option<u32>,
     /// Checkpoint a program at the latest this long after it has changed
     #[arg(long, env = "DRIFTWOOD_CHECKPOINT_AFTER_MS", default_value_t = millis(CheckpointLimits::default().checkpoint.age))]
     checkpoint_after_ms: u64,
@@ -65,7 +70,9 @@ impl Args {
     }
 
     async fn serve(self, security: &Security, logging: Logging) -> anyhow::Result<()> {
-        let platform = Arc::new(Linux::new().context("cannot start the executor's threads")?);
+        let memory_limit = self.memory_mib.map(|mib| u64::from(mib) << 20);
+        let platform =
+            Arc::new(Linux::new(memory_limit).context("cannot start the executor's threads")?);
         let dir = self.identity.create_dir()?;
         let listener = self.listen_for_drafts(security).await?;
         let metadata = self.stores.open_metadata(security)?;
@@ -97,6 +104,7 @@ impl Args {
                 shared: std::env::var("DRIFTWOOD_SHARED_WORKERS")
                     .ok()
                     .and_then(|it| it.parse().ok()),
+                room_bytes: platform.memory().room_bytes(),
             }),
             platform,
             monitor: Monitor::default(),

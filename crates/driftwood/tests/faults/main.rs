@@ -11,6 +11,7 @@ mod crashes;
 mod disks;
 mod effects;
 mod gate;
+mod memory;
 mod misbehaviour;
 mod moves;
 mod sleep;

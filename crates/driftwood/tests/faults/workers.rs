@@ -43,6 +43,22 @@ fn a_program_outlives_its_worker_however_often_that_is_killed() -> Result<()> {
 }
 
 #[test]
+fn a_program_that_keeps_losing_its_worker_shows_in_the_status() -> Result<()> {
+    let cluster = cluster().executors(1).up()?;
+    // It makes no host call, so it is never checkpointed.
+    let spin = r#"(module (memory (export "memory") 1) (func (export "_start") (loop (br 0))))"#;
+    deploy_wasm(&cluster, "spin", &wat::parse_str(spin)?, "")?;
+    cluster.start("spin", "a", &[])?;
+    for epoch in 1..=3 {
+        signal(processes(&cluster, "a")?.1, Signal::ABORT)?;
+        wait::until("a new incarnation", || Ok(cluster.program("a")?.epoch > epoch))?;
+    }
+    let status = String::from_utf8(cluster.command().arg("status").output()?.stdout)?;
+    assert!(status.contains("a keeps losing its worker") && status.contains("crashed"), "{status}");
+    Ok(())
+}
+
+#[test]
 fn a_stopped_worker_is_replaced_though_its_executors_heartbeat_is_healthy() -> Result<()> {
     survives(2, |_, worker| signal(worker, Signal::STOP))
 }
@@ -66,6 +82,10 @@ fn a_worker_is_confined_has_no_credentials_and_dies_with_its_executor() -> Resul
 
     let status = fs::read_to_string(format!("/proc/{worker}/status"))?;
     assert!(status.contains("Seccomp:\t2") && status.contains("NoNewPrivs:\t1"), "{status}");
+    let oom_score = |pid| -> Result<i32> {
+        Ok(fs::read_to_string(format!("/proc/{pid}/oom_score_adj"))?.trim().parse()?)
+    };
+    assert!(oom_score(worker)? > oom_score(zygote)?, "the kernel would not kill it first");
     // The worker is its copy, and only root may look inside that.
     assert!(fs::read(format!("/proc/{zygote}/environ"))?.is_empty());
     let files = fs::read_dir(format!("/proc/{zygote}/fd"))?.flatten();

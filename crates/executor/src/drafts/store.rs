@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use driftwood_net::pre_auth::PreAuthQueue;
 use driftwood_net::{Encoding, Inbound, Listener, Socket, handshake};
-use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::control::{Incarnation, Memory};
 use driftwood_protocol::{Epoch, FormatRange, Layer, Lineage, ProgramId};
 use driftwood_tls::Role;
 use parking_lot::Mutex;
@@ -23,8 +23,8 @@ const PROGRAM_BYTES_MAX: u64 = 128 << 20;
 const STALE_AFTER: Duration = Duration::from_secs(120);
 
 /// Every program's drafts, oldest first.
-#[derive(Default)]
 pub struct DraftStore {
+    bytes_max: u64,
     chains: Mutex<BTreeMap<ProgramId, Chain>>,
 }
 
@@ -36,6 +36,12 @@ struct Chain {
 }
 
 impl DraftStore {
+    /// Others' drafts get an eighth of an executor's memory at most, if it knows how much that is.
+    pub fn within(memory: Memory) -> Self {
+        let share = Some(memory.capacity_bytes / 8).filter(|share| (1..BYTES_MAX).contains(share));
+        Self { bytes_max: share.unwrap_or(BYTES_MAX), chains: Mutex::default() }
+    }
+
     /// The drafts from the time that `lineage` covers. Those of any other epoch are of a life that
     /// it does not know, or that it has a checkpoint of.
     pub fn after(&self, program: ProgramId, lineage: &Lineage) -> Vec<Draft> {
@@ -67,7 +73,7 @@ impl DraftStore {
 
     fn add(&self, Incarnation { program, epoch }: Incarnation, draft: Draft) {
         let mut chains = self.chains.lock();
-        let is_full = chains.values().map(|chain| chain.bytes).sum::<u64>() >= BYTES_MAX;
+        let is_full = chains.values().map(|chain| chain.bytes).sum::<u64>() >= self.bytes_max;
         let empty =
             || Chain { sender: epoch, drafts: Vec::new(), bytes: 0, added_at: Instant::now() };
         let chain = chains.entry(program).or_insert_with(empty);
@@ -143,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_new_connection_repeats_nothing_and_a_checkpoint_takes_what_it_holds() {
-        let store = DraftStore::default();
+        let store = DraftStore::within(Memory::default());
         send(&store, 1, &[layer(1, 1), layer(1, 2)]);
         send(&store, 1, &[layer(1, 1), layer(1, 2), layer(1, 3)]);
         assert_eq!(held(&store, &[1]), [layer(1, 1), layer(1, 2), layer(1, 3)]);
@@ -153,7 +159,7 @@ mod tests {
 
     #[test]
     fn a_new_owners_drafts_replace_the_old_ones_and_a_zombie_adds_none() {
-        let store = DraftStore::default();
+        let store = DraftStore::within(Memory::default());
         send(&store, 1, &[layer(1, 1), layer(1, 2)]);
         send(&store, 2, &[layer(1, 1), layer(2, 1)]);
         send(&store, 1, &[layer(1, 3)]);

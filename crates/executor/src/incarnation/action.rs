@@ -109,6 +109,8 @@ pub enum End {
     Unrestorable(String),
     /// The same, but only with a build that can read it.
     Unreadable(String),
+    /// The same, but only on an executor with room for so many bytes.
+    NoRoom(u64),
     /// The program is over.
     Ended(Outcome),
 }

@@ -290,7 +290,8 @@ mod tests {
         }
         while writer.committed().await.unwrap() < Position(END) {}
 
-        let tails = Tails::new(journal.clone(), Scheduler::new(Arc::new(Linux::new().unwrap())));
+        let tails =
+            Tails::new(journal.clone(), Scheduler::new(Arc::new(Linux::new(None).unwrap())));
         let together = tokio::join!(sequences(&tails, 0, 1500), sequences(&tails, 1, 5));
         assert_eq!(together, ((1500..END).collect(), (5..END).collect()));
         journal.delete(LOG).await.unwrap();

@@ -33,6 +33,9 @@ pub enum RestoreError {
     /// Another machine may do better.
     #[error("{0}")]
     Host(String),
+    /// A larger machine may do better.
+    #[error("there is no room here for a program of {0} bytes")]
+    NoRoom(u64),
     /// Its worker died or was stuck, which says nothing about the program.
     #[error("{0}")]
     WorkerLost(String),
@@ -50,6 +53,7 @@ impl RestoreError {
             }
             FailureKind::Unsupported => Self::Unsupported(failure.to_string()),
             FailureKind::Trap => Self::Trap(failure.to_string()),
+            FailureKind::NoRoom(bytes) => Self::NoRoom(bytes),
             FailureKind::Host => Self::Host(failure.to_string()),
         }
     }

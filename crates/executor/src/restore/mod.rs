@@ -260,7 +260,9 @@ impl Restorer {
         replica.restored.recovery.fetch_us = fetch_us;
 
         let _ticket = self.scheduler.admit(Work::Restore).await;
-        let worker = Worker::start(&*template, spec.memory_bytes)?;
+        // A limit that has been lowered takes away nothing that the program has.
+        let held_bytes = layers.last().map_or(0, Layer::memory_bytes) as u64;
+        let worker = Worker::start(&*template, spec.memory_bytes.max(held_bytes))?;
         let mut worker = Box::new(ScheduledWorker::new(worker, self.scheduler.clone()));
         layers.into_iter().for_each(|layer| worker.send(Command::Layer(layer.source().clone())));
         worker.send(Command::Start(spec.clone()));

@@ -208,7 +208,7 @@ impl Program {
         let host = &recorder.state.host;
         matches!(self.fault, Some(Fault::Trap { .. }))
             || host.exit_code().is_some_and(|code| code != 0)
-            || recorder.wanted_bytes > recorder.memory_bytes
+            || recorder.wanted_bytes > recorder.memory_bytes + recorder.table_bytes
                 && check_memory(recorder.wanted_bytes, host.memory_limit.in_force_bytes).is_err()
     }
 

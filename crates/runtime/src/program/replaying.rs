@@ -38,7 +38,8 @@ impl Program {
     pub fn replay_slice(&mut self) -> Result<Poll<()>, Fault> {
         self.unless_faulted(|program| {
             if !program.is_replayed()?
-                && let Err(fault @ (Fault::Host(_) | Fault::Corrupt(_))) = program.run_guest()
+                && let Err(fault @ (Fault::Host(_) | Fault::NoRoom(_) | Fault::Corrupt(_))) =
+                    program.run_guest()
             {
                 return Err(fault);
             }

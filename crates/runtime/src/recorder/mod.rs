@@ -95,7 +95,9 @@ pub(crate) struct Recorder {
     pub pause: Option<Pause>,
     pub inbox: VecDeque<Input>,
     pub memory_bytes: usize,
-    /// The size that the guest last asked its memory to grow to, whether or not it was allowed.
+    /// What the guest's tables count for, against the same limit.
+    pub table_bytes: usize,
+    /// What the guest last asked the two to grow to together, whether or not it was allowed.
     pub wanted_bytes: usize,
     strict: bool,
     last_import: &'static str,
@@ -125,6 +127,7 @@ impl Recorder {
             pause: None,
             inbox: VecDeque::new(),
             memory_bytes: 0,
+            table_bytes: 0,
             wanted_bytes: 0,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",

@@ -33,6 +33,7 @@ const EVENT_BYTES_MAX: usize = 4 << 20;
 struct Load {
     #[serde(with = "descriptor")]
     artifact: Arc<File>,
+    room_bytes: u64,
     /// Whether its workers are to be threads.
     is_shared: bool,
 }
@@ -50,6 +51,8 @@ pub struct Processes {
     pub command: Box<dyn Fn() -> std::process::Command + Send + Sync>,
     /// Machine code is mapped from nameless files here, so that its unused parts cost no memory.
     pub dir: PathBuf,
+    /// The most memory that any one guest gets here.
+    pub room_bytes: u64,
     /// The runtime that will carry workers' events.
     pub runtime: Handle,
     /// Run each module's programs as threads of this many processes, and not in one each.
@@ -63,7 +66,11 @@ impl Launcher for Processes {
     async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>> {
         let dir = self.dir.clone();
         let file = tokio::task::spawn_blocking(move || private_copy(artifact.bytes(), &dir));
-        let load = Load { artifact: Arc::new(file.await??), is_shared: self.shared.is_some() };
+        let load = Load {
+            artifact: Arc::new(file.await??),
+            room_bytes: self.room_bytes,
+            is_shared: self.shared.is_some(),
+        };
         let mut zygotes = Vec::new();
         for _ in 0..self.shared.map_or(1, NonZero::get) {
             let (zygote, loaded): (_, Result<(), String>) =
@@ -95,7 +102,12 @@ impl Connection for Child {
     }
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
-        self.poll_recv(cx)
+        self.poll_recv(cx).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => {
+                io::Error::other("it crashed or was killed, perhaps for want of memory")
+            }
+            _ => error,
+        })
     }
 
     fn sample(&self) -> Option<Sample> {

@@ -1,7 +1,9 @@
 //! The `main` of a zygote, and of the workers that it forks.
 
+use std::any::Any;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 
 use driftwood_image::Source;
@@ -12,6 +14,7 @@ use rustix::io::retry_on_intr;
 
 use super::world::thread_cpu;
 use super::{Confine, Load, SystemWorld, memory_file, slices};
+use crate::Event;
 use crate::runner::{Done, Job, Runner};
 
 /// The executor carries every guest's events, so it comes first when cores are short.
@@ -20,10 +23,12 @@ const GUEST_NICENESS: i32 = 5;
 const JOB_NICENESS: i32 = 10;
 /// When memory runs out, the kernel should kill a worker and not the executor.
 const OOM_SCORE_ADJUSTMENT: &str = "500";
-/// A backstop against bugs. The guest's own limit is enforced by the runtime, and a capture reserves
-/// room for several copies of its memory.
-const MEMORY_PER_GUEST_MEMORY: u64 = 8;
-const OTHER_MEMORY_BYTES: u64 = 4 << 30;
+/// A backstop against bugs, as the runtime enforces the guest's own limit. A capture holds one copy
+/// of its memory at most, and then the layer that is made of that.
+const MEMORY_PER_GUEST_MEMORY: u64 = 3;
+/// The guest's stack, its connections' buffers and `/tmp`, which come to 0.7 GiB at their limits,
+/// and their copies in a capture.
+const OTHER_MEMORY_BYTES: u64 = 2 << 30;
 /// A chain's layers, and a few more.
 const FILES_MAX: u64 = 256;
 /// A larger layer goes to the executor as a file, so that events do not queue behind it.
@@ -37,19 +42,20 @@ const INLINE_BYTES_MAX: usize = 32 << 10;
 /// [`Processes`](super::Processes).
 pub unsafe fn serve() -> io::Result<()> {
     let (mut executor, engine) = (parent_channel()?, Engine::new());
-    let Load { artifact, is_shared } = executor.recv()?;
+    let Load { artifact, room_bytes, is_shared } = executor.recv()?;
     // SAFETY: the executor has verified it, and keeps everybody from writing to it.
     let code = unsafe { engine.map_trusted(artifact.try_clone()?) };
     executor.send(&code.as_ref().map(drop).map_err(ToString::to_string))?;
-    let Ok(code) = code else { return Ok(()) };
+    let Ok(code) = code.map(|code| code.with_room(room_bytes)) else { return Ok(()) };
     if is_shared {
         return share(executor, engine, code);
     }
     // SAFETY: the caller's promise. Loading starts no thread.
-    let Some(channel) = unsafe { fork_on_request(executor) }? else { return Ok(()) };
-    match work(channel, engine, code) {
-        Err(error) if !is_hang_up(&error) => Err(error),
-        _ => Ok(()),
+    let Some(mut channel) = unsafe { fork_on_request(executor) }? else { return Ok(()) };
+    match catch_unwind(AssertUnwindSafe(|| work(&mut channel, engine, code))) {
+        Ok(Err(error)) if is_hang_up(&error) => Ok(()),
+        Ok(Err(error)) => Err(error),
+        Err(panic) => channel.send(&Event::Crashed(message_of(&*panic).into())),
     }
 }
 
@@ -64,11 +70,16 @@ fn share(executor: Channel, engine: Engine, code: Code) -> io::Result<()> {
             engine.tick();
         }
     });
-    confine(Limits { memory_bytes: u64::MAX, files: 64 * FILES_MAX })?;
+    confine(Limits { memory_bytes: u64::MAX, files: 64 * FILES_MAX, cpu: None })?;
     driftwood_sandbox::threads_on_request(executor, no_handle, move |mut channel| {
         be_nice(GUEST_NICENESS);
-        _ = channel.recv::<Confine>().and_then(|_| run_program(channel, code.clone()));
+        _ = channel.recv::<Confine>().and_then(|_| run_program(&mut channel, code.clone()));
     })
+}
+
+fn message_of(panic: &dyn Any) -> &str {
+    let formatted = panic.downcast_ref().map(String::as_str);
+    formatted.or(panic.downcast_ref().copied()).unwrap_or("see its executor's log")
 }
 
 fn is_hang_up(error: &io::Error) -> bool {
@@ -76,7 +87,7 @@ fn is_hang_up(error: &io::Error) -> bool {
     matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset)
 }
 
-fn work(mut channel: Channel, engine: Engine, code: Code) -> io::Result<std::convert::Infallible> {
+fn work(channel: &mut Channel, engine: Engine, code: Code) -> io::Result<std::convert::Infallible> {
     let Confine { memory_bytes } = channel.recv()?;
     _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
     be_nice(GUEST_NICENESS);
@@ -93,13 +104,15 @@ fn work(mut channel: Channel, engine: Engine, code: Code) -> io::Result<std::con
     run_program(channel, code)
 }
 
-fn run_program(mut channel: Channel, code: Code) -> io::Result<std::convert::Infallible> {
+fn run_program(channel: &mut Channel, code: Code) -> io::Result<std::convert::Infallible> {
     let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
     loop {
         while let Some(command) = channel.pop()? {
             runner.handle_command(command);
         }
-        jobs.finished.try_iter().for_each(|done| runner.handle_done(done));
+        for outcome in jobs.finished.try_iter() {
+            runner.handle_done(outcome.unwrap_or_else(|panic| resume_unwind(panic))?);
+        }
         runner.run(thread_cpu);
         while let Some(job) = runner.poll_job() {
             jobs.start(job)?;
@@ -111,7 +124,7 @@ fn run_program(mut channel: Channel, code: Code) -> io::Result<std::convert::Inf
         channel.flush(Wait::Yes)?;
 
         if runner.has_job() && !runner.is_busy() {
-            jobs.wait_with(&channel)?;
+            jobs.wait_with(channel)?;
         }
         let wait = if runner.has_job() || runner.is_busy() { Wait::No } else { Wait::Yes };
         match channel.read(wait) {
@@ -121,10 +134,13 @@ fn run_program(mut channel: Channel, code: Code) -> io::Result<std::convert::Inf
     }
 }
 
+/// A job that fails or panics ends the worker, whose guest would wait for it for ever.
+type Outcome = std::thread::Result<io::Result<Done>>;
+
 /// Runs each job on a thread of its own, so an idle worker has none.
 struct Jobs {
-    finish: mpsc::Sender<Done>,
-    finished: mpsc::Receiver<Done>,
+    finish: mpsc::Sender<Outcome>,
+    finished: mpsc::Receiver<Outcome>,
     /// Readable once something has been added to `finished`.
     signal: Arc<OwnedFd>,
 }
@@ -139,10 +155,7 @@ impl Jobs {
         let (finish, signal) = (self.finish.clone(), self.signal.clone());
         let thread = std::thread::Builder::new().name("job".into()).spawn(move || {
             be_nice(JOB_NICENESS);
-            // The guest would wait for this job for ever.
-            let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run(job)));
-            let Ok(Ok(done)) = done else { std::process::exit(1) };
-            _ = finish.send(done);
+            _ = finish.send(catch_unwind(AssertUnwindSafe(|| run(job))));
             _ = rustix::io::write(signal, &1u64.to_ne_bytes());
         });
         thread.map(drop)

@@ -8,6 +8,7 @@ mod failover;
 mod format_level;
 mod housekeeping;
 mod keys;
+mod memory;
 mod moves;
 mod node;
 mod secrets;

@@ -83,7 +83,7 @@ pub fn table(nodes: &[NodeView]) -> String {
             node.state.to_string(),
             or_dash(vitals.map(|_| node.programs)),
             or_dash(vitals.map(|_| node.standby_for)),
-            or_dash(vitals.map(|vitals| HumanBytes(vitals.memory_bytes))),
+            or_dash(vitals.map(|vitals| HumanBytes(vitals.memory.used_bytes))),
             or_dash((node.role == NodeRole::Anchor).then_some(node.connections)),
         ]
     };

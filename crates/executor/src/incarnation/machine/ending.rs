@@ -101,6 +101,7 @@ impl Incarnation {
             End::WorkerLost(why) => Status::WorkerLost(at, why),
             End::Unrestorable(why) => Status::Unrestorable(at, why),
             End::Unreadable(why) => Status::Unreadable(at, why),
+            End::NoRoom(bytes) => Status::NoRoom(at, bytes),
             End::Ended(outcome) => Status::Ended(at, outcome),
         };
         self.tell(News::Status(self.id, status));

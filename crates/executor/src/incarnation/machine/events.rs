@@ -116,6 +116,7 @@ impl Incarnation {
                 End::Ended(Outcome::Diverged(format!("epoch {}, live: {failure}", self.id.epoch)))
             }
             FailureKind::Unsupported => End::Unreadable(failure.text),
+            FailureKind::NoRoom(bytes) => End::NoRoom(bytes),
             // Its layers were sound when they were verified, so the damage is to this machine's copy.
             FailureKind::Corrupt | FailureKind::Host => End::Released,
         };

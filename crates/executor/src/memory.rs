@@ -1,0 +1,89 @@
+//! How much memory an executor may use, and how much it does, as the kernel counts it.
+//!
+//! Use is measured and not added up from parts, so that nothing is left out: guests' memories and
+//! tables, buffers, captures, and drafts whether held as owner or as standby.
+
+use std::fs::read_to_string;
+use std::path::Path;
+
+use driftwood_protocol::control::Memory;
+
+/// The smaller of the machine's memory and the limits of this process's cgroups.
+pub fn capacity_bytes() -> u64 {
+    let cgroups = read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = [kib_field("MemTotal:"), cgroup_limit(&cgroups, Path::new("/sys/fs/cgroup"))];
+    limits.into_iter().flatten().min().unwrap_or(u64::MAX)
+}
+
+/// Whether the machine as a whole is nearly full, whoever has filled it.
+pub fn is_machine_full() -> bool {
+    let both = kib_field("MemAvailable:").zip(kib_field("MemTotal:"));
+    both.is_some_and(|(free, all)| free < all / 20)
+}
+
+/// Reads a few files for each worker.
+pub fn measure(capacity_bytes: u64) -> Memory {
+    let used_bytes = private_pages("self") * rustix::param::page_size() as u64;
+    Memory { capacity_bytes, used_bytes }
+}
+
+/// Of a process and its descendants. Pages of files are left out, as the kernel can drop those.
+fn private_pages(process: &str) -> u64 {
+    let sizes = read_to_string(format!("/proc/{process}/statm")).unwrap_or_default();
+    let size = |index| sizes.split(' ').nth(index).and_then(|it| it.parse().ok()).unwrap_or(0u64);
+    let (resident, of_files) = (size(1), size(2));
+    let threads = std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten();
+    let children =
+        threads.filter_map(|thread| read_to_string(thread.ok()?.path().join("children")).ok());
+    let of_children = children.map(|ids| ids.split_whitespace().map(private_pages).sum::<u64>());
+    resident.saturating_sub(of_files) + of_children.sum::<u64>()
+}
+
+fn kib_field(name: &str) -> Option<u64> {
+    let info = read_to_string("/proc/meminfo").ok()?;
+    let value = info.lines().find_map(|line| line.strip_prefix(name))?;
+    Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// The lowest limit on the way from the process's cgroup up to the root. In a container the path
+/// may not exist, and the root is then the container's own cgroup.
+fn cgroup_limit(memberships: &str, mounts: &Path) -> Option<u64> {
+    let limits = memberships.lines().filter_map(|line| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let (root, file) = match controllers {
+            "" => (mounts.to_owned(), "memory.max"),
+            v1 if v1.split(',').any(|it| it == "memory") => {
+                (mounts.join(v1), "memory.limit_in_bytes")
+            }
+            _ => return None,
+        };
+        let limit = |dir| read_to_string(root.join(dir).join(file)).ok()?.trim().parse().ok();
+        Path::new(path).ancestors().filter_map(limit).min()
+    });
+    limits.min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lowest_limit_above_a_cgroup_counts_in_either_version() {
+        let mounts = tempfile::tempdir().unwrap();
+        for (file, limit) in [
+            ("slice/memory.max", "700\n"),
+            ("slice/unit/memory.max", "max\n"),
+            ("memory/memory.limit_in_bytes", "900\n"),
+            ("memory/job/memory.limit_in_bytes", "300\n"),
+        ] {
+            let file = mounts.path().join(file);
+            std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+            std::fs::write(file, limit).unwrap();
+        }
+        let limit = |memberships| cgroup_limit(memberships, mounts.path());
+        assert_eq!(limit("0::/slice/unit\n"), Some(700));
+        assert_eq!(limit("5:cpu:/slice\n4:memory:/job\n0::/\n"), Some(300));
+        assert_eq!(limit("4:memory:/docker/unseen\n"), Some(900));
+        assert_eq!(limit("0::/\n"), None);
+    }
+}
