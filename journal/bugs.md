@@ -195,6 +195,7 @@ A second look, at what that work had left open, fixed these.
 | Symptom | Cause | Test |
 |---|---|---|
 | A program was `diverged` though an executor that had been down for over a minute had a good copy. | The wait for it [had a time limit](auditing-the-store.md#when-nobody-has-a-copy), and the test waited for half of that. | `a_program_waits_for_the_executor_that_comes_back_with_its_last_copy` |
+| The store had the only copy of a failed program's state. | Every program that ended lost its standby. | `a_failed_program_has_a_standby_that_can_repair_the_store_until_it_is_removed` |
 | After a change of leader, `status` was green with corrupt objects in the store, and nobody repaired them. | Damage was kept in the leader's memory, and a listing shows only what is missing. | `a_new_leader_knows_of_corruption_that_has_not_been_repaired` |
 
 ## Found once the checks excused less

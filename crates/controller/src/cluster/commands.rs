@@ -252,6 +252,7 @@ impl Cluster {
             return Err(Pending.because(format!("`{name}` is still ending")));
         }
         (program.removed, program.record.history) = (true, History::default());
+        self.set_standby(id, None);
         self.unsaved.urgently(Key::Program(id));
         Ok(id)
     }

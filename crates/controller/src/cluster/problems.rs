@@ -109,7 +109,7 @@ impl Cluster {
             let Program { spec, record, .. } = program;
             by_state.entry(self.state(program)).or_default().push(&spec.name);
             let could_have_standby = standbys.iter().any(|boot| Some(*boot) != record.owner());
-            if program.is_movable() && record.standby.is_none() && could_have_standby {
+            if program.wants_standby() && record.standby.is_none() && could_have_standby {
                 unprotected.push(&spec.name);
             }
         }

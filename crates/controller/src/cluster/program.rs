@@ -104,6 +104,12 @@ impl Program {
             && !self.record.stopping
     }
 
+    /// One that has failed or diverged does too, or the store would have the only copy of its state.
+    pub fn wants_standby(&self) -> bool {
+        let has_layers = !self.record.history.latest.checkpoint.layers.is_empty();
+        self.is_movable() || (self.record.outcome.is_some() && has_layers)
+    }
+
     pub fn has_ended(&self) -> bool {
         self.record.outcome.is_some() && self.saved.as_ref() == Some(&self.record)
     }
@@ -142,8 +148,8 @@ impl Cluster {
         if let Some(owner) = owner {
             self.index_owner(id, owner);
             self.executor(owner).assigned.insert(id);
-            self.inherit_standby(id, standby);
         }
+        self.inherit_standby(id, standby);
     }
 
     fn index_owner(&mut self, id: ProgramId, owner: Boot) {
@@ -195,7 +201,6 @@ impl Cluster {
     /// Ends a program that has no owner.
     pub(super) fn end_program(&mut self, id: ProgramId, mut outcome: Outcome) {
         self.abandon_replica(id);
-        self.set_standby(id, None);
         self.unassigned.remove(&id);
         if let Outcome::Failed(text) | Outcome::Diverged(text) = &mut outcome {
             text.truncate(text.floor_char_boundary(OUTCOME_BYTES_MAX));
@@ -216,6 +221,10 @@ impl Cluster {
             program.record.history = History::default();
             self.release_module(&spec.module);
         }
+        if !self.programs[&id].wants_standby() {
+            self.set_standby(id, None);
+        }
+        self.reviews.request(id);
         self.record_event(spec.name.clone(), text);
         self.unsaved.urgently(Key::Program(id));
     }

@@ -59,16 +59,15 @@ impl Cluster {
     }
 
     fn review_standby(&mut self, id: ProgramId) {
-        let Some(program) = self.programs.get(&id).filter(|it| it.is_movable()) else { return };
-        let Some(boot) = program.record.owner() else { return };
-        let owner = &self.executors[&boot];
-        let current = program.record.standby;
+        let Some(program) = self.programs.get(&id).filter(|it| it.wants_standby()) else { return };
+        let (boot, current) = (program.record.owner(), program.record.standby);
+        let owner = boot.map(|boot| &self.executors[&boot]);
 
-        let share = |boot: &Boot| owner.standbys.get(boot).copied().unwrap_or(0);
-        let is_near = |it: &Executor| it.rack == owner.rack;
-        let is_full = owner.standbys.len() >= STANDBYS_PER_EXECUTOR_MAX;
+        let share = |boot: &Boot| owner.and_then(|it| it.standbys.get(boot)).copied().unwrap_or(0);
+        let is_near = |it: &Executor| owner.is_some_and(|owner| it.rack == owner.rack);
+        let is_full = owner.is_some_and(|it| it.standbys.len() >= STANDBYS_PER_EXECUTOR_MAX);
         let candidates =
-            self.executors.iter().filter(|(other, it)| **other != boot && it.may_stand_by());
+            self.executors.iter().filter(|(other, it)| Some(**other) != boot && it.may_stand_by());
         let best = candidates.min_by_key(|(other, it)| {
             (is_near(it), is_full && share(other) == 0, share(other), it.standing_by.len())
         });

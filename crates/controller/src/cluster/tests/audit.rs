@@ -183,6 +183,32 @@ fn a_new_leader_knows_of_corruption_that_has_not_been_repaired() {
 }
 
 #[test]
+fn a_failed_program_has_a_standby_that_can_repair_the_store_until_it_is_removed() {
+    let mut world = World::with_programs(3, 3, 1);
+    let (layer, id) = (checkpoint(&mut world, "p0", &[1]), world.incarnation("p0").program);
+    world.end("p0", Outcome::Failed("trap".into()));
+    world.pass(secs(1));
+    let first = standby(&world);
+    world.elect();
+    world.pass(secs(3));
+    assert!(world.nodes[&first].warm.contains_key(&id));
+
+    world.kill(&[&first]);
+    assert!(world.has_problem("program p0 is without a standby"));
+    world.pass(secs(3));
+    let second = standby(&world);
+    assert!(world.nodes[&second].warm.contains_key(&id));
+    world.node(&second).copies.insert(layer.clone());
+    world.damaged.insert(layer);
+    world.pass(secs(5));
+    assert_eq!(world.damaged.len(), 0);
+
+    world.command(Command::Remove("p0".into())).unwrap();
+    world.pass(secs(1));
+    assert!(world.nodes.values().all(|node| node.warm.is_empty() && node.copies.is_empty()));
+}
+
+#[test]
 fn a_program_of_which_no_copy_is_left_ends_and_says_so() {
     let mut world = World::with_programs(2, 2, 1);
     world.damaged = [checkpoint(&mut world, "p0", &[1]), checkpoint(&mut world, "p0", &[2])].into();
