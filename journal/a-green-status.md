@@ -32,6 +32,8 @@ that they are known even when the metadata is not.
 
 - A program that is starting, moving or recovering is a problem at once. A grace period would be one more timeout, and
   green would no longer mean that everything runs. Alerts should wait a minute or so.
+- A new standby counts once it has downloaded a checkpoint, and stops counting when a download fails or does not fit. Requiring the very
+  latest would keep a large cluster red for ever: 40,000 busy programs write over a thousand checkpoints a second. A standby that is one behind still has the fallback.
 - A node that is gone for good must not be a problem for ever. One of ours stops being one on `driftwood forget`, and a
   bookie when three others serve and no ledger names it.
 - Each kind of problem is one sentence with at most five names, so a lost rack reads the same at 40,000 programs as at four.

@@ -23,7 +23,9 @@ trusted a successful `put`, however long ago.
 | Either's files, when the program leaves or the executor restarts | Some executor to read the store's copies. |
 | A draining executor | The same, and for the modules too. |
 | The fallback and its journal, when a program is idle | The layers that replace them to be read. |
-| The fallback, at the next checkpoint | Nothing, as memory is a copy. But one that is known to be damaged does not displace a good one. |
+| The fallback, at the next checkpoint | [The new layer to be read back](#a-trap-takes-the-memory). And a checkpoint that is known to be damaged does not displace a good one. |
+| The oldest file of a full cache | [It stays.](#a-full-cache) |
+| A standby's files, when its program fails | `rm`. A failed program keeps a standby. |
 
 ## Who decides
 
@@ -91,10 +93,27 @@ It passed 2,400 seeds, and chaos two runs of 90 s on replicated stores. We then 
 | Waiting for other executors' copies before a verdict | fails 7 of 400 |
 | The scrub | is left with a corrupt module within 20 seeds of one storm |
 
+## A trap takes the memory
+
+At first a new checkpoint displaced the fallback unread, since the program's memory was a copy. But a trap takes that at any moment. The
+simulation lost a failed program's evidence to two bad writes in a row, and for a while we had no program trap while writes were being damaged.
+
+| Option | Why not |
+|---|---|
+| Keep the fallback until the standby has downloaded the latest checkpoint | It needs a report for each checkpoint, and another way for programs that have no standby. If checkpoints come faster than downloads, the fallback never advances. |
+| The owner writes each layer to its own disk too | It doubles the writes to executors' disks, and does nothing for an executor with no cache. |
+| **The owner reads each layer back, and compares it, before it reports the checkpoint** | |
+
+That costs one more download of each layer, on top of the standby's. We have not measured it. It also covers a crash just after a bad write. Layers that
+go bad *after* they were read are the race that cannot be closed. The simulation still does that, so that programs must rewrite their chains from memory,
+and only there does it keep them from trapping.
+
+## A full cache
+
+It used to evict the file that had been unused for longest. But every file is there for a sleeper, for a standby's duty, or because the store's copy has
+yet to be verified. Reading the store's copy before each eviction would be safe, but the evicted layer is still wanted, so it would be fetched
+again and evict another. So a full cache takes no more, and `status` counts the programs whose standby has no room.
+
 ## What is left
 
-- A full cache evicts its oldest file without asking the store.
-- A program that traps loses its memory. If its last two checkpoints were both bad, and were not replaced yet, the
-  evidence is gone. The simulation found this with checkpoints 70 ms apart and one layer in three damaged,
-  and now has no program trap while writes are being damaged.
 - Chaos cannot slow a real disk without root. It stops and continues the server in front of one instead.

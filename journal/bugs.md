@@ -173,7 +173,7 @@ The first three were found by an independent review, and the last by looking for
 | Faithful replays were declared diverged when their pages came from a slow disk. | Replay had [a limit in time slices](no-verdict-by-the-clock.md), which pass while a guest waits for a page. | No test's replay was much slower than its recording, and in the simulation no time passes while a guest runs. | `a_faithful_replay_succeeds_however_many_more_time_slices_it_takes_than_its_recording` |
 | A user's bytes were acknowledged, and after a failover the page's old contents came back. | A page counted as changed only if its [unkeyed hash](hashing-pages.md) had. | Pages were filled with random or numbered bytes, never with chosen ones. | `bytes_chosen_to_collide_with_what_a_page_held_are_captured` |
 | A deep recursion worked, and overflowed when it was replayed. | [The native stack was the limit](stack-depth.md), and each capture emptied it. | Tests asked whether an endless recursion overflows, and not at which call. The fuzzer kept away from the limit on purpose. | `a_stack_overflows_at_the_same_call_however_often_it_is_saved_or_moved` |
-| A program that no executor could run was `failed` if they gave up quickly, and retried for ever if slowly. | Give-ups were forgotten after a minute. | The count had no test. | `a_program_fails_after_five_executors_give_it_up_without_a_checkpoint_however_long_each_takes` |
+| A program that no executor could run was `failed` if they gave up quickly, and retried for ever if slowly. | Give-ups were forgotten after a minute. | The count had no test. | `a_program_that_no_executor_can_run_does_not_fail_but_waits_and_says_why` |
 ## Found by damaging the checkpoint store
 
 An independent review found the first two, and [fixing them](auditing-the-store.md) the rest. The checks missed
@@ -195,6 +195,11 @@ A second look, at what that work had left open, fixed these.
 | Symptom | Cause | Test |
 |---|---|---|
 | A program was `diverged` though an executor that had been down for over a minute had a good copy. | The wait for it [had a time limit](auditing-the-store.md#when-nobody-has-a-copy), and the test waited for half of that. | `a_program_waits_for_the_executor_that_comes_back_with_its_last_copy` |
+| A program was `failed`, and its users closed, for five disk errors, modules that did not load, or releases ordered by a leader that then died. | Giving a program up counted against it, though every reason to is a machine's. Tests required it. | `a_program_that_no_executor_can_run_does_not_fail_but_waits_and_says_why` |
+| A program went back and forth between two idle executors that could not run it, while a busier one could. | Only the last to give it up was avoided. | `a_program_finds_the_one_executor_that_can_run_it_though_that_is_the_busiest` |
+| A program that trapped after two bad writes to the store lost its state (seed 109). | [Nobody had read them back](auditing-the-store.md#a-trap-takes-the-memory), and the simulation had been narrowed to pass. | `programs_outlive_a_store_that_corrupts_and_loses_what_they_write` |
+| A full cache, or a restart with a smaller one, could delete a last good copy. | It evicted its oldest file. No cache in a test of the cluster was ever full. | `a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget_shrinks` |
+| `status` was green while standbys had none of their programs' layers. | A standby counted from when it was chosen. | `a_new_standby_counts_once_it_has_the_layers_and_is_not_waited_for_at_each_checkpoint` |
 | The store had the only copy of a failed program's state. | Every program that ended lost its standby. | `a_failed_program_has_a_standby_that_can_repair_the_store_until_it_is_removed` |
 | After a change of leader, `status` was green with corrupt objects in the store, and nobody repaired them. | Damage was kept in the leader's memory, and a listing shows only what is missing. | `a_new_leader_knows_of_corruption_that_has_not_been_repaired` |
 

@@ -38,7 +38,7 @@ We read every use of a duration of minutes or more, and every path to `failed`, 
 
 | Clock | Finding |
 |---|---|
-| Five executors give a program up, each within 60 s of the last, and it is `failed` | A verdict: slower failures were retried for ever. The count now runs from the program's last checkpoint. |
+| Five executors give a program up, each within 60 s of the last, and it is `failed` | A verdict: slower failures were retried for ever. We first counted from the program's last checkpoint instead. But every reason to give a program up is a machine's, so [now no count fails it](bugs.md#found-by-damaging-the-checkpoint-store). |
 | A guest that computes for ten minutes is `failed` | [Gone already](long-computations.md). |
 | A silent node is evicted; a move's round takes over 60 s | They start a seal or drop a replica, which are safe at any time. |
 | A log that nobody claims for two minutes is deleted | Its boot is first saved as over, so it can never be given a program. |

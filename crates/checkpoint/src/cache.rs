@@ -31,6 +31,9 @@ const DOWNLOADS_MAX: usize = 2;
 ///
 /// A key must always name the same bytes. A copy is never used unchecked: a disk that is full, broken
 /// or wiped only makes the cache miss.
+///
+/// Any copy may be the last good one, so none is evicted. A full cache takes no more until some have
+/// been discarded with [`Cache::retain`].
 #[derive(Clone)]
 pub struct Cache {
     store: Store,
@@ -94,11 +97,8 @@ impl Cache {
             Vec::new()
         });
         for (key, bytes) in found {
-            if local.make_room(&key, bytes) {
-                local.inherited.lock().insert(key);
-            } else {
-                local.disk.remove(&key);
-            }
+            local.inventory.lock().insert(&key, bytes);
+            local.inherited.lock().insert(key);
         }
         Self { store, local: (budget_bytes > 0).then(|| Arc::new(local)) }
     }
@@ -113,9 +113,14 @@ impl Cache {
         &self.store
     }
 
-    /// Whether it has any room.
+    /// Whether it was given any room.
     pub fn keeps_copies(&self) -> bool {
         self.local.is_some()
+    }
+
+    /// How much of its budget is left.
+    pub fn free_bytes(&self) -> u64 {
+        self.local.as_ref().map_or(0, |local| local.inventory.lock().free_bytes())
     }
 
     /// Every key that there is thought to be a copy of, in order.
@@ -136,8 +141,7 @@ impl Cache {
         }
     }
 
-    /// The local copy, if every byte of it is intact now. One that is not is discarded. This does
-    /// not count as a use, so a scrub does not change which copies make room for others.
+    /// The local copy, if every byte of it is intact now. One that is not is discarded.
     pub async fn verify(&self, key: &str) -> Option<Bytes> {
         let local = self.local.as_ref()?;
         let _guard = local.lock_key(key).await;
@@ -237,7 +241,7 @@ impl Cache {
         for key in keys {
             // A download that is under way will finish sooner than a new one.
             drop(local.lock_key(key).await);
-            held.push(local.inventory.lock().touch(key).then(|| key.clone()));
+            held.push(local.inventory.lock().contains(key).then(|| key.clone()));
         }
         let read_all = move |local: &Local| {
             held.into_iter().map(|key| local.read(&key?, at_best, &accept)).collect()
@@ -302,7 +306,7 @@ impl Local {
     }
 
     fn holds(&self, key: &str) -> bool {
-        if !self.inventory.lock().touch(key) {
+        if !self.inventory.lock().contains(key) {
             return false;
         }
         if self.inherited.lock().remove(key) {
@@ -313,11 +317,11 @@ impl Local {
 
     /// Owns the key's lock, so that it is held until the write ends even if the caller gives up.
     fn write(&self, key: &str, object: &[u8], is_sound: bool, key_lock: OwnedMutexGuard<()>) {
-        if !self.make_room(key, (object.len() + CHECKSUM_BYTES) as u64) {
+        if !self.inventory.lock().admit(key, (object.len() + CHECKSUM_BYTES) as u64) {
             return;
         }
         match self.disk.write(key, &[object, &checksum(key, object).to_le_bytes()]) {
-            // It was evicted meanwhile, when there was no file to remove yet.
+            // It was discarded meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),
             Ok(stamp) => {
                 self.inventory.lock().set_verified(key, stamp.filter(|_| is_sound));
@@ -329,12 +333,6 @@ impl Local {
                 self.discard(key);
             }
         }
-    }
-
-    fn make_room(&self, key: &str, bytes: u64) -> bool {
-        let evicted = self.inventory.lock().admit(key, bytes);
-        evicted.iter().flatten().for_each(|key| self.disk.remove(key));
-        evicted.is_some()
     }
 
     fn discard(&self, key: &str) {

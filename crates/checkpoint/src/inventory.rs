@@ -1,4 +1,4 @@
-//! Which objects a cache holds, and which to give up for room.
+//! Which objects a cache holds, and whether it has room for another.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -9,19 +9,17 @@ pub(crate) struct Inventory {
     entries: BTreeMap<String, Entry>,
     budget_bytes: u64,
     used_bytes: u64,
-    uses: u64,
 }
 
 struct Entry {
     bytes: u64,
-    last_use: u64,
     /// Its file's stamp from when its bytes were verified.
     verified: Option<Stamp>,
 }
 
 impl Inventory {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { entries: BTreeMap::new(), budget_bytes, used_bytes: 0, uses: 0 }
+        Self { entries: BTreeMap::new(), budget_bytes, used_bytes: 0 }
     }
 
     pub fn contains(&self, key: &str) -> bool {
@@ -32,28 +30,25 @@ impl Inventory {
         self.entries.keys().cloned().collect()
     }
 
-    /// Notes that `key` is wanted, and says whether it is held.
-    pub fn touch(&mut self, key: &str) -> bool {
-        self.uses += 1;
-        self.entries.get_mut(key).map(|entry| entry.last_use = self.uses).is_some()
+    pub fn free_bytes(&self) -> u64 {
+        self.budget_bytes.saturating_sub(self.used_bytes)
     }
 
-    /// Takes `key` in, and returns the least recently used keys that must go to make room for it.
-    /// Refuses an object that is larger than the whole budget.
-    pub fn admit(&mut self, key: &str, bytes: u64) -> Option<Vec<String>> {
-        self.remove(key);
-        let room_for_others = self.budget_bytes.checked_sub(bytes)?;
-        let mut evicted = Vec::new();
-        while self.used_bytes > room_for_others {
-            let (oldest, _) = self.entries.iter().min_by_key(|(_, entry)| entry.last_use)?;
-            let oldest = oldest.clone();
-            self.remove(&oldest);
-            evicted.push(oldest);
+    /// Takes `key` in if there is room for it, and says whether it did.
+    pub fn admit(&mut self, key: &str, bytes: u64) -> bool {
+        let replaced_bytes = self.entries.get(key).map_or(0, |entry| entry.bytes);
+        let fits = bytes <= self.free_bytes().saturating_add(replaced_bytes);
+        if fits {
+            self.insert(key, bytes);
         }
-        self.uses += 1;
+        fits
+    }
+
+    /// Takes `key` in, even beyond the budget.
+    pub fn insert(&mut self, key: &str, bytes: u64) {
+        self.remove(key);
         self.used_bytes += bytes;
-        self.entries.insert(key.to_owned(), Entry { bytes, last_use: self.uses, verified: None });
-        Some(evicted)
+        self.entries.insert(key.to_owned(), Entry { bytes, verified: None });
     }
 
     pub fn remove(&mut self, key: &str) {

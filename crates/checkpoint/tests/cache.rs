@@ -136,17 +136,20 @@ async fn an_unusable_directory_only_makes_it_miss() {
 }
 
 #[tokio::test]
-async fn the_least_recently_used_copies_make_room() {
+async fn a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget_shrinks() {
     let dir = tempdir().unwrap();
     let cache = Cache::open(dir.path(), Store::memory(), 1000);
-    for key in ["a", "b", "a", "c"] {
-        if cache.get(key).await.is_err() {
-            cache.insert(key, vec![0; 400].into()).await;
-        }
+    for key in ["a", "b", "b", "c"] {
+        cache.insert(key, vec![0; 400].into()).await;
     }
-    cache.insert("too large", vec![0; 1000].into()).await;
-    assert_eq!(["a", "b", "c"].map(|key| cache.contains(key)), [true, false, true]);
-    assert_eq!(files(dir.path()).len(), 2);
+    assert_eq!((cache.keys(), files(dir.path()).len()), (vec!["a".into(), "b".into()], 2));
+
+    cache.retain("a", |_| false);
+    cache.delete_discarded().await;
+    cache.insert("c", vec![0; 400].into()).await;
+    let smaller = Cache::open(dir.path(), Store::memory(), 500);
+    smaller.insert("d", OBJECT).await;
+    assert_eq!((smaller.keys(), files(dir.path()).len()), (vec!["b".into(), "c".into()], 2));
 }
 
 #[tokio::test]

@@ -182,15 +182,23 @@ impl Layers {
         let key = layer.key(program);
         let work = if layer.bytes > LARGE_BYTES { Work::Upload } else { Work::StoreCall };
         let _ticket = self.scheduler.admit(work).await;
-        let put = || self.cache.store().put(&key, object.clone());
-        while let Err(error) = retry(&self.meters, put).await {
-            tracing::error!(%error, "the store refuses the checkpoint");
+        while let Err(error) = self.put_and_read_back(&key, &object).await {
+            tracing::error!(%error, "the store refuses the checkpoint, or has not kept it");
             sleep(PAUSE_MAX).await;
         }
         tracing::debug!(stored_kb = layer.bytes / 1000, "stored a layer");
         self.meters.checkpoint_bytes.add(layer.bytes);
         layers.push(layer);
         Ok(layers)
+    }
+
+    /// A new checkpoint displaces the fallback, and a trap or a crash can take the program's memory at
+    /// any moment. Two bad writes in a row would then have left no good copy.
+    async fn put_and_read_back(&self, key: &str, object: &Bytes) -> Result<(), Error> {
+        let store = self.cache.store();
+        retry(&self.meters, || store.put(key, object.clone())).await?;
+        let stored = retry(&self.meters, || store.get(key)).await?;
+        if stored == *object { Ok(()) } else { Err(Error::Corrupt(key.to_owned())) }
     }
 
     /// Keeps the end of a program's stdout and stderr readable after it has gone.

@@ -24,10 +24,20 @@ const DOWNLOADS_MAX: usize = 4;
 const EMPTY_BIN_EVERY: Duration = Duration::from_secs(1);
 const SWEEP: Duration = Duration::from_secs(20);
 
+/// A program that this executor is the standby of.
+#[derive(Default)]
+struct Standby {
+    layers: Vec<Layer>,
+    /// What the controller was last told: whether the layers are on disk.
+    reported: Option<bool>,
+    /// How many bytes of them the cache had no room for.
+    excess_bytes: u64,
+}
+
 #[derive(Default)]
 struct Wanted {
     /// As a standby. These are downloaded.
-    fetched: BTreeMap<ProgramId, Vec<Layer>>,
+    fetched: BTreeMap<ProgramId, Standby>,
     /// As an owner: what the metadata store names.
     kept: BTreeMap<ProgramId, Vec<Layer>>,
     modules: Vec<ModuleHash>,
@@ -42,7 +52,7 @@ impl Wanted {
     fn downloads(&self, subject: &Subject) -> Vec<Object> {
         match subject {
             Subject::Program(id) => {
-                let layers = self.fetched.get(id).into_iter().flatten();
+                let layers = self.fetched.get(id).into_iter().flat_map(|it| &it.layers);
                 layers.map(|layer| Object::Layer(*id, *layer)).collect()
             }
             Subject::Module(hash) => {
@@ -70,7 +80,7 @@ impl Pins {
         if layers.is_empty() {
             wanted.fetched.remove(&program);
         } else {
-            wanted.fetched.insert(program, layers);
+            wanted.fetched.entry(program).or_default().layers = layers;
             wanted.changed.insert(Subject::Program(program));
             self.changed.notify_one();
         }
@@ -158,26 +168,40 @@ impl Pins {
 
     async fn download(&self, subject: Subject) {
         let objects = self.wanted.lock().downloads(&subject);
-        for object in &objects {
-            if !self.auditor.cache.contains(&object.key())
-                && self.auditor.warm(object).await.is_err()
-            {
-                // What is on disk may be the fallback, and the only good copy within reach.
-                return;
+        let (cache, mut excess_bytes) = (&self.auditor.cache, 0);
+        let download_all = async {
+            for object in objects.iter().filter(|object| !cache.contains(&object.key())) {
+                self.auditor.warm(object).await.ok()?;
+                if let (Object::Layer(_, layer), false) = (object, cache.contains(&object.key())) {
+                    excess_bytes += layer.bytes;
+                }
             }
-        }
-        let wanted = self.wanted.lock();
-        // If other layers are wanted by now, they have yet to arrive.
-        if let Subject::Program(program) = subject
-            && wanted.downloads(&subject) == objects
-        {
+            Some(())
+        };
+        let is_verified = download_all.await.is_some();
+
+        let Subject::Program(program) = subject else { return };
+        let mut wanted = self.wanted.lock();
+        // If other layers are wanted by now, they have yet to arrive, and these may have been deleted.
+        let is_current = wanted.downloads(&subject) == objects;
+        // After a failure, what is on disk may be the fallback, and the only good copy within reach.
+        if is_verified && is_current {
             self.prune(&wanted, program);
+        }
+        let standby = wanted.fetched.get_mut(&program).filter(|_| !objects.is_empty());
+        let Some(standby) = standby.filter(|_| is_verified || is_current) else { return };
+        standby.excess_bytes = excess_bytes;
+        // An executor that was given no cache is not expected to keep anything.
+        let is_warm = !cache.keeps_copies() || (is_verified && excess_bytes == 0);
+        if standby.reported.replace(is_warm) != Some(is_warm) {
+            self.auditor.outbox.report(Report::Warmed(program, is_warm));
         }
     }
 
     /// Deletes layers that the wanted ones have replaced. Newer ones may be about to count.
     fn prune(&self, wanted: &Wanted, program: ProgramId) {
-        let layers = wanted.fetched.get(&program).into_iter().chain(wanted.kept.get(&program));
+        let fetched = wanted.fetched.get(&program).map(|it| &it.layers);
+        let layers = fetched.into_iter().chain(wanted.kept.get(&program));
         let keys: BTreeSet<_> = layers.flatten().map(|layer| layer.key(program)).collect();
         if let Some(newest) = keys.last() {
             let is_needed = |key: &str| key > newest.as_str() || keys.contains(key);
@@ -189,7 +213,9 @@ impl Pins {
     fn sweep(&self) {
         self.report_leftovers();
         let Wanted { fetched, modules, changed, .. } = &mut *self.wanted.lock();
-        changed.extend(fetched.keys().copied().map(Subject::Program));
+        let free_bytes = self.auditor.cache.free_bytes();
+        let may_fit = fetched.iter().filter(|(_, it)| it.excess_bytes <= free_bytes);
+        changed.extend(may_fit.map(|(&program, _)| Subject::Program(program)));
         changed.extend(modules.iter().cloned().map(Subject::Module));
     }
 }

@@ -265,6 +265,9 @@ pub enum Report {
     Prepared(Incarnation, Result<(), String>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
     Diverged(Incarnation, String),
+    /// Whether it has the layers of a program that it is the standby of. Sent after the first `Warm`,
+    /// and then when it changes. A standby that is downloading the next checkpoint still has them.
+    Warmed(ProgramId, bool),
     /// The store's copy of this was found to be missing or corrupt.
     Damaged(Object),
     /// The answer to `Audit`.
@@ -366,10 +369,10 @@ pub enum Status {
     /// Live, with its memory on disk.
     Sleeping,
     /// It will never run here again, and all its records lie before this durable position.
-    /// Without an order to release it, this machine could not run it.
     Released(Position),
-    /// Like `Released`, because its worker died or was stuck. That is no evidence against the program.
-    WorkerLost(Position, String),
+    /// Like `Released`, because this machine could not run it: its worker died, a disk failed, or the
+    /// module did not load. The text says which. It is no evidence against the program.
+    GivenUp(Position, String),
     /// The same, because part of the program is at a format level that this executor does not read.
     /// The text says which part. Nothing of it has been changed.
     Unreadable(Position, String),

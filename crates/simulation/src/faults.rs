@@ -53,9 +53,11 @@ pub enum Fault {
     StoreLoss,
     /// An executor's files are corrupted or lost, of which the store has good copies.
     CacheCorruption,
-    /// The store corrupts or loses new layers, which leaves a program's memory as its only good
-    /// copy. No other fault may strike meanwhile.
+    /// The store corrupts or loses new layers as they arrive, and says that they are stored.
     BadWrites,
+    /// It does so just after they have first been read, which leaves a program's memory as its only
+    /// good copy. No other fault may strike meanwhile, and no program may fail.
+    EarlyCorruption,
 }
 
 use Fault::*;
@@ -132,6 +134,7 @@ impl Fault {
             WorkerLoss => "fault: killed or stopped workers",
             CacheCorruption => "fault: corrupt or lost cached files",
             BadWrites => "fault: bad writes to the store",
+            EarlyCorruption => "fault: corruption of new layers",
         }
     }
 }

@@ -131,9 +131,10 @@ impl Nemesis {
             ObjectCorruption => cluster.damage_object(),
             StoreLoss => cluster.empty_store(),
             CacheCorruption => cluster.damage_cache(self.any(Host::Executor)),
-            BadWrites => {
-                cluster.history().has_bad_writes = true;
-                cluster.objects.corrupt_writes(until);
+            BadWrites => cluster.objects.corrupt_writes(until),
+            EarlyCorruption => {
+                cluster.history().has_early_corruption = true;
+                cluster.objects.corrupt_after_first_read(until);
             }
         }
     }

@@ -51,7 +51,7 @@ impl Scenario {
             4..6 => Self::Sustained(Fault::Partition),
             6..10 => Self::Sustained(chance::pick(&faults::SURVIVABLE)),
             10..13 => Self::RandomDuringSustained(chance::pick(&faults::SURVIVABLE)),
-            13 => Self::Sustained(Fault::BadWrites),
+            13 => Self::Sustained(chance::pick(&[Fault::BadWrites, Fault::EarlyCorruption])),
             _ => Self::Random,
         }
     }

@@ -46,7 +46,7 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 26, "some kind of fault never struck: {tally:#?}");
+    assert_eq!(faults, 27, "some kind of fault never struck: {tally:#?}");
     for rarity in [
         "effects sent again",
         "objects restored",
@@ -100,7 +100,9 @@ fn programs_leave_an_executor_that_reaches_all_but_the_store() {
 
 #[test]
 fn programs_outlive_a_store_that_corrupts_and_loses_what_they_write() {
-    assert_survived(Scenario::Sustained(Fault::BadWrites), 0..20);
+    for fault in [Fault::BadWrites, Fault::EarlyCorruption] {
+        assert_survived(Scenario::Sustained(fault), 0..20);
+    }
 }
 
 #[test]

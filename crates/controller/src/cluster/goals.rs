@@ -130,7 +130,8 @@ impl Cluster {
     }
 
     fn describe(&self, program: &Program) -> String {
-        format!("`{}` is still {}", program.spec.name, self.state(program))
+        let why = program.why_given_up().map(|why| format!("; {why}")).unwrap_or_default();
+        format!("`{}` is still {}{why}", program.spec.name, self.state(program))
     }
 
     fn check_ended(&self, id: ProgramId) -> Result<(), Refusal> {

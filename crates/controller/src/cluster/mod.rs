@@ -20,6 +20,7 @@ mod events;
 mod executors;
 mod failover;
 mod format_level;
+mod give_ups;
 mod goals;
 mod housekeeping;
 mod jobs;

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{Incarnation, Order, Outcome};
+use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::{Boot, Position, ProgramId};
 
 use super::Cluster;
@@ -23,9 +23,7 @@ const QUICK_ROUND: Duration = Duration::from_millis(40);
 const ROUNDS_MIN: u32 = 2;
 const ROUNDS_MAX: u32 = 6;
 const ROUND_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often executors may give a program up, with no new checkpoint in between, before it has failed.
-const GIVEN_UP_MAX: u32 = 5;
-const BACK_OFF: Duration = Duration::from_secs(1);
+pub const BACK_OFF: Duration = Duration::from_secs(1);
 
 /// A copy of a running incarnation on another executor.
 pub struct Replica {
@@ -46,15 +44,6 @@ pub struct PlacementFailure {
     pub at: Duration,
     pub executor: Boot,
     pub text: String,
-    pub given_up: u32,
-}
-
-/// A run of lost workers, with no progress in between.
-#[derive(Default)]
-pub struct LostWorkers {
-    pub count: u32,
-    /// Where and how the last was lost.
-    pub last: String,
 }
 
 impl PlacementFailure {
@@ -118,65 +107,22 @@ impl Cluster {
         }
     }
 
+    /// A release that this leader did not ask for was an earlier leader's order.
     pub(super) fn handle_released(&mut self, owner: Boot, id: ProgramId, at: Position) {
         let asked = self.programs[&id].releasing;
         self.close_released(owner, id, at, asked.unwrap_or(Ending::GivenUp));
-        let text = format!("{} could not run it", self.executors[&owner].name);
-        if asked.is_some() || self.programs[&id].record.stopping {
-            self.program(id).placement_failure = None;
-            return self.reassign(id, Some(owner));
-        }
-
-        // No executor is to blame for that, and the module may be restored or deployed again.
-        if self.audit.lacks_module(&self.programs[&id].spec.module) {
-            return self.reassign_after(id, BACK_OFF);
-        }
-
-        let now = self.now;
-        let program = self.program(id);
-        let given_up = program.placement_failure.take().map_or(0, |last| last.given_up) + 1;
-        program.placement_failure =
-            Some(PlacementFailure { at: now, executor: owner, text: text.clone(), given_up });
-        let name = program.spec.name.clone();
-        self.record_event(name, text.clone());
-        match given_up {
-            1 => self.reassign(id, Some(owner)),
-            ..GIVEN_UP_MAX => self.reassign_after(id, BACK_OFF),
-            _ => {
-                let text = format!("{text}, after {} other tries; see its log", given_up - 1);
-                self.end_program(id, Outcome::Failed(text));
-            }
-        }
+        self.program(id).placement_failure = None;
+        self.reassign(id, Some(owner));
     }
 
-    /// Something other than the program may have killed its worker, so this never makes it fail.
-    pub(super) fn handle_worker_lost(
+    /// Ends an incarnation that its owner has let go of, with all its records before `at`.
+    pub(super) fn close_released(
         &mut self,
         owner: Boot,
         id: ProgramId,
         at: Position,
-        why: &str,
+        ending: Ending,
     ) {
-        self.close_released(owner, id, at, Ending::GivenUp);
-        let (text, now) = (format!("left {}: {why}", self.executors[&owner].name), self.now);
-        let program = self.program(id);
-        let lost = program.lost_workers.get_or_insert_default();
-        (lost.count, lost.last) = (lost.count + 1, text.clone());
-        let last = program.placement_failure.take();
-        let given_up = last.as_ref().map_or(0, |last| last.given_up);
-        program.placement_failure =
-            Some(PlacementFailure { at: now, executor: owner, text: text.clone(), given_up });
-        let name = program.spec.name.clone();
-        self.record_event(name, text);
-        if last.is_some_and(|last| last.is_fresh(now)) {
-            self.reassign_after(id, BACK_OFF);
-        } else {
-            self.reassign(id, Some(owner));
-        }
-    }
-
-    /// Ends an incarnation that its owner has let go of, with all its records before `at`.
-    fn close_released(&mut self, owner: Boot, id: ProgramId, at: Position, ending: Ending) {
         self.end_incarnation(id, Position(0)..at, ending);
         let executor = self.executor(owner);
         if executor.is_retiring() {
@@ -199,7 +145,7 @@ impl Cluster {
         let text = format!("{} could not take it over: {why}", self.executors[&host].name);
         self.record_event(self.programs[&id].spec.name.clone(), text.clone());
         self.program(id).placement_failure =
-            Some(PlacementFailure { at: self.now, executor: host, text, given_up: 0 });
+            Some(PlacementFailure { at: self.now, executor: host, text });
         self.abandon_replica(id);
     }
 

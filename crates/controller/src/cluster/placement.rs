@@ -35,7 +35,8 @@ impl Cluster {
     pub(super) fn failover_target(&self, id: ProgramId, avoid: Option<Boot>) -> Option<Boot> {
         let program = &self.programs[&id];
         let module = &program.spec.module;
-        let may_take = |boot, it: &Executor| it.is_eligible() && !program.is_refused_by(boot);
+        let is_able = |boot, it: &Executor| it.is_eligible() && !program.is_refused_by(boot);
+        let may_take = |boot, it: &Executor| is_able(boot, it) && !program.was_given_up_by(boot);
         let is_ready = |boot: &Boot| {
             let it = &self.executors[boot];
             Some(*boot) != avoid
@@ -44,10 +45,12 @@ impl Cluster {
                 && it.modules.contains(module)
         };
         let replica = program.replica.as_ref().map(|replica| replica.host);
-        let replica = replica.filter(|host| may_take(*host, &self.executors[host]));
+        // A move goes where it was sent, even to an executor that once gave the program up.
+        let replica = replica.filter(|host| is_able(*host, &self.executors[host]));
         replica
             .or(program.record.standby.filter(is_ready))
             .or_else(|| self.best_executor(module, avoid, may_take))
+            .or_else(|| self.best_executor(module, avoid, is_able))
     }
 
     /// Finds an owner for a program that has none, now or as soon as there is one.

@@ -2,7 +2,7 @@
 //!
 //! There is one sentence for each kind of problem, so the list is short however large the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Cluster;
 use super::executors::Executor;
@@ -12,8 +12,6 @@ use crate::view::{NodeState, NodeView, ProgramState};
 const NAMES_MAX: usize = 5;
 /// Longer than it takes to dial an anchor that has just joined.
 const UNREACHED_MS: u64 = 2_000;
-/// One or two may have been killed by an operator, or for a neighbour's sake.
-const LOST_WORKERS_MIN: u32 = 3;
 
 impl Cluster {
     /// Causes come before their effects.
@@ -123,23 +121,26 @@ impl Cluster {
             names.programs_are(&format!("{state}: {}", advice(state)?))
         });
         let causes =
-            [unassigned, self.compatibility_problem(), self.slow_replays(), self.lost_workers()];
+            [unassigned, self.compatibility_problem(), self.give_up_problem(), self.slow_replays()];
         let unprotected = unprotected.programs_are("without a standby, until one has been chosen");
-        causes.into_iter().flatten().chain(unwell).chain(unprotected).collect()
+        causes
+            .into_iter()
+            .flatten()
+            .chain(unwell)
+            .chain(unprotected)
+            .chain(self.cold_standbys())
+            .collect()
     }
 
-    fn lost_workers(&self) -> Option<String> {
-        let programs = self.programs.values();
-        let losses = programs.filter_map(|it| Some((&it.spec.name, it.lost_workers.as_ref()?)));
-        let mut repeated = losses.filter(|(_, lost)| lost.count >= LOST_WORKERS_MIN);
-        let (name, lost) = repeated.next()?;
-        let others = Names::from_iter(repeated.map(|(name, _)| name)).list();
+    fn cold_standbys(&self) -> Option<String> {
+        let cold = self.programs.values().filter(|it| it.is_standby_cold);
+        let standbys: Vec<_> = cold.filter_map(|it| it.record.standby).collect();
+        let names: BTreeSet<_> = standbys.iter().map(|boot| &self.executors[boot].name).collect();
         Some(format!(
-            "{name} keeps losing its worker, {} times with no checkpoint in between, and last {}; \
-             see that executor's log, or `driftwood stop {name}`{}",
-            lost.count,
-            lost.last,
-            others.map(|names| format!("; the same goes for {names}")).unwrap_or_default()
+            "{} for a standby to download the checkpoint: if that lasts, check the disk and \
+             `--cache-gib` of {}",
+            programs_wait(standbys.len()),
+            Names::from_iter(names).list()?
         ))
     }
 

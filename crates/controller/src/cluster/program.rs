@@ -9,7 +9,8 @@ use driftwood_protocol::{
 };
 
 use super::compatibility::Refusals;
-use super::moves::{LostWorkers, PlacementFailure, Replica};
+use super::give_ups::GiveUps;
+use super::moves::{PlacementFailure, Replica};
 use super::{Cluster, count_down};
 use crate::records::{Key, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
@@ -37,9 +38,10 @@ pub struct Program {
     /// useless.
     pub deferred: Deferred,
     pub placement_failure: Option<PlacementFailure>,
-    /// Its workers that were lost since it last stored a checkpoint or slept.
-    pub lost_workers: Option<Box<LostWorkers>>,
     pub refusals: Option<Box<Refusals>>,
+    pub give_ups: Option<Box<GiveUps>>,
+    /// Whether its standby has yet to download a checkpoint, or has failed to get the latest.
+    pub is_standby_cold: bool,
     /// The event of the failover that it is recovering in.
     pub failover: Option<u64>,
 }
@@ -77,8 +79,9 @@ impl Program {
             releasing: None,
             deferred: Deferred::default(),
             placement_failure: None,
-            lost_workers: None,
             refusals: None,
+            give_ups: None,
+            is_standby_cold: false,
             failover: None,
         }
     }
@@ -215,7 +218,7 @@ impl Cluster {
         let program = self.program(id);
         program.record.outcome = Some(outcome);
         program.record.stopping = false;
-        (program.failover, program.placement_failure, program.lost_workers) = (None, None, None);
+        (program.failover, program.placement_failure, program.give_ups) = (None, None, None);
         let spec = program.spec.clone();
         if !program.needs_module() {
             program.record.history = History::default();
@@ -260,11 +263,11 @@ impl Cluster {
                 self.went_live(owner, id, Activity::Running);
             }
             Status::Sleeping => {
-                self.program(id).lost_workers = None;
+                self.program(id).give_ups = None;
                 self.went_live(owner, id, Activity::Sleeping);
             }
             Status::Released(at) => self.handle_released(owner, id, at),
-            Status::WorkerLost(at, why) => self.handle_worker_lost(owner, id, at, &why),
+            Status::GivenUp(at, why) => self.handle_given_up(owner, id, at, &why),
             Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
             Status::NoRoom(at, bytes) => self.handle_no_room(owner, id, at, bytes),
             Status::Unrestorable(at, why) => self.handle_unrestorable(id, at, why),
@@ -308,12 +311,9 @@ impl Cluster {
         if may_drop_fallback || spared.is_some() {
             history.fallback = spared;
         }
-        if let Some(failure) = self.program(id).placement_failure.as_mut().filter(|_| is_new) {
-            failure.given_up = 0;
-        }
         self.save_history(id, owner);
         if is_new {
-            self.program(id).lost_workers = None;
+            self.program(id).give_ups = None;
             self.warm(id);
         }
     }

@@ -13,6 +13,7 @@ use driftwood_protocol::control::{Order, Standby};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::executors::Executor;
+use super::program::Program;
 use super::{Cluster, count_down};
 use crate::records::Key;
 
@@ -100,6 +101,12 @@ impl Cluster {
         }
     }
 
+    pub(super) fn handle_warmed(&mut self, standby: Boot, id: ProgramId, is_warm: bool) {
+        if self.executors[&standby].standing_by.contains(&id) {
+            self.program(id).is_standby_cold = !is_warm;
+        }
+    }
+
     /// Tells the owner where to send drafts.
     pub(super) fn send_standby_address(&mut self, id: ProgramId) {
         let record = &self.programs[&id].record;
@@ -127,8 +134,9 @@ impl Cluster {
     }
 
     fn link_standby(&mut self, id: ProgramId, standby: Boot) {
-        let record = &mut self.program(id).record;
+        let Program { record, is_standby_cold, .. } = self.program(id);
         record.standby = Some(standby);
+        *is_standby_cold = !record.history.latest.checkpoint.layers.is_empty();
         if let Some(owner) = record.owner() {
             *self.executor(owner).standbys.entry(standby).or_default() += 1;
         }

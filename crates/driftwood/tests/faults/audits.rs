@@ -46,7 +46,7 @@ fn replace_every_executor(cluster: &Cluster) -> Result<()> {
 #[test]
 fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_program_sleeps()
 -> Result<()> {
-    // With no standby, nobody reads the layer back until its program is about to sleep.
+    // With no standby, nobody reads the layer again until its program is about to sleep.
     let cluster = cluster().executors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
     let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "5000").up()?;
     let load = Load::start(&cluster, idle(1))?;

@@ -24,7 +24,6 @@ fn survives(executors: usize, harm: impl Fn(i32, i32) -> Result<()>) -> Result<(
     let cluster = cluster().executors(executors).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
     let name = load.program(0);
-    // More often than a program may be given up on for any other reason.
     for _ in 0..7 {
         load.wait_until_served()?;
         let (epoch, (zygote, worker)) =

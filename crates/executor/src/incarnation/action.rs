@@ -103,8 +103,8 @@ pub enum Input {
 pub enum End {
     /// The program goes on elsewhere.
     Released,
-    /// The same, because its worker died or was stuck.
-    WorkerLost(String),
+    /// The same, because this machine could not run it.
+    GivenUp(String),
     /// The same, if a good copy of its checkpoint can be found.
     Unrestorable(String),
     /// The same, but only with a build that can read it.

@@ -64,9 +64,10 @@ impl Attempts {
             }
             RestoreError::Unsupported(why) => return Err(End::Unreadable(why)),
             RestoreError::Trap(why) => return Err(End::Ended(Outcome::Failed(why))),
-            RestoreError::WorkerLost(why) => return Err(End::WorkerLost(why)),
             RestoreError::NoRoom(bytes) => return Err(End::NoRoom(bytes)),
-            RestoreError::Host(_) => return Err(End::Released),
+            RestoreError::Host(why) | RestoreError::WorkerLost(why) => {
+                return Err(End::GivenUp(why));
+            }
         }
         Ok(())
     }

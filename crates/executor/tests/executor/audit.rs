@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_encryption::Keys;
-use driftwood_protocol::KeyId;
 use driftwood_protocol::audit::{Condition, Object};
 use driftwood_protocol::control::{Order, Report, Status};
-use tokio::time::sleep;
+use driftwood_protocol::{KeyId, Layer};
+use tokio::time::{sleep, timeout};
 
 use crate::rig::{MINUTE, PROGRAM, Rig};
 
@@ -87,6 +87,26 @@ async fn a_program_that_is_told_of_a_lost_layer_writes_a_chain_without_it() {
     rig.until(|report| matches!(report, Report::Checkpointed { .. })).await;
     assert!(rig.program.history.latest.checkpoint.layers.iter().all(|layer| *layer > lost));
     assert_eq!(rig.during(user.ask(b'r')).await, b'f');
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_says_when_it_has_a_checkpoint_and_again_only_when_it_cannot_get_the_next() {
+    let (mut rig, _user) = Rig::with_user().await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    rig.release().await;
+    rig.order(Order::Forget(rig.program.incarnation()));
+    rig.order(Order::Discard(PROGRAM));
+    let stored = rig.program.history.latest.checkpoint.layers.clone();
+    let is_warmed = |report: &Report| matches!(report, Report::Warmed(..));
+
+    rig.order(Order::Warm(PROGRAM, stored.clone()));
+    assert_eq!(rig.until(is_warmed).await, Report::Warmed(PROGRAM, true));
+    assert!(layers(&rig).iter().all(|layer| rig.cache.contains(&layer.key())));
+
+    rig.order(Order::Warm(PROGRAM, stored[..1].to_vec()));
+    assert!(timeout(MINUTE, rig.until(is_warmed)).await.is_err());
+    rig.order(Order::Warm(PROGRAM, vec![Layer { serial: 100, ..stored[0] }]));
+    assert_eq!(rig.until(is_warmed).await, Report::Warmed(PROGRAM, false));
 }
 
 #[tokio::test(start_paused = true)]

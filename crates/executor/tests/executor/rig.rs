@@ -201,9 +201,10 @@ impl Rig {
             Report::Adopted(_, shift) => history.adopt(*shift),
             Report::DropFallback(_) => history.fallback = None,
             Report::LongComputation(_, at) => history.split(*at, watermarks),
-            Report::Status(_, Status::Released(at) | Status::Unreadable(at, _)) => {
-                history.close(Position(0)..*at, watermarks)
-            }
+            Report::Status(
+                _,
+                Status::Released(at) | Status::GivenUp(at, _) | Status::Unreadable(at, _),
+            ) => history.close(Position(0)..*at, watermarks),
             _ => {}
         }
         if *history != before {

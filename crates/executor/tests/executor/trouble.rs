@@ -124,7 +124,7 @@ async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said
     replace(with_last_block_unreadable(&sound)).await;
     user.say(b'r').await;
     rig.assign();
-    rig.until_status(|status| matches!(status, Status::Released(_))).await;
+    rig.until_status(|status| matches!(status, Status::GivenUp(..))).await;
     replace(sound).await;
     rig.assign();
     assert_eq!(rig.during(user.hear()).await, b'f');

@@ -31,7 +31,7 @@ pub struct History {
     /// Whether random faults are being injected. Servers then drop more requests too.
     pub has_random_faults: bool,
     /// Whether any program's memory may be its only good copy, which a trap would destroy.
-    pub has_bad_writes: bool,
+    pub has_early_corruption: bool,
     has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
@@ -46,7 +46,7 @@ impl History {
         Self {
             impairments: Impairments::new(hosts),
             has_random_faults: false,
-            has_bad_writes: false,
+            has_early_corruption: false,
             has_faulty_processor,
             programs: BTreeMap::new(),
             records: BTreeMap::new(),

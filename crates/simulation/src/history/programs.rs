@@ -48,14 +48,14 @@ impl History {
     ///
     /// Damage always leaves a good copy, so it explains the revocation and nothing that follows.
     pub fn handle_revocation(&mut self, Incarnation { program, epoch }: Incarnation, why: &str) {
-        let Self { has_faulty_processor, has_bad_writes, .. } = *self;
+        let Self { has_faulty_processor, has_early_corruption, .. } = *self;
         let subject = self.subject(program);
         let cause = if why.contains(DIVERGED) {
             subject.revoked_at.push(now());
             has_faulty_processor.then_some(Cause::FaultyProcessor)
         } else {
             let is_damage = DAMAGED.iter().any(|word| why.contains(word));
-            (is_damage && (subject.is_damaged || has_bad_writes)).then_some(Cause::Damage)
+            (is_damage && (subject.is_damaged || has_early_corruption)).then_some(Cause::Damage)
         };
         match cause {
             Some(cause) => cause.tally(),

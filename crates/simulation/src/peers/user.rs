@@ -132,7 +132,7 @@ impl Visit<'_> {
 
     fn take_turn(&mut self) {
         let mut history = self.user.cluster.history();
-        let may_trap = !history.has_bad_writes;
+        let may_trap = !history.has_early_corruption;
         let subject = history.subject(self.user.program);
         if !self.user.may_block && now() < FLOODS_UNTIL && chance::one_in(10) {
             return self.flood();

@@ -1,6 +1,6 @@
 //! The object store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,9 @@ struct GroundTruth {
     /// When each object was last written, or read while it was sound.
     seen_sound_at: BTreeMap<String, Duration>,
     bad_writes_until: Duration,
+    early_corruption_until: Duration,
+    /// Layers that are to be damaged once they have been read.
+    doomed: BTreeSet<String>,
 }
 
 /// Direct access for the simulation, with no network delay or faults.
@@ -99,13 +102,22 @@ impl Objects {
         self.truth.lock().bad_writes_until = until;
     }
 
+    /// Damages many new layers as soon as somebody has seen that they are sound.
+    pub fn corrupt_after_first_read(&self, until: Duration) {
+        self.truth.lock().early_corruption_until = until;
+    }
+
     fn handle_written(&self, key: &str) {
         let mut truth = self.truth.lock();
         if truth.damaged.remove(key).is_some() {
             tally("objects restored");
         }
         let is_new = truth.seen_sound_at.insert(key.to_owned(), now()).is_none();
-        let is_at_risk = is_new && key.contains("layer") && now() < truth.bad_writes_until;
+        let is_new_layer = is_new && key.contains("layer");
+        if is_new_layer && now() < truth.early_corruption_until && chance::one_in(3) {
+            truth.doomed.insert(key.to_owned());
+        }
+        let is_at_risk = is_new_layer && now() < truth.bad_writes_until;
         drop(truth);
         if is_at_risk && chance::one_in(3) {
             self.damage(key, chance::one_in(2));
@@ -115,6 +127,9 @@ impl Objects {
     fn handle_read(&self, key: &str) {
         if self.is_sound(key) {
             self.truth.lock().seen_sound_at.insert(key.to_owned(), now());
+        }
+        if self.truth.lock().doomed.remove(key) {
+            self.damage(key, chance::one_in(2));
         }
     }
 
@@ -157,8 +172,9 @@ impl ObjectStore for Objects {
         let path = mix_up.map_or(path, |(_, given)| given).clone();
         let this = self.clone();
         let get = move |bucket: &InMemory| {
+            let object = at_once(bucket.get_opts(&path, how));
             this.handle_read(path.as_ref());
-            at_once(bucket.get_opts(&path, how))
+            object
         };
         self.call(get).await
     }

@@ -361,25 +361,6 @@ fn an_overloaded_store_moves_nobody() {
 }
 
 #[test]
-fn a_program_fails_after_five_executors_give_it_up_without_a_checkpoint_however_long_each_takes() {
-    let mut world = World::with_programs(3, 3, 0);
-    world.start("p").unwrap();
-    let give_up = |world: &mut World| {
-        let (incarnation, owner) = (world.incarnation("p"), world.owner("p"));
-        let status = Status::Released(world.node(&owner).vitals.durable);
-        for report in world.node(&owner).conclude(incarnation, status) {
-            world.report(&owner, report);
-        }
-        world.pass(secs(90));
-        world.state("p")
-    };
-    (0..4).for_each(|_| assert_eq!(give_up(&mut world), ProgramState::Running));
-    world.checkpoint("p", &[1]);
-    (0..4).for_each(|_| assert_eq!(give_up(&mut world), ProgramState::Running));
-    assert_eq!(give_up(&mut world), ProgramState::Failed);
-}
-
-#[test]
 fn a_slow_replay_is_a_problem_until_it_ends_and_is_never_given_up_on() {
     let mut world = World::with_programs(2, 2, 0);
     world.start("p").unwrap();

@@ -61,7 +61,7 @@ fn a_program_that_keeps_losing_its_worker_is_a_problem_until_it_makes_progress()
     let mut world = world_of(&[8, 8]);
     for _ in 0..3 {
         assert!(!world.has_problem("keeps losing"));
-        report(&mut world, |at| Status::WorkerLost(at, "it crashed".into()));
+        report(&mut world, |at| Status::GivenUp(at, "it crashed".into()));
     }
     assert!(world.has_problem("p0 keeps losing its worker") && world.has_problem("it crashed"));
     world.checkpoint("p0", &[1]);

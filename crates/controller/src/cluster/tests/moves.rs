@@ -114,14 +114,37 @@ fn a_program_that_one_executor_gives_up_goes_to_another() {
 }
 
 #[test]
-fn a_program_that_every_executor_gives_up_fails() {
+fn a_program_that_no_executor_can_run_does_not_fail_but_waits_and_says_why() {
     let mut world = World::new(2, 2);
     world.nodes.values_mut().for_each(|node| node.gives_programs_up = true);
+    let refusal = world.start("p0").unwrap_err().to_string();
+    assert!(refusal.contains("could not run it: disk error"), "{refusal}");
+    world.pass(secs(100));
+    assert_eq!(world.state("p0"), ProgramState::Recovering);
+    assert!(world.has_problem("could not run it: disk error"));
+    assert!(world.incarnation("p0").epoch < Epoch(25), "it is tried too often");
+
+    world.node("e1").gives_programs_up = false;
+    world.pass(secs(20));
+    assert_eq!((world.state("p0"), world.owner("p0")), (ProgramState::Running, "e1".into()));
+    world.checkpoint("p0", &[1]);
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+}
+
+#[test]
+fn a_program_finds_the_one_executor_that_can_run_it_though_that_is_the_busiest() {
+    let mut world = World::new(1, 1);
+    (1..4).for_each(|n| _ = world.start(&format!("p{n}")).unwrap());
+    for name in ["e1", "e2", "e3", "e4", "e5"] {
+        world.boot(name, "r0");
+        world.node(name).gives_programs_up = true;
+    }
+    world.pass(secs(1));
     world.start("p0").unwrap();
-    assert_eq!(
-        (world.state("p0"), world.incarnation("p0").epoch),
-        (ProgramState::Failed, Epoch(5))
-    );
+    assert_eq!((world.state("p0"), world.owner("p0")), (ProgramState::Running, "e0".into()));
+
+    world.node("e1").gives_programs_up = false;
+    world.command(migrate("p0", "e1")).unwrap();
 }
 
 #[test]

@@ -132,7 +132,10 @@ impl Node {
             }
             Order::Forget(id) => _ = self.programs.remove(&id),
             Order::Warm(id, layers) if layers.is_empty() => _ = self.warm.remove(&id),
-            Order::Warm(id, layers) => _ = self.warm.insert(id, layers),
+            Order::Warm(id, layers) => {
+                let is_new = self.warm.insert(id, layers).is_none();
+                return Vec::from_iter(is_new.then_some(Report::Warmed(id, true)));
+            }
             Order::Abandon(id) => _ = self.replicas.remove(&id),
             Order::Discard(id) if self.warm.contains_key(&id) => {}
             Order::Discard(id) => self.copies.retain(|it| it.subject() != Subject::Program(id)),
@@ -166,7 +169,7 @@ impl Node {
         self.replicas.remove(&id.program);
         self.warm.remove(&id.program);
         let fresh = match self.gives_programs_up {
-            true => Status::Released(self.vitals.durable),
+            true => Status::GivenUp(self.vitals.durable, "disk error".into()),
             false if self.is_too_old => {
                 Status::Unreadable(self.vitals.durable, "it is newer".into())
             }

@@ -1,4 +1,4 @@
-use driftwood_protocol::control::Outcome;
+use driftwood_protocol::control::{Outcome, Report};
 
 use super::world::*;
 use crate::cluster::Command;
@@ -31,4 +31,26 @@ fn a_program_without_a_standby_is_a_problem_only_where_it_could_have_one() {
     let second = standby(&world);
     world.kill(&[&second]);
     assert!(world.has_problem(&format!("{second} is down")) && !world.has_problem("standby"));
+}
+
+#[test]
+fn a_new_standby_counts_once_it_has_the_layers_and_is_not_waited_for_at_each_checkpoint() {
+    const WAITS: &str = "1 program waits for a standby to download";
+    let mut world = World::with_programs(3, 3, 1);
+    let standby = |world: &World| world.inspect("p0").standby.unwrap();
+    let first = standby(&world);
+    let third = ["e1", "e2"].into_iter().find(|name| *name != first).unwrap();
+    [&first, third].into_iter().for_each(|name| world.node(name).defers_orders = true);
+    world.checkpoint("p0", &[1]);
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+
+    world.kill(&[&first]);
+    world.pass(secs(5));
+    assert!(standby(&world) == third && world.has_problem(WAITS));
+    world.handle_deferred_orders(third);
+    world.checkpoint("p0", &[1, 2]);
+    assert!(!world.has_problem(WAITS));
+
+    world.report(third, Report::Warmed(world.incarnation("p0").program, false));
+    assert!(world.has_problem(WAITS));
 }

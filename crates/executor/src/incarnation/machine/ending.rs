@@ -56,7 +56,7 @@ impl Incarnation {
             _ => {
                 // Its standby has its layers and drafts, and this machine has only the drafts.
                 tracing::error!(why, "giving the program up");
-                self.begin_end(now, End::WorkerLost(why));
+                self.begin_end(now, End::GivenUp(why));
             }
         }
     }
@@ -98,7 +98,7 @@ impl Incarnation {
         };
         let status = match end {
             End::Released => Status::Released(at),
-            End::WorkerLost(why) => Status::WorkerLost(at, why),
+            End::GivenUp(why) => Status::GivenUp(at, why),
             End::Unrestorable(why) => Status::Unrestorable(at, why),
             End::Unreadable(why) => Status::Unreadable(at, why),
             End::NoRoom(bytes) => Status::NoRoom(at, bytes),

@@ -118,7 +118,7 @@ impl Incarnation {
             FailureKind::Unsupported => End::Unreadable(failure.text),
             FailureKind::NoRoom(bytes) => End::NoRoom(bytes),
             // Its layers were sound when they were verified, so the damage is to this machine's copy.
-            FailureKind::Corrupt | FailureKind::Host => End::Released,
+            FailureKind::Corrupt | FailureKind::Host => End::GivenUp(failure.text),
         };
         self.end(now, end);
     }

@@ -73,14 +73,13 @@ impl Incarnation {
     }
 
     fn try_again(&mut self, now: Duration, origin: Origin, error: RestoreError) {
-        use RestoreError::{Damaged, Diverged, Missing, NoRoom, WorkerLost};
+        use RestoreError::{Damaged, Diverged, Missing, NoRoom};
         tracing::warn!(%error, "the program cannot be rebuilt in this way");
         let mut attempts = match (origin, &error) {
             (Origin::Assignment(attempts), _) => attempts,
-            (_, WorkerLost(why)) => return self.begin_end(now, End::WorkerLost(why.clone())),
             (_, NoRoom(bytes)) => return self.begin_end(now, End::NoRoom(*bytes)),
             // A sleeper's next incarnation has the same checkpoint to try, and the fallback too.
-            (Origin::Sleep(_), _) => return self.begin_end(now, End::Released),
+            (Origin::Sleep(_), _) => return self.begin_end(now, End::GivenUp(error.to_string())),
         };
         if let Diverged { why, .. } | Missing(why) | Damaged(why) = &error {
             self.actions.push_back(Action::Revoke(why.clone()));
