@@ -19,7 +19,7 @@ trusted a successful `put`, however long ago.
 | Memory, to sleep | Every byte of every layer to be checked, on local disk or else in the store. |
 | Memory, to move | Nothing new: the destination has restored the program by then. |
 | An owner's files, when layers are merged | The metadata store to stop naming them. |
-| A standby's files, when layers are merged | Good copies of all the new ones. |
+| A standby's files, when layers are merged | Good copies of all the new ones, and the metadata store to name those. |
 | Either's files, when the program leaves or the executor restarts | Some executor to read the store's copies. |
 | A draining executor | The same, and for the modules too. |
 | The fallback and its journal, when a program is idle | The layers that replace them to be read. |

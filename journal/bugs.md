@@ -200,6 +200,7 @@ A second look, at what that work had left open, fixed these.
 | A program that trapped after two bad writes to the store lost its state (seed 109). | [Nobody had read them back](auditing-the-store.md#a-trap-takes-the-memory), and the simulation had been narrowed to pass. | `programs_outlive_a_store_that_corrupts_and_loses_what_they_write` |
 | A full cache, or a restart with a smaller one, could delete a last good copy. | It evicted its oldest file. No cache in a test of the cluster was ever full. | `a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget_shrinks` |
 | `status` was green while standbys had none of their programs' layers. | A standby counted from when it was chosen. | `a_new_standby_counts_once_it_has_the_layers_and_is_not_waited_for_at_each_checkpoint` |
+| A program was lost after the store was emptied and the leader changed (seed 41). | Its standby deleted the last copies of its layers for a checkpoint that a deposed leader never saved. | `a_standby_keeps_the_layers_that_the_metadata_names_until_their_replacement_is_saved` |
 | The store had the only copy of a failed program's state. | Every program that ended lost its standby. | `a_failed_program_has_a_standby_that_can_repair_the_store_until_it_is_removed` |
 | After a change of leader, `status` was green with corrupt objects in the store, and nobody repaired them. | Damage was kept in the leader's memory, and a listing shows only what is missing. | `a_new_leader_knows_of_corruption_that_has_not_been_repaired` |
 

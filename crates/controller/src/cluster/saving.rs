@@ -256,6 +256,10 @@ impl Cluster {
                 self.order(owner, Order::Stop(incarnation));
             }
         }
+        let [before, after] = [&old, &new].map(|it| &it.history.latest.checkpoint.layers);
+        if !after.starts_with(before) {
+            self.warm(id);
+        }
         self.collect_layers_soon(id, &old, &new);
         self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended =

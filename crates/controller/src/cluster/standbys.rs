@@ -155,11 +155,14 @@ impl Cluster {
 
     /// Tells the standby which layers a failover would start from. It does not wait for them to be
     /// saved: in a large fleet, a checkpoint is often superseded before its record is committed.
+    ///
+    /// A next leader would start from the saved layers, so the standby keeps those too until then.
     pub(super) fn warm(&mut self, id: ProgramId) {
-        let record = &self.programs[&id].record;
-        let layers = &record.history.latest.checkpoint.layers;
-        if let Some(standby) = record.standby.filter(|_| !layers.is_empty()) {
-            self.order(standby, Order::Warm(id, layers.clone()));
-        }
+        let Program { record, saved, .. } = &self.programs[&id];
+        let latest = &record.history.latest.checkpoint.layers;
+        let Some(standby) = record.standby.filter(|_| !latest.is_empty()) else { return };
+        let saved = saved.iter().flat_map(|it| &it.history.latest.checkpoint.layers);
+        let layers = saved.filter(|it| !latest.contains(it)).chain(latest).copied().collect();
+        self.order(standby, Order::Warm(id, layers));
     }
 }

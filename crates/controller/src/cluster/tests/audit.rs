@@ -209,6 +209,21 @@ fn a_failed_program_has_a_standby_that_can_repair_the_store_until_it_is_removed(
 }
 
 #[test]
+fn a_standby_keeps_the_layers_that_the_metadata_names_until_their_replacement_is_saved() {
+    let mut world = World::with_programs(2, 2, 1);
+    let (id, standby) = (world.incarnation("p0").program, standby(&world));
+    let old = world.checkpoint("p0", &[1]);
+    world.pass(ms(100));
+    world.is_metadata_down = true;
+    let new = world.checkpoint("p0", &[2]);
+    assert_eq!(world.nodes[&standby].warm[&id], [old[0], new[0]]);
+
+    world.is_metadata_down = false;
+    world.pass(ms(100));
+    assert_eq!(world.nodes[&standby].warm[&id], new);
+}
+
+#[test]
 fn a_program_of_which_no_copy_is_left_ends_and_says_so() {
     let mut world = World::with_programs(2, 2, 1);
     world.damaged = [checkpoint(&mut world, "p0", &[1]), checkpoint(&mut world, "p0", &[2])].into();
