@@ -75,6 +75,14 @@ impl Forecaster {
         self.state.answer.lock().clone()
     }
 
+    /// Forgets every request, and holds the tool and the end of the answer back again.
+    pub fn reset(&self) {
+        self.state.requests.lock().clear();
+        self.state.answer.lock().clear();
+        self.state.tool_may_return.send_replace(false);
+        self.state.answer_may_end.send_replace(false);
+    }
+
     /// Lets calls to the MCP server's tool return.
     pub fn release_tool(&self) {
         self.state.tool_may_return.send_replace(true);
