@@ -22,12 +22,14 @@ use crate::{LoadError, module};
 
 /// Part of an engine's fingerprint, so builds that differ in it keep their artifacts apart. Compiled
 /// code can be made again, which is why this need not follow the cluster's format level.
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 
 /// What a program needs of its module besides machine code.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ModuleMetadata {
     pub module: String,
+    /// Of all that the machine code depends on, which is the engine and the module without its files.
+    pub code_digest: [u8; 32],
     /// The module's own section, unchanged. It says which builds can run the module, and those are
     /// not the same as the builds that can load this code.
     pub section: Option<Bytes>,
@@ -52,11 +54,7 @@ pub struct Artifact {
 impl Artifact {
     /// Checks every byte, and that this build can run the module.
     pub(crate) fn verify(bytes: Bytes, key: &CodeKey) -> Result<Self, LoadError> {
-        let (signed, tag) = bytes.split_last_chunk().ok_or_else(damaged)?;
-        if !key.verify(signed, tag) {
-            return Err(damaged());
-        }
-        let (_, metadata) = unpack(&bytes)?;
+        let (_, metadata) = unpack(check_tag(&bytes, key)?)?;
         module::decode_files(metadata.section.as_deref())?;
         Ok(Self { module: ModuleHash(metadata.module), bytes })
     }
@@ -70,6 +68,12 @@ impl Artifact {
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
+}
+
+/// Returns the artifact, if it was signed with `key`.
+pub(crate) fn check_tag<'a>(artifact: &'a [u8], key: &CodeKey) -> Result<&'a [u8], LoadError> {
+    let (signed, tag) = artifact.split_last_chunk().ok_or_else(damaged)?;
+    key.verify(signed, tag).then_some(artifact).ok_or_else(damaged)
 }
 
 /// Returns the ELF and the metadata of an artifact that has been verified.

@@ -106,20 +106,30 @@ impl Engine {
     /// Compiles a module from [`prepare`](crate::prepare) into an artifact, which takes seconds
     /// and every core. A module that was not prepared runs too, but cannot be checkpointed.
     pub fn compile(&self, module: &[u8]) -> Result<Vec<u8>, LoadError> {
-        self.compile_with(self, module)
+        self.compile_with(self, module, &[])
     }
 
-    /// The same, with `generator` doing all but the naming and signing.
+    /// The same, with `generator` doing all but the naming and signing. It is not asked if `earlier`
+    /// is an artifact of the same code, from an engine with this fingerprint and key. An edit to a
+    /// program in Python changes only its files.
     pub fn compile_with(
         &self,
         generator: &dyn CodeGenerator,
         module: &[u8],
+        earlier: &[u8],
     ) -> Result<Vec<u8>, LoadError> {
         let section = module::section_of(module)?;
         module::decode_files(section)?;
-        let section = section.map(Bytes::copy_from_slice);
-        let metadata = ModuleMetadata { module: module::module_hash(module).0, section };
-        Ok(artifact::pack(generator.generate(module)?, &metadata, &self.key))
+        let metadata = ModuleMetadata {
+            module: module::module_hash(module).0,
+            code_digest: module::code_digest(module, &self.fingerprint())?,
+            section: section.map(Bytes::copy_from_slice),
+        };
+        let elf = match artifact::check_tag(earlier, &self.key).and_then(artifact::unpack) {
+            Ok((elf, earlier)) if earlier.code_digest == metadata.code_digest => elf.to_vec(),
+            _ => generator.generate(module)?,
+        };
+        Ok(artifact::pack(elf, &metadata, &self.key))
     }
 
     /// Accepts an artifact that was signed with this engine's key. That may be any module's, so check
@@ -221,6 +231,7 @@ mod tests {
     use driftwood_protocol::{FormatLevel, envelope};
 
     use super::*;
+    use crate::{Files, prepare};
 
     /// A newer build with the same Wasmtime shares its artifacts with this one.
     #[test]
@@ -228,8 +239,35 @@ mod tests {
         let (engine, newer) = (Engine::new(), FormatLevel(FormatLevel::NEWEST.0 + 1));
         let elf = engine.linker.engine().precompile_module(&wat::parse_str("(module)").unwrap());
         let section = Some(envelope::wrap(newer, b"?").into());
-        let metadata = ModuleMetadata { module: String::new(), section };
+        let metadata = ModuleMetadata { module: String::new(), code_digest: [0; 32], section };
         let loaded = engine.load(&artifact::pack(elf.unwrap(), &metadata, &engine.key));
         assert!(matches!(loaded, Err(LoadError::Format(format)) if format.level == newer));
+    }
+
+    fn module(constant: u32, file: &str) -> Vec<u8> {
+        let start =
+            format!(r#"(func (export "_start") (i32.store (i32.const 0) (i32.const {constant})))"#);
+        let wasm = wat::parse_str(format!(r#"(module (memory (export "memory") 1) {start})"#));
+        let mut files = Files::default();
+        files.insert("main.py", file.to_owned());
+        prepare(&wasm.unwrap(), &files).unwrap()
+    }
+
+    #[test]
+    fn machine_code_is_reused_only_if_it_is_signed_and_nothing_but_files_has_changed() {
+        let engine = Engine::new();
+        let artifact = engine.compile(&module(1, "old")).unwrap();
+        let (_, metadata) = artifact::unpack(&artifact).unwrap();
+        let elf_after = |module: &[u8], key| {
+            let earlier = artifact::pack(b"reused".into(), &metadata, key);
+            let artifact = engine.compile_with(&engine, module, &earlier).unwrap();
+            let (elf, metadata) = artifact::unpack(&artifact).unwrap();
+            assert_eq!(metadata.section.as_deref(), module::section_of(module).unwrap());
+            elf.to_vec()
+        };
+        assert_eq!(elf_after(&module(1, "a longer text"), &engine.key), b"reused");
+        assert_ne!(elf_after(&module(2, "old"), &engine.key), b"reused");
+        let stranger = Engine::new();
+        assert_ne!(elf_after(&module(1, "old"), &stranger.key), b"reused");
     }
 }

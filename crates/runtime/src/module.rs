@@ -68,6 +68,21 @@ pub fn module_hash(module: &[u8]) -> ModuleHash {
     ModuleHash(format!("{:x}", Sha256::digest(module)))
 }
 
+/// The same for two modules that differ only in their files, given the same `engine`'s fingerprint.
+pub(crate) fn code_digest(module: &[u8], engine: &str) -> Result<[u8; 32], LoadError> {
+    let mut digest = Sha256::new_with_prefix(engine);
+    for payload in Parser::new(0).parse_all(module) {
+        let payload = payload.map_err(invalid)?;
+        let is_files = matches!(&payload, Payload::CustomSection(it) if it.name() == SECTION);
+        if let Some((id, range)) = payload.as_section().filter(|_| !is_files) {
+            digest.update([id]);
+            digest.update((range.len() as u64).to_le_bytes());
+            digest.update(module.get(range).ok_or_else(|| invalid("it is cut short"))?);
+        }
+    }
+    Ok(digest.finalize().into())
+}
+
 /// What [`prepare`] added to a module besides code, for [`decode_files`].
 pub(crate) fn section_of(module: &[u8]) -> Result<Option<&[u8]>, LoadError> {
     // `prepare` appends its section, so the last one is the right one even if the author's module

@@ -21,8 +21,9 @@ pub trait Compiler: Send + Sync + 'static {
         files: BTreeMap<String, Bytes>,
     ) -> Result<(ModuleHash, Vec<u8>), String>;
 
-    /// The machine code for a module.
-    fn compile(&self, module: &[u8]) -> Result<Vec<u8>, String>;
+    /// The machine code for a module. `earlier` is that of the app's last module, or empty, or
+    /// corrupt, and may save the work.
+    fn compile(&self, module: &[u8], earlier: &[u8]) -> Result<Vec<u8>, String>;
 
     /// Names the engines that can load that code.
     fn fingerprint(&self) -> String;
@@ -45,7 +46,7 @@ pub(super) async fn deploy(State(api): State<Api>, body: Bytes) -> Result<Json<A
     drop(body);
     let manifest: Manifest = manifest.parse()?;
     // A separate task keeps its turn and stores the result even if the caller disconnects.
-    let stored = tokio::spawn(store_module(api.clone(), wasm, files)).await;
+    let stored = tokio::spawn(store_module(api.clone(), manifest.name.clone(), wasm, files)).await;
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
 
     let view = AppView { name: manifest.name.clone(), module: module.clone() };
@@ -56,6 +57,7 @@ pub(super) async fn deploy(State(api): State<Api>, body: Bytes) -> Result<Json<A
 /// Puts the module in the store, and its machine code unless that is there.
 async fn store_module(
     api: Api,
+    app: String,
     wasm: Bytes,
     files: BTreeMap<String, Bytes>,
 ) -> Result<ModuleHash, Refusal> {
@@ -71,13 +73,19 @@ async fn store_module(
     let stored = api.store.list(&hash.prefix()).await.map_err(unavailable)?;
     let artifact_key = hash.artifact_key(&api.compiler.fingerprint());
     if !stored.contains(&artifact_key) {
+        let earlier = current_artifact(&api, &app).await.unwrap_or_default();
         let (compiler, module) = (api.compiler.clone(), module.clone());
-        let artifact = off_thread(move || compiler.compile(&module)).await?;
+        let artifact = off_thread(move || compiler.compile(&module, &earlier)).await?;
         api.store.put(&artifact_key, artifact.into()).await.map_err(unavailable)?;
     }
     // Written even if it is there, so that deploying again repairs a corrupt copy.
     api.store.put(&hash.key(), module).await.map_err(unavailable)?;
     Ok(hash)
+}
+
+async fn current_artifact(api: &Api, app: &str) -> Option<Bytes> {
+    let app = api.handle.apps().await.ok()?.into_iter().find(|view| view.name == app)?;
+    api.store.get(&app.module.artifact_key(&api.compiler.fingerprint())).await.ok()
 }
 
 async fn off_thread<T: Send + 'static>(

@@ -31,9 +31,9 @@ impl Compiler for Counting {
         Ok((ModuleHash(String::from_utf8_lossy(wasm).into()), wasm.into()))
     }
 
-    fn compile(&self, module: &[u8]) -> Result<Vec<u8>, String> {
+    fn compile(&self, module: &[u8], earlier: &[u8]) -> Result<Vec<u8>, String> {
         self.0.fetch_add(1, Relaxed);
-        Ok(module.into())
+        Ok([earlier, module].concat())
     }
 
     fn fingerprint(&self) -> String {
@@ -116,6 +116,16 @@ async fn a_module_is_compiled_once_and_one_that_breaks_the_compiler_harms_nothin
     assert_eq!(compiler.0.load(Relaxed), 1);
     let stored = rig.store.list("modules/").await.unwrap();
     assert_eq!(stored, ["modules/m/compiled-test", "modules/m/module"]);
+}
+
+#[tokio::test]
+async fn the_compiler_is_offered_the_machine_code_of_the_apps_last_module() {
+    let rig = Rig::new();
+    let (_running, url) = serve(&rig, "c0", Arc::default()).await;
+    for module in ["m", "n"] {
+        client(&[&url]).deploy(&upload(module)).await.unwrap();
+    }
+    assert_eq!(rig.store.get("modules/n/compiled-test").await.unwrap(), "mn");
 }
 
 #[tokio::test]

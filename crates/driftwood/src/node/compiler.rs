@@ -50,8 +50,8 @@ impl api::Compiler for Compiler {
         Ok((driftwood_runtime::module_hash(&module), module))
     }
 
-    fn compile(&self, module: &[u8]) -> Result<Vec<u8>, String> {
-        releasing_memory(|| self.engine.compile_with(&self.confined, module))
+    fn compile(&self, module: &[u8], earlier: &[u8]) -> Result<Vec<u8>, String> {
+        releasing_memory(|| self.engine.compile_with(&self.confined, module, earlier))
             .map_err(|error| error.to_string())
     }
 

@@ -1,6 +1,6 @@
 //! Compiled modules, kept in the user's cache directory so that a second run starts at once.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
@@ -35,7 +35,8 @@ pub fn code(engine: &Engine, module: &[u8]) -> anyhow::Result<Code> {
             ),
         }
     }
-    let artifact = engine.compile(module)?;
+    let latest = newest_first(&dir).ok().and_then(|paths| fs::read(paths.first()?).ok());
+    let artifact = engine.compile_with(&engine, module, &latest.unwrap_or_default())?;
     // A cache that cannot be written costs the next run some time, and nothing else.
     _ = keep(&dir, &name, &artifact);
     Ok(engine.load(&artifact)?)
@@ -47,12 +48,15 @@ fn keep(dir: &Path, name: &str, artifact: &[u8]) -> io::Result<()> {
     let fresh = tempfile::NamedTempFile::new_in(dir)?;
     fs::write(&fresh, artifact)?;
     fresh.persist(dir.join(name))?;
+    newest_first(dir)?.iter().skip(KEPT_ARTIFACTS).try_for_each(fs::remove_file)
+}
 
+fn newest_first(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut kept = Vec::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         kept.push((entry.metadata()?.modified()?, entry.path()));
     }
     kept.sort();
-    kept.iter().rev().skip(KEPT_ARTIFACTS).try_for_each(|(_, path)| fs::remove_file(path))
+    Ok(kept.into_iter().rev().map(|(_, path)| path).collect())
 }
