@@ -237,6 +237,13 @@ The first was found by an independent review, and the others [while fixing it](f
 | A rejection that nobody handled vanished, and errors named no line of the author's. | The engine reports rejections only at the end, and saw only the bundle. | `what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line` |
 | An upload of 2 MB took a second, and `request.signal` never fired. | `serve` ignored `Expect: 100-continue`, which curl waits a second for, and read nothing after the request. | `a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave` |
 
+## Python's build
+
+- Programs of one build drew the same numbers from NumPy and `uuid-utils`, whose generators had been seeded [during the build](build-time-entropy.md).
+  `no_two_programs_share_what_a_library_drew_at_random_during_the_build` guards it.
+- pip judged markers for the author's machine, so `sys_platform == "linux"` held and `python_version >= "3.14"` did not.
+  `extensions_work_or_fail_loudly_and_dependencies_are_chosen_for_the_target` guards it.
+
 ## Still open
 
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.

@@ -204,7 +204,7 @@ impl Modules {
 
         let module = self.fetch_module(hash).await?;
         let compile = move |templates: &Templates, hash: &ModuleHash| {
-            let artifact = templates.engine().compile_with(&*templates.compiler, &module)?;
+            let artifact = templates.engine().compile_with(&*templates.compiler, &module, &[])?;
             templates.verify_and_keep(hash, artifact.into())
         };
         let artifact = self.blocking(hash, compile).await?;

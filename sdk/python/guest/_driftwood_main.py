@@ -11,7 +11,6 @@ sys.dont_write_bytecode = True
 
 import atexit
 import os
-import random
 import runpy
 import shutil
 import traceback
@@ -19,9 +18,11 @@ import traceback
 from wit_world import exports
 from wit_world.imports.exit import exit_with_code
 
+import _driftwood.absent
 import _driftwood.adapt
+import _driftwood.extensions
 import _driftwood.libraries
-from _driftwood import preload, share
+from _driftwood import entropy, preload, share, threads
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
@@ -29,11 +30,12 @@ PROJECT, LIBRARY_COPY = "/2", "/3"
 
 class Run(exports.Run):
     def run(self):
-        random.seed()
+        entropy.renew()
         os.chdir("/app")
         os.environ.setdefault("HOME", "/tmp")
         sys.stdout.reconfigure(line_buffering=True)
         status = run_main()
+        threads.run_all()
         atexit._run_exitfuncs()
         sys.stdout.flush()
         sys.stderr.flush()
@@ -60,7 +62,7 @@ def copy_standard_library():
         children[:] = [child for child in children if child not in ("__pycache__", "idlelib", "test")]
         destination = directory.replace("/python", LIBRARY_COPY, 1)
         for child in children:
-            os.mkdir(f"{destination}/{child}")
+            os.makedirs(f"{destination}/{child}", exist_ok=True)
         for name in names:
             if name.endswith(".py"):
                 shutil.copyfile(f"{directory}/{name}", f"{destination}/{name}")
@@ -68,7 +70,11 @@ def copy_standard_library():
 
 sys.path[:] = ["/python", "/0", "/1"]
 copy_standard_library()
-preload.imports_of(PROJECT)
+# Libraries look at both as they are imported. Programs get their own environment.
+os.chdir("/0")
+os.environ["HOME"] = "/tmp"
+preload.libraries_of(PROJECT, f"{LIBRARY_COPY}/plan.json")
+del os.environ["HOME"]
 sys.path.insert(0, "/app")
 sys.path_importer_cache.clear()
 share.seal(f"{LIBRARY_COPY}/objects")

@@ -1,14 +1,13 @@
-//! Each language's way from a project to Wasm, which it leaves in the `work` directory.
+//! The way from a project in Go or TypeScript to Wasm, which is left in the `work` directory.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use driftwood_runtime::{Files, attach_files};
 
-use super::embedded::{GO_SDK, JS_SDK, JS_TOOLCHAIN, PYTHON_SDK, PYTHON_TOOLCHAIN};
+use super::embedded::{GO_SDK, JS_SDK, JS_TOOLCHAIN};
 use super::sdk;
-use super::tool::{GO, NODE, NPM, PYTHON, run};
+use super::tool::{GO, NODE, NPM, run};
 use crate::report::Help;
 
 /// Where the SDKs' build scripts leave their result.
@@ -34,22 +33,6 @@ pub fn go(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
         }
         built => built.map(|()| output),
     }
-}
-
-pub fn python(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
-    PYTHON.require()?;
-    let sdk = sdk::unpack("python", PYTHON_TOOLCHAIN, PYTHON_SDK, |tools| {
-        let install = "-m pip install --quiet --upgrade --target=packages -r toolchain.txt";
-        run(PYTHON.command(tools).args(install.split(' ')))
-            .context("cannot install componentize-py")
-    })?;
-    run(PYTHON.command(dir).arg(sdk.join("build.py")).args([dir, work]))?;
-
-    let output = work.join(COMPONENT);
-    let mut component = fs::read(&output)?;
-    attach_files(&mut component, &Files::read(&work.join("root"))?);
-    fs::write(&output, component)?;
-    Ok(output)
 }
 
 pub fn typescript(dir: &Path, main: &str, work: &Path) -> anyhow::Result<PathBuf> {

@@ -4,6 +4,7 @@
 
 mod compile;
 mod embedded;
+mod python;
 mod sdk;
 mod sources;
 mod tool;
@@ -97,7 +98,7 @@ pub fn build(dir: &Path) -> anyhow::Result<PathBuf> {
     write(&work.join(".gitignore"), "*\n")?;
     let wasm = match language {
         Language::Go => compile::go(&dir, &work),
-        Language::Python => compile::python(&dir, &work),
+        Language::Python => python::compile(&dir, &work),
         Language::Typescript => compile::typescript(&dir, marker, &work),
     };
     let wasm = wasm.with_context(|| format!("cannot build {}", dir.display()))?;

@@ -21,8 +21,8 @@ pub const GO: Tool = Tool { name: "go", package: "Go 1.26 or later", probe: &["v
 
 pub const PYTHON: Tool = Tool {
     name: "python3",
-    package: "Python 3.9 or later, with pip",
-    probe: &["-c", "import sys, pip; sys.exit(sys.version_info < (3, 9))"],
+    package: "Python 3.10 or later, with pip",
+    probe: &["-c", "import sys, pip; sys.exit(sys.version_info < (3, 10))"],
 };
 
 pub const NODE: Tool = Tool {
@@ -67,4 +67,9 @@ pub fn run(command: &mut Command) -> anyhow::Result<()> {
         "" => bail!("`{name}` ended with {}", output.status),
         complaint => bail!("{complaint}"),
     }
+}
+
+/// Like [`run`], for a script that prints notes for the author as it goes, and errors on stderr.
+pub fn run_with_notes(command: &mut Command) -> anyhow::Result<()> {
+    run(command.stdout(std::io::stderr()))
 }

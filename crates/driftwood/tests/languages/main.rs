@@ -8,6 +8,7 @@ mod fetch;
 mod go;
 mod in_process;
 mod project;
+mod python;
 mod refusals;
 #[allow(dead_code, reason = "shared with the runtime's tests")]
 #[path = "../../../runtime/tests/runtime/rig.rs"]

@@ -24,11 +24,9 @@ fn a_missing_tool_is_named() -> Result<()> {
 
 #[test]
 fn a_python_package_with_native_code_is_named() -> Result<()> {
-    let project = Project::new("python")?;
-    project.write("requirements.txt", "orjson")?;
-    assert_refused(project.build(), "`orjson`", "pure-Python");
-    project.write("requirements.txt", "pydantic>=2")?;
-    assert_refused(project.build(), "pydantic 2", "pydantic 1");
+    let project = Project::bare("python", "main.py", "import regex")?;
+    project.write("requirements.txt", "regex==2026.12.32")?;
+    assert_refused(project.build(), "`regex` has native code", "pure Python");
     Ok(())
 }
 

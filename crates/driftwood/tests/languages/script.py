@@ -7,7 +7,7 @@ import sys
 
 import anyio
 import openai
-import anthropic  # noqa: F401. In this order, pydantic 1 would break it.
+import anthropic  # noqa: F401
 import urllib3  # noqa: F401. It tries a socket while it is being imported, and so during the build.
 
 assert __name__ == "__main__"

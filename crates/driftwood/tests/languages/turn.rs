@@ -45,8 +45,9 @@ impl Deployment {
         Ok(Self { cluster, forecaster })
     }
 
-    /// Starts a program with `AGENT` set to its name, and holds it to one turn.
+    /// Starts a program with `AGENT` set to its name, and holds it to one turn. Others may follow.
     pub fn take_turn(&self, agent: &str, tool: Tool) -> Result<()> {
+        self.forecaster.reset();
         let program = self.cluster.start(APP, agent, &[("AGENT", agent.into())])?;
         let outcome = User::connect(&program).and_then(|user| self.converse(user, agent, tool));
         outcome.with_context(|| self.cluster.cli(&["logs", agent]).unwrap_or_default())
@@ -76,7 +77,8 @@ impl Deployment {
         self.catch_up(&mut user, &mut text)?;
         cluster.migrate(agent, None)?;
         self.catch_up(&mut user, &mut text)?;
-        cluster.kill(&cluster.executor_of(agent)?)?;
+        let killed = cluster.executor_of(agent)?;
+        cluster.kill(&killed)?;
         self.catch_up(&mut user, &mut text)?;
         forecaster.finish();
         while receive(&mut user, &mut text)? {}
@@ -84,7 +86,7 @@ impl Deployment {
         assert_eq!(text, forecaster.answer());
         assert_eq!(forecaster.requests("model").len(), 2);
         assert_eq!(forecaster.requests("tools/call").len(), usize::from(tool == Tool::Mcp));
-        Ok(())
+        cluster.restart(&killed)
     }
 
     /// Returns once the user has text that the model has yet to send.

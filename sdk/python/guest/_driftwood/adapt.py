@@ -9,23 +9,12 @@ sys.modules["ssl"] = sys.modules["truststore"] = plaintext
 
 import asyncio
 import errno
+import os
 import selectors
 import socket
+import sysconfig
 
 DAY_S = 86_400
-
-
-def run_in_executor(loop, executor, function, *arguments):
-    """There are no threads, so the function runs here and now."""
-    future = loop.create_future()
-    try:
-        future.set_result(function(*arguments))
-    except Exception as error:
-        future.set_exception(error)
-    return future
-
-
-asyncio.BaseEventLoop.run_in_executor = run_in_executor
 
 # An event loop keeps a pair of sockets with which other threads, and signals, wake it. Neither
 # exists here, and the pair would be made by listening, which would take the program's users.
@@ -53,3 +42,9 @@ def setsockopt(self, *arguments):
 
 socket.socket.setsockopt = setsockopt
 socket.SO_REUSEPORT = 15
+
+# WASI has no users. Libraries ask in order to check that a file is theirs, and `stat` says 0 of all.
+os.getuid = os.geteuid = os.getgid = os.getegid = lambda: 0
+
+# Debuggers and test tools tell libraries from the project's own code by these.
+sysconfig._INSTALL_SCHEMES["posix_prefix"].update(stdlib="/python", platstdlib="/python", purelib="/0", platlib="/0")

@@ -1,40 +1,20 @@
-"""Adjusts the libraries under the official SDKs, as each is imported. Importing this module arranges that."""
+"""Adjusts the libraries that most others are built on, as each is imported. Importing this module arranges that."""
 
+import asyncio
 import importlib.machinery
 import sys
 
 
 def _anyio_threads(module):
+    """AnyIO has a pool of its own, through which Starlette and the official SDKs call blocking functions."""
+
     async def run_sync(function, *arguments, **options):
-        """There are no threads, so the function runs here and now."""
-        return function(*arguments)
+        return await asyncio.to_thread(function, *arguments)
 
     module.run_sync = run_sync
 
 
-def _pydantic_models(module):
-    """Models are abstract classes, so an `isinstance` that fails would leave a note in each of them.
-
-    The SDKs have thousands, and that would cost a program its own copy of 7 MB of shared memory.
-    """
-    module.ModelMetaclass.__instancecheck__ = type.__instancecheck__
-    module.ModelMetaclass.__subclasscheck__ = type.__subclasscheck__
-
-
-def _pydantic_dataclasses(module):
-    """Pydantic 1 rewires a dataclass that a model refers to, which breaks one with its own `__init__`.
-
-    OpenAI's SDK refers to `httpx2.Timeout`, and Anthropic's could then not be imported.
-    """
-    is_dataclass = module.is_builtin_dataclass
-    module.is_builtin_dataclass = lambda cls: is_dataclass(cls) and cls.__dataclass_params__.init
-
-
-ADJUSTMENTS = {
-    "anyio.to_thread": _anyio_threads,
-    "pydantic.dataclasses": _pydantic_dataclasses,
-    "pydantic.main": _pydantic_models,
-}
+ADJUSTMENTS = {"anyio.to_thread": _anyio_threads}
 
 
 class Loader(importlib.machinery.SourceFileLoader):

@@ -1,0 +1,94 @@
+//! Python's frameworks, its native extensions, and what its build must not share between programs.
+
+mod libraries;
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use driftwood_lab::guest;
+
+use crate::project::{Project, output};
+use crate::turn::{Deployment, Tool};
+
+fn agents(dir: &str) -> Result<Project> {
+    let project = Project::copy_of(&format!("crates/driftwood/tests/languages/python/{dir}"))?;
+    project.write("server.py", include_str!("server.py"))?;
+    Ok(project)
+}
+
+#[test]
+fn openai_agents_the_mcp_client_and_fastapi_each_take_a_turn_through_a_move_and_a_kill()
+-> Result<()> {
+    let project = agents("with_wheels")?;
+    let example = guest::repository().join("examples/openai-agents");
+    fs::copy(example.join("main.py"), project.path("example.py"))?;
+    let tested = fs::read_to_string(project.path("requirements.txt"))?;
+    for pin in fs::read_to_string(example.join("requirements.txt"))?.lines() {
+        assert!(tested.lines().any(|line| line == pin), "the example's {pin} is not tested");
+    }
+    project.build()?;
+    let deployment = Deployment::new(&project.path("frameworks.wasm"))?;
+    deployment.take_turn("example", Tool::Local)?;
+    deployment.take_turn("openai-agents-mcp", Tool::Mcp)?;
+    deployment.take_turn("mcp", Tool::Mcp)?;
+    deployment.take_turn("fastapi", Tool::Local)
+}
+
+#[test]
+fn langgraph_and_pydantic_ai_each_take_a_turn_through_a_move_and_a_kill() -> Result<()> {
+    let project = agents("with_rust")?;
+    project.build()?;
+    let deployment = Deployment::new(&project.path("frameworks.wasm"))?;
+    deployment.take_turn("langgraph", Tool::Approved)?;
+    deployment.take_turn("pydantic-ai", Tool::Local)
+}
+
+#[test]
+fn pydantic_core_passes_its_own_tests() -> Result<()> {
+    let project = Project::copy_of("crates/driftwood/tests/languages/python/pydantic_core")?;
+    // The first build installs the SDK's pip, which can fetch a source distribution without building it.
+    project.build()?;
+    let stamp = fs::read_to_string(project.path(".driftwood-build/installed"))?;
+    let pip = Path::new(stamp.lines().next().context("no SDK is named")?).join("target_pip.py");
+    let source = tempfile::tempdir_in(project.path(".driftwood-build"))?;
+    let mut fetch = Command::new("python3");
+    output(fetch.arg(pip).args(["source", "pydantic-core==2.50.5"]).arg(source.path()))?;
+    fs::rename(source.path().join("tests"), project.path("tests"))?;
+    project.build()?;
+
+    let report = project.driftwood().args(["run", "agent/suite.wasm"]).output()?;
+    let printed = String::from_utf8_lossy(&report.stdout);
+    let summary = "5963 passed, 123 skipped, 13 deselected, 9 xfailed";
+    assert!(report.status.success() && printed.contains(summary), "{printed}");
+    Ok(())
+}
+
+#[test]
+fn an_edit_changes_only_the_files_unless_it_is_to_an_import_or_a_locked_version() -> Result<()> {
+    let project = Project::bare("python", "main.py", "import six\nprint('old')")?;
+    project.write("pyproject.toml", "[project]\ndependencies = ['six']")?;
+    let lock = |version| {
+        let package =
+            |name, source| format!("[[package]]\nname = '{name}'\nsource = {{ {source} }}");
+        let (own, six) = (package("agent", "virtual = '.'"), package("six", "registry = 'any'"));
+        project.write("uv.lock", &format!("{own}\n{six}\nversion = '{version}'"))
+    };
+    let interpreter = || {
+        project.build()?;
+        anyhow::Ok(fs::metadata(project.path(".driftwood-build/interpreter.wasm"))?.modified()?)
+    };
+    let run = || output(project.driftwood().args(["run", "agent/agent.wasm"]));
+    lock("1.15.0")?;
+    let first = interpreter()?;
+    project.write("main.py", "import six\nprint(six.__version__)")?;
+    assert_eq!(interpreter()?, first);
+    assert_eq!(run()?, "1.15.0\n");
+
+    lock("1.16.0")?;
+    assert_ne!(interpreter()?, first);
+    project.write("main.py", "import six, absent")?;
+    assert!(project.build().unwrap_err().to_string().contains("cannot import `absent`"));
+    Ok(())
+}
