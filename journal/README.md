@@ -16,7 +16,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Stock networking for Go](go-networking.md)
 - [`driftwood dev`, and where an edit's time goes](edit-and-run.md)
 - TypeScript: [AsyncLocalStorage](async-context.md), and [Node's modules, rejections and stacks](node-modules.md)
-- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md) and [thread pools](thread-pools.md)
+- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [thread pools](thread-pools.md) and [the time from an edit to a deploy](edit-loop.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)
