@@ -17,6 +17,8 @@ is written when its decision is made, so its figures are of that day. Current on
 - [`driftwood dev`, and where an edit's time goes](edit-and-run.md)
 - TypeScript: [AsyncLocalStorage](async-context.md), and [Node's modules, rejections and stacks](node-modules.md)
 - Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [thread pools](thread-pools.md) and [the time from an edit to a deploy](edit-loop.md)
+- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md) and [thread pools](thread-pools.md)
+- TypeScript: [AsyncLocalStorage](async-context.md), [Node's modules, rejections and stacks](node-modules.md), and [a one-line edit](editing-typescript.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)

@@ -3,14 +3,15 @@
 // It is a source map with only the segments at which the file or the line changes, cut into pages
 // so that a program decodes no more than it needs.
 
-import { decode, encode } from "@jridgewell/sourcemap-codec";
+import { encode } from "@jridgewell/sourcemap-codec";
 
 const PAGE_LINES = 32;
 
-/** `map` describes `source`, and the table describes `source` after `edits`. */
-export function positionTable(map, source, edits) {
+/** `mappings` are decoded and describe `source`, and the table describes `source` after `edits`. */
+export function positionTable(mappings, allFiles, source, edits) {
   let [lineStart, nextEdit] = [0, 0];
-  const lines = decode(map.mappings).map((segments) => {
+  const files = {};
+  const lines = mappings.map((segments) => {
     while (edits[nextEdit]?.at < lineStart) nextEdit++;
     const kept = [];
     let shift = 0;
@@ -18,9 +19,10 @@ export function positionTable(map, source, edits) {
       for (; edits[nextEdit]?.at < lineStart + column; nextEdit++) shift += edits[nextEdit].text.length - edits[nextEdit].removed;
       if (file !== undefined && (kept.at(-1)?.[1] !== file || kept.at(-1)[2] !== line)) kept.push([column + shift, file, line, 0]);
     }
+    for (const [, file] of kept) files[file] = allFiles[file];
     lineStart = source.indexOf("\n", lineStart) + 1;
     return kept;
   });
   const page = (_, index) => encode(lines.slice(index * PAGE_LINES, (index + 1) * PAGE_LINES));
-  return { files: map.sources, pageLines: PAGE_LINES, pages: Array.from({ length: Math.ceil(lines.length / PAGE_LINES) }, page) };
+  return { files, pageLines: PAGE_LINES, pages: Array.from({ length: Math.ceil(lines.length / PAGE_LINES) }, page) };
 }

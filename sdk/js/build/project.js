@@ -1,13 +1,13 @@
-// Bundles a project and its dependencies into the module that guest/entry.js imports.
+// Bundles a project and its dependencies.
 
 import { isBuiltin } from "node:module";
-import { basename, dirname } from "node:path";
+import { dirname } from "node:path";
 
+import { decode } from "@jridgewell/sourcemap-codec";
 import { build, formatMessages } from "esbuild";
 
 import { builtins } from "./builtins.js";
-import { positionTable } from "./positions.js";
-import { applyEdits, findEdits } from "./rewrite.js";
+import { splitBundle } from "./split.js";
 
 const NO_NATIVE_CODE = "native code cannot run in a harness; use a pure JavaScript package, or call a service";
 
@@ -17,16 +17,12 @@ const ADDON = /\.node$|^(bindings|node-gyp-build(-optional-packages)?|@mapbox\/n
 /** The package that a file belongs to, or else the file. */
 const ownerOf = (path) => path.match(/.*node_modules\/((?:@[^/]+\/)?[^/]+)/)?.[1] ?? path;
 
+/** Returns the parts that split.js makes, and the names of the files in their source maps. */
 export async function bundleProject(main) {
-  const [map, { text }] = (await bundle(main)).outputFiles;
-  // As a function, the project's code runs when the program starts, and not during the build. It
-  // begins on the first line, so that the source map's line numbers still hold.
-  const source = `export async function runProject(__driftwood, require) {${text}}`;
-  const usesContext = text.includes("async_hooks");
-  const edits = findEdits(source, { usesContext });
-  const positions = positionTable(JSON.parse(map.text), source, edits);
-  return `${applyEdits(source, edits)}
-    export const usesContext = ${usesContext}, positions = ${JSON.stringify(positions)};`;
+  const { outputFiles: [map, { text }], metafile } = await bundle(main);
+  const { mappings, sources: files } = JSON.parse(map.text);
+  const parts = splitBundle({ text, lines: decode(mappings) }, files, metafile.inputs);
+  return { ...parts, files, usesContext: text.includes("async_hooks") };
 }
 
 /** Asking a plugin about every import is slow, so it is asked only about those that have failed. */
@@ -43,8 +39,6 @@ async function bundle(main, unresolved = new Set()) {
 }
 
 function options(main, unresolved) {
-  const file = `/${basename(main)}`;
-  const constants = { __dirname: "/", __filename: file, "import.meta": { url: `file://${file}`, dirname: "/", filename: file, main: true } };
   return {
     stdin: { contents: `import ${JSON.stringify(main)};`, resolveDir: dirname(main) },
     absWorkingDir: dirname(main),
@@ -57,13 +51,15 @@ function options(main, unresolved) {
     conditions: ["workerd", "worker"],
     mainFields: ["module", "main"],
     loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
-    define: Object.fromEntries(Object.entries(constants).map(([name, value]) => [name, JSON.stringify(value)])),
+    // guest/entry.js sets this.
+    define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename" },
     plugins: [builtins((name) => name === "driftwood" || isBuiltin(name)), addons, secondChance(unresolved)],
     // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.
     minifyWhitespace: true,
     lineLimit: 200,
     legalComments: "none",
     logLevel: "silent",
+    metafile: true,
     outfile: "project.js",
     sourcemap: "external",
     sourcesContent: false,

@@ -15,7 +15,10 @@ import { process, startProcess } from "./process.js";
 import { runProject, usesContext } from "./project.js";
 import { seedRandom } from "./random.js";
 import { report } from "./report.js";
+import { loadScript, script } from "./script.js";
 
+// To the project and to its dependencies, the whole bundle is one file.
+__driftwood.meta = { url: "file:///main.js", dirname: "/", filename: "/main.js", main: true };
 if (usesContext) carryContextIntoCallbacks();
 
 export const run = {
@@ -24,7 +27,8 @@ export const run = {
     startProcess();
     beginTask();
     try {
-      await runProject(__driftwood, requireModule);
+      loadScript();
+      await runProject(__driftwood, requireModule, script.code);
     } catch (error) {
       report(error);
       process.exit(1);

@@ -6,8 +6,9 @@
 import { decode } from "@jridgewell/sourcemap-codec";
 
 import { positions } from "./project.js";
+import { script } from "./script.js";
 
-const FRAME = /^(?:\w+\*)?(.*)@\/?project\.js:(\d+):(\d+)$/gm;
+const FRAME = /^(?:\w+\*)?(.*)@\/?(project|script)\.js:(\d+):(\d+)$/gm;
 
 const { get: engineStack, set: setStack } = Object.getOwnPropertyDescriptor(Error.prototype, "stack");
 const { captureStackTrace } = Error;
@@ -37,14 +38,14 @@ function keep(error, value) {
 
 function describe(error, engineText) {
   const frames = [...engineText.matchAll(FRAME)].slice(0, Error.stackTraceLimit);
-  const sites = frames.flatMap(([, name, line, column]) => locate(name, line - 1, column - 1) ?? []);
+  const sites = frames.flatMap(([, name, part, line, column]) => locate(name, part, line - 1, column - 1) ?? []);
   if (Error.prepareStackTrace) return Error.prepareStackTrace(error, sites);
   return [Error.prototype.toString.call(error), ...sites].join("\n    at ");
 }
 
 /** See build/positions.js. Lines and columns count from 0 here. */
-function locate(name, line, column) {
-  const { files, pageLines, pages } = positions;
+function locate(name, part, line, column) {
+  const { files, pageLines, pages } = part === "script" ? script.positions : positions;
   const segments = decode(pages[Math.floor(line / pageLines)] ?? "")[line % pageLines] ?? [];
   const segment = segments.findLast(([start]) => start <= column) ?? segments[0];
   // The engine names a nameless function for those around it, as in `runProject/outer/<`, and the

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use driftwood_runtime::{Files, attach_files};
 
 use super::embedded::{GO_SDK, JS_SDK, JS_TOOLCHAIN};
 use super::sdk;
@@ -46,7 +47,12 @@ pub fn typescript(dir: &Path, main: &str, work: &Path) -> anyhow::Result<PathBuf
     })?;
     install_packages(dir, work).context("cannot install its dependencies")?;
     run(NODE.command(work).arg(sdk.join("build.js")).arg(dir.join(main)).arg(work))?;
-    Ok(work.join(COMPONENT))
+
+    let mut component = fs::read(work.join("snapshot.component.wasm"))?;
+    attach_files(&mut component, &Files::read(&work.join("root"))?);
+    let output = work.join(COMPONENT);
+    fs::write(&output, component)?;
+    Ok(output)
 }
 
 /// Runs `npm install`, which takes seconds even with nothing to do, unless neither what the project

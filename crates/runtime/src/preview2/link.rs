@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Call, Function, Resources, Stop};
 use super::{
-    cli, clocks, filesystem, handles, http, ingress, names, poll, random, sockets, stdio, streams,
+    cli, clocks, files, filesystem, handles, http, ingress, names, poll, random, sockets, stdio,
+    streams,
 };
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Error;
@@ -37,7 +38,8 @@ struct Binding {
 
 /// Whether `interface` belongs to WASI 0.2, or is our own.
 pub(crate) fn is_served(interface: &str) -> bool {
-    [DROP.0, ingress::INTERFACE, http::fetch::INTERFACE, stdio::INTERFACE].contains(&interface)
+    [DROP.0, files::INTERFACE, ingress::INTERFACE, http::fetch::INTERFACE, stdio::INTERFACE]
+        .contains(&interface)
         || interface.starts_with("wasi:") && interface.contains("@0.2.")
 }
 
@@ -70,9 +72,9 @@ impl Binding {
         let name = format!("{interface}#{}", import.function);
         let (package, rest) = name.split_once('/').unwrap_or(("", &name));
         let function = match package {
-            "driftwood:host" => ingress::find(rest)
-                .or_else(|| http::fetch::find(rest))
-                .or_else(|| stdio::find(rest)),
+            "driftwood:host" => [files::find, http::fetch::find, ingress::find, stdio::find]
+                .iter()
+                .find_map(|find| find(rest)),
             "wasi:cli" => cli::find(rest),
             "wasi:clocks" => clocks::find(rest),
             "wasi:filesystem" => filesystem::find(rest),

@@ -4,6 +4,8 @@ import "node:async_hooks";
 import { spawn } from "node:child_process";
 import { createCipheriv } from "node:crypto";
 
+import { snap } from "fragile";
+
 const unsupported = [
   () => new Date().toLocaleString("en-US", { timeZone: "Asia/Tokyo" }),
   () => (1.5).toLocaleString("de-DE"),
@@ -34,6 +36,8 @@ caughtSoon.catch(() => {});
 setTimeout(() => {
   throw new TypeError("thrown by a timer");
 });
+
+setTimeout(snap);
 
 process.on("beforeExit", () => {
   process.on("unhandledRejection", (reason) => console.log(`told of ${reason}`));

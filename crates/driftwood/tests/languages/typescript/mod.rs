@@ -3,6 +3,7 @@
 mod frameworks;
 mod network;
 
+use std::fs;
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
@@ -36,6 +37,7 @@ fn what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line(
     let source = include_str!("errors.ts");
     let project = Project::bare("typescript", "main.ts", "import './lib/errors.ts';")?;
     project.write("lib/errors.ts", source)?;
+    project.write("node_modules/fragile/index.js", "\nexport function snap() { null.bend(); }")?;
     let (printed, logged) = run(&project)?;
 
     assert_eq!(printed.matches("refused: ").count(), 6, "{printed}");
@@ -46,6 +48,30 @@ fn what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line(
         assert!(logged.contains(&format!("{message}\n    at lib/errors.ts:{line}\n")), "{logged}");
     }
     assert!(logged.contains("at forgotten (lib/errors.ts:"), "{logged}");
-    assert_eq!(logged.matches("Uncaught").count(), 2, "{logged}");
+    assert!(logged.contains("at snap (node_modules/fragile/index.js:2)"), "{logged}");
+    assert_eq!(logged.matches("Uncaught").count(), 3, "{logged}");
+    Ok(())
+}
+
+#[test]
+fn an_edit_changes_only_the_script_unless_it_reaches_into_the_snapshot() -> Result<()> {
+    let main = |text| format!("import {{ word }} from 'words'; console.log(word, '{text}');");
+    let project = Project::bare("typescript", "main.ts", &main("before"))?;
+    project.write("node_modules/words/index.js", "export const word = String('old');")?;
+    project.build()?;
+    let before = fs::read(project.path("agent.wasm"))?;
+
+    project.write("main.ts", &main("after"))?;
+    assert_eq!(run(&project)?.0, "old after\n");
+    let after = fs::read(project.path("agent.wasm"))?;
+    let unchanged = before.iter().zip(&after).take_while(|(old, new)| old == new).count();
+    assert!(after.len() - unchanged < 1000, "it differs from byte {unchanged} on");
+
+    // A dependency has changed, and a file that comes before it calls one that comes after.
+    project.write("node_modules/words/index.js", "export const word = String('new');")?;
+    project.write("early.ts", "import { late } from './main.ts'; late();")?;
+    let late = "import './early.ts'; export function late() { console.log('late'); }";
+    project.write("main.ts", &format!("{late} {}", main("after")))?;
+    assert_eq!(run(&project)?.0, "late\nnew after\n");
     Ok(())
 }

@@ -1,0 +1,24 @@
+// Gives the two parts of a bundle (see split.js) the forms in which the guest loads them.
+
+import { positionTable } from "./positions.js";
+import { applyEdits, findEdits } from "./rewrite.js";
+
+/**
+ * The module ./project.js. As a function, the code runs when the program starts, and not during
+ * the build. A direct `eval` lets the script see its variables.
+ */
+export function sharedModule({ shared, files, usesContext }) {
+  const start = "export async function runProject(__driftwood, require, __script) {";
+  const { code, positions } = rewrite(start, shared, "await eval(__script)(); }", files, usesContext);
+  return `${code}\nexport const usesContext = ${usesContext}, positions = ${JSON.stringify(positions)};`;
+}
+
+export function scriptFile({ script, files, usesContext }) {
+  return JSON.stringify(rewrite("(async function runProject() {", script, "})\n//# sourceURL=script.js", files, usesContext));
+}
+
+function rewrite(firstLine, { text, lines }, lastLine, files, usesContext) {
+  const source = `${firstLine}\n${text}\n${lastLine}`;
+  const edits = findEdits(source, { usesContext });
+  return { code: applyEdits(source, edits), positions: positionTable([[], ...lines], files, source, edits) };
+}
