@@ -8,7 +8,8 @@ use std::task::Poll;
 
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pre_auth};
 use driftwood_protocol::FormatRange;
-use driftwood_protocol::link::{KEEPALIVE, ToAnchor};
+use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
 use driftwood_tls::Role;
 use tokio::time::sleep;
 
@@ -17,11 +18,6 @@ use crate::hub::{Hub, Port};
 use crate::scheduler::yield_turn;
 use crate::switchboard::LinkId;
 
-/// How many keep-alive periods may pass in silence. Counting them, rather than reading the clock,
-/// keeps an anchor that was itself paused from closing every link. If only the executor-to-anchor
-/// direction fails, the executor finds out only when we close the link, so this is as short as its
-/// own timeout.
-const SILENT_PERIODS_MAX: u32 = 3;
 /// Frames stay in their streams until the socket has room, so a token waits behind this at most.
 const BATCH_BYTES: usize = 64 << 10;
 /// A link carries as much as hundreds of sockets. If it got only one read and one write per turn,
@@ -128,9 +124,12 @@ fn fill(hub: &Hub, link: LinkId, outbound: &mut Outbound) {
     }
 }
 
+/// Counting periods, rather than reading the clock, keeps an anchor that was itself paused from
+/// closing every link. If only the executor-to-anchor direction fails, the executor finds out only
+/// when we close the link, so this is as short as its own timeout.
 async fn idle_timeout(has_received: &AtomicBool) {
     let mut silent_periods = 0;
-    while silent_periods < SILENT_PERIODS_MAX {
+    while KEEPALIVE * silent_periods < LINK_SILENCE_MAX {
         sleep(KEEPALIVE).await;
         silent_periods =
             if has_received.swap(false, Ordering::Relaxed) { 0 } else { silent_periods + 1 };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Uplink, UplinkEvent, with_tls};
 use driftwood_protocol::control::{
-    AnchorOrder, AnchorReport, AnchorSettings, HEARTBEAT, Hello, LIST_ITEMS_MAX, Role,
+    AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
 };
 use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
 use driftwood_tls::Acceptor;
@@ -190,7 +190,7 @@ impl Anchor {
         let hello =
             Hello { name, rack, boot: self.hub.boot, role, formats: FormatRange::SUPPORTED };
         let uplink =
-            Uplink { network: self.cluster.clone(), controllers, hello, heartbeat: HEARTBEAT };
+            Uplink { network: self.cluster.clone(), controllers, hello, log_progress: None };
         let hub = self.hub.clone();
         let vitals = move || {
             let switchboard = hub.switchboard();

@@ -77,6 +77,7 @@ impl Resetting {
         let shared = Self(Arc::new(Mutex::new(stream)));
         Ok(Socket {
             send_queue: Some(Arc::new(shared.clone())),
+            peer: None,
             reader: Box::new(shared.clone()),
             writer: Box::new(shared),
             roles: Roles::ALL,

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Leader};
 use crate::election::Candidate;
-use crate::leader_term::{Clock, LeaderTerm};
+use crate::leader_term::{Clock, HeartbeatPort, LeaderTerm};
 use crate::records::{Contact, Records};
 use crate::{Handle, Leadership, Policy, Unreadable, Vault};
 
@@ -26,7 +26,7 @@ use crate::{Handle, Leadership, Policy, Unreadable, Vault};
 pub struct Config {
     /// Its name, unique in the cluster.
     pub name: String,
-    /// Where nodes connect.
+    /// Where nodes connect, and where executors send their heartbeats.
     pub control_listen: String,
     /// The host by which other controllers reach it.
     pub advertise: String,
@@ -63,6 +63,7 @@ pub struct Controller {
     stores: Stores,
     clock: Clock,
     listener: Box<dyn Listener>,
+    heartbeats: HeartbeatPort,
     leadership: watch::Sender<Leadership>,
 }
 
@@ -71,8 +72,12 @@ impl Controller {
     pub async fn bind(config: Config, stores: Stores) -> io::Result<Self> {
         let clock = Clock { origin: Instant::now(), wall_at_origin: config.wall };
         let listener = config.network.listen(&config.control_listen).await?;
+        let (host, _) =
+            config.control_listen.rsplit_once(':').ok_or(io::ErrorKind::InvalidInput)?;
+        let same_port = format!("{host}:{}", listener.port());
+        let heartbeats = HeartbeatPort::bind(&*config.network, &same_port).await;
         let leadership = watch::Sender::new(Leadership::Unknown);
-        Ok(Self { config, stores, clock, listener, leadership })
+        Ok(Self { config, stores, clock, listener, heartbeats, leadership })
     }
 
     /// Where others reach its control port.
@@ -121,7 +126,8 @@ impl Controller {
             if let Some(predecessor) = predecessor {
                 leader_term.depose(predecessor.control_address);
             }
-            let Err(why) = leader_term.run(&mut *self.listener, &self.leadership).await;
+            let Err(why) =
+                leader_term.run(&mut *self.listener, &mut self.heartbeats, &self.leadership).await;
             self.leadership.send_replace(Leadership::Unknown);
             tracing::warn!("no longer leading: {why}");
         }

@@ -4,11 +4,11 @@
 //! read the lease gives up without having written anything.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::control::{Down, Greeting, Up};
+use driftwood_protocol::timeouts::{CONTROL_DIAL_TIMEOUT, LEASE_EXPIRES_AFTER, LEASE_POLL_EVERY};
 use driftwood_protocol::{FormatLevel, FormatRange, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -19,11 +19,6 @@ use tokio::time::{sleep, timeout};
 use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, cluster_format, within};
 use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
 use crate::{Leadership, Unreadable};
-
-const POLL_EVERY: Duration = Duration::from_millis(250);
-/// Only reads that succeed count, so an outage of the store deposes nobody.
-const UNCHANGED_POLLS_MAX: u32 = 6;
-const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Candidate {
     contact: Contact,
@@ -40,6 +35,7 @@ pub struct Candidate {
 struct LeaseWatch {
     term: Term,
     version: Version,
+    /// Only reads that succeed count, so an outage of the store deposes nobody.
     unchanged_polls: u32,
     /// Ends when the leader is known to be gone.
     watcher: JoinSet<()>,
@@ -89,7 +85,7 @@ impl Candidate {
             tokio::select! {
                 biased;
                 Some(_) = lease_watch.watcher.join_next() => lease_watch.is_gone = true,
-                () = sleep(POLL_EVERY) => {}
+                () = sleep(LEASE_POLL_EVERY) => {}
             }
         }
     }
@@ -119,10 +115,11 @@ impl Candidate {
         let is_unchanged = std::mem::replace(&mut lease_watch.version, *version) == *version;
         lease_watch.unchanged_polls =
             if is_unchanged { lease_watch.unchanged_polls + 1 } else { 0 };
+        let unchanged_for = LEASE_POLL_EVERY * lease_watch.unchanged_polls;
         if is_ours {
-            self.may_reclaim || lease_watch.unchanged_polls >= 2 * UNCHANGED_POLLS_MAX
+            self.may_reclaim || unchanged_for >= 2 * LEASE_EXPIRES_AFTER
         } else {
-            lease_watch.is_gone || lease_watch.unchanged_polls >= UNCHANGED_POLLS_MAX
+            lease_watch.is_gone || unchanged_for >= LEASE_EXPIRES_AFTER
         }
     }
 
@@ -162,7 +159,7 @@ async fn watch_leader(network: Arc<dyn Network>, address: String, name: String) 
         match follow(&*network, &address, &name).await {
             FollowOutcome::Answered => has_answered = true,
             FollowOutcome::Rejected if has_answered => return,
-            FollowOutcome::Rejected | FollowOutcome::Unanswered => sleep(POLL_EVERY).await,
+            FollowOutcome::Rejected | FollowOutcome::Unanswered => sleep(LEASE_POLL_EVERY).await,
         }
     }
 }
@@ -175,7 +172,7 @@ enum FollowOutcome {
 
 /// Answers the leader's heartbeats for as long as they come.
 async fn follow(network: &dyn Network, address: &str, name: &str) -> FollowOutcome {
-    let socket = match timeout(LEADER_TIMEOUT, network.connect(address)).await {
+    let socket = match timeout(CONTROL_DIAL_TIMEOUT, network.connect(address)).await {
         Ok(Ok(socket)) => socket,
         Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
             return FollowOutcome::Rejected;
@@ -183,7 +180,7 @@ async fn follow(network: &dyn Network, address: &str, name: &str) -> FollowOutco
         _ => return FollowOutcome::Unanswered,
     };
     let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED);
-    let (mut inbound, mut outbound) = match timeout(LEADER_TIMEOUT, greeted).await {
+    let (mut inbound, mut outbound) = match timeout(CONTROL_DIAL_TIMEOUT, greeted).await {
         Ok(Ok(channel)) => channel,
         Ok(Err(_)) => return FollowOutcome::Rejected,
         Err(_) => return FollowOutcome::Unanswered,
@@ -195,7 +192,7 @@ async fn follow(network: &dyn Network, address: &str, name: &str) -> FollowOutco
             outbound.flush().await?;
             inbound.recv::<Down<()>>().await
         };
-        match timeout(LEADER_TIMEOUT, heartbeat).await {
+        match timeout(CONTROL_DIAL_TIMEOUT, heartbeat).await {
             Ok(Ok(_)) => has_answered = true,
             _ if has_answered => return FollowOutcome::Answered,
             Ok(Err(_)) => return FollowOutcome::Rejected,

@@ -14,6 +14,7 @@
 pub mod api;
 mod cluster;
 mod controller;
+mod detector;
 mod election;
 mod handle;
 mod leader_term;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
+use driftwood_protocol::timeouts::LEASE_RENEW_EVERY;
 use driftwood_protocol::{FormatLevel, Term};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -21,7 +22,6 @@ use crate::records::{DIRECTORIES, Key, LEASE_KEY, Lease, Write, encode, split_le
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-const RENEW_WHILE_LOADING: Duration = Duration::from_millis(250);
 const READS_AT_ONCE: usize = 64;
 
 /// Why this leader may write no more.
@@ -68,7 +68,7 @@ impl MetadataWriter {
         let mut lists = std::pin::pin!(join_all(lists));
         let lists = loop {
             // A large fleet takes a while, which followers must not mistake for a pause.
-            let lists = timeout(RENEW_WHILE_LOADING, &mut lists).await;
+            let lists = timeout(LEASE_RENEW_EVERY, &mut lists).await;
             self.commit(self.format, Vec::new()).await?;
             if let Ok(lists) = lists {
                 break lists;

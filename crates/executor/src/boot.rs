@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use driftwood_journal::LogWriter;
 use driftwood_net::{Uplink, UplinkEvent};
-use driftwood_protocol::control::{Hello, Order, QUICK_HEARTBEAT, Report, Role, Vitals, millis};
+use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals};
+use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -131,6 +132,7 @@ impl Node {
     ) -> (mpsc::Receiver<UplinkEvent<Order>>, DropGuard) {
         let executor = &self.executor;
         let (name, rack) = (executor.name.clone(), executor.rack.clone());
+        let watched = log.clone();
         let uplink = Uplink {
             network: executor.network.clone(),
             controllers: executor.controllers.clone(),
@@ -141,15 +143,16 @@ impl Node {
                 role: Role::Executor,
                 formats: FormatRange::SUPPORTED,
             },
-            heartbeat: QUICK_HEARTBEAT,
+            log_progress: Some(Box::new(move || watched.progress())),
         };
         let (log, meters, vitals) = (log.clone(), meters.clone(), vitals.clone());
         let (controllers, keys) = (executor.controllers.len(), executor.keys.clone());
         let probe: Arc<Probe> = Arc::new(move || {
             let slow_figures = vitals.lock().clone();
+            let LogProgress { durable, stalled_ms } = log.progress();
             Vitals {
-                durable: log.durable(),
-                stalled_ms: millis(log.stalled_for()),
+                durable,
+                stalled_ms,
                 store_down: meters.is_store_down(),
                 keys: keys.progress(),
                 controllers,
@@ -160,10 +163,10 @@ impl Node {
             }
         });
         executor.monitor.watch(&probe);
-        let beat = move || Report::Vitals(probe());
+        let vitals = move || Report::Vitals(probe());
         let (events, orders) = mpsc::channel(ORDERS_QUEUED_MAX);
         let over = CancellationToken::new();
-        let uplink = over.clone().run_until_cancelled_owned(uplink.run(beat, reports, events));
+        let uplink = over.clone().run_until_cancelled_owned(uplink.run(vitals, reports, events));
         executor.platform.spawn_heartbeat(Box::pin(async { _ = uplink.await }));
         (orders, over.drop_guard())
     }

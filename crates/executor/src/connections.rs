@@ -7,16 +7,13 @@ use std::time::Duration;
 use driftwood_net::Network;
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorContact, millis};
+use driftwood_protocol::timeouts::AWAY_AFTER;
 use driftwood_worker::{Anchor, Anchors};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::link::{Dialler, Links};
 use crate::mail::{News, Outbox};
-
-/// With the time that it takes to miss a link, this is as long as the controller waits for a silent
-/// anchor. By then our programs would have been moved, if another executor could do better.
-const AWAY_AFTER: Duration = Duration::from_secs(17);
 
 struct Connection {
     anchor: Anchor,

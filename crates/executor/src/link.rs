@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
-use driftwood_protocol::link::{FromAnchor, KEEPALIVE, ToAnchor};
+use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
 use driftwood_worker::LinkId;
 use parking_lot::RwLock;
@@ -19,7 +20,6 @@ use crate::mail::{Mail, Mailbox};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(250);
-const SILENT_PINGS_MAX: u32 = 3;
 const WRITE_MESSAGES_MAX: usize = 1024;
 
 /// One connection to an anchor. What is sent after it has broken goes nowhere, and is made up for
@@ -135,7 +135,7 @@ impl Dialler {
                 biased;
                 _ = pings.tick() => {
                     silent_pings += 1;
-                    if silent_pings > SILENT_PINGS_MAX {
+                    if KEEPALIVE * silent_pings > LINK_SILENCE_MAX {
                         return Err(io::ErrorKind::TimedOut.into());
                     }
                     link.send(ToAnchor::Ping);

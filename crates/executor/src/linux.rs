@@ -2,7 +2,7 @@
 //!
 //! | Thread | Runs |
 //! |---|---|
-//! | `heartbeat` | The connection to the controller. |
+//! | `heartbeat` | Heartbeats, and the connection to the controller. |
 //! | `io` | Links, the log's writer and every incarnation: all that an event passes through. |
 //! | Tokio's own | The supervisor, restores, and transfers of layers and drafts. |
 //! | `memory` | Measuring what the executor and its workers use. |

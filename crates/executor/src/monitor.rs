@@ -28,7 +28,7 @@ impl Monitor {
         Self { on_revocation: Some(Arc::new(observer)), ..self }
     }
 
-    /// What the next heartbeat would say, or `None` while the executor has no log.
+    /// What it would report next, or `None` while the executor has no log.
     pub fn vitals(&self) -> Option<Vitals> {
         let probe = self.probe.lock().as_ref()?.upgrade()?;
         Some(probe())

@@ -5,7 +5,9 @@
 //! not know what any message means.
 
 mod channel;
+mod datagram;
 mod handshake;
+mod heartbeat;
 mod network;
 #[cfg(feature = "pipes")]
 mod pipes;
@@ -15,6 +17,7 @@ mod tls;
 mod uplink;
 
 pub use channel::{Encoding, Inbound, Outbound, channel};
+pub use datagram::{DatagramReceiver, DatagramSender};
 pub use handshake::{format_mismatch, handshake};
 pub use network::{Listener, Network, SendQueue, Socket, Tcp};
 #[cfg(feature = "pipes")]

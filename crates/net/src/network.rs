@@ -1,6 +1,7 @@
 //! The traits through which nodes reach the network, and their TCP implementation.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -9,11 +10,13 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::datagram::{DatagramReceiver, DatagramSender, udp_receiver, udp_sender};
+
 /// A client that finds the accept queue full waits a second to retry, and a burst of connections
 /// fills a short queue.
 const BACKLOG: i32 = 4096;
 
-/// Makes ordered, reliable byte connections between nodes.
+/// Makes ordered, reliable byte connections between nodes, and may carry datagrams too.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
     /// Dials `host:port`. It may hang, so callers bring a timeout.
@@ -21,6 +24,16 @@ pub trait Network: Send + Sync + 'static {
 
     /// Listens on `host:port`.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Sends to `address`, which is not looked up. Datagrams get none of a connection's protection.
+    fn datagram_sender(&self, _address: &str) -> io::Result<Box<dyn DatagramSender>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Receives on `host:port`.
+    async fn datagram_receiver(&self, _address: &str) -> io::Result<Box<dyn DatagramReceiver>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }
 
 /// A listening end of a [`Network`].
@@ -49,6 +62,8 @@ pub struct Socket {
     pub roles: Roles,
     /// Only on networks that can tell.
     pub send_queue: Option<Arc<dyn SendQueue>>,
+    /// Which of a name's addresses was dialled, on networks that look names up.
+    pub peer: Option<SocketAddr>,
 }
 
 impl Socket {
@@ -60,22 +75,25 @@ impl Socket {
             writer: Box::new(writer),
             roles: Roles::ALL,
             send_queue: None,
+            peer: None,
         }
     }
 
     fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        let peer = stream.peer_addr().ok();
         let (reader, writer) = stream.into_split();
         Ok(Self {
             reader: Box::new(reader),
             writer: Box::new(writer),
             roles: Roles::ALL,
             send_queue: None,
+            peer,
         })
     }
 }
 
-/// Plain TCP.
+/// Plain TCP, and UDP.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tcp;
 
@@ -89,6 +107,14 @@ impl Network for Tcp {
         let listener = TcpListener::bind(address).await?;
         SockRef::from(&listener).listen(BACKLOG)?;
         Ok(Box::new(listener))
+    }
+
+    fn datagram_sender(&self, address: &str) -> io::Result<Box<dyn DatagramSender>> {
+        udp_sender(address)
+    }
+
+    async fn datagram_receiver(&self, address: &str) -> io::Result<Box<dyn DatagramReceiver>> {
+        udp_receiver(address).await
     }
 }
 

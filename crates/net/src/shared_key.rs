@@ -22,7 +22,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::pre_auth::PreAuthQueue;
-use crate::{Listener, Network, Socket, Tcp};
+use crate::{DatagramReceiver, DatagramSender, Listener, Network, Socket, Tcp};
 
 const PROOF_BYTES: usize = 32;
 
@@ -60,6 +60,14 @@ impl Network for SharedKey {
             async move { key.admit(socket, port).await.ok() }
         };
         Ok(Box::new(PreAuthQueue::new(listener, authenticate)))
+    }
+
+    fn datagram_sender(&self, address: &str) -> io::Result<Box<dyn DatagramSender>> {
+        Tcp.datagram_sender(address)
+    }
+
+    async fn datagram_receiver(&self, address: &str) -> io::Result<Box<dyn DatagramReceiver>> {
+        Tcp.datagram_receiver(address).await
     }
 }
 

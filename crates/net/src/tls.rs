@@ -7,7 +7,7 @@ use driftwood_tls::{Acceptor, Credentials};
 use tokio::io::{BufReader, join};
 
 use crate::pre_auth::PreAuthQueue;
-use crate::{Listener, Network, Socket, Tcp};
+use crate::{DatagramReceiver, DatagramSender, Listener, Network, Socket, Tcp};
 
 /// rustls asks for 4 KiB at a time, which must not be a system call each on a busy link.
 const READ_BYTES: usize = 32 << 10;
@@ -19,14 +19,23 @@ pub struct MutualTls(pub Credentials);
 #[async_trait]
 impl Network for MutualTls {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
-        let Socket { reader, writer, .. } = buffered(Tcp.connect(address).await?);
-        Ok(Socket::new(self.0.connector().secure(address, join(reader, writer)).await?))
+        let Socket { reader, writer, peer, .. } = buffered(Tcp.connect(address).await?);
+        let stream = self.0.connector().secure(address, join(reader, writer)).await?;
+        Ok(Socket { peer, ..Socket::new(stream) })
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let acceptor = self.0.for_members().clone();
         let authenticate = move |socket| accept_tls(acceptor.clone(), buffered(socket));
         Ok(Box::new(PreAuthQueue::new(Tcp.listen(address).await?, authenticate)))
+    }
+
+    fn datagram_sender(&self, address: &str) -> io::Result<Box<dyn DatagramSender>> {
+        Tcp.datagram_sender(address)
+    }
+
+    async fn datagram_receiver(&self, address: &str) -> io::Result<Box<dyn DatagramReceiver>> {
+        Tcp.datagram_receiver(address).await
     }
 }
 

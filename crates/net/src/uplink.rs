@@ -1,25 +1,26 @@
 //! A node's connection to whichever controller leads.
 
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Down, Greeting, HEARTBEAT, Hello, Up};
+use driftwood_protocol::control::{Down, Greeting, Hello, Secret, Up};
+use driftwood_protocol::heartbeat::{HeartbeatPath, LogProgress};
+use driftwood_protocol::timeouts::{
+    CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, HEARTBEAT_EVERY, LEADER_SILENCE_MAX, VITALS_EVERY,
+};
 use driftwood_protocol::{Term, UnsupportedFormat};
 use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::heartbeat::{Recipient, aligned_ticks, send_heartbeats};
 use crate::{Encoding, Inbound, Network, Outbound, format_mismatch, handshake};
 
-/// How long the leader may be silent before we look for another. Counting it in our own heartbeats,
-/// rather than reading the clock, keeps a node that was itself paused from hanging up.
-const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-const REDIAL: Duration = Duration::from_millis(50);
-/// Reports wait their turn, so only heartbeats that the leader does not read can add up to this.
+/// Reports wait their turn, so only vitals that the leader does not read can add up to this.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 
 /// What an [`Uplink`] tells its node.
@@ -35,7 +36,7 @@ pub enum UplinkEvent<M> {
     Refused(UnsupportedFormat),
 }
 
-/// Keeps a node connected to the leading controller, and sends its heartbeats.
+/// Keeps a node connected to the leading controller, and shows it that the node is alive.
 pub struct Uplink {
     /// How to reach controllers.
     pub network: Arc<dyn Network>,
@@ -43,8 +44,26 @@ pub struct Uplink {
     pub controllers: Vec<String>,
     /// Who we are.
     pub hello: Hello,
-    /// How often to report our vitals.
-    pub heartbeat: Duration,
+    /// What an executor's heartbeats say. It must not block. An anchor sends none: the verdict on it
+    /// takes far longer than any retransmission.
+    pub log_progress: Option<Box<dyn Fn() -> LogProgress + Send + Sync>>,
+}
+
+/// A connection to a controller that has said that it leads.
+struct Leader {
+    term: Term,
+    address: String,
+    inbound: Inbound,
+    outbound: Outbound,
+}
+
+/// What lasts from one connection to the next.
+struct Node<R, M, V> {
+    vitals: V,
+    reports: mpsc::UnboundedReceiver<R>,
+    events: mpsc::Sender<UplinkEvent<M>>,
+    recipient: watch::Sender<Option<Recipient>>,
+    started_at: Instant,
 }
 
 impl Uplink {
@@ -53,41 +72,50 @@ impl Uplink {
     /// Reports are dropped while there is no leader.
     pub async fn run<R: Serialize, M: DeserializeOwned>(
         self,
-        mut vitals: impl FnMut() -> R,
-        mut reports: mpsc::UnboundedReceiver<R>,
+        vitals: impl FnMut() -> R,
+        reports: mpsc::UnboundedReceiver<R>,
         events: mpsc::Sender<UplinkEvent<M>>,
+    ) {
+        let ((recipient, latest), started_at) = (watch::channel(None), Instant::now());
+        let heartbeats = async {
+            let Some(log_progress) = &self.log_progress else { return pending().await };
+            send_heartbeats(self.hello.boot, started_at, log_progress, latest).await
+        };
+        tokio::select! {
+            biased;
+            never = heartbeats => match never {},
+            () = self.stay_connected(Node { vitals, reports, events, recipient, started_at }) => {}
+        }
+    }
+
+    async fn stay_connected<R: Serialize, M: DeserializeOwned>(
+        &self,
+        mut node: Node<R, M, impl FnMut() -> R>,
     ) {
         let mut highest = Term::default();
         loop {
-            let discard = async { while reports.recv().await.is_some() {} };
-            let leader = tokio::select! {
+            let discard = async { while node.reports.recv().await.is_some() {} };
+            let found = tokio::select! {
                 biased;
                 () = discard => return,
-                leader = self.find_leader::<M>(highest) => leader,
+                found = self.find_leader::<M>(highest) => found,
             };
-            let (term, mut inbound, mut outbound) = match leader {
+            let mut leader = match found {
                 Ok(leader) => leader,
                 Err(mismatch) => {
-                    _ = events.send(UplinkEvent::Refused(mismatch)).await;
+                    _ = node.events.send(UplinkEvent::Refused(mismatch)).await;
                     return;
                 }
             };
-            highest = term;
-            tracing::info!(%term, "connected to the leading controller");
-            if events.send(UplinkEvent::Connected).await.is_err() {
+            highest = leader.term;
+            tracing::info!(term = %leader.term, "connected to the leading controller");
+            if node.events.send(UplinkEvent::Connected).await.is_err() {
                 return;
             }
-            let session = run_session(
-                (&mut inbound, &mut outbound),
-                self.heartbeat,
-                &mut vitals,
-                &mut reports,
-                &events,
-            );
-            let Err(error) = session.await else { return };
+            let Err(error) = self.run_session(&mut leader, &mut node).await else { return };
             tracing::warn!(%error, "lost the leading controller");
-            _ = timeout(HEARTBEAT, outbound.send(&Up::<R>::Goodbye)).await;
-            if events.send(UplinkEvent::Disconnected).await.is_err() {
+            _ = timeout(VITALS_EVERY, leader.outbound.send(&Up::<R>::Goodbye)).await;
+            if node.events.send(UplinkEvent::Disconnected).await.is_err() {
                 return;
             }
         }
@@ -97,14 +125,14 @@ impl Uplink {
     async fn find_leader<M: DeserializeOwned>(
         &self,
         at_least: Term,
-    ) -> Result<(Term, Inbound, Outbound), UnsupportedFormat> {
+    ) -> Result<Leader, UnsupportedFormat> {
         let calls = self.controllers.iter().map(|address| {
             Box::pin(async move {
                 loop {
-                    match timeout(HANDSHAKE_TIMEOUT, self.connect::<M>(address)).await {
-                        Ok(Ok(leader)) if leader.0 >= at_least => return Ok(leader),
+                    match timeout(CONTROL_DIAL_TIMEOUT, self.connect::<M>(address)).await {
+                        Ok(Ok(leader)) if leader.term >= at_least => return Ok(leader),
                         Ok(Err(error)) if let Some(it) = format_mismatch(&error) => return Err(it),
-                        _ => sleep(REDIAL).await,
+                        _ => sleep(CONTROL_REDIAL).await,
                     }
                 }
             })
@@ -112,61 +140,79 @@ impl Uplink {
         futures::future::select_all(calls).await.0
     }
 
-    async fn connect<M: DeserializeOwned>(
-        &self,
-        address: &str,
-    ) -> io::Result<(Term, Inbound, Outbound)> {
+    async fn connect<M: DeserializeOwned>(&self, address: &str) -> io::Result<Leader> {
         let socket = self.network.connect(address).await?;
+        let address = socket.peer.map_or(address.to_owned(), |peer| peer.to_string());
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Json, self.hello.formats).await?;
         outbound.send(&Greeting::Node(self.hello.clone())).await?;
         match inbound.recv::<Down<M>>().await? {
-            Down::Leading(term) => Ok((term, inbound, outbound)),
-            Down::Message(_) => Err(io::Error::other("the controller did not state its term")),
+            Down::Leading(term) => Ok(Leader { term, address, inbound, outbound }),
+            _ => Err(io::Error::other("the controller did not state its term")),
         }
     }
-}
 
-/// Returns an error when the connection is lost, and `Ok` when the node is done with it.
-async fn run_session<R: Serialize, M: DeserializeOwned>(
-    (inbound, outbound): (&mut Inbound, &mut Outbound),
-    heartbeat: Duration,
-    vitals: &mut impl FnMut() -> R,
-    reports: &mut mpsc::UnboundedReceiver<R>,
-    events: &mpsc::Sender<UplinkEvent<M>>,
-) -> io::Result<()> {
-    let mut heartbeats = interval(heartbeat);
-    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut silent_heartbeats = 0;
-    // A message that the node has no room for yet. Heartbeats must go on while it waits.
-    let mut undelivered = None;
-    loop {
-        tokio::select! {
-            biased;
-            _ = heartbeats.tick() => {
-                silent_heartbeats += u32::from(undelivered.is_none());
-                if heartbeat * silent_heartbeats > LEADER_TIMEOUT || outbound.queued_bytes() > QUEUED_BYTES_MAX {
-                    return Err(io::ErrorKind::TimedOut.into());
+    /// Returns an error when the connection is lost, and `Ok` when the node is done with it.
+    async fn run_session<R: Serialize, M: DeserializeOwned>(
+        &self,
+        Leader { address, inbound, outbound, .. }: &mut Leader,
+        node: &mut Node<R, M, impl FnMut() -> R>,
+    ) -> io::Result<()> {
+        outbound.push(&Up::Message((node.vitals)()));
+        let mut ticks = aligned_ticks(node.started_at, self.vitals_period(false));
+        // A sum of our own ticks, so that a node that was itself paused does not hang up.
+        let mut silence = Duration::ZERO;
+        // A message that the node has no room for yet. Vitals must go on while it waits.
+        let mut undelivered = None;
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    silence += ticks.period() * undelivered.is_none().into();
+                    if silence > LEADER_SILENCE_MAX || outbound.queued_bytes() > QUEUED_BYTES_MAX {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    outbound.push(&Up::Message((node.vitals)()));
+                    // A long run of orders would otherwise keep the flush below from its turn.
+                    outbound.flush().now_or_never().transpose()?;
                 }
-                outbound.push(&Up::Message(vitals()));
-                // A long run of orders would otherwise keep the flush below from its turn.
-                outbound.flush().now_or_never().transpose()?;
-            }
-            room = events.reserve(), if undelivered.is_some() => {
-                let (Ok(room), Some(message)) = (room, undelivered.take()) else { return Ok(()) };
-                room.send(UplinkEvent::Message(message));
-            }
-            down = inbound.recv::<Down<M>>(), if undelivered.is_none() => {
-                silent_heartbeats = 0;
-                if let Down::Message(message) = down? {
-                    undelivered = Some(message);
+                room = node.events.reserve(), if undelivered.is_some() => {
+                    let (Ok(room), Some(message)) = (room, undelivered.take()) else { return Ok(()) };
+                    room.send(UplinkEvent::Message(message));
                 }
+                down = inbound.recv::<Down<M>>(), if undelivered.is_none() => {
+                    silence = Duration::ZERO;
+                    match down? {
+                        Down::Leading(_) => {}
+                        Down::Message(message) => undelivered = Some(message),
+                        Down::Heartbeats(HeartbeatPath { key, are_arriving }) => {
+                            node.recipient.send_replace(self.recipient(address, key));
+                            ticks = aligned_ticks(node.started_at, self.vitals_period(are_arriving));
+                        }
+                    }
+                }
+                report = node.reports.recv(), if !outbound.is_full() => match report {
+                    Some(report) => outbound.push(&Up::Message(report)),
+                    None => return Ok(()),
+                },
+                flushed = outbound.flush(), if outbound.queued_bytes() > 0 => flushed?,
             }
-            report = reports.recv(), if !outbound.is_full() => match report {
-                Some(report) => outbound.push(&Up::Message(report)),
-                None => return Ok(()),
-            },
-            flushed = outbound.flush(), if outbound.queued_bytes() > 0 => flushed?,
         }
+    }
+
+    /// Vitals take the place of heartbeats that do not arrive, as on a network that drops all UDP.
+    fn vitals_period(&self, heartbeats_arrive: bool) -> Duration {
+        if self.log_progress.is_none() || heartbeats_arrive {
+            VITALS_EVERY
+        } else {
+            HEARTBEAT_EVERY
+        }
+    }
+
+    fn recipient(&self, address: &str, key: Secret) -> Option<Recipient> {
+        let sender = self.network.datagram_sender(address);
+        let sender =
+            sender.inspect_err(|error| tracing::warn!(%error, "cannot send heartbeats over UDP"));
+        Some(Recipient { sender: sender.ok()?, key })
     }
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Condition, Object, Subject};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
+use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::link::Retirement;
 pub use crate::secret::{CodeKey, Secret, UrlKey};
 use crate::stream::Summary;
@@ -23,12 +24,6 @@ use crate::{
     Boot, Checkpoint, ClockShift, Epoch, FormatLevel, FormatRange, History, KeyProgress, KeyRing,
     Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
 };
-
-/// How often each end of a control connection shows that it is alive.
-pub const HEARTBEAT: Duration = Duration::from_millis(100);
-/// An executor's heartbeats are more frequent, because detecting its failure takes most of the time
-/// for which its users stall.
-pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(25);
 
 /// The most ids, hashes or retirements in one message.
 pub const LIST_ITEMS_MAX: usize = 4_096;
@@ -103,10 +98,12 @@ pub enum Up<M> {
 /// What the leading controller sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down<M> {
-    /// It leads in this term. Sent first, then every [`HEARTBEAT`]. Nodes reject lower terms.
+    /// It leads in this term. Sent first, then every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY). Nodes reject lower terms.
     Leading(Term),
     /// An order, of the type that goes with the node's role.
     Message(M),
+    /// To an executor, once it is admitted and whenever this changes.
+    Heartbeats(HeartbeatPath),
 }
 
 /// From the controller to an executor.
@@ -238,7 +235,8 @@ pub struct AnchorContact {
 /// From an executor to the controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
-    /// Sent every [`QUICK_HEARTBEAT`].
+    /// Sent every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY), or with every
+    /// [heartbeat](crate::heartbeat) while those do not arrive.
     Vitals(Vitals),
     /// Sent when it changes.
     Status(Incarnation, Status),
@@ -309,7 +307,8 @@ pub struct Vitals {
     pub durable: Position,
     /// The positions in its log before which no open span has records.
     pub watermarks: Watermarks,
-    /// How long ago `durable` last rose. An idle executor appends twice a second.
+    /// How long its log has been waiting for `durable` to rise. An idle log is not waiting until its
+    /// next entry is due.
     pub stalled_ms: u64,
     /// Anchors that it has no working link to, and for how many milliseconds.
     pub unreachable: BTreeMap<Boot, u64>,
@@ -337,6 +336,13 @@ pub struct Vitals {
     pub journal_bytes: u64,
     /// Bytes written to the checkpoint store since it booted.
     pub checkpoint_bytes: u64,
+}
+
+impl Vitals {
+    /// The part that heartbeats carry too.
+    pub fn log_progress(&self) -> LogProgress {
+        LogProgress { durable: self.durable, stalled_ms: self.stalled_ms }
+    }
 }
 
 /// An executor's memory. Both figures are zero if it does not know them.
@@ -455,7 +461,7 @@ pub struct AnchorSettings {
 /// From an anchor to the controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AnchorReport {
-    /// Sent every [`HEARTBEAT`].
+    /// Sent every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY).
     Vitals {
         /// How many users' connections, raw connections and effects it holds.
         connections: u64,

@@ -11,6 +11,7 @@ pub mod envelope;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod format_level;
+pub mod heartbeat;
 mod id;
 mod keys;
 mod lineage;
@@ -20,6 +21,7 @@ pub mod sabotage;
 mod secret;
 mod spec;
 pub mod stream;
+pub mod timeouts;
 
 pub use format_level::*;
 pub use id::*;

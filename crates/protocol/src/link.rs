@@ -44,7 +44,7 @@ pub enum ToAnchor {
     Frame(ProgramId, Serial, Frame),
     /// The program has ended.
     Retire(Retirement),
-    /// Sent every [`KEEPALIVE`], and echoed, so that both ends notice a link that has gone silent.
+    /// Sent every [`KEEPALIVE`](crate::timeouts::KEEPALIVE), and echoed, so that both ends notice a link that has gone silent.
     Ping,
 }
 
@@ -66,9 +66,6 @@ pub enum FromAnchor {
     /// The answer to `Ping`.
     Pong,
 }
-
-/// How often an executor pings.
-pub const KEEPALIVE: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// A program's side of the attach handshake.
 ///

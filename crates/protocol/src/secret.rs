@@ -10,7 +10,7 @@ use crate::ProgramId;
 pub struct Secret(pub String);
 
 impl Secret {
-    fn mac(&self, message: &[u8]) -> hmac::Hmac<sha2::Sha256> {
+    pub(crate) fn mac(&self, message: &[u8]) -> hmac::Hmac<sha2::Sha256> {
         let mac: hmac::Hmac<_> =
             hmac::Mac::new_from_slice(self.0.as_bytes()).expect("HMAC takes any key");
         hmac::Mac::chain_update(mac, message)

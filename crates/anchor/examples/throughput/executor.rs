@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use driftwood_net::{Encoding, Network, Outbound, Tcp, handshake};
-use driftwood_protocol::link::{FromAnchor, Holdings, KEEPALIVE, ToAnchor};
+use driftwood_protocol::link::{FromAnchor, Holdings, ToAnchor};
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
+use driftwood_protocol::timeouts::KEEPALIVE;
 use driftwood_protocol::{Boot, EgressRule, Epoch, FormatRange, Frame, ProgramId, Retry, Serial};
 use tokio::time::interval;
 

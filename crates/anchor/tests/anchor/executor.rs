@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use driftwood_net::{Encoding, Socket, handshake};
-use driftwood_protocol::link::{FromAnchor, Holdings, KEEPALIVE, Retirement, Seen, ToAnchor};
+use driftwood_protocol::link::{FromAnchor, Holdings, Retirement, Seen, ToAnchor};
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
+use driftwood_protocol::timeouts::KEEPALIVE;
 use driftwood_protocol::{Epoch, FormatRange, Frame, ProgramId, Serial};
 use tokio::sync::mpsc;
 

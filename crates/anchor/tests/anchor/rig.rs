@@ -7,10 +7,11 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Config, Error, Membership, OutsideTcp, Trust};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Pipes, Socket, Tcp, handshake};
 use driftwood_protocol::control::{
-    AnchorOrder, AnchorReport, AnchorSettings, Binding, BoundSecret, Down, Greeting, HEARTBEAT,
-    Secret, Up, UrlKey,
+    AnchorOrder, AnchorReport, AnchorSettings, Binding, BoundSecret, Down, Greeting, Secret, Up,
+    UrlKey,
 };
 use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::timeouts::VITALS_EVERY;
 use driftwood_protocol::{Boot, EgressRule, FormatRange, Retry, Serial, Term};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
@@ -93,7 +94,7 @@ impl Rig {
         let controller = tokio::spawn(async move {
             let mut next = None;
             while outbound.send(&next.map_or(Down::Leading(Term(1)), Down::Message)).await.is_ok() {
-                let Ok(order) = timeout(HEARTBEAT, unsent.recv()).await else {
+                let Ok(order) = timeout(VITALS_EVERY, unsent.recv()).await else {
                     next = None;
                     continue;
                 };

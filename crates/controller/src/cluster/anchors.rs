@@ -1,11 +1,10 @@
 //! What the leader knows of each anchor, and the messages that it exchanges with it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{
-    AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, HEARTBEAT, Hello,
+    AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, Hello,
 };
 
 use super::presence::Presence;
@@ -23,20 +22,23 @@ pub struct Anchor {
     pub has_dropped: bool,
     /// For how many ticks some executor has had a link to it.
     pub reached_ticks: u32,
+    /// For how many ticks it has had no control connection.
+    pub absent_ticks: u32,
     pub connections: u64,
     pub knows_it_drains: bool,
 }
 
 impl Anchor {
-    pub fn new(hello: &Hello, link_address: &str, url: &str, now: Duration) -> Self {
+    pub fn new(hello: &Hello, link_address: &str, url: &str) -> Self {
         Self {
             name: hello.name.clone(),
             link_address: link_address.to_owned(),
             url: url.to_owned(),
-            presence: Presence::awaited(HEARTBEAT, now),
+            presence: Presence::default(),
             is_saved: false,
             has_dropped: false,
             reached_ticks: 0,
+            absent_ticks: 0,
             connections: 0,
             knows_it_drains: false,
         }
@@ -55,9 +57,10 @@ impl Cluster {
             self.outputs.push_back(Output::AnchorOrder(session, AnchorOrder::Settings(settings)));
             Some(boot)
         });
-        let Some(anchor) = boot.and_then(|boot| self.anchors.get_mut(&boot)) else { return };
-        anchor.presence.record_contact(self.now);
-        anchor.has_dropped = false;
+        let Some(boot) = boot else { return };
+        let Some(anchor) = self.anchors.get_mut(&boot) else { return };
+        self.detector.handle_report(boot);
+        (anchor.presence.is_on_time, anchor.has_dropped) = (true, false);
         match report {
             AnchorReport::Vitals { connections, draining } => {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);

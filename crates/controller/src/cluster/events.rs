@@ -44,9 +44,10 @@ impl Cluster {
         if executor.departure == Departure::Dismissed {
             return self.push_event(executor.name.clone(), "has shut down".to_owned(), None);
         }
+        let heard_at = self.detector.heard_at(boot);
         let failover = Failover {
-            last_heard_at_ms: millis(executor.presence.heard_at),
-            detected_ms: millis(self.since(executor.presence.heard_at)),
+            last_heard_at_ms: millis(heard_at),
+            detected_ms: millis(self.since(heard_at)),
             sealed_ms: None,
             committed_ms: None,
             programs: executor.owned.len(),

@@ -4,23 +4,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::{
-    ASSIGNMENTS_MAX, ClusterInfo, Hello, Incarnation, LIST_ITEMS_MAX, Order, QUICK_HEARTBEAT,
-    Report, Vitals,
+    ASSIGNMENTS_MAX, ClusterInfo, Hello, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
 };
+use driftwood_protocol::timeouts::LOG_EVICT_AFTER;
 use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
+use super::heartbeats::Heartbeats;
 use super::presence::Presence;
 use super::program::Deferred;
 use super::{Answer, Cluster, Output, RequestId, SessionId};
 use crate::view::Cause;
 
-/// An idle log grows twice a second, so one that has stood still for this long is in trouble.
-const STALLED_MS: u64 = 1_500;
-
 pub struct Executor {
     pub name: String,
     pub rack: String,
     pub presence: Presence,
+    pub heartbeats: Heartbeats,
     pub vitals: Vitals,
     pub modules: BTreeSet<ModuleHash>,
     module_pages: Pages<ModuleHash>,
@@ -35,8 +34,6 @@ pub struct Executor {
     pub store_lost_at: Option<Duration>,
     /// For how many ticks since then others have been known to write to it.
     pub store_lag_ticks: u32,
-    /// When its programs' memory last grew by much at once.
-    pub grew_at: Option<Duration>,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Cause, u64)>,
@@ -63,11 +60,12 @@ pub enum Departure {
 }
 
 impl Executor {
-    pub fn new(hello: &Hello, now: Duration) -> Self {
+    pub fn new(hello: &Hello, heartbeat_key: [u8; 32]) -> Self {
         Self {
             name: hello.name.clone(),
             rack: hello.rack.clone(),
-            presence: Presence::awaited(QUICK_HEARTBEAT, now),
+            presence: Presence::default(),
+            heartbeats: Heartbeats::new(heartbeat_key),
             vitals: Vitals::default(),
             modules: BTreeSet::new(),
             module_pages: Pages::default(),
@@ -77,7 +75,6 @@ impl Executor {
             is_cut_off: false,
             store_lost_at: None,
             store_lag_ticks: 0,
-            grew_at: None,
             departure: Departure::Staying,
             eviction: None,
             owned: BTreeSet::new(),
@@ -91,7 +88,7 @@ impl Executor {
 
     /// Whether its heartbeats arrive and its log grows.
     pub fn is_healthy(&self) -> bool {
-        self.presence.is_responsive() && self.vitals.stalled_ms < STALLED_MS
+        self.presence.is_responsive() && is_log_moving(&self.vitals)
     }
 
     pub fn reaches(&self, anchor: Boot) -> bool {
@@ -133,6 +130,10 @@ impl Executor {
     }
 }
 
+fn is_log_moving(vitals: &Vitals) -> bool {
+    Duration::from_millis(vitals.stalled_ms) <= LOG_EVICT_AFTER
+}
+
 impl Cluster {
     /// For boots from the indexes, which hold only executors that exist.
     pub(super) fn executor(&mut self, boot: Boot) -> &mut Executor {
@@ -150,15 +151,15 @@ impl Cluster {
         let Some(boot) = self.admitted_boot(session) else {
             // A zombie whose boot record has been deleted is recognised by its stalled log.
             if let Report::Vitals(vitals) = report
-                && let Some(boot) = self.admit(session, vitals.stalled_ms < STALLED_MS)
+                && let Some(boot) = self.admit(session, is_log_moving(&vitals))
             {
-                self.executor(boot).vitals = vitals;
-                self.record_contact(boot);
+                self.handle_vitals(boot, vitals);
                 self.sync(boot);
             }
             return;
         };
-        self.record_contact(boot);
+        self.detector.handle_report(boot);
+        self.handle_sign_of_life(boot);
         match report {
             Report::Vitals(vitals) => self.handle_vitals(boot, vitals),
             Report::Status(incarnation, status) if self.is_current(boot, incarnation) => {
@@ -228,6 +229,7 @@ impl Cluster {
 
     /// States all that a newly connected executor should be doing.
     fn sync(&mut self, boot: Boot) {
+        self.send_heartbeat_path(boot);
         self.audit.handle_hang_up(boot, self.now);
         for id in self.executors[&boot].replicas.clone() {
             self.abandon_replica(id);

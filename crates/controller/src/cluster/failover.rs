@@ -36,7 +36,7 @@ impl Cluster {
     }
 
     pub(super) fn clear_suspicion(&mut self, boot: Boot) {
-        self.record_event(self.executors[&boot].name.clone(), "was silent for a moment");
+        self.record_event(self.executors[&boot].name.clone(), "was silent or stalled for a moment");
         for id in self.executors[&boot].owned.clone() {
             let replica = self.programs[&id].replica.as_ref();
             if replica.is_some_and(|replica| replica.purpose == Purpose::Suspicion) {
@@ -48,9 +48,9 @@ impl Cluster {
     pub(super) fn evict(&mut self, boot: Boot, cause: Cause) {
         // The seal does the fencing, so it need not wait for the eviction to be saved.
         self.outputs.push_back(Output::Seal(boot));
+        let event = self.record_eviction(boot, cause);
         self.end_boot(boot);
         self.audit.handle_eviction(boot, self.now);
-        let event = self.record_eviction(boot, cause);
         let executor = self.executor(boot);
         executor.eviction = Some((cause, event));
         let (owned, replicas) = (executor.owned.clone(), executor.replicas.clone());
@@ -58,7 +58,6 @@ impl Cluster {
 
         if !owned.is_empty() {
             self.reviews.hold_off(self.now);
-            self.detector.failed_over_at = Some(self.now);
         }
         for id in owned {
             self.preparing.remove(&id);

@@ -304,7 +304,7 @@ impl Cluster {
                     .entry(*boot)
                     .and_modify(|log| log.trimmed_to = Some(keep.clone()));
             }
-            (Job::TryStore, Some(_)) => self.detector.store_written_at = self.now,
+            (Job::TryStore, Some(_)) => self.store_written_at = self.now,
             (Job::DeleteLog(boot), Some(_)) => _ = housekeeping.logs.remove(boot),
             (Job::ScanStore | Job::Collect(..) | Job::Purge(_), None) => {
                 // The next scan finds whatever was left undone, so no queue of retries grows during

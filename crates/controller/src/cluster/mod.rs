@@ -14,7 +14,7 @@ mod anchors;
 mod audit;
 mod commands;
 mod compatibility;
-mod detection;
+mod cut_off;
 mod evacuation;
 mod events;
 mod executors;
@@ -22,6 +22,7 @@ mod failover;
 mod format_level;
 mod give_ups;
 mod goals;
+mod heartbeats;
 mod housekeeping;
 mod jobs;
 mod keys;
@@ -39,6 +40,7 @@ mod sessions;
 mod standbys;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -49,6 +51,9 @@ use bytes::Bytes;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report, Role};
 use driftwood_protocol::control::{Secret, UrlKey, millis};
+use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath};
+use driftwood_protocol::timeouts::EVICT_AFTER;
+pub use driftwood_protocol::timeouts::TICK;
 use driftwood_protocol::{
     Boot, FormatLevel, FormatRange, KeyRing, ModuleHash, Position, ProgramId, Term,
 };
@@ -60,8 +65,6 @@ use serde::Serialize;
 use self::anchors::Anchor;
 use self::audit::Audit;
 pub use self::commands::{Answer, Command};
-use self::detection::Detector;
-pub use self::detection::TICK;
 use self::evacuation::Rebalancer;
 use self::events::Events;
 use self::executors::Executor;
@@ -77,6 +80,7 @@ use self::saving::Unsaved;
 use self::sessions::Session;
 use self::standbys::Reviews;
 use crate::Vault;
+use crate::detector::Detector;
 use crate::records::{App, BootRecord, Key, Records, Secrets, Settings, Write, encrypt};
 use crate::view::{Cause, Refusal};
 
@@ -91,7 +95,7 @@ pub struct Policy {
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { evict_after: Duration::from_millis(250), rebalance: true }
+        Self { evict_after: EVICT_AFTER, rebalance: true }
     }
 }
 
@@ -109,6 +113,8 @@ pub enum Input {
     Tick,
     Connected(SessionId, Hello),
     Report(SessionId, Report),
+    /// A datagram, which is yet to be verified.
+    Heartbeat(Heartbeat),
     AnchorReport(SessionId, AnchorReport),
     Disconnected(SessionId, DisconnectReason),
     /// The controller of this name is ready to take over.
@@ -140,6 +146,7 @@ pub enum DisconnectReason {
 pub enum Output {
     Order(SessionId, Order),
     AnchorOrder(SessionId, AnchorOrder),
+    HeartbeatPath(SessionId, HeartbeatPath),
     HangUp(SessionId),
     Reply(RequestId, Result<Answer, Refusal>),
     /// Apply these and renew the lease at this level, at once. No other follows before `Committed`.
@@ -226,6 +233,8 @@ pub struct Cluster {
     waiters: BTreeMap<RequestId, Waiter>,
     /// Whether a waiter's goal may have been reached.
     progressed: bool,
+    /// When we or some executor last wrote to the checkpoint store.
+    store_written_at: Duration,
 
     detector: Detector,
     resignation: Resignation,
@@ -260,6 +269,7 @@ impl Cluster {
         let mut cluster = Self {
             saved_format: leader.format,
             rotation: Rotation::new(keys, &mut leader),
+            detector: Detector::new(leader.policy.evict_after, now),
             leader,
             now,
             elected_at: now,
@@ -287,7 +297,7 @@ impl Cluster {
             preparing: BTreeSet::new(),
             waiters: BTreeMap::new(),
             progressed: false,
-            detector: Detector::new(now),
+            store_written_at: Duration::ZERO,
             resignation: Resignation::default(),
             reviews: Reviews::default(),
             rebalancer: Rebalancer::new(now),
@@ -339,11 +349,12 @@ impl Cluster {
 
     pub fn handle(&mut self, now: Duration, input: Input) {
         self.now = now;
-        self.notice_own_pause();
+        self.detector.handle_time(now);
         match input {
             Input::Tick => self.tick(),
             Input::Connected(session, hello) => self.handle_connected(session, hello),
             Input::Report(session, report) => self.handle_report(session, report),
+            Input::Heartbeat(heartbeat) => self.handle_heartbeat(&heartbeat),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name, formats) => self.handle_follower(name, formats),
@@ -405,6 +416,11 @@ impl Cluster {
     fn since(&self, earlier: Duration) -> Duration {
         self.now.saturating_sub(earlier)
     }
+}
+
+/// Counts the ticks for which something has held without a break.
+fn consecutive_ticks(ticks: u32, holds: bool) -> u32 {
+    if holds { ticks.saturating_add(1) } else { 0 }
 }
 
 /// Lowers a count, and forgets it at zero. Returns whether it did.

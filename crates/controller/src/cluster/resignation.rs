@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use super::detection::consecutive_ticks;
+use driftwood_protocol::timeouts::{RESIGN_AFTER, RESIGN_AFTER_INHERITED};
+
 use super::executors::Executor;
-use super::{Cluster, Output, TICK};
+use super::{Cluster, Output, TICK, consecutive_ticks};
 use crate::view::Cause;
 
-const RESIGN_AFTER: Duration = Duration::from_secs(5);
-/// A problem that a leader has had since its election is probably an outage, through which the
-/// controllers take turns at this pace. Another's turn must still come within the allowed stall.
-const RESIGN_AFTER_INHERITED: Duration = Duration::from_secs(15);
 const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// For how many ticks each reason to resign has held.

@@ -9,12 +9,11 @@ use std::time::Duration;
 use driftwood_protocol::control::{AnchorOrder, LIST_ITEMS_MAX, Order};
 use driftwood_protocol::link::Retirement;
 use driftwood_protocol::sabotage::Safeguard;
+use driftwood_protocol::timeouts::RETIREMENT_RELAYED_FOR;
 use driftwood_protocol::{Epoch, ProgramId};
 
 use super::{Cluster, Output, SessionId};
 
-/// An anchor that has been out of everybody's reach for longer has been declared dead.
-const RECENT_FOR: Duration = Duration::from_secs(30);
 const RECENT_MAX: usize = 10_000;
 /// A relayed message is not acknowledged, so it is repeated.
 const RELAY_EVERY: Duration = Duration::from_secs(1);
@@ -50,7 +49,7 @@ impl Cluster {
 
     pub(super) fn relay_retirements(&mut self) {
         let Retirements { recent, relay_at } = &mut self.retirements;
-        recent.drain(..recent.partition_point(|(at, _)| *at + RECENT_FOR < self.now));
+        recent.drain(..recent.partition_point(|(at, _)| *at + RETIREMENT_RELAYED_FOR < self.now));
         if recent.is_empty() || self.now < *relay_at || Safeguard::RetirementRelay.is_disabled() {
             return;
         }

@@ -10,6 +10,7 @@ use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::link::Retirement;
+use driftwood_protocol::timeouts::LEASE_RENEW_EVERY;
 use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
 
 use super::{Cluster, Output};
@@ -19,7 +20,6 @@ use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, s
 const URGENT_BYTES: usize = MAX_COMMIT_BYTES / 2;
 const ROUTINE_BYTES: usize = 64 << 10;
 const WRITE_OVERHEAD_BYTES: usize = 400;
-const RENEW_EVERY: Duration = Duration::from_millis(250);
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Unsaved {
@@ -119,7 +119,7 @@ impl Cluster {
 
     pub(super) fn begin_commit(&mut self) {
         let is_urgent = !self.unsaved.urgent.is_empty();
-        let must_renew = self.since(self.unsaved.last_begun_at) >= RENEW_EVERY
+        let must_renew = self.since(self.unsaved.last_begun_at) >= LEASE_RENEW_EVERY
             || self.unsaved.begun < self.unsaved.awaited;
         if self.unsaved.in_flight.is_some()
             || !(is_urgent || must_renew || self.unsaved.routine_is_due)

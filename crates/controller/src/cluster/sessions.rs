@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorOrder, Hello, Order, Role};
+use rand::Rng;
 
 use super::anchors::Anchor;
 use super::executors::Executor;
 use super::presence::Presence;
 use super::{Cluster, DisconnectReason, Output, SessionId};
+use crate::detector::Kind;
 use crate::records::{BootRecord, Key};
 use crate::view::Cause;
 
@@ -22,7 +24,7 @@ pub struct Session {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SessionState {
-    /// Only a heartbeat admits a node. A `Hello` alone may have lain in the listener's backlog
+    /// Only a report admits a node. A `Hello` alone may have lain in the listener's backlog
     /// while its sender gave up and dialled again.
     Waiting,
     Admitted,
@@ -60,12 +62,12 @@ impl Cluster {
             None => return None,
         }
 
-        let now = self.now;
         let presence = self.presence(hello.boot)?;
         let stale = match presence.session {
             Some(newer) if newer > session => Some(session),
             older => {
-                presence.connect(session, now);
+                *presence = Presence { session: Some(session), is_on_time: true };
+                self.detector.handle_connected(hello.boot);
                 older
             }
         };
@@ -110,17 +112,19 @@ impl Cluster {
         let is_drained = self.settings.drained.contains_key(&hello.name);
         match &hello.role {
             Role::Executor => {
-                let mut executor = Executor::new(hello, self.now);
+                let mut executor = Executor::new(hello, self.leader.rng.random());
                 (executor.is_saved, executor.is_drained) = (saved.is_some(), is_drained);
                 executor.vitals.watermarks =
                     saved.map(|saved| saved.watermarks).unwrap_or_default();
                 self.executors.insert(hello.boot, executor);
+                self.detector.watch(hello.boot, Kind::Executor { rack: hello.rack.clone() });
                 self.housekeeping.know_log(hello.boot, self.now);
             }
             Role::Anchor { link_address, url } => {
-                let mut anchor = Anchor::new(hello, link_address, url, self.now);
+                let mut anchor = Anchor::new(hello, link_address, url);
                 anchor.is_saved = saved.is_some();
                 self.anchors.insert(hello.boot, anchor);
+                self.detector.watch(hello.boot, Kind::Anchor);
             }
         }
     }
@@ -130,6 +134,7 @@ impl Cluster {
         let now_ms = self.now_ms();
         self.boots.entry(boot).or_default().ended_at_ms.get_or_insert(now_ms);
         self.unsaved.urgently(Key::Boot(boot));
+        self.detector.forget(boot);
         if let Some(session) = self.presence(boot).and_then(|presence| presence.session.take()) {
             self.reject_session(session);
         }

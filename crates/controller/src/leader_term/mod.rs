@@ -1,6 +1,7 @@
 //! The task of a leading controller: it carries inputs to the state machine, and outputs away.
 
 mod census;
+mod heartbeat_port;
 mod session;
 mod tasks;
 
@@ -11,12 +12,14 @@ use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Socket};
 use driftwood_protocol::Term;
+use driftwood_protocol::control::Down;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+pub use self::heartbeat_port::HeartbeatPort;
 pub use self::session::announce;
-use self::session::{Incoming, Outgoing};
+use self::session::{AnyOrder, Incoming, Outgoing};
 use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};
 use crate::handle::{Call, Calls};
 use crate::metadata_writer::{Deposed, MetadataWriter};
@@ -104,6 +107,7 @@ impl LeaderTerm {
     pub async fn run(
         mut self,
         listener: &mut dyn Listener,
+        heartbeats: &mut HeartbeatPort,
         leadership: &watch::Sender<Leadership>,
     ) -> Result<Infallible, Deposed> {
         let (inbox_sender, mut inbox) = mpsc::channel(INBOX_MAX);
@@ -127,6 +131,9 @@ impl LeaderTerm {
                 Some(done) = self.background.join_next() => done,
                 _ = ticks.tick() => {
                     may_accept = true;
+                    for heartbeat in heartbeats.waiting() {
+                        self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat));
+                    }
                     Ok(Done::Input(Input::Tick))
                 }
                 socket = listener.accept(), if may_accept => {
@@ -134,6 +141,10 @@ impl LeaderTerm {
                     continue;
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
+                // Last, since anybody can send datagrams.
+                heartbeat = heartbeats.next() => {
+                    Ok(heartbeat.map(Input::Heartbeat).map_or(Done::Nothing, Done::Input))
+                }
             };
             self.handle_incoming(&mut received)?;
             self.finish(done.expect("a task of the controller panicked"))?;
@@ -206,8 +217,13 @@ impl LeaderTerm {
 
     fn perform(&mut self, output: Output) -> Result<(), Deposed> {
         match output {
-            Output::Order(session, order) => self.send(session, Outgoing::Order(order)),
-            Output::AnchorOrder(session, order) => self.send(session, Outgoing::AnchorOrder(order)),
+            Output::Order(session, order) => {
+                self.send(session, Down::Message(AnyOrder::Executor(order)))
+            }
+            Output::AnchorOrder(session, order) => {
+                self.send(session, Down::Message(AnyOrder::Anchor(order)))
+            }
+            Output::HeartbeatPath(session, path) => self.send(session, Down::Heartbeats(path)),
             Output::HangUp(session) => _ = self.sessions.remove(&session),
             Output::Reply(request, reply) => {
                 _ = self.replies.remove(&request).map(|to| to.send(reply))

@@ -5,7 +5,8 @@ use std::io;
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, Socket, handshake};
-use driftwood_protocol::control::{AnchorOrder, Down, Greeting, HEARTBEAT, Hello, Order, Role, Up};
+use driftwood_protocol::control::{AnchorOrder, Down, Greeting, Hello, Order, Role, Up};
+use driftwood_protocol::timeouts::{SESSION_SILENCE_MAX, VITALS_EVERY};
 use driftwood_protocol::{FormatLevel, FormatRange, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,9 +16,6 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use crate::cluster::{DisconnectReason, Input, SessionId};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
-/// Only frees the socket: a silent node has been declared dead long before. A node that reads
-/// nothing for as long is disconnected too, which bounds its queue of orders.
-const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// The role that a caller must hold to greet like this, if not just any.
 fn role(greeting: &Greeting) -> Option<driftwood_tls::Role> {
@@ -49,11 +47,13 @@ pub enum Incoming {
     End(SessionId, DisconnectReason),
 }
 
+pub type Outgoing = Down<AnyOrder>;
+
 #[derive(Serialize)]
 #[serde(untagged)]
-pub enum Outgoing {
-    Order(Order),
-    AnchorOrder(AnchorOrder),
+pub enum AnyOrder {
+    Executor(Order),
+    Anchor(AnchorOrder),
 }
 
 /// Returns when either end hangs up. Ours does so by closing `outgoing`.
@@ -116,7 +116,7 @@ async fn listen<R: DeserializeOwned>(
     input: impl Fn(R) -> Input,
 ) -> DisconnectReason {
     loop {
-        match timeout(SILENCE_MAX, inbound.recv()).await {
+        match timeout(SESSION_SILENCE_MAX, inbound.recv()).await {
             Ok(Ok(Up::Message(report))) => _ = inbox.send(Incoming::Input(input(report))).await,
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%error, "hanging up on a node that sent an invalid message");
@@ -128,21 +128,22 @@ async fn listen<R: DeserializeOwned>(
     }
 }
 
+/// Gives up on a node that reads nothing, which bounds its queue of orders.
 async fn send_messages(
     mut outbound: Outbound,
     term: Term,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
 ) {
-    let mut heartbeats = interval(HEARTBEAT);
+    let mut heartbeats = interval(VITALS_EVERY);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    outbound.push(&Down::<Outgoing>::Leading(term));
+    outbound.push(&Outgoing::Leading(term));
     let mut last_read_at = Instant::now();
-    while last_read_at.elapsed() < SILENCE_MAX {
+    while last_read_at.elapsed() < SESSION_SILENCE_MAX {
         tokio::select! {
             biased;
-            _ = heartbeats.tick() => outbound.push(&Down::<Outgoing>::Leading(term)),
+            _ = heartbeats.tick() => outbound.push(&Outgoing::Leading(term)),
             message = outgoing.recv(), if !outbound.is_full() => match message {
-                Some(message) => outbound.push(&Down::Message(message)),
+                Some(message) => outbound.push(&message),
                 None => return,
             },
             flushed = outbound.flush(), if outbound.queued_bytes() > 0 => {
@@ -155,7 +156,7 @@ async fn send_messages(
                     match std::future::pending::<Infallible>().await {}
                 }
                 last_read_at = Instant::now();
-                // However many orders wait, the node's heartbeats are read between two writes.
+                // However many orders wait, the node's reports are read between two writes.
                 if !outgoing.is_empty() {
                     tokio::task::yield_now().await;
                 }

@@ -3,5 +3,6 @@
 mod api;
 mod fakes;
 mod formats;
+mod heartbeats;
 mod leadership;
 mod rig;

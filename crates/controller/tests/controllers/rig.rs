@@ -9,9 +9,7 @@ use driftwood_journal::Journal;
 use driftwood_metadata::Memory;
 use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::audit::Condition;
-use driftwood_protocol::control::{
-    HEARTBEAT, Hello, Order, Recovery, Report, Role, Status, Vitals,
-};
+use driftwood_protocol::control::{Hello, Order, Recovery, Report, Role, Status, Vitals};
 use driftwood_protocol::{Boot, FormatRange, Position};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -59,9 +57,8 @@ impl Rig {
         Self { network: Arc::default(), metadata, journal, store }
     }
 
-    /// Makes `c0` or `c1`, and its view of the metadata store.
-    pub async fn bind(&self, name: &str, api_url: &str) -> (Controller, Arc<FaultyMetadata>) {
-        let config = Config {
+    pub fn config(&self, name: &str, api_url: &str) -> Config {
+        Config {
             name: name.into(),
             control_listen: format!("{name}:1"),
             advertise: name.into(),
@@ -71,7 +68,12 @@ impl Rig {
             network: self.network.clone(),
             rng: StdRng::seed_from_u64(name.bytes().map(u64::from).sum()),
             wall: Duration::ZERO,
-        };
+        }
+    }
+
+    /// Makes `c0` or `c1`, and its view of the metadata store.
+    pub async fn bind(&self, name: &str, api_url: &str) -> (Controller, Arc<FaultyMetadata>) {
+        let config = self.config(name, api_url);
         let metadata = FaultyMetadata::new(self.metadata.clone());
         let stores = Stores { metadata: metadata.clone(), ..self.stores() };
         (Controller::bind(config, stores).await.unwrap(), metadata)
@@ -104,7 +106,7 @@ impl Rig {
                 role: Role::Executor,
                 formats,
             },
-            heartbeat: HEARTBEAT,
+            log_progress: Some(Box::new(Default::default)),
         };
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, orders) = mpsc::channel(16);

@@ -10,7 +10,8 @@ use anyhow::Context;
 use driftwood_controller::api::{self, Access};
 use driftwood_controller::{Config, Controller, Policy, Vault};
 use driftwood_encryption::Keys;
-use driftwood_protocol::control::Secret;
+use driftwood_protocol::control::{Secret, millis};
+use driftwood_protocol::timeouts::{EVICT_AFTER, EVICT_AFTER_MIN};
 use driftwood_runtime::Engine;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -62,10 +63,9 @@ pub struct Args {
     /// The file that --secrets-key-file replaces. It is needed until `status` stops asking for it
     #[arg(long, env = "DRIFTWOOD_OLD_SECRETS_KEY_FILE", value_name = "FILE")]
     old_secrets_key_file: Option<PathBuf>,
-    /// How long an executor may be silent before its programs are failed over. One that has been late
-    /// recently is given up to 1.5 s more
-    #[arg(long, env = "DRIFTWOOD_EVICT_AFTER_MS", value_name = "MS", default_value_t = 250)]
-    #[arg(value_parser = clap::value_parser!(u64).range(200..))]
+    /// How long an executor may be silent before its programs are failed over
+    #[arg(long, env = "DRIFTWOOD_EVICT_AFTER_MS", value_name = "MS", default_value_t = millis(EVICT_AFTER))]
+    #[arg(value_parser = clap::value_parser!(u64).range(millis(EVICT_AFTER_MIN)..))]
     evict_after_ms: u64,
     /// Never move a program just to even out the load
     #[arg(long, env = "DRIFTWOOD_NO_REBALANCE")]

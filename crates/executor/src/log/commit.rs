@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Position;
 use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::timeouts::{LOG_POLL, LOG_REFRESH};
 
 use super::batch::Batch;
 use super::gate::OutputGate;
@@ -20,10 +21,8 @@ const SPACING: Duration = Duration::from_millis(1);
 /// the gap grows to its limit, and below that it shrinks to nothing.
 const GAP_PER_CHUNK: Duration = Duration::from_micros(100);
 const GAP_MAX: Duration = Duration::from_millis(1);
-/// Records that no output waits for are in no hurry. Polling this often is enough when idle.
-const UNHURRIED: Duration = Duration::from_millis(50);
-/// An idle log still gets entries. They date a failure, and they are how a zombie learns of its seal.
-const REFRESH: Duration = Duration::from_millis(500);
+/// Records that no output waits for are in no hurry.
+const UNHURRIED: Duration = LOG_POLL;
 
 /// Gathers all programs' records into entries and holds their output until those are durable.
 ///
@@ -124,7 +123,7 @@ impl<O> GroupCommit<O> {
             _ if waited < self.gap => false,
             (true, 0) => true,
             (true, _) => in_flight < IN_FLIGHT_MAX && waited >= SPACING,
-            (false, 0) => waited >= if self.open.bytes() > 0 { UNHURRIED } else { REFRESH },
+            (false, 0) => waited >= if self.open.bytes() > 0 { UNHURRIED } else { LOG_REFRESH },
             (false, _) => false,
         }
     }
@@ -202,7 +201,7 @@ mod tests {
         for round in 0..100 {
             commit.record(ANYONE, round.into(), b"event");
             commit.hold(());
-            commit.poll_batch(REFRESH * round);
+            commit.poll_batch(LOG_REFRESH * round);
         }
         assert_eq!(commit.next(), Position(IN_FLIGHT_MAX));
     }
@@ -247,6 +246,6 @@ mod tests {
     fn an_idle_log_is_refreshed() {
         let mut commit = GroupCommit::<()>::default();
         assert!(commit.poll_batch(UNHURRIED).is_none());
-        assert_eq!(commit.poll_batch(REFRESH).map(|batch| batch.bytes()), Some(0));
+        assert_eq!(commit.poll_batch(LOG_REFRESH).map(|batch| batch.bytes()), Some(0));
     }
 }

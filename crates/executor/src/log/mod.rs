@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use driftwood_journal::{LogWriter, Sealed};
 use driftwood_protocol::Position;
-use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::control::{Incarnation, millis};
+use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::timeouts::LOG_REFRESH;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
@@ -43,8 +45,8 @@ impl Output {
 /// streams' windows.
 pub struct Log {
     commit: Mutex<GroupCommit<Output>>,
-    /// How far it is durable, and since when. The heartbeat reads this, and must wait for no program.
-    /// Nothing until the log has started.
+    /// How far it is durable, and from when the next commit is awaited. The heartbeat reads this, and
+    /// must wait for no program. Nothing until the log has started.
     committed: Mutex<Option<(Position, Duration)>>,
     started: Notify,
     work: Notify,
@@ -99,10 +101,16 @@ impl Log {
         self.committed.lock().unwrap_or_default().0
     }
 
-    /// How long ago [`Self::durable`] last rose. Waiting for the keys does not count.
-    pub fn stalled_for(&self) -> Duration {
-        let rose_at = self.committed.lock().map(|(_, at)| at);
-        rose_at.map_or(Duration::ZERO, |at| self.clock.uptime().saturating_sub(at))
+    /// An idle log begins to wait when its next entry is due, whether or not that has been appended.
+    /// So a writing task that is stuck looks like a journal that is. Waiting for the keys does not count.
+    pub fn progress(&self) -> LogProgress {
+        let Some((durable, awaited_from)) = *self.committed.lock() else {
+            return LogProgress::default();
+        };
+        LogProgress {
+            durable,
+            stalled_ms: millis(self.clock.uptime().saturating_sub(awaited_from)),
+        }
     }
 
     /// Moves batches to the journal and outputs to the world, until the log is sealed.
@@ -119,10 +127,11 @@ impl Log {
                     Ok(upto) => {
                         self.commit.lock().handle_commit(upto);
                         let now = self.clock.uptime();
-                        *self.committed.lock() = Some((upto, now));
                         while let Some((_, since)) = in_flight.pop_front_if(|(at, _)| *at < upto) {
                             meters.commit_us.add(now.saturating_sub(since).as_micros());
                         }
+                        let rest = if in_flight.is_empty() { LOG_REFRESH } else { Duration::ZERO };
+                        *self.committed.lock() = Some((upto, now + rest));
                     }
                     Err(sealed) => return sealed,
                 },
@@ -144,6 +153,9 @@ impl Log {
                 let entry = encoder.encode(batch, now, self.clock.format_level());
                 meters.journal_bytes.add(entry.len());
                 in_flight.push_back((writer.append(entry), now));
+                if let Some((_, awaited_from)) = &mut *self.committed.lock() {
+                    *awaited_from = now.min(*awaited_from);
+                }
             }
         }
     }

@@ -12,6 +12,7 @@ use driftwood_executor::{CheckpointLimits, Executor};
 use driftwood_journal::{BookKeeper, Journal, Rolling};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, handshake};
 use driftwood_protocol::control::*;
+use driftwood_protocol::timeouts::VITALS_EVERY;
 use driftwood_protocol::{
     Boot, EgressRule, FormatRange, History, Page, Position, ProgramId, Retry, Spec, Term,
 };
@@ -76,7 +77,7 @@ impl Rig {
         tokio::spawn(async move {
             let mut next = None;
             while outbound.send(&next.map_or(Down::Leading(Term(1)), Down::Message)).await.is_ok() {
-                next = match timeout(HEARTBEAT, unsent.recv()).await {
+                next = match timeout(VITALS_EVERY, unsent.recv()).await {
                     Ok(None) => return,
                     order => order.ok().flatten(),
                 };

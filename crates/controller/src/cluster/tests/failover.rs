@@ -64,42 +64,27 @@ fn a_suspect_that_responds_again_keeps_its_programs() {
 }
 
 #[test]
-fn an_executor_that_has_been_late_is_waited_for_longer_but_only_for_a_while() {
-    let mut world = World::with_programs(3, 3, 3);
-    let mut hiccup = |silence, calm| {
-        world.node("e0").is_paused = true;
-        world.pass(silence);
-        world.node("e0").is_paused = false;
-        world.pass(calm);
-        world.owner("p0")
-    };
-    assert_eq!(hiccup(ms(200), secs(1)), "e0");
-    assert_eq!(hiccup(ms(500), secs(30)), "e0");
-    assert_ne!(hiccup(ms(500), secs(1)), "e0");
-}
-
-#[test]
-fn a_survivor_that_falters_just_after_a_failover_is_waited_for_but_not_for_ever() {
-    let mut world = World::with_programs(4, 4, 4);
-    world.kill(&["e0"]);
-    world.pass(ms(200));
-    world.node("e1").is_paused = true;
-    world.pass(ms(700));
-    assert_eq!(world.owner("p1"), "e1");
-    world.pass(ms(400));
-    assert_ne!(world.owner("p1"), "e1");
-}
-
-#[test]
-fn an_executor_whose_guests_are_building_heaps_is_waited_for_but_not_for_ever() {
-    let mut world = World::with_programs(3, 3, 3);
-    world.node("e0").vitals.memory_bytes = 1 << 30;
-    world.pass(ms(200));
-    world.node("e0").is_paused = true;
-    world.pass(ms(1_200));
-    assert_eq!(world.owner("p0"), "e0");
-    world.pass(ms(400));
-    assert_ne!(world.owner("p0"), "e0");
+fn a_frozen_executor_is_evicted_as_soon_whatever_came_before() {
+    let pasts: [fn(&mut World); 4] = [
+        |world| {
+            world.node("e1").is_paused = true;
+            world.pass(ms(200));
+            world.node("e1").is_paused = false;
+        },
+        |world| world.kill(&["e0"]),
+        |world| world.node("e1").vitals.memory_bytes = 1 << 30,
+        World::elect,
+    ];
+    for past in pasts {
+        let mut world = World::with_programs(4, 4, 4);
+        past(&mut world);
+        world.pass(ms(200));
+        world.node("e1").is_paused = true;
+        world.pass(ms(200));
+        assert_eq!(world.owner("p1"), "e1");
+        world.pass(TICK);
+        assert_ne!(world.owner("p1"), "e1");
+    }
 }
 
 #[test]
@@ -224,6 +209,18 @@ fn an_executor_whose_log_alone_stands_still_is_evicted() {
     world.node("e0").vitals.stalled_ms = 1;
     world.pass(secs(6));
     assert_eq!(world.evictions(), ["e0"]);
+}
+
+#[test]
+fn an_executor_cut_off_from_the_journal_is_replicated_and_then_evicted_within_about_a_second() {
+    let mut world = World::with_programs(3, 3, 3);
+    world.pass(secs(2));
+    let (id, standby) = (world.incarnation("p0").program, world.inspect("p0").standby.unwrap());
+    world.node("e0").vitals.stalled_ms = 1;
+    world.pass(ms(950));
+    assert!(world.node(&standby).replicas.contains(&id) && world.evictions().is_empty());
+    world.pass(ms(100));
+    assert_eq!(world.owner("p0"), standby);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod chaos;
 mod commands;
 mod failover;
 mod format_level;
+mod heartbeats;
 mod housekeeping;
 mod keys;
 mod memory;

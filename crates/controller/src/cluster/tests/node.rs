@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::audit::{Condition, Object, Subject};
 use driftwood_protocol::control::*;
+use driftwood_protocol::heartbeat::HeartbeatPath;
 use driftwood_protocol::{
     Boot, FormatRange, KeyProgress, Layer, ModuleHash, Pages, Position, ProgramId,
 };
@@ -23,6 +24,7 @@ pub struct Node {
     pub is_too_old: bool,
     pub vitals: Vitals,
     pub connections: u64,
+    pub heartbeat_path: Option<HeartbeatPath>,
 
     pub unread: Vec<Order>,
     pub received: Vec<Order>,
@@ -57,6 +59,7 @@ impl Node {
             is_too_old: false,
             vitals: Vitals::default(),
             connections: 0,
+            heartbeat_path: None,
             unread: Vec::new(),
             received: Vec::new(),
             programs: BTreeMap::new(),

@@ -323,6 +323,10 @@ impl World {
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }
+            Output::HeartbeatPath(session, path) => {
+                let Some(name) = self.session_names.get(&session).cloned() else { return };
+                self.node(&name).heartbeat_path = Some(path);
+            }
             Output::HangUp(session) => _ = self.session_names.remove(&session),
             Output::Reply(request, reply) => _ = self.replies.insert(request, reply),
             Output::Commit(_, writes) => assert!(self.held_commit.replace(writes).is_none()),

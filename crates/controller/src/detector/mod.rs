@@ -1,0 +1,154 @@
+//! The failure detector. A wrong verdict costs time, never correctness.
+//!
+//! It has one rule: **a node has failed once it has shown no progress for a fixed time, while most
+//! others have.** The rule is applied to two signs of progress, a node's messages and an executor's
+//! commits. Trouble that most nodes share is more likely the leader's, the network's or the
+//! journal's, so it puts the evidence in doubt, and a far longer time must pass.
+//!
+//! Time is counted in the leader's own ticks, which come only after all waiting input. So a leader
+//! that is paused or overloaded holds none of that time against anybody.
+
+mod node;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use driftwood_protocol::Boot;
+use driftwood_protocol::timeouts::{DOUBT_LASTS, LAG_MAX, LEADER_PAUSE};
+
+use self::node::Node;
+use crate::view::Cause;
+
+/// What is being watched.
+pub enum Kind {
+    Executor { rack: String },
+    Anchor,
+}
+
+/// What the detector makes of a node. It goes back to `Alive` if the node recovers before the caller
+/// has acted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Alive,
+    /// It will soon count as failed, so preparing for that is worth the work.
+    Suspect,
+    Failed(Cause),
+}
+
+pub struct Detector {
+    /// The operator's timeout for a silent executor.
+    evict_after: Duration,
+    nodes: BTreeMap<Boot, Node>,
+    now: Duration,
+    last_tick_at: Duration,
+    /// Until then, a log may be slow only because it is the last to get over the journal's trouble.
+    journal_doubted_until: Duration,
+}
+
+impl Detector {
+    /// A new leader does not know what the journal has just been through.
+    pub fn new(evict_after: Duration, now: Duration) -> Self {
+        let (nodes, journal_doubted_until) = (BTreeMap::new(), now + LAG_MAX);
+        Self { evict_after, nodes, now, last_tick_at: now, journal_doubted_until }
+    }
+
+    /// The node starts out in doubt, which gives it time to find a new leader.
+    pub fn watch(&mut self, boot: Boot, kind: Kind) {
+        self.nodes.insert(boot, Node::new(kind, self.now, self.now + DOUBT_LASTS));
+    }
+
+    pub fn forget(&mut self, boot: Boot) {
+        self.nodes.remove(&boot);
+    }
+
+    /// Comes before every other input. After a pause of the leader, nodes have hung up on it.
+    pub fn handle_time(&mut self, now: Duration) {
+        self.now = now;
+        if now.saturating_sub(self.last_tick_at) > LEADER_PAUSE {
+            self.last_tick_at = now;
+            self.journal_doubted_until = now + LAG_MAX;
+            self.nodes.values_mut().for_each(|node| node.doubt_until(now + DOUBT_LASTS));
+        }
+    }
+
+    pub fn handle_connected(&mut self, boot: Boot) {
+        self.update(boot, Node::handle_connected);
+    }
+
+    pub fn handle_disconnected(&mut self, boot: Boot) {
+        self.update(boot, |node, _| node.handle_disconnected());
+    }
+
+    /// The node has said something on its control connection.
+    pub fn handle_report(&mut self, boot: Boot) {
+        self.update(boot, Node::handle_report);
+    }
+
+    /// An executor has sent a heartbeat, by whatever way, and its log had `waited` for a commit.
+    pub fn handle_heartbeat(&mut self, boot: Boot, waited: Duration) {
+        self.update(boot, |node, now| node.handle_heartbeat(waited, now));
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.last_tick_at = self.now;
+        // Hearing nobody says nothing about any one of them.
+        if !self.hears_nobody() {
+            self.nodes.values_mut().for_each(Node::count_silence);
+        }
+        if self.is_silence_shared() {
+            let silent = self.nodes.values_mut().filter(|node| !node.is_responsive());
+            silent.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
+        }
+
+        let writers = || self.nodes.values().filter(|it| it.rack().is_some() && it.is_responsive());
+        if writers().filter(|it| it.is_log_slow()).count() * 2 > writers().count() {
+            self.journal_doubted_until = self.now + LAG_MAX;
+        }
+        let journal_works = writers().any(Node::is_log_moving);
+        self.nodes.values_mut().for_each(|node| node.count_stall(journal_works));
+    }
+
+    pub fn verdict(&self, boot: Boot) -> Verdict {
+        let Some(node) = self.nodes.get(&boot) else { return Verdict::Alive };
+        node.verdict(self.evict_after, self.now, self.now < self.journal_doubted_until)
+    }
+
+    /// Whether it is connected and on time, so that what it last reported can be relied on.
+    pub fn is_responsive(&self, boot: Boot) -> bool {
+        self.nodes.get(&boot).is_some_and(Node::is_responsive)
+    }
+
+    /// Whether a connection that drops means that the node's process is gone. One that has given up
+    /// on the leader says goodbye, but a reset can overtake that.
+    pub fn trusts_connection(&self, boot: Boot) -> bool {
+        self.nodes.get(&boot).is_some_and(|node| !node.is_in_doubt(self.now))
+    }
+
+    /// When it last gave a sign of life.
+    pub fn heard_at(&self, boot: Boot) -> Duration {
+        self.nodes.get(&boot).map_or(self.now, Node::heard_at)
+    }
+
+    pub fn hears_nobody(&self) -> bool {
+        !self.nodes.is_empty() && !self.nodes.values().any(Node::is_responsive)
+    }
+
+    /// Most nodes are silent, and the loss of one rack does not explain it.
+    fn is_silence_shared(&self) -> bool {
+        let racks = |responsive: bool| -> BTreeSet<&str> {
+            let nodes = self.nodes.values().filter(|it| it.is_responsive() == responsive);
+            nodes.filter_map(Node::rack).collect()
+        };
+        let is_one_rack = || racks(false).len() == 1 && !racks(true).is_subset(&racks(false));
+        let responsive = self.nodes.values().filter(|it| it.is_responsive()).count();
+        responsive * 2 < self.nodes.len() && !is_one_rack()
+    }
+
+    fn update(&mut self, boot: Boot, change: impl FnOnce(&mut Node, Duration)) {
+        if let Some(node) = self.nodes.get_mut(&boot) {
+            change(node, self.now);
+        }
+    }
+}

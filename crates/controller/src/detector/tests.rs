@@ -1,0 +1,200 @@
+use std::ops::Range;
+
+use driftwood_protocol::timeouts::{EVICT_AFTER, TICK};
+
+use super::*;
+
+const SILENT: Verdict = Verdict::Failed(Cause::Silent);
+const STALLED: Verdict = Verdict::Failed(Cause::Stalled);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behaviour {
+    Well,
+    Silent,
+    /// Its heartbeats arrive, and nothing on its connection does.
+    HeartbeatsOnly,
+    /// Its log has not moved since then.
+    Stalled(Duration),
+}
+
+/// Executors `0`, `1`… dealt over racks, under a leader that has settled.
+struct Fleet {
+    detector: Detector,
+    now: Duration,
+    behaviours: Vec<Behaviour>,
+}
+
+impl Fleet {
+    fn new(executors: usize, racks: u64) -> Self {
+        let mut detector = Detector::new(EVICT_AFTER, Duration::ZERO);
+        for index in 0..executors as u64 {
+            detector.watch(Boot(index), Kind::Executor { rack: (index % racks).to_string() });
+            detector.handle_connected(Boot(index));
+        }
+        let behaviours = vec![Behaviour::Well; executors];
+        let mut fleet = Self { detector, now: Duration::ZERO, behaviours };
+        fleet.pass(LAG_MAX);
+        fleet
+    }
+
+    fn set(&mut self, executors: Range<usize>, behaviour: Behaviour) {
+        self.behaviours[executors].fill(behaviour);
+    }
+
+    fn stall(&mut self, executors: Range<usize>) {
+        self.set(executors, Behaviour::Stalled(self.now));
+    }
+
+    /// A tick that comes `gap` after the last.
+    fn tick(&mut self, gap: Duration) {
+        self.now += gap;
+        self.detector.handle_time(self.now);
+        for (boot, &behaviour) in (0..).map(Boot).zip(&self.behaviours) {
+            let waited = match behaviour {
+                Behaviour::Silent => continue,
+                Behaviour::Stalled(since) => self.now - since,
+                Behaviour::Well | Behaviour::HeartbeatsOnly => Duration::ZERO,
+            };
+            if behaviour != Behaviour::HeartbeatsOnly {
+                self.detector.handle_report(boot);
+            }
+            self.detector.handle_heartbeat(boot, waited);
+        }
+        self.detector.handle_tick();
+    }
+
+    /// Nobody may be suspected meanwhile.
+    #[track_caller]
+    fn pass(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / TICK.as_millis() {
+            self.tick(TICK);
+            let mut verdicts = self.detector.nodes.keys().map(|&it| self.detector.verdict(it));
+            assert!(verdicts.all(|it| it == Verdict::Alive), "at {:?}", self.now);
+        }
+    }
+
+    fn ms_until(&mut self, executor: u64, verdict: Verdict) -> u128 {
+        let began = self.now;
+        while self.detector.verdict(Boot(executor)) != verdict {
+            assert!(self.now < began + ms(60_000), "it never came to {verdict:?}");
+            self.tick(TICK);
+        }
+        (self.now - began).as_millis()
+    }
+}
+
+#[test]
+fn a_silent_executor_is_suspected_and_then_fails_however_often_it_has_been_late() {
+    let mut fleet = Fleet::new(3, 3);
+    for _ in 0..3 {
+        fleet.set(0..1, Behaviour::Silent);
+        assert_eq!([fleet.ms_until(0, Verdict::Suspect), fleet.ms_until(0, SILENT)], [100, 150]);
+        fleet.set(0..1, Behaviour::Well);
+        fleet.pass(TICK);
+    }
+}
+
+#[test]
+fn a_silent_rack_fails_as_soon_as_one_executor_would_even_if_it_is_most_of_the_fleet() {
+    let mut fleet = Fleet::new(3, 2);
+    fleet.set(0..1, Behaviour::Silent);
+    fleet.set(2..3, Behaviour::Silent);
+    assert_eq!([fleet.ms_until(0, SILENT), fleet.ms_until(2, SILENT)], [250, 0]);
+}
+
+#[test]
+fn a_silence_that_most_racks_share_raises_no_suspicion_and_is_believed_only_late() {
+    let mut fleet = Fleet::new(9, 3);
+    fleet.set(1..9, Behaviour::Silent);
+    fleet.pass(ms(9_950));
+    assert_eq!(fleet.ms_until(1, SILENT), 50);
+}
+
+#[test]
+fn a_leader_that_hears_nobody_counts_nothing() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.set(0..3, Behaviour::Silent);
+    fleet.pass(ms(60_000));
+    assert!(fleet.detector.hears_nobody());
+    fleet.set(0..1, Behaviour::Well);
+    fleet.pass(ms(9_000));
+}
+
+#[test]
+fn an_overloaded_leader_counts_its_ticks_and_not_the_time_between_them() {
+    let mut fleet = Fleet::new(3, 3);
+    for behaviour in [Behaviour::Silent, Behaviour::Well].repeat(10) {
+        fleet.set(0..1, behaviour);
+        fleet.tick(LEADER_PAUSE);
+        assert_eq!(fleet.detector.verdict(Boot(0)), Verdict::Alive);
+    }
+}
+
+#[test]
+fn after_a_pause_of_the_leader_each_node_is_in_doubt_until_it_connects_again() {
+    let mut fleet = Fleet::new(5, 5);
+    fleet.tick(LEADER_PAUSE + TICK);
+    assert!(!fleet.detector.trusts_connection(Boot(0)));
+    fleet.detector.handle_connected(Boot(0));
+    assert!(fleet.detector.trusts_connection(Boot(0)));
+
+    fleet.set(0..2, Behaviour::Silent);
+    assert_eq!([fleet.ms_until(0, SILENT), fleet.ms_until(1, SILENT)], [300, 2_200]);
+}
+
+#[test]
+fn heartbeats_keep_an_executor_alive_through_a_stuck_connection_but_not_for_ever() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.set(0..1, Behaviour::HeartbeatsOnly);
+    fleet.pass(ms(3_000));
+    assert_eq!(fleet.ms_until(0, SILENT), 250);
+}
+
+#[test]
+fn a_log_that_alone_waits_is_suspected_and_then_fails() {
+    for executors in [2, 3, 300] {
+        let mut fleet = Fleet::new(executors, 3);
+        fleet.stall(0..1);
+        assert_eq!([fleet.ms_until(0, Verdict::Suspect), fleet.ms_until(0, STALLED)], [900, 150]);
+    }
+}
+
+#[test]
+fn a_journal_that_is_slow_for_all_fails_nobody_though_some_log_is_always_moving() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.stall(0..3);
+    for committer in (0..3).cycle().take(30) {
+        fleet.pass(ms(700));
+        fleet.stall(committer..committer + 1);
+    }
+}
+
+#[test]
+fn a_busy_executor_is_not_blamed_for_an_outage_that_idle_ones_meet_later() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.stall(0..1);
+    fleet.pass(ms(550));
+    fleet.stall(1..3);
+    fleet.pass(ms(60_000));
+}
+
+#[test]
+fn the_last_log_to_recover_from_an_outage_is_given_time_but_not_for_ever() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.stall(0..3);
+    fleet.pass(ms(30_000));
+    fleet.set(1..3, Behaviour::Well);
+    fleet.pass(ms(4_500));
+    assert!(fleet.ms_until(0, STALLED) <= 500);
+}
+
+#[test]
+fn an_executor_that_wakes_from_a_pause_is_not_failed_for_the_wait_that_it_reports() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.set(0..1, Behaviour::Stalled(fleet.now - ms(3_000)));
+    fleet.pass(ms(500));
+}

@@ -1,0 +1,191 @@
+//! The timeouts that one node sets and another relies on, and how they must relate.
+//!
+//! None of them matters for safety. They decide when a failover is tried, and so how long users
+//! stall. A timeout that concerns one file alone stays in that file.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+// What users are promised, and what we aim for.
+
+/// No failure that the cluster can bear stalls a connection for longer.
+pub const STALL_MAX: Duration = ms(30_000);
+/// The aim for an executor that freezes or loses power.
+const FROZEN_STALL_GOAL: Duration = ms(500);
+/// The aim for an executor that is cut off from the journal alone.
+const CUT_OFF_STALL_GOAL: Duration = ms(1_500);
+/// What those aims leave for the seal, the commit and the rest of a restore that has begun.
+const FAILOVER_BUDGET: Duration = ms(200);
+
+// An executor's silence.
+
+/// How often an executor sends a heartbeat.
+pub const HEARTBEAT_EVERY: Duration = ms(25);
+/// How often each end of a control connection says something on it: a node its vitals, and the
+/// leader its term.
+pub const VITALS_EVERY: Duration = ms(100);
+/// How often the leader looks at its nodes. It counts silence in these ticks.
+pub const TICK: Duration = ms(50);
+/// An executor that has been silent for longer gets no new programs, and its standbys begin to
+/// restore those that it has.
+pub const SUSPECT_AFTER: Duration = ms(100);
+/// An executor that has been silent for longer is evicted, unless the operator has set another time.
+pub const EVICT_AFTER: Duration = ms(250);
+/// The least that the operator may set.
+pub const EVICT_AFTER_MIN: Duration = ms(200);
+
+// A silence that may be the leader's own fault.
+
+/// The timeout for a node whose silence began with most others', or with a pause of the leader.
+pub const EVICT_IN_DOUBT_AFTER: Duration = ms(10_000);
+/// How long that doubt outlasts its cause, unless the node connects afresh.
+pub const DOUBT_LASTS: Duration = ms(2_500);
+/// A gap between the leader's ticks that may have made nodes hang up on it.
+pub const LEADER_PAUSE: Duration = ms(700);
+
+// An executor's log.
+
+/// How often an idle log gets an entry. It dates a failure, and is how a zombie learns of its seal.
+pub const LOG_REFRESH: Duration = ms(500);
+/// How often an idle executor checks whether that entry is due.
+pub const LOG_POLL: Duration = ms(50);
+/// A log that has waited longer for a commit is slow. If most are, the journal is to blame.
+pub const LOG_SLOW_AFTER: Duration = ms(250);
+/// Like [`SUSPECT_AFTER`], for a log that waits while others do not.
+pub const LOG_SUSPECT_AFTER: Duration = ms(850);
+/// Like [`EVICT_AFTER`], for the same.
+pub const LOG_EVICT_AFTER: Duration = ms(1_000);
+/// How far apart executors may be in getting over trouble that they shared. For this long after most
+/// logs were slow, it takes the place of [`LOG_EVICT_AFTER`]. It is also how long one executor may
+/// lack an anchor or the checkpoint store before its programs are moved.
+pub const LAG_MAX: Duration = ms(5_000);
+
+// Control connections.
+
+/// A node hangs up on a leader that has been silent for longer, and looks for another.
+pub const LEADER_SILENCE_MAX: Duration = ms(1_000);
+/// How long a node waits for one controller to answer.
+pub const CONTROL_DIAL_TIMEOUT: Duration = ms(2_000);
+/// How long it waits before it dials that controller again.
+pub const CONTROL_REDIAL: Duration = ms(50);
+/// Heartbeats stop counting for an executor that has said nothing on a control connection for
+/// longer, since it cannot be given orders.
+pub const CONTROL_SILENCE_MAX: Duration = ms(3_000);
+/// The leader frees the socket of a connection that has been silent, or unread, for this long.
+pub const SESSION_SILENCE_MAX: Duration = ms(60_000);
+
+// Anchors.
+
+/// How often an executor pings an anchor.
+pub const KEEPALIVE: Duration = ms(1_000);
+/// Either end hangs up on a link that has been silent for longer.
+pub const LINK_SILENCE_MAX: Duration = ms(3_000);
+/// An executor that has then had no link for this long takes repeatable effects to another anchor.
+pub const AWAY_AFTER: Duration = ms(17_000);
+/// The reports of an anchor that has been silent for longer are not relied on.
+pub const ANCHOR_SUSPECT_AFTER: Duration = ms(300);
+/// An anchor that nobody reaches is declared dead after this long. That resets its connections, so
+/// a pause is waited out for most of the allowed stall.
+pub const ANCHOR_SILENCE_MAX: Duration = ms(20_000);
+/// How long the end of a program is repeated to an anchor that the leader does not hear.
+pub const RETIREMENT_RELAYED_FOR: Duration = ms(30_000);
+
+// The leader's lease.
+
+/// How often the leader renews it.
+pub const LEASE_RENEW_EVERY: Duration = ms(250);
+/// How often the other controllers read it.
+pub const LEASE_POLL_EVERY: Duration = ms(250);
+/// They claim it once they have seen it unchanged for this long.
+pub const LEASE_EXPIRES_AFTER: Duration = ms(1_500);
+/// A leader that can do no good for this long makes way for another.
+pub const RESIGN_AFTER: Duration = ms(5_000);
+/// The same for a problem that it has had since its election. That is probably an outage, through
+/// which the controllers take turns at this pace.
+pub const RESIGN_AFTER_INHERITED: Duration = ms(15_000);
+
+/// Fails the build unless `terms` add up to at most `limit`.
+const fn fits(terms: &[Duration], limit: Duration, why: &str) {
+    match terms {
+        [] => {}
+        [first, rest @ ..] => fits(rest, limit.checked_sub(*first).expect(why), why),
+    }
+}
+
+const _: () = {
+    fits(&[HEARTBEAT_EVERY; 4], SUSPECT_AFTER, "two lost heartbeats must raise no suspicion");
+    fits(&[HEARTBEAT_EVERY; 8], EVICT_AFTER_MIN, "six lost heartbeats must evict nobody");
+    fits(&[VITALS_EVERY, TICK, TICK], EVICT_AFTER_MIN, "vitals alone must keep an executor alive");
+    fits(&[SUSPECT_AFTER, TICK, TICK], EVICT_AFTER_MIN, "a shared silence must be seen in time");
+    fits(&[EVICT_AFTER_MIN], EVICT_AFTER, "the default must be a valid setting");
+    fits(&[EVICT_AFTER, TICK, FAILOVER_BUDGET], FROZEN_STALL_GOAL, "the goal would be missed");
+
+    fits(
+        &[LEADER_PAUSE, VITALS_EVERY, VITALS_EVERY],
+        LEADER_SILENCE_MAX,
+        "the leader must notice every pause that makes a node hang up",
+    );
+    fits(
+        &[CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, TICK],
+        DOUBT_LASTS,
+        "every node that can come back must have had the time to",
+    );
+    fits(
+        &[CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, VITALS_EVERY],
+        CONTROL_SILENCE_MAX,
+        "an executor must get a second try at connecting again",
+    );
+    fits(&[RESIGN_AFTER, DOUBT_LASTS], EVICT_IN_DOUBT_AFTER, "a cut-off leader must resign first");
+
+    fits(
+        &[LOG_REFRESH, LOG_POLL, LOG_SLOW_AFTER, HEARTBEAT_EVERY],
+        LOG_SUSPECT_AFTER,
+        "idle executors must report a slow journal before a busy one is blamed for it",
+    );
+    fits(&[LOG_SUSPECT_AFTER, TICK, TICK], LOG_EVICT_AFTER, "standbys need a head start");
+    fits(
+        &[LOG_EVICT_AFTER, HEARTBEAT_EVERY, TICK, TICK, FAILOVER_BUDGET],
+        CUT_OFF_STALL_GOAL,
+        "the goal would be missed",
+    );
+
+    fits(&[KEEPALIVE; 3], LINK_SILENCE_MAX, "one late ping must not break a link");
+    fits(&[VITALS_EVERY; 3], ANCHOR_SUSPECT_AFTER, "one late report must not make a suspect");
+    fits(&[LAG_MAX; 3], AWAY_AFTER, "programs must first be moved to an executor with a link");
+    fits(
+        &[ANCHOR_SILENCE_MAX],
+        LINK_SILENCE_MAX.saturating_add(AWAY_AFTER),
+        "an executor must not give up on an anchor sooner than the leader would",
+    );
+    fits(
+        &[LINK_SILENCE_MAX, AWAY_AFTER, LAG_MAX],
+        STALL_MAX,
+        "an effect must have time to go through another anchor",
+    );
+    fits(
+        &[ANCHOR_SILENCE_MAX, LINK_SILENCE_MAX],
+        RETIREMENT_RELAYED_FOR,
+        "an anchor that lives must come to hear of every ending",
+    );
+    fits(&[ANCHOR_SILENCE_MAX], SESSION_SILENCE_MAX, "the verdict must come before the hang-up");
+
+    fits(&[LEASE_RENEW_EVERY; 4], LEASE_EXPIRES_AFTER, "a slow commit must not cost the lease");
+    fits(
+        &[LEADER_SILENCE_MAX],
+        LEASE_EXPIRES_AFTER,
+        "nodes must be looking for a paused leader's successor by the time that there is one",
+    );
+    fits(
+        &[RESIGN_AFTER, LEASE_EXPIRES_AFTER, DOUBT_LASTS, EVICT_IN_DOUBT_AFTER],
+        STALL_MAX,
+        "a change of leader and an eviction in doubt must fit in one stall",
+    );
+    fits(
+        &[RESIGN_AFTER_INHERITED, LEASE_EXPIRES_AFTER, DOUBT_LASTS],
+        STALL_MAX,
+        "another controller's turn must come within one stall",
+    );
+};
