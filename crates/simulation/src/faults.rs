@@ -29,6 +29,10 @@ pub enum Fault {
     DelayLink,
     /// A machine's packets are delayed.
     Slow,
+    /// A machine loses up to a tenth of its packets.
+    PacketLoss,
+    /// No UDP gets through anywhere.
+    UdpBlocked,
     /// Some of a machine's connections within the cluster are reset.
     ResetConnections,
     /// A wall clock is set forward or back, by up to two hours.
@@ -76,7 +80,7 @@ pub const SURVIVABLE: [Fault; 9] = [
     Partition,
     RackLoss,
 ];
-pub const ALL: [Fault; 25] = [
+pub const ALL: [Fault; 27] = [
     WorkerLoss,
     CutFromExecutors,
     CutFromStore,
@@ -91,6 +95,8 @@ pub const ALL: [Fault; 25] = [
     Isolate,
     Partition,
     Slow,
+    PacketLoss,
+    UdpBlocked,
     ResetConnections,
     ClockJump,
     RackLoss,
@@ -120,6 +126,8 @@ impl Fault {
             CutFromJournal => "fault: executor ahead of its journal",
             DelayLink => "fault: link held up",
             Slow => "fault: slow network",
+            PacketLoss => "fault: packet loss",
+            UdpBlocked => "fault: no UDP",
             ResetConnections => "fault: reset connections",
             ClockJump => "fault: clock jump",
             RackLoss => "fault: rack loss",

@@ -23,6 +23,7 @@ mod operator;
 mod peers;
 mod scenario;
 mod stores;
+mod trials;
 mod world;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use std::time::Duration;
 
 pub use faults::Fault;
 pub use scenario::Scenario;
+pub use trials::Trial;
 pub use world::Timeline;
 
 /// What came of one seed.

@@ -8,7 +8,7 @@ use crate::faults::Fault::{self, *};
 use crate::faults::{ALL, SUDDEN};
 use crate::history::Impairment;
 use crate::world::moments::{self, Moment};
-use crate::world::{self, Host, chance, net, now, sleep, tally, timeout};
+use crate::world::{self, Host, chance, datagrams, net, now, sleep, tally, timeout};
 
 pub struct Nemesis {
     cluster: Arc<Cluster>,
@@ -74,7 +74,7 @@ impl Nemesis {
         }
     }
 
-    fn inject(&mut self, fault: Fault, host: Host, length: Duration) {
+    pub fn inject(&mut self, fault: Fault, host: Host, length: Duration) {
         tracing::warn!("FAULT {fault:?} of {host} for {length:.3?}");
         tally(fault.name());
         let (cluster, until) = (self.cluster.clone(), now() + length);
@@ -102,6 +102,11 @@ impl Nemesis {
             CutFromJournal => self.cut_from_journal(length.min(Duration::from_secs(2))),
             DelayLink => self.delay_link(length.min(Duration::from_millis(2_500))),
             Slow => self.slow_down(host, length),
+            PacketLoss => {
+                self.note(host, Impairment::Slow, until);
+                net::lose_packets(host, chance::pick(&[10, 30, 100]), until);
+            }
+            UdpBlocked => datagrams::drop_all(until),
             ResetConnections => {
                 self.note(host, Impairment::Unreliable, now());
                 net::sever(host);
@@ -178,7 +183,7 @@ impl Nemesis {
         net::slow_down(host, chance::millis(10..chance::pick(&[100, 1_500])), now() + length);
     }
 
-    fn block(&self, host: Host, other: Host, [out, back]: [bool; 2], length: Duration) {
+    pub fn block(&self, host: Host, other: Host, [out, back]: [bool; 2], length: Duration) {
         for (from, to) in
             [out.then_some((host, other)), back.then_some((other, host))].into_iter().flatten()
         {

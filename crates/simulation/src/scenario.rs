@@ -13,6 +13,7 @@ use crate::history::STALL_MAX;
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::peers::server;
+use crate::trials::Trial;
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
@@ -41,6 +42,8 @@ pub enum Scenario {
     /// Random faults that end while a sustained fault lasts, so that the cluster must recover
     /// without waiting for every machine to return.
     RandomDuringSustained(Fault),
+    /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
+    Trial(Trial),
 }
 
 impl Scenario {
@@ -73,7 +76,7 @@ pub async fn play(scenario: Option<Scenario>) {
     let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
-    if matches!(scenario, Scenario::Sustained(_)) || !chance::one_in(10) {
+    if matches!(scenario, Scenario::Sustained(_) | Scenario::Trial(_)) || !chance::one_in(10) {
         opening.await.expect("it does not panic");
     }
     let has_lost_disk = match scenario {
@@ -81,6 +84,11 @@ pub async fn play(scenario: Option<Scenario>) {
         Scenario::RandomOf(fault) => random_faults(&operator, Some(fault)).await,
         Scenario::Sustained(fault) => {
             sustained_fault(&operator, fault).await;
+            false
+        }
+        Scenario::Trial(trial) => {
+            await_health(&operator).await;
+            trial.run(&operator).await;
             false
         }
         Scenario::RandomDuringSustained(fault) => {

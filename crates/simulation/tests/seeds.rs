@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_simulation::{Fault, Report, Scenario, simulate, simulate_scenario};
+use driftwood_simulation::{Fault, Report, Scenario, Trial, simulate, simulate_scenario};
 
 const THREADS: usize = 4;
 /// How it shows that something which peers have seen is missing from the journal.
@@ -46,7 +46,7 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 27, "some kind of fault never struck: {tally:#?}");
+    assert_eq!(faults, 29, "some kind of fault never struck: {tally:#?}");
     for rarity in [
         "effects sent again",
         "objects restored",
@@ -110,6 +110,49 @@ fn no_program_is_lost_while_a_good_copy_of_it_is_left() {
     for fault in [Fault::ObjectCorruption, Fault::StoreLoss, Fault::CacheCorruption] {
         assert_survived(Scenario::RandomOf(fault), 0..20);
     }
+}
+
+/// For each seed, how many executors were evicted, and after how many milliseconds the first was.
+fn evictions(trial: Trial, seeds: Range<u64>) -> (Vec<u64>, Vec<u64>) {
+    let reports = play(seeds, |seed| simulate_scenario(Scenario::Trial(trial), seed), |_| false);
+    for (seed, report) in &reports {
+        assert_eq!(report.violation, None, "in seed {seed} of {trial:?}");
+    }
+    let tallies = |what| reports.values().filter_map(|it| it.tally.get(what).copied()).collect();
+    let found = (tallies("evictions"), tallies("ms until eviction"));
+    println!("{trial:?}: {found:?}");
+    found
+}
+
+#[test]
+fn half_an_hour_of_packet_loss_evicts_nobody_thanks_to_datagrams() {
+    let [with_udp, without] = thread::scope(|scope| {
+        let trial = |has_udp| move || evictions(Trial::PacketLoss { has_udp }, 0..1).0;
+        [true, false].map(|it| scope.spawn(trial(it))).map(|it| it.join().expect("it passes"))
+    });
+    assert_eq!(with_udp, [0]);
+    assert_ne!(without, [0]);
+}
+
+#[test]
+fn trouble_that_all_executors_share_evicts_none_of_them() {
+    for trial in [Trial::UdpBlocked, Trial::PausedLeader, Trial::SlowJournal, Trial::PausedJournal]
+    {
+        assert_eq!(evictions(trial, 0..20).0, [0; 20], "{trial:?}");
+    }
+}
+
+#[test]
+fn an_executor_that_alone_fails_is_evicted_in_time_for_its_users() {
+    for has_udp in [true, false] {
+        let (counts, times_ms) = evictions(Trial::PausedExecutor { has_udp }, 0..20);
+        assert!(counts == [1; 20] && times_ms.iter().all(|ms| (200..=350).contains(ms)));
+    }
+    // An idle log begins to wait up to 500 ms after the fault, and no user waits before it does.
+    let (counts, mut times_ms) = evictions(Trial::CutFromJournal, 0..20);
+    times_ms.sort_unstable();
+    assert!(counts == [1; 20] && times_ms.iter().all(|ms| (950..=1_150 + 500).contains(ms)));
+    assert!(times_ms[4] <= 1_150, "not even busy executors were evicted in time");
 }
 
 #[test]

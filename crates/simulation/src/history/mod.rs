@@ -24,6 +24,7 @@ use self::programs::ProgramHistory;
 use crate::guest::Record;
 use crate::world::{Host, tally, violate};
 
+/// Stated here again, so that the nodes cannot move the limit that they are held to.
 pub const STALL_MAX: Duration = Duration::from_secs(30);
 
 pub struct History {

@@ -87,6 +87,8 @@ struct Kernel {
     scheduled: u64,
     processes: Vec<Process>,
     timer_slack: Duration,
+    /// What the run may take beyond [`LIFETIME`].
+    extra_time: Duration,
 }
 
 thread_local! {
@@ -118,7 +120,9 @@ pub(super) fn run(main: impl Future<Output = ()> + Send + 'static) -> Duration {
         let ((time, _), event) = with(|kernel| kernel.events.pop_first()).expect("timers recur");
         NOW.set(time);
         match event {
-            _ if time > LIFETIME => verdict::violate("the run is stuck"),
+            _ if time > LIFETIME + with(|kernel| kernel.extra_time) => {
+                verdict::violate("the run is stuck")
+            }
             Event::Turn(pid) => give_turn(pid),
             Event::Timers(pid) => look_at_timers(pid),
             Event::Call(call) => call(),
@@ -215,6 +219,11 @@ pub fn schedule_turn(pid: Pid) {
             kernel.schedule(now(), Event::Turn(pid));
         }
     });
+}
+
+/// For a run that is meant to be long.
+pub fn allow_time(extra: Duration) {
+    with(|kernel| kernel.extra_time += extra);
 }
 
 /// The time since the run began.

@@ -3,14 +3,17 @@
 //! A thread holds one world at a time, so its parts are reached through plain functions.
 
 pub mod chance;
+pub mod datagrams;
 mod kernel;
 pub mod moments;
 pub mod net;
 mod pipe;
 mod verdict;
 
-pub use kernel::{Host, Pid, at, current, now, pause, schedule_turn, sleep, spawn, timeout};
-pub use verdict::{Timeline, tally, violate};
+pub use kernel::{
+    Host, Pid, allow_time, at, current, now, pause, schedule_turn, sleep, spawn, timeout,
+};
+pub use verdict::{Timeline, tally, tally_many, violate};
 
 use crate::Report;
 
@@ -19,6 +22,7 @@ pub fn run(seed: u64, main: impl Future<Output = ()> + Send + 'static) -> Report
     chance::reset(seed);
     verdict::open();
     net::reset();
+    datagrams::reset();
     let elapsed = kernel::run(main);
     moments::clear_waiters();
     Report { elapsed, ..verdict::close() }

@@ -1,4 +1,4 @@
-//! TCP between processes.
+//! TCP between processes, and what happens to packets on their way.
 //!
 //! Every fault is given its end when it begins. So a partition, like a retransmission, is only a
 //! later time of arrival.
@@ -11,12 +11,17 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use driftwood_net::{Listener, Network, Socket};
+use driftwood_net::{DatagramReceiver, DatagramSender, Listener, Network, Socket};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
 use super::pipe::{End, Pipe};
-use super::{Host, Pid, chance, current, now, schedule_turn, sleep};
+use super::{Host, Pid, chance, current, datagrams, now, schedule_turn, sleep};
+
+/// Linux's least retransmission timeout, which doubles with each further loss. It often recovers
+/// sooner, by noticing that later packets have arrived, so this TCP is worse than the real one.
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
+const RETRANSMISSIONS_MAX: u32 = 5;
 
 #[derive(Default)]
 struct NetworkState {
@@ -25,6 +30,8 @@ struct NetworkState {
     silent_until: BTreeMap<Host, Duration>,
     /// The most that is added to a packet's delay, and until when.
     slowness: BTreeMap<Host, (Duration, Duration)>,
+    /// One in how many packets is lost, and until when.
+    loss: BTreeMap<Host, (u32, Duration)>,
     listeners: BTreeMap<String, (Pid, mpsc::UnboundedSender<Stream>)>,
     refused_until: BTreeMap<String, Duration>,
     /// Who has listened at each address.
@@ -44,21 +51,53 @@ pub(super) fn reset() {
     }));
 }
 
-/// When a packet that is sent now gets there.
+impl NetworkState {
+    /// When the way opens again, if it is shut.
+    fn obstacle(&self, from: Host, to: Host) -> Option<Duration> {
+        let silences = [from, to].map(|host| self.silent_until.get(&host));
+        let obstacles = silences.into_iter().chain([self.blocked_until.get(&(from, to))]);
+        obstacles.flatten().max().copied().filter(|until| *until > now())
+    }
+
+    /// The faults of one kind that are in force at either end. None touches the outside.
+    fn in_force<T: Copy>(
+        faults: &BTreeMap<Host, (T, Duration)>,
+        ends: [Host; 2],
+    ) -> [Option<T>; 2] {
+        let is_inside = !ends.contains(&Host::Outside);
+        ends.map(|host| faults.get(&host).filter(|it| is_inside && it.1 > now()).map(|it| it.0))
+    }
+
+    fn loses_packet(&self, from: Host, to: Host) -> bool {
+        Self::in_force(&self.loss, [from, to])
+            .into_iter()
+            .flatten()
+            .min()
+            .is_some_and(chance::one_in)
+    }
+
+    fn latency(&self, from: Host, to: Host) -> Duration {
+        let slowness = Self::in_force(&self.slowness, [from, to]).into_iter().flatten();
+        let added: Duration = slowness.map(|most| chance::within(Duration::ZERO..most)).sum();
+        added + Duration::from_micros(20) + chance::millis(0..self.usual_latency_ms)
+    }
+}
+
+/// When a TCP packet that is sent now gets there.
 pub fn arrival(from: Host, to: Host) -> Duration {
     NETWORK.with_borrow(|network| {
-        let silences = [from, to].map(|host| network.silent_until.get(&host));
-        let obstacles = silences.into_iter().chain([network.blocked_until.get(&(from, to))]);
-        let mut time = match obstacles.flatten().max() {
-            Some(&until) if until > now() => until + chance::millis(0..300),
-            _ => now(),
-        };
-        for (most, until) in [from, to].iter().filter_map(|host| network.slowness.get(host)) {
-            if *until > now() && from != Host::Outside && to != Host::Outside {
-                time += chance::within(Duration::ZERO..*most);
-            }
-        }
-        time + Duration::from_micros(20) + chance::millis(0..network.usual_latency_ms)
+        let sent = network.obstacle(from, to).map_or(now(), |until| until + chance::millis(0..300));
+        let losses = (0..RETRANSMISSIONS_MAX).take_while(|_| network.loses_packet(from, to));
+        let waits: Duration = losses.map(|earlier| RETRANSMIT_AFTER * 2u32.pow(earlier)).sum();
+        sent + waits + network.latency(from, to)
+    })
+}
+
+/// When a datagram does, if ever.
+pub(super) fn datagram_arrival(from: Host, to: Host) -> Option<Duration> {
+    NETWORK.with_borrow(|network| {
+        let is_lost = network.obstacle(from, to).is_some() || network.loses_packet(from, to);
+        (!is_lost).then(|| now() + network.latency(from, to))
     })
 }
 
@@ -85,6 +124,16 @@ pub fn refuse(address: String, until: Duration) {
 /// Delays each of `host`'s packets within the cluster by up to `most`.
 pub fn slow_down(host: Host, most: Duration, until: Duration) {
     NETWORK.with_borrow_mut(|network| network.slowness.insert(host, (most, until)));
+}
+
+/// Loses one in `one_in` of the packets within the cluster that `host` sends or is sent.
+pub fn lose_packets(host: Host, one_in: u32, until: Duration) {
+    NETWORK.with_borrow_mut(|network| network.loss.insert(host, (one_in, until)));
+}
+
+/// From now on, a round trip takes this long on average.
+pub fn set_round_trip_ms(round_trip_ms: u64) {
+    NETWORK.with_borrow_mut(|network| network.usual_latency_ms = round_trip_ms);
 }
 
 /// Resets about half of `host`'s connections within the cluster, as a firewall that restarts does.
@@ -283,6 +332,14 @@ impl Network for Tcp {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         Ok(Box::new(listen(address)))
+    }
+
+    fn datagram_sender(&self, address: &str) -> io::Result<Box<dyn DatagramSender>> {
+        Ok(Box::new(datagrams::Sender(address.to_owned())))
+    }
+
+    async fn datagram_receiver(&self, address: &str) -> io::Result<Box<dyn DatagramReceiver>> {
+        Ok(Box::new(datagrams::bind(address)))
     }
 }
 

@@ -47,7 +47,11 @@ pub(super) fn is_violated() -> bool {
 
 /// Counts something, so that a test can tell that the seeds get to it.
 pub fn tally(what: &'static str) {
-    update(|report| *report.tally.entry(what).or_default() += 1);
+    tally_many(what, 1);
+}
+
+pub fn tally_many(what: &'static str, count: u64) {
+    update(|report| *report.tally.entry(what).or_default() += count);
 }
 
 pub(super) fn trace(bytes: &[u8]) {

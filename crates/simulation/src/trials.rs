@@ -1,0 +1,115 @@
+//! Trials of the failure detector. Each tallies its `evictions`, and for an executor that does fail,
+//! the `ms until eviction`. Virtual time makes these exact, whatever else the machine is doing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use driftwood_controller::view::{NodeRole, NodeState};
+use driftwood_protocol::Boot;
+use driftwood_protocol::control::millis;
+
+use crate::faults::Fault;
+use crate::history::Impairment;
+use crate::nemesis::Nemesis;
+use crate::operator::Operator;
+use crate::world::{self, Host, chance, datagrams, net, now, sleep, tally_many};
+
+/// By then a new leader trusts its evidence.
+const SETTLED_AFTER: Duration = Duration::from_secs(6);
+const TROUBLE_LASTS: Duration = Duration::from_secs(12);
+const LOSS_LASTS: Duration = Duration::from_mins(30);
+
+/// What is done to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trial {
+    /// Half an hour of 5 ms round trips and 1% loss, between all its machines.
+    PacketLoss {
+        /// Whether the network carries UDP at all.
+        has_udp: bool,
+    },
+    /// UDP is blocked from one moment to the next, and later allowed again.
+    UdpBlocked,
+    /// The leader is paused, too briefly to be deposed.
+    PausedLeader,
+    /// Every bookie's disk is slow.
+    SlowJournal,
+    /// Every bookie is paused.
+    PausedJournal,
+    /// One executor is paused.
+    PausedExecutor {
+        /// Whether the network carries UDP at all.
+        has_udp: bool,
+    },
+    /// One executor is cut off from the bookies, and from nothing else.
+    CutFromJournal,
+}
+
+impl Trial {
+    pub(crate) async fn run(self, operator: &Operator) {
+        if let Self::PacketLoss { has_udp: false } | Self::PausedExecutor { has_udp: false } = self
+        {
+            datagrams::drop_all(Duration::MAX);
+        }
+        sleep(SETTLED_AFTER + chance::millis(0..1_000)).await;
+        let (before, began) = (living_executors(operator).await, now());
+        let until = self.begin(operator);
+        let (mut seen, mut first_eviction) = (before.clone(), None);
+        loop {
+            let living = living_executors(operator).await;
+            if !before.is_subset(&living) {
+                first_eviction.get_or_insert(now());
+            }
+            seen.extend(&living);
+            if now() > until + SETTLED_AFTER {
+                tally_many("evictions", seen.difference(&living).count() as u64);
+                break;
+            }
+            let is_timing = first_eviction.is_none() && now() < began + TROUBLE_LASTS;
+            sleep(Duration::from_millis(if is_timing { 5 } else { 500 })).await;
+        }
+        first_eviction.inspect(|at| tally_many("ms until eviction", millis(*at - began)));
+    }
+
+    /// Returns when it will be over.
+    fn begin(self, operator: &Operator) -> Duration {
+        let cluster = &operator.cluster;
+        let mut nemesis = Nemesis::new(cluster.clone());
+        let (victim, bookies) =
+            (chance::pick(&cluster.all(Host::Executor)), cluster.all(Host::Bookie));
+        let length = if let Self::PacketLoss { .. } = self { LOSS_LASTS } else { TROUBLE_LASTS };
+        let until = now() + length;
+        match self {
+            Self::PacketLoss { .. } => {
+                world::allow_time(length);
+                net::set_round_trip_ms(5);
+                cluster.hosts.iter().for_each(|&host| net::lose_packets(host, 100, until));
+            }
+            Self::UdpBlocked => datagrams::drop_all(until),
+            Self::PausedLeader => {
+                nemesis.inject(Fault::Pause, cluster.leaders()[0].0, chance::millis(200..1_200));
+            }
+            Self::SlowJournal => {
+                for bookie in bookies {
+                    cluster.history().impairments.add(bookie, Impairment::Unreliable, until);
+                    cluster.disk(bookie).slowness.begin(until);
+                }
+            }
+            Self::PausedJournal => {
+                let length = chance::millis(500..millis(length));
+                bookies.into_iter().for_each(|it| nemesis.inject(Fault::Pause, it, length));
+            }
+            Self::PausedExecutor { .. } => nemesis.inject(Fault::Pause, victim, length),
+            Self::CutFromJournal => {
+                bookies.into_iter().for_each(|it| nemesis.block(victim, it, [true, true], length));
+            }
+        }
+        until
+    }
+}
+
+async fn living_executors(operator: &Operator) -> BTreeSet<Boot> {
+    let nodes = operator.retry("list nodes", async |leader| leader.nodes().await).await;
+    let living =
+        nodes.iter().filter(|it| it.role == NodeRole::Executor && it.state != NodeState::Down);
+    living.filter_map(|it| it.boot).collect()
+}
