@@ -13,6 +13,7 @@ mod network;
 mod pipes;
 pub mod pre_auth;
 mod shared_key;
+mod thin_stream;
 mod tls;
 mod uplink;
 
