@@ -13,7 +13,6 @@ mod network;
 mod pipes;
 pub mod pre_auth;
 mod shared_key;
-mod thin_stream;
 mod tls;
 mod uplink;
 

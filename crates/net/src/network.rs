@@ -81,7 +81,6 @@ impl Socket {
 
     fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        crate::thin_stream::tune(&stream)?;
         let peer = stream.peer_addr().ok();
         let (reader, writer) = stream.into_split();
         Ok(Self {

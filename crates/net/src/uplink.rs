@@ -186,9 +186,7 @@ impl Uplink {
                         Down::Leading(_) => {}
                         Down::Message(message) => undelivered = Some(message),
                         Down::Heartbeats(HeartbeatPath { key, are_arriving }) => {
-                            // With no datagrams, the leader never says that they arrive.
-                            let recipient = self.recipient(address, key).filter(|_| are_arriving);
-                            node.recipient.send_replace(recipient);
+                            node.recipient.send_replace(self.recipient(address, key));
                             ticks = aligned_ticks(node.started_at, self.vitals_period(are_arriving));
                         }
                     }
