@@ -6,28 +6,40 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::control::{Secret, Vitals};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath, HeartbeatVerifier, LogProgress};
 
+use super::executors::Executor;
 use super::{Cluster, Output};
 
-/// After this many vitals with no heartbeat among them, the fault is not a lost packet or two.
-const VITALS_ALONE_MAX: u32 = 2;
-/// About ten seconds' worth.
-const VITALS_ALONE_UNTIL_WARNING: u32 = 400;
+/// After this many ticks with vitals but no heartbeat, the fault is not a lost packet or two.
+const MISSED_TICKS_MAX: u32 = 2;
+/// Ten seconds' worth.
+const MISSED_TICKS_UNTIL_WARNING: u32 = 200;
 
 /// One executor's.
 pub struct Heartbeats {
     verifier: HeartbeatVerifier,
-    /// How many vitals have come since the last heartbeat.
-    vitals_alone: u32,
+    /// Whether vitals have come since the last tick, and a heartbeat.
+    has_vitals: bool,
+    has_heartbeat: bool,
+    /// How many ticks since the last heartbeat have had vitals.
+    missed_ticks: u32,
 }
 
 impl Heartbeats {
     pub fn new(key: [u8; 32]) -> Self {
         let verifier = HeartbeatVerifier::new(Secret(hex::encode(key)));
-        Self { verifier, vitals_alone: VITALS_ALONE_MAX }
+        Self { verifier, has_vitals: false, has_heartbeat: false, missed_ticks: MISSED_TICKS_MAX }
     }
 
     fn are_arriving(&self) -> bool {
-        self.vitals_alone < VITALS_ALONE_MAX
+        self.missed_ticks < MISSED_TICKS_MAX
+    }
+
+    fn handle_tick(&mut self) {
+        let has_vitals = std::mem::take(&mut self.has_vitals);
+        self.missed_ticks = match std::mem::take(&mut self.has_heartbeat) {
+            true => 0,
+            false => self.missed_ticks.saturating_add(has_vitals.into()),
+        };
     }
 }
 
@@ -37,7 +49,7 @@ impl Cluster {
         let executor = self.executors.get_mut(&boot).filter(|it| it.eviction.is_none());
         let Some(executor) = executor else { return };
         let Some(progress) = executor.heartbeats.verifier.verify(heartbeat) else { return };
-        self.set_vitals_alone(boot, 0);
+        executor.heartbeats.has_heartbeat = true;
         self.handle_log_progress(boot, progress);
     }
 
@@ -45,15 +57,7 @@ impl Cluster {
         self.note_use_of_store(boot, &vitals);
         let executor = self.executor(boot);
         let known = std::mem::replace(&mut executor.vitals, vitals).log_progress();
-        let vitals_alone = executor.heartbeats.vitals_alone.saturating_add(1);
-        if vitals_alone == VITALS_ALONE_UNTIL_WARNING {
-            tracing::warn!(
-                executor = executor.name,
-                "no heartbeat arrives, so a lost TCP packet may get this executor evicted; allow \
-                 UDP from executors to the controllers' control port"
-            );
-        }
-        self.set_vitals_alone(boot, vitals_alone);
+        executor.heartbeats.has_vitals = true;
         self.handle_log_progress(boot, known);
     }
 
@@ -66,13 +70,25 @@ impl Cluster {
         self.handle_sign_of_life(boot);
     }
 
-    fn set_vitals_alone(&mut self, boot: Boot, count: u32) {
-        let heartbeats = &mut self.executor(boot).heartbeats;
-        let were_arriving = heartbeats.are_arriving();
-        heartbeats.vitals_alone = count;
-        if heartbeats.are_arriving() != were_arriving {
-            self.send_heartbeat_path(boot);
+    /// This waits for a tick, when all datagrams have been read. A leader that is behind reads vitals
+    /// first, and would otherwise answer its own overload by asking for four times as many.
+    pub(super) fn review_heartbeat_paths(&mut self) {
+        let mut changed = Vec::new();
+        for (&boot, Executor { name, heartbeats, .. }) in &mut self.executors {
+            let (were_arriving, missed_ticks) =
+                (heartbeats.are_arriving(), heartbeats.missed_ticks);
+            heartbeats.handle_tick();
+            changed.extend((heartbeats.are_arriving() != were_arriving).then_some(boot));
+            if missed_ticks == MISSED_TICKS_UNTIL_WARNING && heartbeats.missed_ticks > missed_ticks
+            {
+                tracing::warn!(
+                    executor = name,
+                    "no heartbeat arrives, so a lost TCP packet may get this executor evicted; \
+                     allow UDP from executors to the controllers' control port"
+                );
+            }
         }
+        changed.into_iter().for_each(|boot| self.send_heartbeat_path(boot));
     }
 
     pub(super) fn send_heartbeat_path(&mut self, boot: Boot) {

@@ -382,6 +382,7 @@ impl Cluster {
 
     fn tick(&mut self) {
         self.detect_failures();
+        self.review_heartbeat_paths();
         self.relay_retirements();
         self.assign_waiting_programs();
         self.time_out_moves();

@@ -47,6 +47,11 @@ fn an_executor_is_told_whether_its_heartbeats_arrive() {
     world.input(Input::Heartbeat(heartbeat(&world, "e0", 1)));
     world.pass(TICK);
     assert!(are_arriving(&world));
+
+    let backlog = vec![Report::Vitals(world.node("e0").vitals.clone()); 10];
+    backlog.into_iter().for_each(|vitals| world.report("e0", vitals));
+    world.pass(TICK);
+    assert!(are_arriving(&world), "a leader that is behind must not ask for more vitals");
     world.pass(TICK);
     assert!(!are_arriving(&world));
 }
@@ -57,6 +62,7 @@ fn a_heartbeat_for_one_leader_cannot_be_replayed_to_the_next() {
     let recorded = heartbeat(&world, "e0", 1);
     world.elect();
     world.input(Input::Heartbeat(recorded));
+    world.pass(TICK);
     assert!(!are_arriving(&world));
 }
 
