@@ -1,11 +1,9 @@
 //! Datagrams, which may be lost, repeated, reordered or forged, and their UDP implementation.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
-use async_trait::async_trait;
 use socket2::SockRef;
-use tokio::net::UdpSocket;
 
 /// Holds a large fleet's heartbeats through a busy moment. The kernel may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
@@ -16,18 +14,14 @@ pub trait DatagramSender: Send + Sync + 'static {
     fn send(&self, datagram: &[u8]);
 }
 
-/// Receives the datagrams that are sent to one address.
-#[async_trait]
+/// Receives the datagrams that are sent to one address. Their arrival wakes nobody.
 pub trait DatagramReceiver: Send + 'static {
-    /// Waits for the next one and returns its length, cut to the buffer's. Cancel safe.
-    async fn recv(&mut self, buffer: &mut [u8]) -> io::Result<usize>;
-
-    /// The same, if one has arrived already.
+    /// Takes the next one that has arrived, and returns its length, cut to the buffer's.
     fn try_recv(&mut self, buffer: &mut [u8]) -> Option<usize>;
 }
 
 /// It is not connected, so an ICMP error for one datagram does not fail the next.
-struct UdpSender(std::net::UdpSocket, SocketAddr);
+struct UdpSender(UdpSocket, SocketAddr);
 
 pub(crate) fn udp_sender(address: &str) -> io::Result<Box<dyn DatagramSender>> {
     let to: SocketAddr = address.parse().map_err(io::Error::other)?;
@@ -35,7 +29,7 @@ pub(crate) fn udp_sender(address: &str) -> io::Result<Box<dyn DatagramSender>> {
         if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     // A cluster on loopback opens no port to the outside.
     let from = if to.ip().is_loopback() { to.ip() } else { any };
-    let socket = std::net::UdpSocket::bind((from, 0))?;
+    let socket = UdpSocket::bind((from, 0))?;
     socket.set_nonblocking(true)?;
     Ok(Box::new(UdpSender(socket, to)))
 }
@@ -47,19 +41,13 @@ impl DatagramSender for UdpSender {
 }
 
 pub(crate) async fn udp_receiver(address: &str) -> io::Result<Box<dyn DatagramReceiver>> {
-    let socket = UdpSocket::bind(address).await?;
+    let socket = tokio::net::UdpSocket::bind(address).await?.into_std()?;
     SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     Ok(Box::new(socket))
 }
 
-#[async_trait]
 impl DatagramReceiver for UdpSocket {
-    async fn recv(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        UdpSocket::recv(self, buffer).await
-    }
-
-    /// Asks the kernel, since Tokio may not have noticed yet that the socket is readable.
     fn try_recv(&mut self, buffer: &mut [u8]) -> Option<usize> {
-        io::Read::read(&mut &*SockRef::from(&*self), buffer).ok()
+        self.recv(buffer).ok()
     }
 }

@@ -70,8 +70,8 @@ impl Cluster {
         self.handle_sign_of_life(boot);
     }
 
-    /// This waits for a tick, when all datagrams have been read. A leader that is behind reads vitals
-    /// first, and would otherwise answer its own overload by asking for four times as many.
+    /// This waits for a tick, when all datagrams have been read. A leader that is behind reads
+    /// vitals in bursts, and must not answer its own overload by asking for four times as many.
     pub(super) fn review_heartbeat_paths(&mut self) {
         let mut changed = Vec::new();
         for (&boot, Executor { name, heartbeats, .. }) in &mut self.executors {

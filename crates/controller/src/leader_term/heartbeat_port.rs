@@ -1,12 +1,13 @@
 //! The UDP half of the control port, where executors' heartbeats arrive.
-
-use std::future::pending;
+//!
+//! The leader does not wake for them. It reads them whenever it wakes for something else, which is
+//! before every decision, and more often the larger the fleet, as each executor also sends vitals.
 
 use driftwood_net::{DatagramReceiver, Network};
 use driftwood_protocol::heartbeat::Heartbeat;
 
-/// More than a socket's buffer holds, and few enough that a flood cannot keep the leader reading.
-const WAITING_MAX: usize = 16_384;
+/// A tick's worth from a thousand executors. A flood must not keep the leader from its other work.
+const WAITING_MAX: usize = 2_048;
 /// A longer datagram must not pass for a heartbeat by being cut short.
 const BUFFER_BYTES: usize = Heartbeat::BYTES + 1;
 
@@ -19,14 +20,6 @@ impl HeartbeatPort {
         let warn =
             |error: &_| tracing::warn!(address, %error, "cannot receive heartbeats over UDP");
         Self(receiver.inspect_err(warn).ok())
-    }
-
-    /// Waits for a datagram, which may turn out not to be a heartbeat. Cancel safe.
-    pub async fn next(&mut self) -> Option<Heartbeat> {
-        let Some(receiver) = &mut self.0 else { return pending().await };
-        let mut buffer = [0; BUFFER_BYTES];
-        let length = receiver.recv(&mut buffer).await.ok()?;
-        Heartbeat::parse(&buffer[..length])
     }
 
     /// Those that have arrived by now.

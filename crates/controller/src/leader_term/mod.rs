@@ -131,9 +131,6 @@ impl LeaderTerm {
                 Some(done) = self.background.join_next() => done,
                 _ = ticks.tick() => {
                     may_accept = true;
-                    for heartbeat in heartbeats.waiting() {
-                        self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat));
-                    }
                     Ok(Done::Input(Input::Tick))
                 }
                 socket = listener.accept(), if may_accept => {
@@ -141,11 +138,10 @@ impl LeaderTerm {
                     continue;
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
-                // Last, since anybody can send datagrams.
-                heartbeat = heartbeats.next() => {
-                    Ok(heartbeat.map(Input::Heartbeat).map_or(Done::Nothing, Done::Input))
-                }
             };
+            for heartbeat in heartbeats.waiting() {
+                self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat));
+            }
             self.handle_incoming(&mut received)?;
             self.finish(done.expect("a task of the controller panicked"))?;
         }
