@@ -31,7 +31,7 @@ pub enum Trial {
     UdpBlocked,
     /// The leader is paused, too briefly to be deposed.
     PausedLeader,
-    /// Every bookie's disk is slow.
+    /// Every bookie's disk takes from 0.4 to 3 s for each request.
     SlowJournal,
     /// Every bookie is paused.
     PausedJournal,
@@ -91,7 +91,7 @@ impl Trial {
             Self::SlowJournal => {
                 for bookie in bookies {
                     cluster.history().impairments.add(bookie, Impairment::Unreliable, until);
-                    cluster.disk(bookie).slowness.begin(until);
+                    cluster.disk(bookie).slowness.begin_with(400..3_000, until);
                 }
             }
             Self::PausedJournal => {

@@ -106,8 +106,12 @@ impl Detector {
         if writers().filter(|it| it.is_log_slow()).count() * 2 > writers().count() {
             self.journal_doubted_until = self.now + LAG_MAX;
         }
-        let journal_works = writers().any(Node::is_log_moving);
-        self.nodes.values_mut().for_each(|node| node.count_stall(journal_works));
+        if !writers().any(Node::is_log_moving) {
+            // After an outage of the journal, every executor starts afresh.
+            self.nodes.values_mut().for_each(Node::forgive_stall);
+        } else if !writers().all(Node::is_log_slow) {
+            self.nodes.values_mut().for_each(Node::count_stall);
+        }
     }
 
     pub fn verdict(&self, boot: Boot) -> Verdict {

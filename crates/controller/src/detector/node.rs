@@ -22,7 +22,7 @@ pub struct Node {
     doubted_until: Duration,
     /// How long its log had waited for a commit, at its last heartbeat.
     log_wait: Duration,
-    /// How long we have watched that log be slow while another moved. An executor that wakes from a
+    /// How long we have watched that log be slow while another was not. An executor that wakes from a
     /// pause reports a long wait at once, and has not had its chance to end it.
     stall: Duration,
 }
@@ -66,6 +66,9 @@ impl Node {
     pub fn handle_heartbeat(&mut self, log_wait: Duration, now: Duration) {
         if self.control_silence <= CONTROL_SILENCE_MAX {
             (self.heard_at, self.silence, self.log_wait) = (now, Duration::ZERO, log_wait);
+            if !self.is_log_slow() {
+                self.forgive_stall();
+            }
         }
     }
 
@@ -74,12 +77,14 @@ impl Node {
         self.control_silence += TICK;
     }
 
-    pub fn count_stall(&mut self, journal_works: bool) {
-        if !journal_works || !self.is_log_slow() {
-            self.stall = Duration::ZERO;
-        } else if self.is_responsive() {
+    pub fn count_stall(&mut self) {
+        if self.is_log_slow() && self.is_responsive() {
             self.stall += TICK;
         }
+    }
+
+    pub fn forgive_stall(&mut self) {
+        self.stall = Duration::ZERO;
     }
 
     pub fn verdict(&self, evict_after: Duration, now: Duration, doubts_journal: bool) -> Verdict {

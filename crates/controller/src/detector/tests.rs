@@ -174,6 +174,18 @@ fn a_journal_that_is_slow_for_all_fails_nobody_though_some_log_is_always_moving(
 }
 
 #[test]
+fn a_log_is_not_blamed_for_time_in_which_the_others_were_slow_too() {
+    let mut fleet = Fleet::new(2, 2);
+    fleet.stall(0..1);
+    for _ in 0..10 {
+        fleet.stall(1..2);
+        fleet.pass(ms(900));
+    }
+    fleet.set(1..2, Behaviour::Well);
+    assert!(fleet.ms_until(0, STALLED) < 3_000);
+}
+
+#[test]
 fn a_busy_executor_is_not_blamed_for_an_outage_that_idle_ones_meet_later() {
     let mut fleet = Fleet::new(3, 3);
     fleet.stall(0..1);

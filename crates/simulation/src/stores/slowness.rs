@@ -1,5 +1,6 @@
 //! A disk that is slow for a while.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,22 +8,22 @@ use parking_lot::Mutex;
 
 use crate::world::{chance, now};
 
-/// Until when, and by how many milliseconds at most.
+/// Until when, and by how many milliseconds.
 #[derive(Clone, Debug, Default)]
-pub struct Slowness(Arc<Mutex<(Duration, u64)>>);
+pub struct Slowness(Arc<Mutex<(Duration, Range<u64>)>>);
 
 impl Slowness {
     pub fn begin(&self, until: Duration) {
-        *self.0.lock() = (until, chance::pick(&[50, 500, 3_000]));
+        self.begin_with(0..chance::pick(&[50, 500, 3_000]), until);
+    }
+
+    pub fn begin_with(&self, delay_ms: Range<u64>, until: Duration) {
+        *self.0.lock() = (until, delay_ms);
     }
 
     /// How much longer than usual a request that is made now takes.
     pub fn delay(&self) -> Duration {
-        let (until, longest_ms) = *self.0.lock();
-        if now() < until {
-            chance::millis(0..longest_ms).min(until - now())
-        } else {
-            Duration::ZERO
-        }
+        let (until, delay_ms) = self.0.lock().clone();
+        if now() < until { chance::millis(delay_ms).min(until - now()) } else { Duration::ZERO }
     }
 }
