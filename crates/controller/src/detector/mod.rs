@@ -106,10 +106,8 @@ impl Detector {
         if writers().filter(|it| it.is_log_slow()).count() * 2 > writers().count() {
             self.journal_doubted_until = self.now + LAG_MAX;
         }
-        if !writers().any(Node::is_log_moving) {
-            // After an outage of the journal, every executor starts afresh.
-            self.nodes.values_mut().for_each(Node::forgive_stall);
-        } else if !writers().all(Node::is_log_slow) {
+        // Likewise, a log's wait counts only while another shows that the journal works.
+        if !writers().all(Node::is_log_slow) {
             self.nodes.values_mut().for_each(Node::count_stall);
         }
     }

@@ -67,7 +67,7 @@ impl Node {
         if self.control_silence <= CONTROL_SILENCE_MAX {
             (self.heard_at, self.silence, self.log_wait) = (now, Duration::ZERO, log_wait);
             if !self.is_log_slow() {
-                self.forgive_stall();
+                self.stall = Duration::ZERO;
             }
         }
     }
@@ -81,10 +81,6 @@ impl Node {
         if self.is_log_slow() && self.is_responsive() {
             self.stall += TICK;
         }
-    }
-
-    pub fn forgive_stall(&mut self) {
-        self.stall = Duration::ZERO;
     }
 
     pub fn verdict(&self, evict_after: Duration, now: Duration, doubts_journal: bool) -> Verdict {
@@ -117,10 +113,6 @@ impl Node {
 
     pub fn is_log_slow(&self) -> bool {
         self.log_wait > LOG_SLOW_AFTER
-    }
-
-    pub fn is_log_moving(&self) -> bool {
-        self.log_wait <= LOG_EVICT_AFTER
     }
 
     /// Only executors have one here.
