@@ -243,6 +243,13 @@ The first was found by an independent review, and the others [while fixing it](f
   `no_two_programs_share_what_a_library_drew_at_random_during_the_build` guards it.
 - pip judged markers for the author's machine, so `sys_platform == "linux"` held and `python_version >= "3.14"` did not.
   `extensions_work_or_fail_loudly_and_dependencies_are_chosen_for_the_target` guards it.
+## Failure detection
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A frozen executor stalled users for 1.3–1.8 s. | Three extra timeouts added up. | [One rule](failure-detection.md): `a_frozen_executor_is_evicted_as_soon_whatever_came_before` |
+| Healthy executors were evicted at 0.5% packet loss. | Heartbeats waited behind TCP's retransmissions. | They are datagrams: `half_an_hour_of_packet_loss_evicts_nobody_thanks_to_datagrams` |
+| An executor that was cut off from the bookies stalled users for 5.5 s. | One timeout covered that and the end of an outage. | A lone stall gets 1 s: `an_executor_that_alone_fails_is_evicted_in_time_for_its_users` |
 
 ## Still open
 

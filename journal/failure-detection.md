@@ -1,89 +1,104 @@
-# Failure detection: fast when the evidence is good, slow when it points at us
+# Failure detection: one rule, and heartbeats as datagrams
+
+2027-01-01
 
 A user's stall is detection, then the seal, a commit and the restore. A wrong verdict cannot break a
 promise ([fencing](fencing.md)), but it costs every program on that executor a failover, and a wrong
 verdict on the whole fleet would be an outage of our own making.
 
-## The rules
+## The problem
 
-*The first two timeouts have since become 100 and 250 ms, [with quicker beats](the-last-hundred-milliseconds.md#silence).*
+An independent review measured three things.
 
-| Evidence | Verdict |
-|---|---|
-| An executor's connection drops without a goodbye | evicted at once |
-| Silent for over 150 ms | suspect: standbys restore and replay its programs, and drop them if it speaks |
-| Silent for over 350 ms (`--evict-after-ms`) | evicted, unless its programs would have nowhere to go |
-| A new boot asks for its name | evicted, once it has been silent for 300 ms, so twins cannot take turns |
-| Its log has stood still for 5 s while another's moved | evicted |
-| It has lacked a link to an anchor for 5 s while another had one | emptied by planned moves |
-| It has lacked the checkpoint store for 6 s while another executor, or the leader, wrote to it | emptied by planned moves |
-| An anchor's connection drops, its port refuses, and no executor has a link to it | dead at once |
-| No executor reaches an anchor, and it has been silent for 20 s | dead |
+- **A frozen executor stalled users for 1.3–1.8 s,** though the timeout was 250 ms. Guests that grew their
+  heaps could block the heartbeat's thread on `mmap_lock`, and each time that evicted a healthy executor we
+  had added an allowance: up to 1.5 s for one that had been late, 500 ms for a failover's survivors, and
+  1 s while heaps grew. Guests now run in worker processes, so the cause is gone, and so are all three.
+- **At 5 ms round trips and 0.5% loss, two healthy executors were evicted in 28 minutes.** Heartbeats
+  shared a TCP connection, whose least retransmission timeout is 200 ms.
+- **An executor that was cut off from the bookies alone stalled users for 5.5 s.**
 
-Anchors get the most patience because their verdict is the only one that closes connections. For a while,
-an anchor whose connection had dropped got only 1.5 s, so that a container whose address vanished with it was
-missed quickly. But a firewall that restarts looks just the same, and a living anchor's users were reset. Such a
-container now takes as long as a power cut, unless it comes back under its name sooner.
+## The rule
 
-The first design waited 2 s for a silent executor and only then began to restore. Restoring on a
-mere suspicion is safe, since a replica says nothing, so the wait and the restore now overlap.
-Sleeping programs are left out: nobody is waiting for them, and most suspicions come to nothing.
+A node has failed once it has shown no progress for a fixed time, while most others have.
 
-## How low the timeout can go
+| Sign of progress | Suspect after | Failed after | If most share the trouble |
+|---|---|---|---|
+| An executor's heartbeats | 100 ms | 250 ms | 10 s, and never while the leader hears nobody |
+| An executor's commits | 850 ms | 1 s | 5 s, counting only while some other log is quick |
+| An anchor's reports | | 20 s, if no executor reaches it either | |
 
-It began at 1 s, which was then nearly all of a paused executor's stall of 1.14 s. So we logged every gap
-of over 150 ms between heartbeats, which are 100 ms apart. Three full-size runs on one 32-core VM
-(`crash-at-peak`, `rack-loss` and `drain`, with up to 31 cores busy) had roughly 40,000 beats and one such gap,
-of 152 ms. The heart's thread raises its priority where it is allowed to.
+A connection that drops without a goodbye is a verdict at once, or for an anchor a reason to probe its port.
+Anchors get the most time because their verdict alone closes connections. We once gave 1.5 s to an anchor whose
+connection had dropped. A firewall that restarts looks just the same, and a living anchor's users were reset.
 
-At 350 ms a beat may be 250 ms late, five times the worst that we saw, and the same pause stalls users for
-0.49 s. Going lower would gain little: the standbys need most of the time between suspicion and verdict.
+On a suspicion the standbys begin to restore, which is safe as a replica sends nothing. All the times are in
+[`timeouts.rs`](../crates/protocol/src/timeouts.rs), which fails to compile if they stop fitting together.
 
-A machine that is struggling is another matter, and evicting it makes the struggle worse. So an executor
-that comes back from a silence earns three times its lateness as extra patience, up to 1.5 s, for 20 s. We
-preferred that to an accrual detector, because the pauses that matter are not in the tail of any distribution
-that calm times would teach it. A first hiccup of 400 ms still costs an eviction. Raise the timeout on a
-network that has those: one lost packet costs TCP 200 ms.
+**The leader doubts itself.** It counts time in its own ticks, which come after all waiting input, so its pauses
+and backlogs are held against nobody. After a long pause, an election, or a silence of most nodes that is not one
+rack's, each node is in doubt for 2.5 s. The doubt now ends for a node as soon as it connects afresh, so an executor
+that freezes just after a change of leader is evicted as quickly as any.
 
-## Doubting ourselves
+**A log's wait is counted from when a commit was due.** It used to count from the last commit, and an idle log
+commits every 500 ms, which would have left an idle executor only half of its second.
 
-Silence is counted in the leader's own ticks, which are handled only after every waiting report. A
-leader that was paused, or is behind, therefore counts nothing against anybody.
+We did not take an accrual detector: the pauses that matter are not in the tail of any distribution that calm
+times would teach it, and a timeout that adapts is how the stalls came to add up.
 
-That is not enough. Nodes that gave up on a paused leader have closed their connections, and a reset
-can overtake their goodbye, so on waking it might see the whole fleet drop dead. The leader turns
-*wary* when it notices a gap between its ticks, when it is newly elected, and while most nodes are
-silent (unless the silent executors are all in one rack). For 2.5 s after that, old connections that
-drop prove nothing, and silence must last 10 s. While it hears nobody at all, it does not count.
+## Two ways to survive loss
 
-Two costs follow. An executor that dies just after the leader's own pause waits up to 2.5 s longer.
-And a leader that is cut off from most executors for over 10 s, but still reaches some nodes and the
-stores, does evict the majority: it cannot tell that from their having lost power.
+**Tuned TCP** (the commit "Try heartbeats on TCP that is tuned for thin streams") keeps the one connection, and sets `TCP_THIN_LINEAR_TIMEOUTS` and a least
+retransmission timeout of 20 ms. It is 25 lines.
 
-## Measured
+**Datagrams** go to the UDP port of the same number, 49 bytes each, signed with a key that the leader makes for each
+boot and sends over the control connection. A serial stops replays. The whole vitals, about 300 bytes of JSON, stay on
+TCP at a quarter of the rate. Until the leader says that datagrams arrive, and whenever they stop, vitals go at the full rate, so
+a network without UDP works as before.
 
-With replicated stores on one shared 32-core VM, in the development profile, at load averages of 80
-to 280 from other work. Trust the proportions only.
+Each ran as an idle local cluster of eight executors in a network namespace, with 2.4 ms added to every packet (a
+measured round trip of 5.7 ms) and nftables dropping packets at random. These are single runs of debug builds, at raised priority, on a shared
+machine at load averages of 140 to 570. The datagrams' run at 1% had replicated stores, and the others embedded ones.
+"Plain TCP" is the datagrams' build with all UDP dropped. The runs came before the first three changes under "What failed".
 
-| Nine small programs, five runs each | ms |
-|---|---|
-| Executor killed: verdict to sealed | 35, 35, 44, 67, 158 |
-| sealed to committed | 2, 2, 4, 4, 8 |
-| committed to the last program live | 37, 44, 62, 66, 69 |
-| Leader killed, until `driftwood status` answers | 59, 61, 68, 71, 84 |
-| Leader paused, until it answers | 1,607, 1,631, 1,639, 1,661, 1,661 |
+| | Loss | Minutes | Suspicions | Evictions |
+|---|---|---|---|---|
+| Plain TCP | 1% | 30 | 62 | 49 |
+| Tuned TCP | 1% | 25 | 5 | 0 |
+| Datagrams | 1% | 30 | 0 | 0 |
+| Plain TCP | 5% | 10 | 437 | 302 |
+| Tuned TCP | 5% | 10 | 129 | 2 |
+| Datagrams | 5% | 10 | 0 | 0 |
 
-Those ten changes of leader moved no program.
+Tuning gets most of the way, and would have met the goal of no eviction at 1% in this run. We chose datagrams because they
+have more margin, raise no needless suspicions (each restores all of an executor's programs), and carry on while a connection is
+being replaced: in the run at 5%, an executor hung up on the leader and came back unsuspected. And the option that sets the timeout needs Linux 6.15.
 
-With twelve streaming harnesses of 100 MB, in one run, the worst stall was 382 ms for a killed
-executor (four victims) and 1,107 ms for a paused one (six). So about 100 ms was left to do after
-the verdict when replicas had been prepared, against about 380 ms without. Two earlier attempts at
-that run gave no figures, because the whole machine stopped responding for twelve minutes.
+In the simulation, 30 minutes at 1% evicted nobody with datagrams in six runs, and 10 to 17 executors in three runs without. Its
+TCP always waits 200 ms for a lost packet, so it cannot judge the tuning. Over 20 seeds each, it evicted a frozen executor after 259–324 ms,
+and one without bookies after 1,050–1,549 ms, of which an idle one spends up to 500 with nothing waiting.
 
-## A wrong guess
+We did not build several observers, as in Rapid. They would tell a bad path to the leader from a dead executor, but an
+executor that the leader cannot reach has to go anyway, and each would send several heartbeats for one.
 
-A new leader that inherits a half-done failover can seal the log before the executors have found it.
-It would then give every program to whichever connected first, and not to the standbys that had them on
-disk. We saw this while reading why a test of that hand-over ran one tick late.
-Placement now waits until all known nodes have
-connected, for 500 ms at most. It also waits 500 ms when a restarted fleet's first executor joins.
+## What failed, and wrong guesses
+
+- **Small heartbeats did not make an idle cluster cheaper.** With 30 executors, the leader took 90–136 ms of CPU a second with
+  datagrams and 112–127 with JSON on TCP, and each executor's heartbeat thread about 6 either way (three samples each, on the
+  loaded machine). The cost is in waking up. So the leader no longer wakes for a datagram, but reads them whenever it wakes
+  for something else. Side by side again, that took 86–103 ms against 185–199. An executor still wakes 40 times a second.
+- **The first fallback would have fed an overload.** It took two vitals with no datagram between them for a blocked port. A leader
+  that is behind reads vitals in bursts, and would have asked the whole fleet for four times as many. It now decides at a tick.
+- **One witness is thin evidence.** We first made the simulated journal slow by giving each request to each bookie a delay from
+  zero up to 0.05, 0.5 or 3 s. In 3 of 130 seeds an executor was evicted. In the two that we traced there were only two executors, and the
+  other's commits happened to be quick while this one waited a second. That remains possible, and costs a failover. The trial now has every request
+  take at least 0.4 s, and a log's wait counts only while another is quick. Asking the bookies for a sign of life would tell the cases apart.
+- **A new leader that inherits a half-done failover** can seal the log before the executors have found it, and would give every
+  program to whichever connected first. Placement waits until all known nodes have connected, for 500 ms at most.
+
+## What it costs
+
+- An executor that loses the journal within 5 s of an election, or of a moment at which most logs waited 250 ms, takes up to 5 s.
+- A hiccup of 300 ms evicts an executor, every time. Raise `--evict-after-ms` on machines that have those.
+- An executor whose datagrams arrive but whose control connection is dead is evicted 3 s later than it was.
+- A leader that is cut off from most executors for over 10 s, but reaches some and the stores, does evict the majority.
