@@ -250,9 +250,12 @@ The first was found by an independent review, and the others [while fixing it](f
 | A frozen executor stalled users for 1.3–1.8 s. | Three extra timeouts added up. | [One rule](failure-detection.md): `a_frozen_executor_is_evicted_as_soon_whatever_came_before` |
 | Healthy executors were evicted at 0.5% packet loss. | Heartbeats waited behind TCP's retransmissions. | They are datagrams: `half_an_hour_of_packet_loss_evicts_nobody_thanks_to_datagrams` |
 | An executor that was cut off from the bookies stalled users for 5.5 s. | One timeout covered that and the end of an outage. | A lone stall gets 1 s: `an_executor_that_alone_fails_is_evicted_in_time_for_its_users` |
+| A simulated program stalled for good on an executor that had lost an anchor and the metadata store. | Restores were taken back only from an executor without the checkpoint store. | They are taken back from any that is cut off: `a_program_leaves_an_executor_that_lacks_an_anchor_even_in_mid_restore` |
 
 ## Still open
 
+- An executor that loses only the metadata store goes on writing its own log, but cannot read others'. It does not report that, so
+  a restore there can wait until the partition ends. We found this by reading the trace of the last bug above.
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.

@@ -70,11 +70,11 @@ impl Cluster {
         }
     }
 
-    /// Takes back the programs that an executor is restoring while it cannot reach the checkpoint
-    /// store, since they would wait for as long as that lasts.
+    /// Takes back the programs that an executor is restoring while it is cut off. They would have to
+    /// leave it anyway, and their restores may be waiting for something else that it cannot reach.
     fn release_blocked_restores(&mut self, boot: Boot) {
         let source = &self.executors[&boot];
-        if !source.is_cut_off || source.store_lost_at.is_none() {
+        if !source.is_cut_off {
             return;
         }
         for id in &source.owned & &source.assigned {

@@ -1,4 +1,4 @@
-use driftwood_protocol::control::{AnchorReport, Order, Outcome};
+use driftwood_protocol::control::{AnchorReport, Order, Outcome, Report, Status};
 use driftwood_protocol::link::Retirement;
 use driftwood_protocol::{Epoch, ProgramId};
 
@@ -123,6 +123,17 @@ fn programs_leave_an_executor_that_alone_cannot_reach_an_anchor() {
     world.pass(secs(2));
     assert_eq!(world.load("e1"), 4);
     assert!(world.evictions().is_empty());
+}
+
+#[test]
+fn a_program_leaves_an_executor_that_lacks_an_anchor_even_in_mid_restore() {
+    let mut world = World::with_programs(2, 2, 1);
+    let (id, restoring) = (world.incarnation("p0"), Status::Restoring);
+    world.node("e0").programs.insert(id, restoring.clone());
+    world.report("e0", Report::Status(id, restoring));
+    cut_link(&mut world, "e0", "a0");
+    world.pass(secs(6));
+    assert_eq!(world.load("e1"), 1);
 }
 
 #[test]
