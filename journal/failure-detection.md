@@ -48,7 +48,7 @@ times would teach it, and a timeout that adapts is how the stalls came to add up
 
 ## Two ways to survive loss
 
-**Tuned TCP** (the commit "Try heartbeats on TCP that is tuned for thin streams") keeps the one connection, and sets `TCP_THIN_LINEAR_TIMEOUTS` and a least
+**Tuned TCP** (commit `89fd877`) keeps the one connection, and sets `TCP_THIN_LINEAR_TIMEOUTS` and a least
 retransmission timeout of 20 ms. It is 25 lines.
 
 **Datagrams** go to the UDP port of the same number, 49 bytes each, signed with a key that the leader makes for each
