@@ -26,7 +26,10 @@ The bundle is still made in one piece, so imports mean what they did, and is cut
 | Deploy, compiling | 83 s |
 | Deploy of a module whose machine code is in the store | 3.2 s, to receive, transform, hash and store 34 MB |
 
-The last row is the least that a deploy can cost when it reuses the machine code of the app's last module.
+The last row is the least that a deploy can cost when it reuses the machine code of the app's last module. With that reuse, and
+at a load average of 50 to 65, three edits took 0.8 to 0.9 s to build and 4.6 to 4.8 s to deploy, where the first deploy took 19.6 s.
+**So the aim of 5 s in all is missed by about half a second.** What remains is in the deploy, which handles the whole module and its
+machine code again for a change of a kilobyte. It has not been profiled further, nor timed with a release build on a quiet machine.
 
 An edit still takes the slow way if it changes which parts of a dependency are used, adds a file, adds a top-level name that a
 dependency also has, or is in a file that is imported before some dependency.
