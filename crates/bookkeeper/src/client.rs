@@ -51,8 +51,16 @@ impl Client {
 
     /// All bookies, as of a moment ago.
     pub(crate) async fn bookie_list(&self) -> Result<Arc<[Bookie]>, Error> {
+        self.bookie_list_within(BOOKIE_LIST_TTL).await
+    }
+
+    /// All bookies, as of at most `max_age` ago.
+    pub(crate) async fn bookie_list_within(
+        &self,
+        max_age: Duration,
+    ) -> Result<Arc<[Bookie]>, Error> {
         if let Some(bookie_list) = &*self.bookie_list.lock()
-            && bookie_list.fetched.elapsed() < BOOKIE_LIST_TTL
+            && bookie_list.fetched.elapsed() < max_age
         {
             return Ok(bookie_list.bookies.clone());
         }

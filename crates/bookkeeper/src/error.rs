@@ -11,6 +11,9 @@ pub enum Error {
     /// The ledger was deleted, or never created.
     #[error("ledger {0} does not exist")]
     NoLedger(LedgerId),
+    /// Every bookie that should have an entry of this named ledger answered that it does not.
+    #[error("no bookie has a good copy of ledger {0}")]
+    Lost(LedgerId),
     /// The id is taken by a ledger with another label, or by one that has been closed.
     #[error("ledger {0} already exists")]
     Exists(LedgerId),

@@ -12,6 +12,9 @@
 //!   bookie that has forgotten a fence. It does not replace bookies either: it tells its owner when
 //!   a new ledger would do better.
 //!
+//! [`NamedLedgers`] are written in one go and found by name, on a separate set of bookies. They are
+//! placed, read and repaired by the same code.
+//!
 //! The decisions are in `proto`, which does no I/O. Bookies are reached through a [`Transport`] and
 //! metadata through a [`Catalog`], and both can be simulated.
 //!
@@ -23,6 +26,7 @@ mod client;
 mod connection;
 mod create;
 mod error;
+mod named;
 mod proto;
 mod read;
 mod recent;
@@ -40,6 +44,7 @@ pub use catalog::{Address, Bookie, BookieState, BootCount, Catalog, Version};
 pub use client::Client;
 pub use connection::{Stream, Tcp, Transport};
 pub use error::Error;
+pub use named::{Backlog, NamedLedger, NamedLedgers};
 pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
 pub use proto::{COPIES, LedgerId};

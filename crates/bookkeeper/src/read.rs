@@ -74,7 +74,11 @@ impl Hedging {
         *usual = (*usual * 7 + latency) / 8;
     }
 
-    fn suspect(&mut self, bookie: &str) {
+    pub fn is_suspected(&self, bookie: &str) -> bool {
+        self.suspected.get(bookie).is_some_and(|since| since.elapsed() < SUSPECT_PERIOD)
+    }
+
+    pub fn suspect(&mut self, bookie: &str) {
         self.suspected.insert(bookie.to_owned(), Instant::now());
     }
 }
@@ -147,9 +151,19 @@ impl Client {
         ledger: &Ledger,
         wanted: Range<u64>,
     ) -> Result<Vec<Entry>, Error> {
+        self.read_batch_as(priority(&wanted), id, ledger, wanted).await
+    }
+
+    /// The same, for a caller who knows that a few entries are much to read.
+    pub(crate) async fn read_batch_as(
+        &self,
+        priority: Priority,
+        id: LedgerId,
+        ledger: &Ledger,
+        wanted: Range<u64>,
+    ) -> Result<Vec<Entry>, Error> {
         let first = wanted.start;
         let end = wanted.end.min(ledger.members_at(first).1);
-        let priority = priority(&wanted);
         let (order, delay) = {
             let mut hedging = self.hedging.lock();
             (hedging.order(ledger, first), hedging.delay(priority))

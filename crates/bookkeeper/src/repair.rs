@@ -50,7 +50,7 @@ impl Client {
         let mut round = Round { client: self, bookie_list: &bookie_list, failed: BTreeSet::new() };
         let mut repairs = Repairs::default();
         for id in in_doubt {
-            match round.repair(id).await {
+            match round.repair(id, |_| true).await {
                 Ok(true) => repairs.repaired += 1,
                 Ok(false) => repairs.degraded += 1,
                 Err(Error::NoLedger(_)) => {}
@@ -85,6 +85,42 @@ impl Client {
         Ok(missing)
     }
 
+    /// Repairs the copy that `member` should have of a closed ledger. Returns whether it is no
+    /// longer in doubt.
+    pub(crate) async fn repair_copy(
+        &self,
+        id: LedgerId,
+        member: &str,
+        bookie_list: &[Bookie],
+    ) -> Result<bool, Error> {
+        let mut round = Round { client: self, bookie_list, failed: BTreeSet::new() };
+        round.repair(id, |other| other == member).await
+    }
+
+    /// Gives `target` every entry that it lacks. Returns `false` if it would not take them.
+    pub(crate) async fn fill(
+        &self,
+        id: LedgerId,
+        ledger: &Ledger,
+        target: &str,
+    ) -> Result<bool, Error> {
+        let (mut next, entries) = (0, ledger.closed_at().unwrap_or(0));
+        while next < entries {
+            let batch = match self.bookies.read(target, id, next..entries, Priority::Bulk).await {
+                Ok(ReadOutcome::Found(present)) => present,
+                _ => {
+                    let batch = self.read_batch(id, ledger, next..entries).await?;
+                    if batch.is_empty() || self.bookies.restore(target, id, &batch).await.is_err() {
+                        return Ok(false);
+                    }
+                    batch
+                }
+            };
+            next += batch.len() as u64;
+        }
+        Ok(true)
+    }
+
     fn look_up(&self, ids: &[LedgerId]) -> impl Stream<Item = (LedgerId, Result<Ledger, Error>)> {
         stream::iter(ids.to_vec())
             .map(move |id| async move { (id, self.ledger(id).await.map(|(ledger, _)| ledger)) })
@@ -100,23 +136,33 @@ struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    /// Whether the ledger now has all its copies.
-    async fn repair(&mut self, id: LedgerId) -> Result<bool, Error> {
-        let entries = self.client.recover(id).await?;
-        let (before, version) = self.client.ledger(id).await?;
-        let mut ledger = before.clone();
-        for member in members_in_doubt(&before, self.bookie_list) {
+    /// Whether the copies of the chosen members are now all good.
+    async fn repair(
+        &mut self,
+        id: LedgerId,
+        is_chosen: impl Fn(&str) -> bool,
+    ) -> Result<bool, Error> {
+        let (mut before, mut version) = self.client.ledger(id).await?;
+        if before.closed_at().is_none() {
+            self.client.recover(id).await?;
+            (before, version) = self.client.ledger(id).await?;
+        }
+        let mut doubted = members_in_doubt(&before, self.bookie_list);
+        doubted.retain(|&member| is_chosen(&before.last_ensemble().1[member]));
+        let (mut ledger, mut boots) = (before.clone(), Vec::new());
+        for &member in &doubted {
             let Some(target) = self.target(id, &ledger, member) else { continue };
             // The boot was read before the copy is made, so a restart meanwhile voids the claim.
-            if self.fill(id, &before, entries, &target.address).await? {
+            if self.client.fill(id, &before, &target.address).await? {
                 ledger.record_complete_copy(member, target.address.clone(), target.boot);
+                boots.push((target.address.clone(), target.boot));
             } else {
                 self.failed.insert(&target.address);
             }
         }
         let is_recorded = ledger == before
-            || self.client.catalog.put(id, ledger.encode(), Some(version), &[]).await?.is_some();
-        Ok(is_recorded && is_fully_replicated(&ledger, self.bookie_list))
+            || self.client.catalog.put(id, ledger.encode(), Some(version), &boots).await?.is_some();
+        Ok(is_recorded && boots.len() == doubted.len())
     }
 
     /// The member itself if it takes writes, or else the best bookie outside the ensemble.
@@ -131,32 +177,6 @@ impl<'a> Round<'a> {
         let itself = usable.clone().find(|bookie| bookie.address == members[member]);
         itself.or_else(|| placement::rank(id, &peers, usable).next())
     }
-
-    /// Gives `target` every entry that it lacks. Returns `false` if it would not take them.
-    async fn fill(
-        &self,
-        id: LedgerId,
-        ledger: &Ledger,
-        entries: u64,
-        target: &str,
-    ) -> Result<bool, Error> {
-        let Client { bookies, .. } = self.client;
-        let mut next = 0;
-        while next < entries {
-            let batch = match bookies.read(target, id, next..entries, Priority::Bulk).await {
-                Ok(ReadOutcome::Found(present)) => present,
-                _ => {
-                    let batch = self.client.read_batch(id, ledger, next..entries).await?;
-                    if batch.is_empty() || bookies.restore(target, id, &batch).await.is_err() {
-                        return Ok(false);
-                    }
-                    batch
-                }
-            };
-            next += batch.len() as u64;
-        }
-        Ok(true)
-    }
 }
 
 fn is_fully_replicated(ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
@@ -165,7 +185,7 @@ fn is_fully_replicated(ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
 }
 
 /// The members of a ledger that cannot be counted on to serve all of it.
-fn members_in_doubt(ledger: &Ledger, bookie_list: &[Bookie]) -> Vec<usize> {
+pub fn members_in_doubt(ledger: &Ledger, bookie_list: &[Bookie]) -> Vec<usize> {
     let (_, members) = ledger.last_ensemble();
     let copy_states = ledger.copy_states().unwrap_or_default();
     let has_intact_copy = |bookie: &Bookie, member: usize| {

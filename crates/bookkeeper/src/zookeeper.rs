@@ -11,6 +11,9 @@
 //! This is BookKeeper's flat layout. The hierarchical one suits ids drawn from a counter; with ids
 //! that callers choose, it would leave four parent nodes behind for every ledger. The price is that
 //! bookies list all ledgers in one reply, which limits a cluster to about 40,000 at a time.
+//!
+//! The bookies of named ledgers have a tree like this under `/named`, but for the ledgers, of which
+//! there are too many for one list. `named/index.rs` shows where those are.
 
 use std::time::Duration;
 
@@ -25,16 +28,18 @@ use zookeeper_client::{
     Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiWriteError, MultiWriteResult,
 };
 
+use crate::named::index;
 use crate::{Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Version};
 
 const ROOT: &str = "/ledgers";
 const INSTANCE: &str = "/ledgers/INSTANCEID";
-const AVAILABLE: &str = "/ledgers/available";
+pub const AVAILABLE: &str = "/ledgers/available";
 const READ_ONLY: &str = "/ledgers/available/readonly";
 const COOKIES: &str = "/ledgers/cookies";
 const BOOTS: &str = "/bookie-boots";
+const NAMED_ROOT: &str = "/named";
 const LAYOUT: &str = "2\norg.apache.bookkeeper.meta.FlatLedgerManagerFactory:1";
-const PERSISTENT: CreateOptions<'static> = CreateMode::Persistent.with_acls(Acls::anyone_all());
+pub const PERSISTENT: CreateOptions<'static> = CreateMode::Persistent.with_acls(Acls::anyone_all());
 /// How long a call waits for a quorum: long enough to sit out an election.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -42,30 +47,48 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub struct ZooKeeper {
     session: Session,
+    is_for_named: bool,
 }
 
 impl ZooKeeper {
     /// The catalog on `servers`, which is `HOST:PORT,HOST:PORT,...`; or `None` if it is not.
     pub fn new(servers: &str) -> Option<Self> {
-        Some(Self { session: Session::new(servers.split(',').map(String::from).collect())? })
+        let session = Session::new(servers.split(',').map(String::from).collect())?;
+        Some(Self { session, is_for_named: false })
+    }
+
+    /// The catalog, on the same servers, of the separate bookies that keep named ledgers.
+    #[must_use]
+    pub fn for_named_ledgers(self) -> Self {
+        Self { is_for_named: true, ..self }
     }
 
     /// Speaks TLS, if given credentials.
     #[must_use]
     pub fn with_tls(self, tls: Option<&Credentials>) -> Self {
-        Self { session: self.session.with_tls(tls.map(|tls| tls.connector().clone())) }
+        Self { session: self.session.with_tls(tls.map(|tls| tls.connector().clone())), ..self }
     }
 
     /// The `metadataServiceUri` by which bookies and Java clients find this catalog.
     pub fn service_uri(&self) -> String {
-        format!("zk+null://{}{ROOT}", self.session.servers().join(";"))
+        let root = if self.is_for_named { NAMED_ROOT } else { "" };
+        format!("zk+null://{}{root}{ROOT}", self.session.servers().join(";"))
     }
 
     /// Sets up a new cluster called `instance` unless there is one, and returns the cluster's
     /// actual name.
     pub async fn initialise(&self, instance: &str) -> Result<String, Error> {
         self.repeat(|zk| async move {
+            if let Some((existing, _)) = if_exists(zk.get_data(INSTANCE).await)? {
+                return Ok(String::from_utf8_lossy(&existing).into_owned());
+            }
             let mut multi = zk.new_multi_writer();
+            if self.is_for_named {
+                multi.add_create("/", &[], &PERSISTENT)?;
+                for dir in index::directories() {
+                    multi.add_create(&dir, &[], &PERSISTENT)?;
+                }
+            }
             for dir in [ROOT, AVAILABLE, READ_ONLY, COOKIES, BOOTS] {
                 multi.add_create(dir, &[], &PERSISTENT)?;
             }
@@ -102,8 +125,12 @@ impl ZooKeeper {
         .await
     }
 
+    fn ledger_path(&self, ledger: LedgerId) -> String {
+        if self.is_for_named { index::ledger_path(ledger) } else { format!("{ROOT}/L{ledger:010}") }
+    }
+
     /// Runs `request`, again and again until it succeeds or the timeout passes.
-    async fn repeat<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T, Error>
+    pub(crate) async fn repeat<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, ZkError>>,
     {
@@ -113,7 +140,9 @@ impl ZooKeeper {
                 let servers = self.session.servers().join(", ");
                 Error::Unavailable(format!("no ZooKeeper quorum answers among {servers}"))
             })?;
-            match self.session.supervise(&zk, request(zk.clone())).await {
+            let root = if self.is_for_named { NAMED_ROOT } else { "/" };
+            let rooted = zk.clone().chroot(root).expect("both roots are valid paths");
+            match self.session.supervise(&zk, request(rooted)).await {
                 Err(_) if Instant::now() < deadline => {}
                 outcome => {
                     return outcome.map_err(|e| Error::Unavailable(format!("ZooKeeper: {e}")));
@@ -162,7 +191,7 @@ impl Catalog for ZooKeeper {
     async fn get(&self, ledger: LedgerId) -> Result<Option<(Bytes, Version)>, Error> {
         self.repeat(|zk| async move {
             // Requests are served in order, so the read need not wait for the sync's answer.
-            let (synced, node) = (zk.sync(ROOT), zk.get_data(&ledger_path(ledger)));
+            let (synced, node) = (zk.sync(ROOT), zk.get_data(&self.ledger_path(ledger)));
             synced.await?;
             Ok(if_exists(node.await)?.map(|(data, stat)| (data.into(), Version(stat.version))))
         })
@@ -177,7 +206,7 @@ impl Catalog for ZooKeeper {
         replacing: Option<Version>,
         boots: &[(Address, BootCount)],
     ) -> Result<Option<Version>, Error> {
-        let (path, metadata) = (&ledger_path(ledger), &metadata);
+        let (path, metadata) = (&self.ledger_path(ledger), &metadata);
         self.repeat(|zk| async move {
             let mut multi = zk.new_multi_writer();
             for (bookie, boot) in boots {
@@ -194,20 +223,16 @@ impl Catalog for ZooKeeper {
     }
 
     async fn delete(&self, ledger: LedgerId) -> Result<(), Error> {
-        let path = &ledger_path(ledger);
+        let path = &self.ledger_path(ledger);
         self.repeat(|zk| async move { if_exists(zk.delete(path, None).await).map(drop) }).await
     }
 }
 
-fn ledger_path(ledger: LedgerId) -> String {
-    format!("{ROOT}/L{ledger:010}")
-}
-
-fn boot_path(bookie: &str) -> String {
+pub fn boot_path(bookie: &str) -> String {
     format!("{BOOTS}/{bookie}")
 }
 
-fn if_exists<T>(outcome: Result<T, ZkError>) -> Result<Option<T>, ZkError> {
+pub fn if_exists<T>(outcome: Result<T, ZkError>) -> Result<Option<T>, ZkError> {
     match outcome {
         Err(ZkError::NoNode) => Ok(None),
         outcome => outcome.map(Some),
@@ -215,7 +240,7 @@ fn if_exists<T>(outcome: Result<T, ZkError>) -> Result<Option<T>, ZkError> {
 }
 
 /// Whether a transaction was applied, rather than finding things otherwise than it expected.
-fn applied(outcome: Result<Vec<MultiWriteResult>, MultiWriteError>) -> Result<bool, ZkError> {
+pub fn applied(outcome: Result<Vec<MultiWriteResult>, MultiWriteError>) -> Result<bool, ZkError> {
     match outcome.map_err(ZkError::from) {
         Ok(_) => Ok(true),
         Err(ZkError::NoNode | ZkError::NodeExists | ZkError::BadVersion) => Ok(false),

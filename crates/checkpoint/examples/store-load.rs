@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driftwood_checkpoint::Store;
+use driftwood_encryption::Keys;
 use xxhash_rust::xxh3::xxh3_64;
 
 const CHAIN_LAYERS: u64 = 10;
@@ -36,7 +37,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [programs, writers, seconds, shrink, period_ms] = numbers[..] else {
         return Err("see the usage".into());
     };
-    let store = Store::open(url, None)?;
+    let store = Store::open(url, None, Keys::for_tests())?;
     let words = (0..MAX_BYTES as u64 / 8).map(|word| xxh3_64(&word.to_le_bytes()));
     let noise: Bytes = words.flat_map(u64::to_le_bytes).collect();
 

@@ -4,6 +4,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_bookkeeper::{NamedLedgers, ZooKeeper, transport};
 use driftwood_tls::Credentials;
 use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpClient, HttpConnector};
@@ -14,6 +15,8 @@ use object_store::{
 };
 use url::Url;
 
+use crate::ledgers::Ledgers;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Opened = Result<Arc<dyn ObjectStore>, Box<dyn Error>>;
@@ -22,8 +25,22 @@ pub(crate) fn open(url: &str, tls: Option<&Credentials>) -> Opened {
     match url.split_once("://") {
         Some(("file", dir)) if !dir.is_empty() => files(dir),
         Some(("s3", _)) => s3(&Url::parse(url)?, tls),
-        _ => Err("expected file:///dir or s3://bucket?endpoint=http://host:port".into()),
+        Some(("bk", _)) => {
+            let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
+            Ok(Arc::new(Ledgers(store_nodes(url, tls).ok_or(expected)?)))
+        }
+        _ => Err("expected file:///dir, bk://HOST:PORT,... or s3://bucket?endpoint=URL".into()),
     }
+}
+
+/// A client of the store nodes, if `url` is `bk://HOST:PORT,...[?copies=N]`.
+pub fn store_nodes(url: &str, tls: Option<&Credentials>) -> Option<NamedLedgers> {
+    let rest = url.strip_prefix("bk://")?;
+    let (servers, copies) = match rest.split_once('?') {
+        Some((servers, query)) => (servers, query.strip_prefix("copies=")?.parse().ok()?),
+        None => (rest, NamedLedgers::MIN_COPIES),
+    };
+    NamedLedgers::new(ZooKeeper::new(servers)?.with_tls(tls), transport(tls)).with_copies(copies)
 }
 
 fn files(dir: &str) -> Opened {

@@ -11,9 +11,11 @@ pub mod contract;
 mod disk;
 mod files;
 mod inventory;
+mod ledgers;
 mod store;
 mod write_back;
 
+pub use backend::store_nodes;
 pub use cache::{Cache, Trust};
 pub use disk::{Disk, Stamp};
 pub use object_store;

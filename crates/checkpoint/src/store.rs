@@ -79,6 +79,9 @@ impl Store {
     /// Opens `file:///dir`, or `s3://bucket[/prefix][?endpoint=http://host:port][&region=name]`
     /// with credentials from the usual `AWS_*` variables. It does not contact a server.
     ///
+    /// The cluster's own store nodes are `bk://HOST:PORT,...[?copies=N]`, with the addresses of the
+    /// metadata nodes.
+    ///
     /// With `tls`, an `endpoint` may be a member of the cluster, and is shown that we are one.
     pub fn open(url: &str, tls: Option<&Credentials>, keys: Keys) -> Result<Self, Error> {
         backend::open(url, tls)

@@ -54,8 +54,12 @@ fn a_bad_url_is_explained() {
         )
         .is_ok()
     );
-    for (url, hint) in [("/tmp", "file:///dir"), ("s3://", "bucket"), ("s3://b?host=h", "endpoint")]
-    {
+    for (url, hint) in [
+        ("/tmp", "file:///dir"),
+        ("s3://", "bucket"),
+        ("s3://b?host=h", "endpoint"),
+        ("bk://h:1?copies=1", "at least 2"),
+    ] {
         let message = Store::open(url, None, Keys::for_tests()).unwrap_err().to_string();
         assert!(message.contains(hint), "{message}");
     }

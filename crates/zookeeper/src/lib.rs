@@ -1,8 +1,8 @@
 //! Keeps one working session with whichever ZooKeeper server answers first.
 //!
-//! We keep no ephemeral nodes or watches, so a failing session is replaced rather than resumed: the
-//! client library would try the servers one by one, wait out a frozen one, and back off for
-//! seconds.
+//! We keep no watches, and no ephemeral node whose loss costs more than a retry, so a failing
+//! session is replaced rather than resumed: the client library would try the servers one by one,
+//! wait out a frozen one, and back off for seconds.
 //!
 //! This crate must not know what is stored there.
 

@@ -104,6 +104,11 @@ impl Ledger {
         (self.0.state == CLOSED).then(|| last.cast_unsigned().wrapping_add(1))
     }
 
+    /// The size of all its payloads, if it is closed.
+    pub fn length(&self) -> u64 {
+        self.0.length.cast_unsigned()
+    }
+
     /// The bookies that `entry` was sent to, and the first later entry that was not.
     pub fn members_at(&self, entry: u64) -> (&[Address], u64) {
         let segments = &self.0.segments;

@@ -24,6 +24,10 @@ impl LedgerId {
     pub const fn new(bits: u64) -> Self {
         Self(bits & (u64::MAX >> 1))
     }
+
+    pub(crate) const fn bits(self) -> u64 {
+        self.0
+    }
 }
 
 impl fmt::Display for LedgerId {

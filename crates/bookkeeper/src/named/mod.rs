@@ -1,0 +1,72 @@
+//! Ledgers that are written in one go, never change, and are found by name.
+//!
+//! ```text
+//!   reserve an id ──▶ every copy synced ──▶ one transaction: the closed ledger and its name,
+//!   (ephemeral)       (on the bookies)      if none of its bookies has restarted meanwhile
+//! ```
+//!
+//! ZooKeeper alone says which names exist and which ledger each means, and an id is never used
+//! twice. So a bookie with an old or empty disk can only fail to have an entry, and the reader then
+//! asks another. Nothing is fenced or recovered, since nobody sees a ledger before it is closed.
+
+pub(crate) mod index;
+mod progress;
+mod read;
+mod repair;
+mod write;
+
+use std::sync::Arc;
+
+pub use self::progress::Backlog;
+pub use self::read::NamedLedger;
+use crate::proto::ACKS;
+use crate::{Client, Error, Transport, ZooKeeper};
+
+/// The payload of every entry but a ledger's last. `deps/bookie/FilePerLedger.java` relies on it.
+const ENTRY_BYTES: usize = 2 << 20;
+
+/// A client of the bookies that keep named ledgers. Cheap to clone. No call waits for ever.
+#[derive(Clone)]
+pub struct NamedLedgers {
+    client: Client,
+    catalog: Arc<ZooKeeper>,
+    copies: usize,
+}
+
+impl NamedLedgers {
+    /// The fewest copies that a ledger can have, and how many it gets unless told otherwise.
+    pub const MIN_COPIES: usize = ACKS;
+
+    /// A client that connects when it first needs to.
+    pub fn new(catalog: ZooKeeper, transport: Arc<dyn Transport>) -> Self {
+        let catalog = Arc::new(catalog.for_named_ledgers());
+        Self { client: Client::new(catalog.clone(), transport), catalog, copies: Self::MIN_COPIES }
+    }
+
+    /// Gives new ledgers this many copies; or `None` if that is too few.
+    pub fn with_copies(self, copies: usize) -> Option<Self> {
+        (copies >= Self::MIN_COPIES).then_some(Self { copies, ..self })
+    }
+
+    /// Where its bookies are listed.
+    pub fn catalog(&self) -> &ZooKeeper {
+        &self.catalog
+    }
+
+    /// How many copies a new ledger gets.
+    pub fn copies(&self) -> usize {
+        self.copies
+    }
+
+    /// The names that start with `prefix`, in no order, but for those whose every copy is lost.
+    ///
+    /// It costs one request if `prefix` has two slashes, and otherwise a listing of all names.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        self.catalog.names(prefix).await
+    }
+
+    /// Deletes those of `names` that exist. Bookies free their space at their next collection.
+    pub async fn delete(&self, names: &[String]) -> Result<(), Error> {
+        self.catalog.delete_names(names).await
+    }
+}

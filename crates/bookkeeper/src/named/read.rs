@@ -1,0 +1,82 @@
+//! Reading a named ledger, and telling a lost one from one that cannot be reached.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{Stream, StreamExt, stream};
+
+use super::{ENTRY_BYTES, NamedLedgers};
+use crate::proto::ledger::Ledger;
+use crate::proto::recovery::ReadOutcome;
+use crate::proto::wire::Priority;
+use crate::{Error, LedgerId};
+
+/// What a name meant when it was looked up.
+#[derive(Clone)]
+pub struct NamedLedger {
+    owner: NamedLedgers,
+    id: LedgerId,
+    ledger: Ledger,
+}
+
+impl NamedLedgers {
+    /// Looks a name up. No bookie is asked.
+    pub async fn open(&self, name: &str) -> Result<Option<NamedLedger>, Error> {
+        let Some((id, metadata)) = self.catalog.resolve(name).await? else { return Ok(None) };
+        let unusable = |reason| Error::Unusable { ledger: id, reason };
+        let ledger = Ledger::decode(&metadata).map_err(unusable)?;
+        Ok(Some(NamedLedger { owner: self.clone(), id, ledger }))
+    }
+
+    /// One entry's payload. It is [`Error::Lost`] only if every member answers that it lacks it.
+    pub(super) async fn read_entry(
+        &self,
+        id: LedgerId,
+        ledger: &Ledger,
+        entry: u64,
+    ) -> Result<Bytes, Error> {
+        let (client, wanted) = (&self.client, || entry..entry + 1);
+        let failure = match client.read_batch_as(Priority::Bulk, id, ledger, wanted()).await {
+            Ok(mut found) => return found.pop().map(|it| it.payload).ok_or(Error::NoLedger(id)),
+            Err(failure) => failure,
+        };
+        let members = ledger.last_ensemble().1.iter();
+        let answers = members.map(|it| client.bookies.read(it, id, wanted(), Priority::Bulk));
+        let lacks = |answer| matches!(answer, Ok(ReadOutcome::Missing | ReadOutcome::Damaged));
+        // Bookies are right to lack a ledger that has been deleted, and repair may have moved it.
+        if join_all(answers).await.into_iter().all(lacks) && client.ledger(id).await?.0 == *ledger {
+            return Err(Error::Lost(id));
+        }
+        Err(failure)
+    }
+}
+
+impl NamedLedger {
+    /// It differs for every write.
+    pub fn id(&self) -> LedgerId {
+        self.id
+    }
+
+    /// The size of its contents.
+    pub fn length(&self) -> u64 {
+        self.ledger.length()
+    }
+
+    /// Those of the bytes in `range` that exist, an entry at a time as the stream is polled.
+    pub fn read(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes, Error>> + Send {
+        let stride = ENTRY_BYTES as u64;
+        let (start, end) = (range.start, range.end.min(self.length()));
+        stream::iter(start / stride..end.div_ceil(stride)).then(move |entry| {
+            let Self { owner, id, ledger } = self.clone();
+            async move {
+                let payload = owner.read_entry(id, &ledger, entry).await?;
+                let within = |offset: u64| {
+                    let offset = usize::try_from(offset.saturating_sub(entry * stride));
+                    offset.map_or(payload.len(), |offset| offset.min(payload.len()))
+                };
+                Ok(payload.slice(within(start.min(end))..within(end)))
+            }
+        })
+    }
+}

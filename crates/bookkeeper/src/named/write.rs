@@ -1,0 +1,149 @@
+//! Writing a named ledger: all its entries to each of its bookies, and then its name.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
+use tokio::runtime::Handle;
+
+use super::{ENTRY_BYTES, NamedLedgers};
+use crate::proto::entry::Entry;
+use crate::proto::ledger::{CopyState, Ledger};
+use crate::proto::placement;
+use crate::{Bookie, BookieState, Error, LedgerId, ZooKeeper};
+
+/// An old list of bookies costs a second attempt at worst, because publishing checks it.
+const BOOKIE_LIST_TTL: Duration = Duration::from_secs(5);
+/// One entry travels while the one before is synced.
+const ENTRIES_IN_FLIGHT: usize = 2;
+
+impl NamedLedgers {
+    /// Makes `name` mean `contents`. On success every copy is synced, each on a bookie of its own,
+    /// and in a rack of its own unless too few racks take writes.
+    pub async fn write(&self, name: &str, contents: Bytes) -> Result<(), Error> {
+        let entries = split(contents);
+        match self.try_write(name, &entries, BOOKIE_LIST_TTL).await {
+            Ok(()) => Ok(()),
+            Err(_) => self.try_write(name, &entries, Duration::ZERO).await,
+        }
+    }
+
+    async fn try_write(
+        &self,
+        name: &str,
+        entries: &[Entry],
+        list_age: Duration,
+    ) -> Result<(), Error> {
+        let bookie_list = self.client.bookie_list_within(list_age).await?;
+        let writable = bookie_list.iter().filter(|bookie| bookie.state == BookieState::Writable);
+        let writable: Vec<_> = writable.collect();
+        if writable.len() < self.copies {
+            let full = bookie_list.iter().filter(|it| it.state == BookieState::ReadOnly).count();
+            return Err(
+                self.too_few(&format!("{} take writes and {full} are full", writable.len()))
+            );
+        }
+
+        let id = LedgerId::new(rand::random());
+        let mut reservation = Reservation { catalog: Some(self.catalog.clone()), id };
+        self.catalog.reserve(id).await?;
+        let members = self.write_copies(id, entries, writable).await?;
+
+        let addresses = members.iter().map(|member| member.address.clone()).collect();
+        let states: Vec<_> = members.iter().map(|it| CopyState::IntactDuring(it.boot)).collect();
+        let mut ledger = Ledger::new(name, addresses, &states);
+        ledger.close(entries.len() as u64, entries.last().map_or(0, |last| last.length), |_| true);
+        if !self.catalog.publish(name, id, &ledger.encode(), &members).await? {
+            let why = "a bookie restarted, or a ZooKeeper session ended, during the write";
+            return Err(Error::Unavailable(why.into()));
+        }
+        reservation.catalog = None;
+        Ok(())
+    }
+
+    /// Returns the bookies that have synced every entry. Each that fails is replaced by another.
+    async fn write_copies<'a>(
+        &self,
+        id: LedgerId,
+        entries: &[Entry],
+        mut untried: Vec<&'a Bookie>,
+    ) -> Result<Vec<&'a Bookie>, Error> {
+        let (mut members, mut failures) = (Vec::new(), Vec::new());
+        let mut writes = FuturesUnordered::new();
+        loop {
+            while members.len() < self.copies {
+                let next = self.choose(id, &members, &untried);
+                let next = next.ok_or_else(|| self.too_few(&failures.join("; ")))?;
+                untried.retain(|bookie| *bookie != next);
+                members.push(next);
+                writes.push(async move { (next, self.write_copy(id, entries, next).await) });
+            }
+            match writes.next().await {
+                None => return Ok(members),
+                Some((_, Ok(()))) => {}
+                Some((bookie, Err(error))) => {
+                    self.client.hedging.lock().suspect(&bookie.address);
+                    members.retain(|member| *member != bookie);
+                    failures.push(format!("{}: {error}", bookie.address));
+                }
+            }
+        }
+    }
+
+    /// Avoids the bookies that failed a moment ago, but not at the price of sharing a rack.
+    fn choose<'a>(
+        &self,
+        id: LedgerId,
+        members: &[&'a Bookie],
+        untried: &[&'a Bookie],
+    ) -> Option<&'a Bookie> {
+        let hedging = self.client.hedging.lock();
+        let trusted = untried.iter().copied().filter(|it| !hedging.is_suspected(&it.address));
+        let best = placement::rank(id, members, untried.iter().copied()).next()?;
+        let rack_use = |bookie: &Bookie| members.iter().filter(|it| it.rack == bookie.rack).count();
+        let as_good = placement::rank(id, members, trusted).next();
+        Some(as_good.filter(|bookie| rack_use(bookie) == rack_use(best)).unwrap_or(best))
+    }
+
+    async fn write_copy(&self, id: LedgerId, entries: &[Entry], to: &Bookie) -> io::Result<()> {
+        let write = |entry| self.client.bookies.restore(&to.address, id, entry);
+        let writes: Vec<_> = entries.chunks(1).map(write).collect();
+        stream::iter(writes).buffer_unordered(ENTRIES_IN_FLIGHT).try_collect().await
+    }
+
+    fn too_few(&self, why: &str) -> Error {
+        let copies = self.copies;
+        Error::Unavailable(format!("{copies} bookies must each take a copy, but {why}"))
+    }
+}
+
+fn split(mut contents: Bytes) -> Vec<Entry> {
+    let (mut entries, mut length) = (Vec::new(), 0);
+    while !contents.is_empty() {
+        let (id, payload) =
+            (entries.len() as u64, contents.split_to(contents.len().min(ENTRY_BYTES)));
+        length += payload.len() as u64;
+        entries.push(Entry { id, confirmed: id, length, payload });
+    }
+    entries
+}
+
+/// Lets bookies collect what a write left behind when it failed or was dropped.
+struct Reservation {
+    /// `None` once the ledger is published.
+    catalog: Option<Arc<ZooKeeper>>,
+    id: LedgerId,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if let (Some(catalog), Ok(runtime)) = (self.catalog.take(), Handle::try_current()) {
+            let id = self.id;
+            // If this fails, the session has been given up, which releases it as well.
+            runtime.spawn(async move { catalog.release(id).await });
+        }
+    }
+}
