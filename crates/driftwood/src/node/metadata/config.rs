@@ -17,7 +17,6 @@ const SETTINGS: &str = "\
 # A silent leader is replaced after syncLimit ticks. The same limit applies to a follower's fsync.
 tickTime=100
 syncLimit=10
-initLimit=40
 # The default is 20 ticks, which would expire a journal node's session in every election.
 maxSessionTimeout=60000
 maxClientCnxns=0
@@ -37,10 +36,23 @@ const TLS_SETTINGS: &str = "\
 serverCnxnFactory=org.apache.zookeeper.server.NettyServerCnxnFactory
 sslQuorum=true";
 
+/// What depends on the size of the tree, which the operator implies by the size of the heap.
+struct Scale {
+    java_options: &'static [&'static str],
+    /// How long a follower may take to join, and so how long one that hangs can hold up an election.
+    init_ticks: u32,
+}
+
+const LARGEST_SMALL_HEAP_MIB: u32 = 1024;
+/// The load is light: favour a quick start and few threads.
+const SMALL: Scale =
+    Scale { java_options: &["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"], init_ticks: 40 };
+/// The tree indexes a large checkpoint store. No collection may take as long as `syncLimit`, and a
+/// follower with an empty disk takes several seconds to be sent all of it.
+const LARGE: Scale =
+    Scale { java_options: &["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"], init_ticks: 200 };
+
 const JAVA_OPTIONS: &[&str] = &[
-    // The load is light and the heap small: favour a quick start and few threads.
-    "-XX:+UseSerialGC",
-    "-XX:TieredStopAtLevel=1",
     "-Xms32m",
     "-Dzookeeper.nio.numSelectorThreads=1",
     "-Dzookeeper.nio.numWorkerThreads=2",
@@ -125,8 +137,10 @@ pub(super) fn apply(
     dir: &Path,
 ) -> anyhow::Result<()> {
     let port = if tls.is_some() { "secureClientPort" } else { "clientPort" };
+    let scale = if heap_mib <= LARGEST_SMALL_HEAP_MIB { SMALL } else { LARGE };
     let mut lines = vec![
         SETTINGS.to_owned(),
+        format!("initLimit={}", scale.init_ticks),
         format!("dataDir={}", escape(&dir.to_string_lossy())),
         format!("{port}Address={}", listen.ip()),
         format!("{port}={}", listen.port()),
@@ -145,7 +159,7 @@ pub(super) fn apply(
     fs::write(&settings, lines.join("\n") + "\n")
         .and_then(|()| fs::write(dir.join("myid"), ensemble.id().to_string()))
         .with_context(|| format!("cannot write ZooKeeper's settings in {}", dir.display()))?;
-    java.args(JAVA_OPTIONS).arg(format!("-Xmx{heap_mib}m"));
+    java.args(scale.java_options).args(JAVA_OPTIONS).arg(format!("-Xmx{heap_mib}m"));
     java.arg("org.apache.zookeeper.server.quorum.QuorumPeerMain").arg(settings);
     Ok(())
 }

@@ -51,7 +51,8 @@ pub struct Args {
     /// Vote with this disk at once; if it is old or empty, acknowledged writes can be lost
     #[arg(long)]
     trust_disk: bool,
-    /// The most memory for Java's heap
+    /// The most memory for Java's heap. Give 4096 if store nodes keep over 5,000 programs: more
+    /// than 1024 also tunes ZooKeeper for a large tree
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     heap_mib: u32,
 }
