@@ -1,4 +1,4 @@
-.PHONY: browser build componentizers demo deps fixtures jars lint mutants postgres test
+.PHONY: browser build componentizers demo deps fixtures jars lint mutants postgres s3 test
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -18,7 +18,7 @@ lint:
 	! gofmt -l deps/s3 sdk examples crates/lab/harness crates/lab/probe crates/driftwood/tests | grep .
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
-test: lint deps componentizers browser postgres
+test: lint deps s3 componentizers browser postgres
 	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked
 
 # Rewrites the stored programs and layouts that tests hold this build to. Read "Stored and wire
@@ -33,7 +33,7 @@ mutants:
 	cargo mutants --workspace --jobs 3
 
 # The servers that `driftwood up --replicated` starts.
-deps: jars .deps/driftwood-s3
+deps: jars
 
 jars: .deps/jars/driftwood-bookie.jar
 
@@ -50,6 +50,9 @@ jars: .deps/jars/driftwood-bookie.jar
 	javac --release 17 -proc:none -classpath '$(@D)/*' -d .deps/classes deps/bookie/*.java
 	jar --create --file $@ -C .deps/classes .
 	rm -r .deps/classes
+
+# The server that the S3 client is tested against.
+s3: .deps/driftwood-s3
 
 .deps/driftwood-s3: $(wildcard deps/s3/*)
 	$(call need,go,Go)

@@ -55,6 +55,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Sleep](sleep.md)
 - [Auditing the store](auditing-the-store.md)
 - [Encrypting what is stored](encrypting-what-is-stored.md)
+- [A replicated checkpoint store](a-replicated-checkpoint-store.md)
 - [A guest that makes no host call for hours](long-computations.md)
 
 **Failover and moves**

@@ -1,5 +1,7 @@
 # Choosing an S3 server
 
+*Since replaced by [a replicated store](a-replicated-checkpoint-store.md). The gateway remains, without our syncs, to test the S3 client.*
+
 In production, checkpoints go to whatever S3 service the operator has. `up --replicated` needs one
 too, built from a package, and our fault tests and benchmarks lean on it. Once a checkpoint is
 acknowledged, the journal behind it gets deleted, so the server must keep it through a power cut.

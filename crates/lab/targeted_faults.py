@@ -144,7 +144,8 @@ def pair(cluster):
             steps, lead_s = [(cluster.try_move, program["name"], *to)], random.uniform(0, 0.3)
         case "storeless":
             lead_s = random.uniform(0, 6)
-            steps = [(cluster.harm, random.choice(["kill", "pause"]), "store-0", 0, lead_s + random.uniform(0, 4))]
+            action, for_s = random.choice(["kill", "pause"]), lead_s + random.uniform(0, 4)
+            steps = [(cluster.harm, action, name, 0, for_s) for name in cluster.names("store")]
     gap_s = random.choice([0, random.uniform(0, 0.1), random.uniform(0.1, 0.5), random.uniform(0.5, 2)])
     for name, after_s in zip(victims, [lead_s, lead_s + gap_s]):
         steps.append((cluster.harm, random.choice(["kill", "pause"]), name, after_s, random.uniform(0.1, 2)))
@@ -175,7 +176,8 @@ def zombie(cluster):
 
 def repair(cluster):
     """New owners read a dead executor's log, a bookie loses its copy, and the log is needed again."""
-    cluster.inject("pause", "store-0")  # No checkpoint is to let go of that log.
+    for name in cluster.names("store"):  # No checkpoint is to let go of that log.
+        cluster.inject("pause", name)
     cluster.harm("kill", cluster.settled_program()["executor"], 0, 0)
     bookie = random.choice(cluster.names("journal"))
     cluster.harm("wipe", bookie, 0, 0)
@@ -184,7 +186,8 @@ def repair(cluster):
     program, other = cluster.settled_program(), random.choice([it for it in cluster.names("journal") if it != bookie])
     together((cluster.harm, "pause", other, 0, 3),
              *[(cluster.harm, "kill", program[it], 0, 1) for it in ("executor", "standby")])
-    cluster.heal("store-0")
+    for name in cluster.names("store"):
+        cluster.heal(name)
     time.sleep(3)
 
 

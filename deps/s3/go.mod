@@ -2,10 +2,9 @@ module driftwood/s3
 
 go 1.25.0
 
-require (
-	github.com/aws/aws-sdk-go-v2/service/s3 v1.109.1
-	github.com/versity/versitygw v1.8.0
-)
+require github.com/versity/versitygw v1.8.0
+
+require github.com/aws/aws-sdk-go-v2/service/s3 v1.109.1 // indirect
 
 require (
 	github.com/Azure/go-ntlmssp v0.1.1 // indirect
@@ -67,7 +66,7 @@ require (
 	golang.org/x/crypto v0.55.0 // indirect
 	golang.org/x/net v0.58.0 // indirect
 	golang.org/x/sync v0.22.0 // indirect
-	golang.org/x/sys v0.47.0
+	golang.org/x/sys v0.47.0 // indirect
 	golang.org/x/text v0.41.0 // indirect
 	golang.org/x/time v0.15.0 // indirect
 )

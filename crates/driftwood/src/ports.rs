@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_bookkeeper::Catalog;
+use driftwood_bookkeeper::{Catalog, NamedLedgers};
 use driftwood_controller::{Handle, Leadership};
 use driftwood_net::Network;
 use futures::future::select_ok;
@@ -62,11 +62,11 @@ pub async fn announce_with_stores(
     stores: &Stores,
     security: &Security,
 ) -> Infallible {
-    let catalog = stores.catalog(security);
+    let (journal, store) = (stores.catalog(security), stores.store_nodes(security));
     let (known, network) = ([own, named_by(stores)].concat(), security.network());
     loop {
         let mut ports = known.clone();
-        if let Some(catalog) = &catalog {
+        for catalog in journal.iter().chain(store.iter().map(NamedLedgers::catalog)) {
             ports.extend(catalog.bookies().await.into_iter().flatten().map(|it| it.address));
         }
         let leader = match &*controller.leadership().borrow() {
@@ -80,7 +80,12 @@ pub async fn announce_with_stores(
 
 /// The ports that the stores' URLs name.
 fn named_by(stores: &Stores) -> Vec<String> {
-    let ensembles = [stores.metadata.strip_prefix("zk://"), stores.journal.strip_prefix("bk://")];
+    let store = stores.store.split('?').next().filter(|store| *store != stores.journal);
+    let ensembles = [
+        stores.metadata.strip_prefix("zk://"),
+        stores.journal.strip_prefix("bk://"),
+        store.and_then(|store| store.strip_prefix("bk://")),
+    ];
     let servers = ensembles.into_iter().flatten().flat_map(|servers| servers.split(','));
     let mut ports = Vec::new();
     for (host, port) in servers.filter_map(|server| server.rsplit_once(':')) {
@@ -113,6 +118,7 @@ mod tests {
         };
         let zookeepers = "[::1]:10 [::1]:11 [::1]:12 m:20 m:21 m:22";
         assert_eq!(ports("s3://b?endpoint=https://s:9000"), format!("{zookeepers} s:9000"));
+        assert_eq!(ports("bk://s:30?copies=3"), format!("{zookeepers} s:30 s:31 s:32"));
         assert_eq!(ports("s3://b?endpoint=https://storage.example"), zookeepers);
     }
 

@@ -71,7 +71,7 @@ impl Security {
         }
     }
 
-    /// The scheme of the API and of our S3 server.
+    /// The scheme of the API.
     pub fn http_scheme(&self) -> &'static str {
         if self.tls().is_some() { "https" } else { "http" }
     }

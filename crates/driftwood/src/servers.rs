@@ -1,24 +1,21 @@
-//! Finds the servers that are not ours: BookKeeper, ZooKeeper and the S3 gateway.
+//! Finds the servers that are not ours: BookKeeper and ZooKeeper.
 //!
 //! `make deps` puts them in `.deps`, which is looked for beside this binary and in each directory
 //! above it, unless `DRIFTWOOD_DEPS` names it.
 
-use std::env;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, parent_id};
 use std::path::PathBuf;
 use std::process::Command;
+use std::{env, io};
 
 use anyhow::Context;
 use driftwood_tls::Credentials;
+use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::report::failure;
+use crate::security::Security;
 
 const OLDEST_JAVA: u32 = 17;
-
-/// The S3 server, with no arguments yet.
-pub fn s3() -> anyhow::Result<Command> {
-    Ok(Command::new(find("driftwood-s3")?))
-}
 
 /// A JVM with BookKeeper and ZooKeeper on its class path, ready for more options and a main class.
 pub fn java() -> anyhow::Result<Command> {
@@ -52,6 +49,24 @@ pub fn zookeeper_tls(tls: &Credentials) -> [(&'static str, String); 7] {
 /// Turns this process into `server`, so that its pid is the worker's. Returns only on failure.
 pub fn exec(mut server: Command) -> anyhow::Result<()> {
     Err(server.exec()).with_context(|| format!("cannot run {}", server.get_program().display()))
+}
+
+/// `driftwood node SUBCOMMAND`, to run beside the server that this process is about to become. It is
+/// killed when the thread that spawns it ends, so that must be the main thread.
+pub fn companion(subcommand: &str, security: &Security) -> anyhow::Result<Command> {
+    let mut companion = Command::new(env::current_exe().context("cannot find this binary")?);
+    companion.args(["node", subcommand]);
+    if let Some(tls) = security.tls() {
+        companion.arg("--certs").arg(tls.dir());
+    }
+    let launcher = std::process::id();
+    let follow_launcher = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if parent_id() == launcher { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+    };
+    // SAFETY: between fork and exec, the closure makes only plain system calls.
+    unsafe { companion.pre_exec(follow_launcher) };
+    Ok(companion)
 }
 
 fn find(file: &str) -> anyhow::Result<PathBuf> {

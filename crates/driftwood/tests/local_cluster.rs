@@ -141,7 +141,7 @@ fn a_node_that_cannot_start_is_quoted_and_nothing_is_left_running() {
 fn a_dead_replicated_cluster_comes_back_one_node_at_a_time_in_the_worst_order() {
     let cluster = Cluster::new();
     cluster.run("up --detach --replicated --executors 1 --anchors 1");
-    assert_eq!(cluster.nodes().len(), 3 + 3 + 1 + 2 + 1 + 1);
+    assert_eq!(cluster.nodes().len(), 3 + 3 + 3 + 2 + 1 + 1);
     cluster.run("down");
     fs::remove_dir_all(cluster.node("metadata-1").dir).unwrap();
     for node in cluster.nodes().iter().rev() {

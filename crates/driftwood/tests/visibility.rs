@@ -95,6 +95,8 @@ fn each_store_reports_when_it_hangs_and_its_endpoints_end_and_return_with_it() -
     }
     reaches("journal-0", "driftwood_journal_writable", 1.0)?;
     reaches("store-0", "driftwood_disk_free_bytes", 1.0)?;
+    reaches("store-0", "driftwood_store_writable", 1.0)?;
+    reaches("store-0", "driftwood_store_copies_in_doubt", 0.0)?;
     let metadata = cluster.names(Role::Metadata)?;
     for name in [r#"driftwood_metadata_mode{mode="leader"}"#, "driftwood_metadata_znodes"] {
         let has_it = |node: &String| matches!(metric(&cluster, node, name), Ok(Some(1.0..)));

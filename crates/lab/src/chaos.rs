@@ -64,8 +64,8 @@ fn tolerance(role: Role, workload: &Workload, replicated: bool) -> usize {
 
 const MIGRATE: (Role, Action) = (Role::Executor, Action::Migrate);
 
-/// The store may have the only copy of an object, so it keeps its disk and loses only the others.
-const FAULT_KINDS: [(Role, Action); 33] = [
+/// `CorruptCopies` and `DeleteObjects` hit all the store's copies, of objects that an executor has.
+const FAULT_KINDS: [(Role, Action); 36] = [
     MIGRATE,
     (Role::Executor, Action::Kill),
     (Role::Executor, Action::Pause),
@@ -94,6 +94,9 @@ const FAULT_KINDS: [(Role, Action); 33] = [
     (Role::Metadata, Action::Corrupt),
     (Role::Metadata, Action::Fill),
     (Role::Store, Action::Kill),
+    (Role::Store, Action::Wipe),
+    (Role::Store, Action::Rewind),
+    (Role::Store, Action::Corrupt),
     (Role::Store, Action::Fill),
     (Role::Store, Action::Pause),
     (Role::Store, Action::Slow),

@@ -57,6 +57,8 @@ pub struct Node {
     pub dir: PathBuf,
     /// What all its processes have logged. It is not on that disk.
     log: PathBuf,
+    /// On loopback, its main one first.
+    pub(crate) ports: Vec<u16>,
 }
 
 /// What a node does.
@@ -259,7 +261,7 @@ impl Cluster {
     /// write, and may still be doing so, so those are restarted.
     pub fn free_disk(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
-        if matches!(node.role, Role::Journal | Role::Metadata) {
+        if matches!(node.role, Role::Journal | Role::Metadata | Role::Store) {
             _ = node.signal(Signal::KILL);
             wait::until(&format!("{name} to end"), || Ok(!node.is_alive()))?;
             return self.restart(name);

@@ -3,40 +3,57 @@
 //! An object is harmed only while the other place has it too, and no other damage is going on. So
 //! there is always a good copy, and the checker excuses nothing.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::Result;
+use rand::seq::IndexedMutRandom;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::cluster::{Cluster, Role};
+use crate::cluster::Cluster;
+use crate::objects::Objects;
 use crate::revocations::Damage;
 use crate::{disk, wait};
 
 const WATCH_EVERY: Duration = Duration::from_millis(20);
+/// Asking store nodes costs much more than looking for a file.
+const ROUNDS_PER_READ: u64 = 10;
 
 /// An object, and the executors' intact files of it.
 struct Copies {
-    stored: PathBuf,
+    key: String,
     cached: Vec<PathBuf>,
     sound: Vec<u8>,
-    /// What the store's file held once it had been damaged.
-    damaged: Option<Vec<u8>>,
 }
 
 impl Copies {
-    /// An object that is written again has another ciphertext, which cannot be checked from here.
-    fn is_stored(&self) -> bool {
-        fs::read(&self.stored).is_ok_and(|stored| Some(stored) != self.damaged)
+    /// Of the executors' `files` of `key`, the intact ones, if there are any and the store has it.
+    fn find(store: &Objects, key: String, mut files: Vec<PathBuf>) -> Option<Self> {
+        let sound = store.read(&key)?;
+        files.retain(|file| fs::read(file).is_ok_and(|cached| is_intact(&key, &cached)));
+        (!files.is_empty()).then_some(Self { key, cached: files, sound })
     }
 
-    /// Like the store itself, this never shows half a file.
-    fn put_back(&self, scratch: &Path) -> Result<()> {
-        let file = tempfile::NamedTempFile::new_in(scratch)?;
-        fs::write(&file, &self.sound)?;
-        self.stored.parent().map_or(Ok(()), fs::create_dir_all)?;
-        Ok(file.persist(&self.stored).map(drop)?)
+    /// Waits until the cluster has restored the object, which is `damaged` or else deleted, and then
+    /// returns `true`. Puts it back instead if its last cached copy goes, or at `until`.
+    fn watch(&self, store: &Objects, damaged: Option<&[u8]>, until: Instant) -> Result<bool> {
+        let is_lost = damaged.is_none();
+        for round in 1.. {
+            let is_over =
+                wait::sleep_until(Instant::now() + WATCH_EVERY).is_err() || Instant::now() > until;
+            let is_back = || round % ROUNDS_PER_READ == 0 && store.read(&self.key).is_some();
+            if is_over || !self.cached.iter().any(|file| file.exists()) || (is_lost && is_back()) {
+                break;
+            }
+        }
+        // An object that is written again has another ciphertext, which cannot be checked from here.
+        let is_restored = store.read(&self.key).is_some_and(|stored| Some(&*stored) != damaged);
+        if !is_restored {
+            store.write(&self.key, &self.sound)?;
+        }
+        Ok(is_restored)
     }
 }
 
@@ -49,32 +66,20 @@ impl Cluster {
     pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<usize> {
         let Some(_alone) = self.damaging.try_lock() else { return Ok(0) };
         self.expect_damage(Damage::Store);
-        let mut damaged = self.copies()?;
-        for Copies { stored, damaged, .. } in &mut damaged {
-            // It may have been collected since.
-            _ = if is_lost {
-                fs::remove_file(&stored).is_ok()
-            } else {
-                disk::corrupt(stored).is_ok()
-            };
-            *damaged = fs::read(stored).ok();
-        }
-        let mut restored = 0;
-        while !damaged.is_empty() {
-            let is_over =
-                wait::sleep_until(Instant::now() + WATCH_EVERY).is_err() || Instant::now() > until;
-            let is_due = |it: &mut Copies| {
-                let is_back = is_lost && it.stored.exists();
-                is_over || is_back || !it.cached.iter().any(|file| file.exists())
-            };
-            for copies in damaged.extract_if(.., is_due) {
-                match copies.is_stored() {
-                    true => restored += 1,
-                    false => copies.put_back(self.dir())?,
+        let store = &Objects::of(self)?;
+        // Store nodes take seconds over all objects, so each is watched from the moment of its damage.
+        thread::scope(|scope| {
+            let mut watchers = Vec::new();
+            for copies in self.copies(store)?.take_while(|_| Instant::now() < until) {
+                let damaged = (!is_lost).then(|| corrupted(&copies.sound));
+                match &damaged {
+                    None => store.delete(&copies.key)?,
+                    Some(damaged) => store.write(&copies.key, damaged)?,
                 }
+                watchers.push(scope.spawn(move || copies.watch(store, damaged.as_deref(), until)));
             }
-        }
-        Ok(restored)
+            watchers.into_iter().map(|it| it.join().expect("no panic").map(usize::from)).sum()
+        })
     }
 
     /// Corrupts, under a running executor, each of its files that the store has a copy of.
@@ -82,35 +87,21 @@ impl Cluster {
     pub fn damage_cache(&self, executor: &str) -> Result<usize> {
         let Some(_alone) = self.damaging.try_lock() else { return Ok(0) };
         self.expect_damage(Damage::DiskOf(executor.to_owned()));
-        let dir = self.node(executor)?.dir;
-        let files = self.copies()?.into_iter().flat_map(|copies| copies.cached);
+        let (dir, store) = (self.node(executor)?.dir, Objects::of(self)?);
+        let files = self.copies(&store)?.flat_map(|copies| copies.cached);
         Ok(files.filter(|file| file.starts_with(&dir)).flat_map(|file| disk::corrupt(&file)).sum())
     }
 
-    fn copies(&self) -> Result<Vec<Copies>> {
-        let nodes = self.nodes()?;
-        let bucket = match nodes.iter().find(|node| node.role == Role::Store) {
-            Some(store) => store.dir.join("buckets/driftwood"),
-            None => self.dir().join("embedded/store"),
-        };
-        let caches = nodes.iter().flat_map(|node| fs::read_dir(node.dir.join("cache")));
-        let mut all = Vec::<Copies>::new();
-        for file in caches.flatten().flatten() {
-            let key = file.file_name().to_string_lossy().replace("%2F", "/");
-            let stored = bucket.join(&key);
-            let (Ok(sound), Ok(cached)) = (fs::read(&stored), fs::read(file.path())) else {
-                continue;
-            };
-            if is_intact(&key, &cached) {
-                match all.iter_mut().find(|copies| copies.stored == stored) {
-                    Some(copies) => copies.cached.push(file.path()),
-                    None => {
-                        all.push(Copies { stored, cached: vec![file.path()], sound, damaged: None })
-                    }
-                }
+    /// Each object's copies are looked for only when its turn comes, since they come and go.
+    fn copies(&self, store: &Objects) -> Result<impl Iterator<Item = Copies>> {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for node in self.nodes()? {
+            for file in fs::read_dir(node.dir.join("cache")).into_iter().flatten().flatten() {
+                let key = file.file_name().to_string_lossy().replace("%2F", "/");
+                files.entry(key).or_default().push(file.path());
             }
         }
-        Ok(all)
+        Ok(files.into_iter().filter_map(|(key, files)| Copies::find(store, key, files)))
     }
 }
 
@@ -119,4 +110,12 @@ fn is_intact(key: &str, cached: &[u8]) -> bool {
     cached.split_last_chunk().is_some_and(|(object, checksum)| {
         xxh3_64_with_seed(object, xxh3_64(key.as_bytes())).to_le_bytes() == *checksum
     })
+}
+
+fn corrupted(sound: &[u8]) -> Vec<u8> {
+    let mut bytes = sound.to_vec();
+    if let Some(byte) = bytes.choose_mut(&mut rand::rng()) {
+        *byte ^= rand::random_range(1..=u8::MAX);
+    }
+    bytes
 }

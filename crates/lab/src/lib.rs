@@ -40,6 +40,7 @@ mod harnesses;
 mod hostile;
 mod load;
 mod meter;
+mod objects;
 mod observer;
 mod record;
 mod report;

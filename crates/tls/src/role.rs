@@ -21,11 +21,11 @@ pub enum Role {
     Anchor,
     /// Places programs and serves the API.
     Controller,
-    /// A BookKeeper server.
+    /// A BookKeeper server that keeps the journal.
     Journal,
     /// A ZooKeeper server.
     Metadata,
-    /// An S3 server.
+    /// A BookKeeper server that keeps checkpoints.
     Store,
 }
 

@@ -22,7 +22,7 @@ pub struct Args {
     /// Return once the cluster serves, and leave it running
     #[arg(long, short)]
     detach: bool,
-    /// Keep data in BookKeeper, ZooKeeper and an S3 server, and run two controllers
+    /// Keep data in BookKeeper and ZooKeeper, and run two controllers
     #[arg(long)]
     replicated: bool,
     /// Use mutual TLS between the nodes, and serve the API over https
@@ -164,7 +164,7 @@ fn summary(cluster: &ClusterFile, dir: &Path) -> String {
     let shape = Shape::of(cluster);
     let caveat = match shape {
         Shape { replicated: true, tls: false, .. } => {
-            "\nWithout --tls, this machine's other users can reach the journal and the metadata."
+            "\nWithout --tls, this machine's other users can reach the three stores."
         }
         _ => "",
     };

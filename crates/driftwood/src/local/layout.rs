@@ -9,7 +9,6 @@ use driftwood_protocol::FormatLevel;
 
 use super::ports::Ports;
 use crate::cluster_file::{ClusterFile, Node, Role};
-use crate::node::store::BUCKET;
 
 pub(super) const SECRETS_KEY: &str = "secrets.key";
 
@@ -52,9 +51,9 @@ impl Shape {
             (Role::Executor, _) => self.executors,
             (Role::Anchor, _) => self.anchors,
             (Role::Metadata | Role::Journal | Role::Store, false) => 0,
-            (Role::Controller, false) | (Role::Store, true) => 1,
+            (Role::Controller, false) => 1,
             (Role::Controller, true) => 2,
-            (Role::Metadata | Role::Journal, true) => 3,
+            (Role::Metadata | Role::Journal | Role::Store, true) => 3,
         }
     }
 }
@@ -118,11 +117,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     };
     let (controllers, zookeepers) = (addresses(Role::Controller, 1), addresses(Role::Metadata, 0));
     let [metadata, journal, store] = match cluster.with_role(Role::Store).next() {
-        Some(store) => [
-            format!("zk://{zookeepers}"),
-            format!("bk://{zookeepers}"),
-            format!("s3://{BUCKET}?endpoint={}://{}", scheme(cluster.has_tls()), store.address(0)),
-        ],
+        Some(_) => ["zk", "bk", "bk"].map(|scheme| format!("{scheme}://{zookeepers}")),
         None => ["metadata", "journal", "store"]
             .map(|store| format!("file://{}/embedded/{store}", dir.display())),
     };
@@ -154,24 +149,14 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
             let fingerprint = dir.join(format!("run/{}.fingerprint", node.name));
             command.args(["--peers", &zookeepers, "--disk-fingerprint"]).arg(fingerprint)
         }
-        Role::Store => &mut command,
+        // They share a disk with the journal, whose syncs wait for whatever is ahead of them.
+        Role::Store => command.args(["--metadata", &metadata, "--set", "numAddWorkerThreads=1"]),
     };
     // The user's own certificates are for some other cluster.
     command.env_remove("DRIFTWOOD_CERTS");
     if let Some(certs) = cluster.certs(dir) {
         command.arg("--certs").arg(certs.with_file_name(&node.name));
     }
-    set_credentials(&mut command, &cluster.token);
+    command.env("DRIFTWOOD_TOKEN", &cluster.token).env("DRIFTWOOD_NODE_KEY", &cluster.token);
     Ok(command)
-}
-
-fn set_credentials(command: &mut Command, token: &str) {
-    // The user's own settings are for some other store.
-    for (name, _) in std::env::vars_os() {
-        if name.as_encoded_bytes().starts_with(b"AWS_") {
-            command.env_remove(name);
-        }
-    }
-    command.env("AWS_ACCESS_KEY_ID", BUCKET).env("AWS_SECRET_ACCESS_KEY", token);
-    command.env("DRIFTWOOD_TOKEN", token).env("DRIFTWOOD_NODE_KEY", token);
 }

@@ -118,7 +118,7 @@ impl Locked {
             (0..cluster.nodes.len()).filter(|i| due(&cluster.nodes[*i])).collect();
         let is_store = |role| matches!(role, Role::Journal | Role::Metadata | Role::Store);
         if due.iter().any(|i| is_store(cluster.nodes[*i].role)) {
-            servers::java().and(servers::s3())?;
+            servers::java()?;
         }
         let mut started = Vec::new();
         for index in due {

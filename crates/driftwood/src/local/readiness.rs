@@ -119,10 +119,9 @@ impl<'a> Snapshot<'a> {
                 members.any(|member| member.name == node.name && is_present(&member.state))
             }
             Role::Controller => self.members.is_some() && probe::is_open(&node.address(0)).await,
-            Role::Journal => {
+            Role::Journal | Role::Store => {
                 driftwood_bookkeeper::serves(transport(self.security.tls()), &node.address(0)).await
             }
-            Role::Store => probe::is_open(&node.address(0)).await,
             Role::Metadata => self.modes.iter().any(|(name, mode)| {
                 *name == node.name && matches!(mode.as_deref(), Some("leader" | "follower"))
             }),
@@ -132,8 +131,7 @@ impl<'a> Snapshot<'a> {
     /// A role that has too few nodes running for one of `role` to serve.
     fn lacks(&self, role: Role) -> Option<Role> {
         let needs: &[Role] = match role {
-            Role::Store => &[],
-            Role::Metadata | Role::Journal | Role::Controller => &[Role::Metadata],
+            Role::Metadata | Role::Journal | Role::Store | Role::Controller => &[Role::Metadata],
             Role::Anchor => &[Role::Metadata, Role::Controller],
             Role::Executor => &[Role::Metadata, Role::Controller, Role::Journal],
         };

@@ -6,20 +6,19 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::{CommandExt, parent_id};
+use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::{Duration, Instant};
-use std::{env, io, thread};
+use std::{io, thread};
 
 use anyhow::Context;
-use rustix::process::{Signal, set_parent_process_death_signal};
 
 use super::stores::{Server, StoreProbe};
 use super::{Metrics, answer};
 use crate::commands::block_on;
 use crate::ports::{self, address_aliases};
 use crate::security::Security;
+use crate::servers;
 
 /// How long to wait for the port. The previous exporter has been killed, but may not have exited
 /// yet.
@@ -50,23 +49,14 @@ impl Exporter {
         security.check_listener(address)?;
         let port = bind(address).with_context(|| format!("cannot listen on {address}"))?;
 
-        let mut exporter = Command::new(env::current_exe().context("cannot find this binary")?);
-        exporter.args(["node", "exporter", "--server", &serde_json::to_string(server)?]);
+        let mut exporter = servers::companion("exporter", security)?;
+        exporter.args(["--server", &serde_json::to_string(server)?]);
         exporter.arg("--dir").arg(dir).stdin(OwnedFd::from(port));
         exporter.args(self.controllers.iter().map(|it| format!("--controller={it}")));
         let host = server.address().rsplit_once(':').map(|(host, _)| host);
         let ports = [self.metrics.ports(host), address_aliases(&listen.to_string(), host)].concat();
         exporter.args(ports.iter().map(|it| format!("--port={it}")));
-        if let Some(tls) = security.tls() {
-            exporter.arg("--certs").arg(tls.dir());
-        }
-        let launcher = std::process::id();
-        let follow_launcher = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            if parent_id() == launcher { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
-        };
-        // SAFETY: between fork and exec, the closure makes only plain system calls.
-        unsafe { exporter.pre_exec(follow_launcher) }.spawn().context("cannot serve metrics")?;
+        exporter.spawn().context("cannot serve metrics")?;
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{BookieState, Catalog, ZooKeeper, serves, transport};
+use driftwood_bookkeeper::{Backlog, BookieState, Catalog, ZooKeeper, serves, transport};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
@@ -35,14 +35,15 @@ pub enum Server {
     Journal { address: String, catalog: String },
     /// ZooKeeper.
     Metadata { address: String },
-    /// The S3 server.
-    Store { address: String },
+    /// A bookie of the checkpoint store, which does the same.
+    Store { address: String, catalog: String },
 }
 
 impl Server {
     pub(super) fn address(&self) -> &str {
-        let (Self::Journal { address, .. } | Self::Metadata { address } | Self::Store { address }) =
-            self;
+        let (Self::Journal { address, .. }
+        | Self::Metadata { address }
+        | Self::Store { address, .. }) = self;
         address
     }
 }
@@ -81,7 +82,10 @@ impl StoreProbe {
     pub fn new(server: Server, pid: u32, dir: PathBuf, security: Security) -> Self {
         let catalog = match &server {
             Server::Journal { catalog, .. } => ZooKeeper::new(catalog),
-            Server::Metadata { .. } | Server::Store { .. } => None,
+            Server::Store { catalog, .. } => {
+                ZooKeeper::new(catalog).map(ZooKeeper::for_named_ledgers)
+            }
+            Server::Metadata { .. } => None,
         };
         let catalog = catalog.map(|catalog| catalog.with_tls(security.tls()));
         Self { server, pid, dir, security, catalog, last: Mutex::default() }
@@ -99,12 +103,13 @@ impl StoreProbe {
     async fn check(&self) -> ProbeResult {
         let (mut page, began) = (Page::default(), Instant::now());
         let problem = match &self.server {
-            Server::Journal { address, .. } => self.check_bookie(address, &mut page).await,
+            Server::Journal { address, .. } => {
+                self.check_bookie("journal_writable", address, &mut page).await
+            }
             Server::Metadata { address } => self.check_zookeeper(address, &mut page).await,
-            Server::Store { address } => {
-                let answer =
-                    probe::get(&*self.security.server_network(), address, "/health", "").await;
-                answer.is_none().then_some(NO_ANSWER)
+            Server::Store { address, .. } => {
+                self.measure_backlog(address, &mut page).await;
+                self.check_bookie("store_writable", address, &mut page).await
             }
         };
         let took = began.elapsed().as_secs_f64();
@@ -118,12 +123,17 @@ impl StoreProbe {
         ProbeResult { problem: space.is_full().then_some("its disk is full").or(problem), page }
     }
 
-    async fn check_bookie(&self, address: &str, page: &mut Page) -> Option<&'static str> {
+    async fn check_bookie(
+        &self,
+        flag: &str,
+        address: &str,
+        page: &mut Page,
+    ) -> Option<&'static str> {
         let answers = timeout(TIMEOUT, serves(transport(self.security.tls()), address));
         let (answers, state) = tokio::join!(answers, self.state(address));
         if let Some(state) = state {
             let is_writable = state == BookieState::Writable;
-            page.flag("journal_writable", "Whether it is listed as taking entries.", is_writable);
+            page.flag(flag, "Whether it is listed as taking entries.", is_writable);
         }
         match state {
             _ if answers != Ok(true) => Some(NO_ANSWER),
@@ -131,6 +141,16 @@ impl StoreProbe {
             Some(BookieState::Unregistered) => Some("it is not registered with the metadata nodes"),
             // A bookie serves on while the metadata nodes are down.
             Some(BookieState::Writable) | None => None,
+        }
+    }
+
+    async fn measure_backlog(&self, address: &str, page: &mut Page) {
+        let Some(catalog) = &self.catalog else { return };
+        let backlogs = timeout(TIMEOUT, catalog.backlogs()).await.into_iter().flatten().flatten();
+        for (_, backlog) in backlogs.filter(|(bookie, _)| bookie.address == address) {
+            if let Backlog::Copies(copies) = backlog {
+                page.gauge("store_copies_in_doubt", "Left for it to check or to make.", copies);
+            }
         }
     }
 

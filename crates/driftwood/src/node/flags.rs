@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use driftwood_bookkeeper::ZooKeeper;
+use driftwood_bookkeeper::{NamedLedgers, ZooKeeper};
 use driftwood_checkpoint::Store;
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
@@ -56,7 +56,8 @@ pub struct Stores {
     /// The journal: bk:// and the metadata nodes' addresses, or file:///DIR
     #[arg(long, env = "DRIFTWOOD_JOURNAL", value_name = "URL")]
     pub journal: String,
-    /// The checkpoint store: s3://BUCKET?endpoint=URL (keys come from AWS_*) or file:///DIR
+    /// The checkpoint store: bk:// and the metadata nodes' addresses, optionally with ?copies=N;
+    /// s3://BUCKET?endpoint=URL (keys come from AWS_*); or file:///DIR
     #[arg(long, env = "DRIFTWOOD_STORE", value_name = "URL")]
     pub store: String,
 }
@@ -81,6 +82,11 @@ impl Stores {
     /// Where the journal's servers are listed, unless it is embedded.
     pub fn catalog(&self, security: &Security) -> Option<ZooKeeper> {
         Some(ZooKeeper::new(self.journal.strip_prefix("bk://")?)?.with_tls(security.tls()))
+    }
+
+    /// A client of the store nodes, unless the checkpoint store is embedded or S3.
+    pub fn store_nodes(&self, security: &Security) -> Option<NamedLedgers> {
+        driftwood_checkpoint::store_nodes(&self.store, security.tls())
     }
 
     /// Opens the checkpoint store.

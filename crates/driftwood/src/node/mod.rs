@@ -1,6 +1,7 @@
 //! `driftwood node ROLE`: one file per role.
 
 pub mod anchor;
+mod bookie;
 mod compiler;
 pub mod controller;
 pub mod executor;
@@ -58,6 +59,8 @@ enum Launcher {
     /// Prepare or compile one module, confined
     #[command(hide = true)]
     Compiler,
+    #[command(hide = true)]
+    Repairer(store::Repairer),
 }
 
 impl Args {
@@ -82,6 +85,7 @@ impl Args {
             Launcher::Worker(args) => args.run(),
             Launcher::Compiler => Ok(driftwood_compiler::serve()?),
             Launcher::Exporter(args) => args.run(security),
+            Launcher::Repairer(args) => args.run(security),
         }
     }
 }

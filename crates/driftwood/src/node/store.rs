@@ -1,63 +1,96 @@
-//! `driftwood node store`: an S3 server with one copy of each object, on one disk.
+//! `driftwood node store`: a bookie tuned for large objects, and beside it a process that repairs.
+//!
+//! `journal/a-replicated-checkpoint-store.md` has the measurements behind its settings.
 
-use std::fs::{self, File};
-use std::net::SocketAddr;
-use std::{env, io};
+use std::time::Duration;
 
 use anyhow::Context;
+use driftwood_checkpoint::store_nodes;
 
-use super::flags::{Identity, join_address};
-use crate::metrics::{Exporter, Server};
-use crate::report::failure;
+use super::bookie::{self, Tuning};
+use crate::commands::block_on;
+use crate::metrics::Server;
 use crate::security::Security;
 use crate::servers;
 
-/// The bucket that the server starts with.
-pub const BUCKET: &str = "driftwood";
+const SETTINGS: &str = "\
+# This storage syncs each entry before it is acknowledged, so the write-ahead log holds nothing.
+ledgerStorageClass=driftwood.FilePerLedger
+journalWriteData=false
+journalSyncData=false
+journalPreAllocSizeMB=1
+journalMaxSizeMB=4
+journalMaxBackups=0
+# This only makes the bookie trim that log by the clock.
+entryLogPerLedgerEnabled=true
+flushInterval=60000
 
-/// Keep checkpoints and modules, as an S3 server whose keys are AWS_ACCESS_KEY_ID and
-/// AWS_SECRET_ACCESS_KEY and whose bucket is `driftwood`
+# Each thread waits for the disk, with one entry of 2 MiB.
+numAddWorkerThreads=8
+numReadWorkerThreads=8
+maxAddsInProgressLimit=128
+maxReadsInProgressLimit=128
+# How often deleted objects are looked for. Each time, it lists all objects in ZooKeeper.
+gcWaitTime=20000
+";
+
+/// Keep checkpoints and modules, as one of three or more BookKeeper servers
 #[derive(Debug, clap::Args)]
+#[group(id = "store")]
 pub struct Args {
     #[command(flatten)]
-    identity: Identity,
+    bookie: bookie::Args,
     #[command(flatten)]
-    exporter: Exporter,
-    /// Where to serve S3
-    #[arg(long, value_name = "ADDR")]
-    listen: SocketAddr,
-    /// The name by which others reach this machine [default: the address in --listen]
-    #[arg(long, value_name = "HOST")]
-    advertise: Option<String>,
+    scrub: Scrub,
+}
+
+#[derive(Debug, clap::Args)]
+struct Scrub {
+    /// The pause before each slow reading of this node's copies, which replaces corrupt ones
+    #[arg(long, env = "DRIFTWOOD_STORE_SCRUB_PAUSE_MS", value_name = "MS")]
+    #[arg(default_value_t = 3_600_000)]
+    scrub_pause_ms: u64,
 }
 
 impl Args {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
-        security.check_listener(&self.listen.to_string())?;
-        for key in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
-            if env::var_os(key).is_none_or(|value| value.is_empty()) {
-                return Err(failure(
-                    format!("{key} is not set"),
-                    "choose a key id and a secret, and give the same to executors and controllers",
-                ));
-            }
-        }
-        let mut server = servers::s3()?;
-        let dir = self.identity.create_dir()?;
-        let host = self.advertise.unwrap_or_else(|| self.listen.ip().to_string());
-        let address = join_address(&host, self.listen.port());
-        self.exporter.start(&Server::Store { address }, self.listen, &dir, security)?;
-        let buckets = dir.join("buckets");
-        let create = || -> io::Result<()> {
-            fs::create_dir_all(buckets.join(BUCKET))?;
-            let mut dirs = buckets.ancestors().filter_map(|dir| File::open(dir).ok()).take(3);
-            dirs.try_for_each(|dir| dir.sync_all())
-        };
-        create().with_context(|| format!("cannot create a bucket in {}", buckets.display()))?;
-        server.arg(self.listen.to_string()).arg(buckets);
-        server.args(
-            security.tls().iter().flat_map(|tls| [tls.authority_file(), tls.identity_file()]),
-        );
-        servers::exec(server)
+        let catalog = self.bookie.catalog(security)?.for_named_ledgers();
+        let server = |address, catalog| Server::Store { address, catalog };
+        let mut bookie = self.bookie.register(catalog, server, security)?;
+        // It is never synced, and BookKeeper would refuse to start on what a power cut leaves of it.
+        bookie.discard_write_ahead_log()?;
+
+        // This warns that entries can be lost without that log, which is so only with other storage.
+        bookie
+            .java
+            .arg("-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.bookie.BookieImpl=error");
+
+        let mut repairer = servers::companion("repairer", security)?;
+        repairer.arg(format!("--store={}", self.bookie.metadata.replacen("zk:", "bk:", 1)));
+        repairer.arg(format!("--address={}", bookie.address));
+        repairer.arg(format!("--scrub-pause-ms={}", self.scrub.scrub_pause_ms));
+        repairer.spawn().context("cannot start the process that repairs")?;
+
+        let settings = format!("{SETTINGS}driftwoodInstance={}", bookie.cluster);
+        bookie.exec(&Tuning { settings, write_cache_mib: 0 }, security)
+    }
+}
+
+/// Repair the copies that the parent process, a store node, answers for
+#[derive(Debug, clap::Args)]
+pub struct Repairer {
+    #[arg(long)]
+    store: String,
+    #[arg(long)]
+    address: String,
+    #[command(flatten)]
+    scrub: Scrub,
+}
+
+impl Repairer {
+    pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
+        let ledgers = store_nodes(&self.store, security.tls()).context("bad --store")?;
+        let scrub_pause = Duration::from_millis(self.scrub.scrub_pause_ms);
+        block_on(async { match ledgers.keep_repaired(&self.address, scrub_pause).await {} })
     }
 }

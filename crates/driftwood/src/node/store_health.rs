@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{Bookie, BookieState, COPIES, Catalog, ZooKeeper, serves, transport};
+use driftwood_bookkeeper::{
+    Backlog, Bookie, BookieState, COPIES, Catalog, NamedLedgers, ZooKeeper, serves, transport,
+};
 use driftwood_checkpoint::{Error, Store};
 use driftwood_controller::api::StoreHealth;
 use driftwood_journal::Journal;
@@ -31,6 +33,7 @@ pub struct StoreNodes {
     journal: Journal,
     store: Store,
     store_address: Option<String>,
+    store_nodes: Option<NamedLedgers>,
     /// By address.
     names: BTreeMap<String, String>,
     security: Security,
@@ -58,6 +61,7 @@ impl StoreNodes {
             journal: stores.journal.clone(),
             store: stores.store.clone(),
             store_address: ports::endpoint(&urls.store),
+            store_nodes: urls.store_nodes(security),
             names,
             security: security.clone(),
             last: Mutex::default(),
@@ -92,10 +96,7 @@ impl StoreNodes {
     async fn ask_journal(&self) -> Vec<String> {
         let Some(catalog) = &self.catalog else { return Vec::new() };
         let probe_bookies = async {
-            let answers = async |bookie: Bookie| {
-                let answer = serves(transport(self.security.tls()), &bookie.address);
-                (timeout(TIMEOUT, answer).await == Ok(true), bookie)
-            };
+            let answers = async |bookie: Bookie| (self.answers(&bookie).await, bookie);
             let bookies = timeout(TIMEOUT, catalog.bookies()).await.ok()?.ok()?;
             Some(join_all(bookies.into_iter().map(answers)).await)
         };
@@ -120,7 +121,28 @@ impl StoreNodes {
         bookies.iter().filter_map(describe).chain(too_few).collect()
     }
 
+    async fn answers(&self, bookie: &Bookie) -> bool {
+        timeout(TIMEOUT, serves(transport(self.security.tls()), &bookie.address)).await == Ok(true)
+    }
+
+    async fn ask_store_nodes(&self, ledgers: &NamedLedgers) -> Vec<String> {
+        let Ok(Ok(backlogs)) = timeout(TIMEOUT, ledgers.catalog().backlogs()).await else {
+            let why = "the checkpoints' copies cannot be counted until the metadata store answers";
+            return vec![why.into()];
+        };
+        let ask = async |(bookie, backlog): (Bookie, Backlog)| StoreNode {
+            name: self.name("store", &bookie.address),
+            answers: self.answers(&bookie).await,
+            state: bookie.state,
+            backlog,
+        };
+        store_problems(&join_all(backlogs.into_iter().map(ask)).await, ledgers.copies())
+    }
+
     async fn ask_store(&self) -> Vec<String> {
+        if let Some(ledgers) = &self.store_nodes {
+            return self.ask_store_nodes(ledgers).await;
+        }
         let why = match timeout(TIMEOUT, self.store.get(PROBE_KEY)).await {
             Ok(Ok(_) | Err(Error::NotFound(_))) => return Vec::new(),
             Ok(Err(error)) => error.to_string(),
@@ -178,6 +200,45 @@ fn bookie_problem(
     })
 }
 
+/// What is known of one store node.
+struct StoreNode {
+    name: String,
+    answers: bool,
+    state: BookieState,
+    backlog: Backlog,
+}
+
+/// `copies` is how many a new object gets. One node more is needed to go on when one is lost.
+fn store_problems(nodes: &[StoreNode], copies: usize) -> Vec<String> {
+    let is_registered = |node: &&StoreNode| node.state != BookieState::Unregistered;
+    let is_repaired = nodes.iter().filter(is_registered).all(|it| it.backlog == Backlog::Copies(0));
+    let writable =
+        nodes.iter().filter(|it| it.answers && it.state == BookieState::Writable).count();
+    let describe = |node: &StoreNode| {
+        let problem = match (node.answers, node.state, node.backlog) {
+            // It has been replaced: others hold all that it did.
+            (false, BookieState::Unregistered, _) if is_repaired && writable > copies => {
+                return None;
+            }
+            (true, BookieState::Writable, Backlog::Copies(0)) => return None,
+            (true, BookieState::Writable, Backlog::Copies(left)) => format!(
+                "is catching up, with copies left to check or make: {left}; leave the other store \
+                 nodes up"
+            ),
+            (true, BookieState::Writable, Backlog::Unknown) => {
+                "is counting the copies that it must check".to_owned()
+            }
+            (answers, state, _) => bookie_problem(answers, state, None, 0)?,
+        };
+        Some(format!("{} {problem}", node.name))
+    };
+    let too_few = (nodes.len() <= copies).then(|| {
+        let (needed, started) = (copies + 1, nodes.len());
+        format!("the checkpoint store needs {needed} nodes, and {started} have ever started")
+    });
+    nodes.iter().filter_map(describe).chain(too_few).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -199,6 +260,26 @@ mod tests {
         assert_eq!(named([NOT_SERVING, FOLLOWER, NOT_SERVING]), "ac");
         assert_eq!(named([NOT_SERVING, FOLLOWER, Some("Mode: leader\n")]), "a");
         assert_eq!(named([NOT_SERVING, None, None]), "abc");
+    }
+
+    #[test]
+    fn a_dead_store_node_stops_being_a_problem_once_its_copies_are_remade_and_a_node_is_to_spare() {
+        let is_problem = |backlogs: &[Backlog]| {
+            let node = |answers, state, backlog| StoreNode {
+                name: if answers { "alive" } else { "dead" }.into(),
+                answers,
+                state,
+                backlog,
+            };
+            let alive = backlogs.iter().map(|it| node(true, BookieState::Writable, *it));
+            let dead = node(false, BookieState::Unregistered, Backlog::Copies(0));
+            let problems = store_problems(&Vec::from_iter(alive.chain([dead])), 2);
+            problems.iter().any(|problem| problem.starts_with("dead is down"))
+        };
+        let done = Backlog::Copies(0);
+        assert!(is_problem(&[done, done]) && !is_problem(&[done, done, done]));
+        assert!(is_problem(&[done, done, Backlog::Copies(1)]));
+        assert!(is_problem(&[done, done, Backlog::Unknown]));
     }
 
     #[test]

@@ -52,15 +52,15 @@ fn an_executor_fails_over_while_any_one_store_node_or_the_leader_is_paused_or_de
 #[test]
 fn programs_run_on_the_journal_alone_while_the_checkpoint_store_is_away() -> Result<()> {
     let (cluster, load) = loaded()?;
-    let store = cluster.names(Role::Store)?.remove(0);
-    cluster.pause(&store)?;
+    let store = cluster.names(Role::Store)?;
+    store.iter().try_for_each(|node| cluster.pause(node))?;
     load.wait_until_served()?;
-    cluster.kill(&store)?;
+    cluster.kill_all(&store)?;
     wait::until("the outage to be reported", || {
         Ok(cluster.cli(&["status"])?.contains("unable to reach the checkpoint store"))
     })?;
     load.wait_until_served()?;
-    cluster.restart(&store)?;
+    wait::for_all(&store, usize::MAX, |node| cluster.restart(node))?;
     fail_over(&cluster, &load)?;
     load.finish().map(drop)
 }

@@ -23,11 +23,11 @@ fn a_standby_that_lacks_the_newest_checkpoint_does_not_wait_for_a_dead_store() -
         Ok(!it.history.latest.checkpoint.layers.is_empty())
     })?;
 
-    cluster.kill_all(&["store-0", owner])?;
+    cluster.kill_all(&["store-0", "store-1", "store-2", owner])?;
     assert_eq!(user.ask("count")?, "2");
 
     // What it writes next builds on the older checkpoint, and must be as good.
-    cluster.restart("store-0")?;
+    ["store-0", "store-1", "store-2"].iter().try_for_each(|node| cluster.restart(node))?;
     cluster.restart(owner)?;
     wait::until("it to sleep", || Ok(cluster.program("a")?.state == "sleeping"))?;
     cluster.kill(&cluster.executor_of("a")?)?;

@@ -102,8 +102,9 @@ fn after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for() -
     let complaint = cluster.cli(&["status"]).expect_err("no controller is up").to_string();
     assert!(complaint.contains("controller-0"), "{complaint}");
 
-    let first = ["executor-1", "anchor-0", "controller-1", "store-0", "journal-0", "journal-1"];
-    first.iter().chain(&["metadata-0", "metadata-1"]).try_for_each(|node| cluster.restart(node))?;
+    let first = ["executor-1", "anchor-0", "controller-1", "journal-0", "journal-1"];
+    let stores = ["store-0", "store-1", "metadata-0", "metadata-1"];
+    first.iter().chain(&stores).try_for_each(|node| cluster.restart(node))?;
     assert!(has_problem(&cluster, "no controller leads")?);
     assert!(has_problem(&cluster, "metadata-2 is down")?);
 

@@ -115,8 +115,10 @@ fn the_authority_is_replaced_under_load_and_a_key_that_was_left_behind_then_open
 async fn assert_stores_refuse(file: &ClusterFile, key: &Credentials) -> Result<()> {
     for (role, port, address) in open_ports(file).await {
         match (role, port) {
-            (Role::Journal, 0) => assert!(read_from_bookie(Some(key), &address).await.is_err()),
-            (Role::Metadata, 0..3) | (Role::Store, 0) => {
+            (Role::Journal | Role::Store, 0) => {
+                assert!(read_from_bookie(Some(key), &address).await.is_err())
+            }
+            (Role::Metadata, 0..3) => {
                 assert!(is_rejected(key.connector(), &address).await?, "{role} {port}");
             }
             _ => {}

@@ -32,9 +32,7 @@ fn a_replicated_cluster_under_tls_keeps_its_promises_through_a_death_in_every_ro
     for node in [&executor, "journal-0", "metadata-0", "controller-0", "store-0"] {
         cluster.kill(node)?;
         load.wait_until_served()?;
-        if node != "store-0" {
-            cluster.wipe(node)?;
-        }
+        cluster.wipe(node)?;
         cluster.restart(node)?;
     }
     cluster.migrate(&load.program(2), None)?;
@@ -58,7 +56,7 @@ fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Res
         let mut tried = 0;
         for (role, port, address) in open_ports(&file).await {
             tried += 1;
-            if (role, port) == (Role::Journal, 0) {
+            if matches!((role, port), (Role::Journal | Role::Store, 0)) {
                 assert!(read_from_bookie(Some(&member), &address).await? != EUA);
                 assert_eq!(read_from_bookie(None, &address).await?, EUA);
                 assert!(read_from_bookie(Some(&impostor), &address).await.is_err());

@@ -1,4 +1,4 @@
-//! BookKeeper's settings. `journal/why-bookkeeper.md` has the measurements behind them.
+//! The settings that the journal's bookies and the store's have in common.
 
 use std::fs;
 use std::path::Path;
@@ -8,50 +8,16 @@ use anyhow::Context;
 use driftwood_bookkeeper::ZooKeeper;
 use driftwood_tls::{Credentials, MEMBER_ROLE};
 
-use super::Args;
 use super::disk::{JOURNAL, LEDGERS, SCRATCH};
+use super::{Args, Tuning};
 use crate::servers::zookeeper_tls;
 
 const FILE: &str = "bookie.conf";
-const LEDGER_INDEX_FILE: &str = "ledger-index.conf";
 
 const SETTINGS: &str = "\
-# An entry is acknowledged once it is synced. Whatever arrives during one sync shares the next.
-journalSyncData=true
-journalFlushWhenQueueEmpty=true
-journalMaxGroupWaitMSec=1
-numAddWorkerThreads=0
-
-# Autorecovery would trust an old disk, and close a ledger too early. Controllers repair instead.
+# Autorecovery would trust an old disk, and close a ledger too early. Our client repairs instead.
 autoRecoveryDaemonEnabled=false
-gcOverreplicatedLedgerWaitTime=0
-verifyMetadataOnGC=true
-# A damaged write-ahead log only loses entries, as an old disk does, so the bookie may start.
-skipReplayJournalInvalidRecord=true
 
-# Small, frequent flushes: a large one would hold up the write-ahead log's syncs.
-ledgerStorageClass=org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage
-flushInterval=1000
-flushEntrylogBytes=4194304
-dbStorage_readAheadCacheMaxSizeMb=32
-dbStorage_readAheadCacheBatchSize=0
-dbStorage_rocksDB_blockCacheSize=16777216
-dbStorage_rocksDB_writeBufferSizeMB=4
-dbStorage_rocksDB_sstSizeInMB=4
-readBufferSizeBytes=8192
-
-# Entries live for a minute or two, so small files can soon be deleted whole. Compaction does the rest.
-journalMaxSizeMB=32
-journalMaxBackups=0
-logSizeLimit=33554432
-gcWaitTime=5000
-minorCompactionInterval=60
-minorCompactionThreshold=0.2
-majorCompactionInterval=900
-majorCompactionThreshold=0.5
-isThrottleByBytes=true
-compactionRateByBytes=20000000
-isForceGCAllowWhenNoSpace=true
 # It turns read-only if it sees the disk fill in time, and otherwise exits.
 diskCheckInterval=1000
 diskUsageThreshold=0.99
@@ -59,7 +25,6 @@ diskUsageWarnThreshold=0.98
 diskUsageLwmThreshold=0.98
 
 serverNumIOThreads=2
-numReadWorkerThreads=4
 numHighPriorityWorkerThreads=2
 numLongPollWorkerThreads=1
 allocatorPoolingConcurrency=4
@@ -88,15 +53,6 @@ const TLS_JAVA_OPTIONS: &[&str] = &[
     "-Dzookeeper.clientCnxnSocket=org.apache.zookeeper.ClientCnxnSocketNetty",
 ];
 
-/// The list of ledgers is tiny, but RocksDB would reserve 70 MB of disk for its log.
-const LEDGER_INDEX_SETTINGS: &str = "\
-[DBOptions]
-create_if_missing=true
-keep_log_file_num=2
-[CFOptions \"default\"]
-write_buffer_size=1048576
-";
-
 const JAVA_OPTIONS: &[&str] = &[
     // The heap holds little, so a collection is quick, and there is no barrier to pay for.
     "-XX:+UseSerialGC",
@@ -118,13 +74,14 @@ const JAVA_OPTIONS: &[&str] = &[
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.ReadEntryProcessor=error",
 ];
 
-/// Memory outside the heap for all but the write cache: the read cache and the network's buffers.
+/// Memory outside the heap for all but a write cache: the read cache and the network's buffers.
 const OTHER_DIRECT_MIB: u32 = 1024;
 
 /// Writes the settings into `dir`, and makes `java` run a bookie there with them.
 pub(super) fn apply(
     java: &mut Command,
     args: &Args,
+    tuning: &Tuning,
     host: &str,
     catalog: &ZooKeeper,
     tls: Option<&Credentials>,
@@ -137,9 +94,6 @@ pub(super) fn apply(
         // Relative, so that the cookie stays true when the directory moves.
         format!("journalDirectories={JOURNAL}"),
         format!("ledgerDirectories={LEDGERS}"),
-        format!("ledgerMetadataRocksdbConf={LEDGER_INDEX_FILE}"),
-        format!("dbStorage_writeCacheMaxSizeMb={}", args.cache_mib),
-        "journalChannelProvider=driftwood.ZeroedJournal".to_owned(),
     ];
     if !args.listen.ip().is_unspecified() {
         // Any value makes it listen on the advertised address alone.
@@ -150,19 +104,19 @@ pub(super) fn apply(
         java.args(TLS_JAVA_OPTIONS);
         java.args(zookeeper_tls(tls).map(|(key, value)| format!("-Dzookeeper.ssl.{key}={value}")));
     }
-    let ours = particular.iter().map(String::as_str).chain([""]).chain(SETTINGS.lines());
+    let ours = particular.iter().map(String::as_str).chain([""]);
+    let ours = ours.chain(tuning.settings.lines()).chain([""]).chain(SETTINGS.lines());
     // BookKeeper would make a list of a key that appears twice.
     let is_kept = |line: &&str| !args.settings.iter().any(|setting| key(setting) == key(line));
-    let mut text = "# Written by `driftwood node journal` at every start.\n\n".to_owned();
+    let mut text = "# Written by `driftwood node` at every start.\n\n".to_owned();
     for line in ours.filter(is_kept).chain(args.settings.iter().map(String::as_str)) {
         text.extend([line, "\n"]);
     }
     fs::write(dir.join(FILE), text)
-        .and_then(|()| fs::write(dir.join(LEDGER_INDEX_FILE), LEDGER_INDEX_SETTINGS))
         .with_context(|| format!("cannot write BookKeeper's settings in {}", dir.display()))?;
 
     java.current_dir(dir).args(JAVA_OPTIONS).arg(format!("-Djava.io.tmpdir={SCRATCH}"));
-    java.arg(format!("-XX:MaxDirectMemorySize={}m", args.cache_mib + OTHER_DIRECT_MIB));
+    java.arg(format!("-XX:MaxDirectMemorySize={}m", tuning.write_cache_mib + OTHER_DIRECT_MIB));
     java.args(["org.apache.bookkeeper.server.Main", "--conf", FILE]);
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `driftwood node journal`: a BookKeeper server that starts with whatever disk it finds.
+//! A BookKeeper server, of the journal or of the store, that starts with whatever disk it finds.
 //!
 //! Nothing here tries to tell an old disk from a current one. Every start raises the bookie's boot
 //! count instead, after which no client believes its answer that an entry does not exist, and
@@ -8,7 +8,8 @@ mod config;
 mod disk;
 
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 use std::vec::IntoIter;
 
@@ -27,7 +28,7 @@ use crate::{disk_space, servers};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// Keep journal entries, as one of three or more BookKeeper servers
+/// The flags of both kinds of bookie.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -42,40 +43,82 @@ pub struct Args {
     advertise: Option<String>,
     /// The metadata nodes: zk://HOST:PORT,HOST:PORT,...
     #[arg(long, env = "DRIFTWOOD_METADATA", value_name = "URL")]
-    metadata: String,
-    /// Memory for recent entries; give it at least two seconds' worth of writes
-    #[arg(long, value_name = "MIB", default_value_t = 64)]
-    #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
-    cache_mib: u32,
+    pub(super) metadata: String,
     /// Override one of BookKeeper's own settings
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
 }
 
+/// What differs between the journal's bookies and the store's.
+pub(super) struct Tuning {
+    /// Lines for BookKeeper's configuration file.
+    pub settings: String,
+    pub write_cache_mib: u32,
+}
+
+/// A bookie whose boot has been counted, and which is ready to run.
+pub(super) struct Registered<'a> {
+    args: &'a Args,
+    pub java: Command,
+    catalog: ZooKeeper,
+    host: String,
+    pub address: String,
+    pub dir: PathBuf,
+    /// The id that the catalog and the disk agree on.
+    pub cluster: String,
+}
+
+impl Registered<'_> {
+    /// Turns this process into the bookie. Returns only on failure.
+    pub fn exec(self, tuning: &Tuning, security: &Security) -> anyhow::Result<()> {
+        let Self { args, mut java, catalog, host, dir, .. } = self;
+        config::apply(&mut java, args, tuning, &host, &catalog, security.tls(), &dir)?;
+        servers::exec(java)
+    }
+
+    /// Deletes the write-ahead log, for a bookie that keeps nothing there.
+    pub fn discard_write_ahead_log(&self) -> anyhow::Result<()> {
+        let discarded = Disk::new(&self.dir).discard_write_ahead_log();
+        discarded.with_context(|| format!("cannot clean {}", self.dir.display()))
+    }
+}
+
 impl Args {
-    pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
-        security.check_listener(&self.listen.to_string())?;
-        let ensemble = self.metadata.strip_prefix("zk://").unwrap_or_default();
-        let catalog = ZooKeeper::new(ensemble).ok_or_else(|| {
+    fn ensemble(&self) -> &str {
+        self.metadata.strip_prefix("zk://").unwrap_or_default()
+    }
+
+    pub(super) fn catalog(&self, security: &Security) -> anyhow::Result<ZooKeeper> {
+        let catalog = ZooKeeper::new(self.ensemble()).ok_or_else(|| {
             failure(
                 format!("--metadata {} does not name a ZooKeeper ensemble", self.metadata),
                 "use zk://HOST:PORT,HOST:PORT,HOST:PORT",
             )
         })?;
-        let catalog = catalog.with_tls(security.tls());
+        Ok(catalog.with_tls(security.tls()))
+    }
+
+    /// Starts the exporter, claims the disk and raises the boot count. `server` is given the
+    /// bookie's address and the metadata nodes'.
+    pub(super) fn register(
+        &self,
+        catalog: ZooKeeper,
+        server: fn(String, String) -> Server,
+        security: &Security,
+    ) -> anyhow::Result<Registered<'_>> {
+        security.check_listener(&self.listen.to_string())?;
         let host = self.host()?;
-        let mut java = servers::java()?;
+        let java = servers::java()?;
         let dir = self.identity.create_dir()?;
         // The boot count may rise only once the previous process is dead. A free port proves that.
         TcpListener::bind(self.listen)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
         let address = format!("{host}:{}", self.listen.port());
-        let server = Server::Journal { address: address.clone(), catalog: ensemble.to_owned() };
+        let server = server(address.clone(), self.ensemble().to_owned());
         self.exporter.start(&server, self.listen, &dir, security)?;
-        block_on(self.register(&catalog, &address, &dir))
+        let cluster = block_on(self.count_boot(&catalog, &address, &dir))
             .with_context(|| format!("cannot start BookKeeper in {}", dir.display()))?;
-        config::apply(&mut java, &self, &host, &catalog, security.tls(), &dir)?;
-        servers::exec(java)
+        Ok(Registered { args: self, java, catalog, host, address, dir, cluster })
     }
 
     fn host(&self) -> anyhow::Result<String> {
@@ -84,7 +127,7 @@ impl Args {
             host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
         if !is_name || host == "0.0.0.0" {
             return Err(failure(
-                format!("a journal node cannot go by the name `{host}`"),
+                format!("this node cannot go by the name `{host}`"),
                 "pass --advertise with this machine's host name or IPv4 address",
             ));
         }
@@ -101,7 +144,12 @@ impl Args {
         Ok(host)
     }
 
-    async fn register(&self, catalog: &ZooKeeper, address: &str, dir: &Path) -> anyhow::Result<()> {
+    async fn count_boot(
+        &self,
+        catalog: &ZooKeeper,
+        address: &str,
+        dir: &Path,
+    ) -> anyhow::Result<String> {
         disk_space::wait(dir)?;
         let proposal = format!("{:032x}", rand::random::<u128>());
         let cluster = retry_forever(async || catalog.initialise(&proposal).await).await;
@@ -109,7 +157,7 @@ impl Args {
         retry_forever(async || catalog.register_boot(address, &self.identity.rack, &cookie).await)
             .await;
         info!(address, cluster, "starting BookKeeper");
-        Ok(())
+        Ok(cluster)
     }
 }
 

@@ -5,6 +5,8 @@
 //!   ledgers/current/   entry logs and their index, synced before the write-ahead log is cut
 //!   scratch/           native libraries that Java unpacks at every start
 //! ```
+//!
+//! A store node has `ledgers/current/files/` instead of entry logs, with one file for each object.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -57,6 +59,17 @@ impl Disk {
         fs::remove_dir_all(&scratch).ok();
         fs::create_dir(&scratch).with_context(|| format!("cannot create {}", scratch.display()))?;
         Ok(cookie)
+    }
+
+    /// Deletes the write-ahead log's files, and resets the mark of how far they have been applied.
+    pub fn discard_write_ahead_log(&self) -> io::Result<()> {
+        for file in fs::read_dir(self.0.join(JOURNAL).join("current"))? {
+            let path = file?.path();
+            if path.extension() == Some("txn".as_ref()) {
+                fs::remove_file(path)?;
+            }
+        }
+        fs::write(self.0.join(LEDGERS).join("current/lastMark"), [0; 16])
     }
 }
 
