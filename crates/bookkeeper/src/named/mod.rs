@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 pub use self::progress::Backlog;
 pub use self::read::NamedLedger;
+use self::write::InFlight;
 use crate::proto::ACKS;
 use crate::{Client, Error, Transport, ZooKeeper};
 
@@ -31,6 +32,7 @@ pub struct NamedLedgers {
     client: Client,
     catalog: Arc<ZooKeeper>,
     copies: usize,
+    in_flight: Arc<InFlight>,
 }
 
 impl NamedLedgers {
@@ -40,7 +42,8 @@ impl NamedLedgers {
     /// A client that connects when it first needs to.
     pub fn new(catalog: ZooKeeper, transport: Arc<dyn Transport>) -> Self {
         let catalog = Arc::new(catalog.for_named_ledgers());
-        Self { client: Client::new(catalog.clone(), transport), catalog, copies: Self::MIN_COPIES }
+        let client = Client::new(catalog.clone(), transport);
+        Self { client, catalog, copies: Self::MIN_COPIES, in_flight: Arc::default() }
     }
 
     /// Gives new ledgers this many copies; or `None` if that is too few.

@@ -1,5 +1,6 @@
 //! Writing a named ledger: all its entries to each of its bookies, and then its name.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::{ENTRY_BYTES, NamedLedgers};
 use crate::proto::entry::Entry;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::placement;
-use crate::{Bookie, BookieState, Error, LedgerId, ZooKeeper};
+use crate::{Address, Bookie, BookieState, Error, LedgerId, ZooKeeper};
 
 /// An old list of bookies costs a second attempt at worst, because publishing checks it.
 const BOOKIE_LIST_TTL: Duration = Duration::from_secs(5);
@@ -79,7 +81,11 @@ impl NamedLedgers {
                 let next = next.ok_or_else(|| self.too_few(&failures.join("; ")))?;
                 untried.retain(|bookie| *bookie != next);
                 members.push(next);
-                writes.push(async move { (next, self.write_copy(id, entries, next).await) });
+                let counted = self.in_flight.add(&next.address);
+                writes.push(async move {
+                    let _counted = counted;
+                    (next, self.write_copy(id, entries, next).await)
+                });
             }
             match writes.next().await {
                 None => return Ok(members),
@@ -93,7 +99,8 @@ impl NamedLedgers {
         }
     }
 
-    /// Avoids the bookies that failed a moment ago, but not at the price of sharing a rack.
+    /// A rack of its own comes first. Then it avoids the bookies that failed a moment ago, and those
+    /// at which our writes are queueing, or the slowest would set the pace for all.
     fn choose<'a>(
         &self,
         id: LedgerId,
@@ -101,11 +108,10 @@ impl NamedLedgers {
         untried: &[&'a Bookie],
     ) -> Option<&'a Bookie> {
         let hedging = self.client.hedging.lock();
-        let trusted = untried.iter().copied().filter(|it| !hedging.is_suspected(&it.address));
-        let best = placement::rank(id, members, untried.iter().copied()).next()?;
-        let rack_use = |bookie: &Bookie| members.iter().filter(|it| it.rack == bookie.rack).count();
-        let as_good = placement::rank(id, members, trusted).next();
-        Some(as_good.filter(|bookie| rack_use(bookie) == rack_use(best)).unwrap_or(best))
+        placement::rank(id, members, untried.iter().copied()).min_by_key(|bookie| {
+            let rack_use = members.iter().filter(|member| member.rack == bookie.rack).count();
+            (rack_use, hedging.is_suspected(&bookie.address), self.in_flight.count(&bookie.address))
+        })
     }
 
     async fn write_copy(&self, id: LedgerId, entries: &[Entry], to: &Bookie) -> io::Result<()> {
@@ -131,6 +137,21 @@ fn split(mut contents: Bytes) -> Vec<Entry> {
     entries
 }
 
+/// How many copies this client is writing to each bookie.
+#[derive(Default)]
+pub struct InFlight(Mutex<BTreeMap<Address, Arc<()>>>);
+
+impl InFlight {
+    /// The copy counts until what this returns is dropped.
+    fn add(&self, bookie: &str) -> Arc<()> {
+        self.0.lock().entry(bookie.to_owned()).or_default().clone()
+    }
+
+    fn count(&self, bookie: &str) -> usize {
+        self.0.lock().get(bookie).map_or(0, |counter| Arc::strong_count(counter) - 1)
+    }
+}
+
 /// Lets bookies collect what a write left behind when it failed or was dropped.
 struct Reservation {
     /// `None` once the ledger is published.
@@ -144,6 +165,31 @@ impl Drop for Reservation {
             let id = self.id;
             // If this fails, the session has been given up, which releases it as well.
             runtime.spawn(async move { catalog.release(id).await });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BootCount, Tcp};
+
+    #[test]
+    fn a_busy_or_failing_bookie_is_avoided_but_never_for_one_that_shares_a_rack() {
+        let ledgers = NamedLedgers::new(ZooKeeper::new("unused:1").unwrap(), Arc::new(Tcp));
+        let [first, neighbour, failing, busy, idle] =
+            ["a1", "a2", "b1", "b2", "b3"].map(|name| Bookie {
+                address: name.into(),
+                rack: name[..1].into(),
+                boot: BootCount(0),
+                state: BookieState::Writable,
+            });
+        ledgers.client.hedging.lock().suspect(&failing.address);
+        let _counted = ledgers.in_flight.add(&busy.address);
+        let worst_first = [&neighbour, &failing, &busy, &idle];
+        for (id, last) in (0..20).map(LedgerId::new).zip((0..worst_first.len()).cycle()) {
+            let chosen = ledgers.choose(id, &[&first], &worst_first[..=last]);
+            assert_eq!(chosen, Some(worst_first[last]));
         }
     }
 }
