@@ -35,7 +35,7 @@ mutants:
 # The servers that `driftwood up --replicated` starts.
 deps: jars
 
-jars: .deps/jars/driftwood-bookie.jar
+jars: .deps/jars/driftwood-plugins.jar
 
 .deps/jars/.complete: deps/pom.xml
 	$(call need,mvn,Maven and a JDK of version 17 or later)
@@ -44,7 +44,7 @@ jars: .deps/jars/driftwood-bookie.jar
 		org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
 	touch $@
 
-.deps/jars/driftwood-bookie.jar: $(wildcard deps/bookie/*) .deps/jars/.complete
+.deps/jars/driftwood-plugins.jar: $(wildcard deps/bookie/*) .deps/jars/.complete
 	$(call need,javac,a JDK of version 17 or later)
 	rm -rf $@ .deps/classes
 	javac --release 17 -proc:none -classpath '$(@D)/*' -d .deps/classes deps/bookie/*.java

@@ -20,7 +20,7 @@ const OLDEST_JAVA: u32 = 17;
 /// A JVM with BookKeeper and ZooKeeper on its class path, ready for more options and a main class.
 pub fn java() -> anyhow::Result<Command> {
     let mut java = Command::new(find_java()?);
-    java.arg("-cp").arg(find("jars/driftwood-bookie.jar")?.with_file_name("*")).args([
+    java.arg("-cp").arg(find("jars/driftwood-plugins.jar")?.with_file_name("*")).args([
         // A server that limps on without memory is worse than a dead one.
         "-XX:+ExitOnOutOfMemoryError",
         // These counters live in a mapped file, and a busy disk would stall every collection.
