@@ -9,6 +9,7 @@ use driftwood::commands::block_on;
 use driftwood::node::metadata::mode;
 use driftwood_lab::{Cluster, Load, Role, Workload, wait};
 use driftwood_net::Tcp;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
@@ -104,7 +105,9 @@ fn each_store_reports_when_it_hangs_and_its_endpoints_end_and_return_with_it() -
     }
 
     for node in ["journal-0", "store-0", "metadata-0"] {
-        cluster.pause(node)?;
+        // `pause` would stop the exporter too, which is to report that the server alone hangs.
+        let server = Pid::from_raw(cluster.node(node)?.pid).context("not a process")?;
+        kill_process(server, Signal::STOP)?;
         health_becomes(node, "does not answer")?;
         cluster.kill(node)?;
         wait::until("its exporter to end", || Ok(get(&cluster, node, "/healthz").is_err()))?;
