@@ -15,7 +15,7 @@ some, a sleeper's, for months. We wanted an existing store, and no second replic
 ## Measured
 
 `crates/checkpoint/examples/store-load.rs` makes that load through our own client. Each candidate had three VMs of four
-cores, and was offered 16 objects (130 MB) a second for two minutes, with two synced copies and no TLS or encryption. It
+cores, and was offered 16 objects (130 MB) a second for two minutes, with two synced copies, no TLS, and before encryption was added. It
 is one run each. These VMs differ in speed by up to a factor of two, and their CPU-seconds are dear: the old
 server, which took 1.4 a GB on our own machine, took 5.5 here. So read the ratios.
 
@@ -101,7 +101,16 @@ tunnels share the nodes' cores, so real machines should do more each.
 
 ## Faults
 
-@FAULTS@
+**On separate machines,** six store nodes in three racks held 24 programs with heaps of 8–40 MB, 18 or more of them asleep. We cut the power of all six,
+dropping what they had not synced, and `status` was green 13 s later. Then one was destroyed and replaced by an empty machine, and then both of another
+rack were destroyed. At the first and the last of these, both executors were killed too and came back with empty disks, so the
+store had the only copies. Every program verified its heap at the end, nothing was reported lost, and the longest stall was 7.5 s.
+That was one run, before encryption was added, and the metadata and journal nodes kept their power.
+
+**Chaos** now wipes, rolls back and corrupts store nodes too. Of the first 14 runs, one ended two programs for want of a good copy. As far as the
+logs show, the lab had taken the last one: it listed which objects executors had, damaged them all, and only then
+watched for executors dropping theirs. On files that took milliseconds, and through store nodes it took seconds. It now checks, damages and watches each
+object in turn. Then 14 of 14 passed, two of them with the seed that had failed.
 
 ## What is left
 

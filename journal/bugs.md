@@ -265,3 +265,10 @@ The first was found by an independent review, and the others [while fixing it](f
 
 An egress rule for `http://[%]` was accepted, and stored without its brackets, in which form it could not be read back. The test had
 passed hundreds of times before it drew that. Brackets are now refused around anything but an IPv6 address.
+
+## Found while replicating the checkpoint store
+
+- ZooKeeper gave a follower 4 s to join, and an empty one needed 3.3 s for 60% of the tree that 40,000 programs make.
+  A large heap [now allows 20](a-replicated-checkpoint-store.md#the-load-on-zookeeper). No test guards that.
+- Chaos could [take the last good copy](a-replicated-checkpoint-store.md#faults) of an object, once damaging the store took seconds.
+- The test of a hanging store's `/healthz` hung itself, once the lab's pause stopped a node's exporter along with its server.
