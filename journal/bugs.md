@@ -254,6 +254,8 @@ The first was found by an independent review, and the others [while fixing it](f
 
 ## Still open
 
+- A bookie, of the journal or the store, exits if its JVM cannot reach ZooKeeper within 10 s of trying, and `up` then fails. It happened
+  once, with three clusters starting together under TLS on four cores.
 - An executor that loses only the metadata store goes on writing its own log, but cannot read others'. It does not report that, so
   a restore there can wait until the partition ends. We found this by reading the trace of the last bug above.
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.
