@@ -31,7 +31,7 @@ server, which took 1.4 a GB on our own machine, took 5.5 here. So read the ratio
 | Memory and CPU before it | 230–360 MB, 2–3% of a core | | 110–125 MB, about 1% | 20 MB |
 | Writes in 25 s with one node paused | 4 done, 36 timed out | | 408 done, none failed | |
 
-**SeaweedFS** is in commit `@SEAWEED@`, under `benchmarks/seaweedfs`. It syncs its volumes' indexes by now, and needed one line to sync its
+**SeaweedFS** is in commit `2dd26b9`, under `benchmarks/seaweedfs`. It syncs its volumes' indexes by now, and needed one line to sync its
 filer's. The prototype flatters it, with one master and a filer index that is not synchronously replicated; a real one needs three masters and
 another replicated database. It costs three times the CPU. It frees space by copying a volume's live part, and a write
 needs both servers of its volume, so one paused server of three all but stopped it. Lost copies are made again by a maintenance
