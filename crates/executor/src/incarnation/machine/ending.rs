@@ -78,17 +78,21 @@ impl Incarnation {
     }
 
     pub(super) fn flush(&mut self) {
-        let State::Ending(end, step) = &mut self.state else { return };
+        let State::Ending(_, step) = &mut self.state else { return };
         *step = Step::Flushing;
-        let is_over = matches!(end, End::Ended(_));
         self.drop_worker();
+        self.actions.push_back(Action::Sync(Awaiting::End));
+    }
+
+    /// Closes the program's connections. That must follow a new entry: a zombie's replay can diverge
+    /// without adding to its log, and an anchor that its successor has not reached would believe it.
+    fn retire(&mut self) {
         let control::Incarnation { program, epoch } = self.id;
-        for (&anchor, link) in self.anchors.iter().filter(|_| is_over) {
+        for (&anchor, link) in self.anchors.iter() {
             let retire =
                 |link| Action::Send(anchor, link, ToAnchor::Retire(Retirement { program, epoch }));
             self.actions.extend(link.link.map(retire));
         }
-        self.actions.push_back(Action::Sync(Awaiting::End));
     }
 
     /// All its records lie before `at`.
@@ -102,7 +106,10 @@ impl Incarnation {
             End::Unrestorable(why) => Status::Unrestorable(at, why),
             End::Unreadable(why) => Status::Unreadable(at, why),
             End::NoRoom(bytes) => Status::NoRoom(at, bytes),
-            End::Ended(outcome) => Status::Ended(at, outcome),
+            End::Ended(outcome) => {
+                self.retire();
+                Status::Ended(at, outcome)
+            }
         };
         self.tell(News::Status(self.id, status));
     }
@@ -110,5 +117,42 @@ impl Incarnation {
     pub(super) fn drop_worker(&mut self) {
         (self.usage.memory_bytes, self.asked_at) = (0, None);
         self.actions.push_back(Action::DropWorker);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use driftwood_protocol::control::Assignment;
+    use driftwood_protocol::{Boot, Epoch, FormatLevel, History};
+    use driftwood_worker::{Anchor, LinkId};
+
+    use super::*;
+    use crate::incarnation::CheckpointLimits;
+    use crate::incarnation::action::Input;
+    use crate::restore::RestoreError;
+
+    fn actions_after(incarnation: &mut Incarnation, input: Input) -> Vec<Action> {
+        incarnation.handle(Duration::ZERO, input);
+        std::iter::from_fn(|| incarnation.poll_action()).collect()
+    }
+
+    #[test]
+    fn a_replay_that_diverges_closes_no_connection_until_a_new_entry_is_durable() {
+        let assignment =
+            Assignment { spec: Arc::default(), epoch: Epoch(2), history: History::default() };
+        let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
+        let (limits, anchors) = (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
+        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        let retires = |action: &Action| matches!(action, Action::Send(.., ToAnchor::Retire(_)));
+
+        let error = RestoreError::Diverged { why: "a bit flipped".into(), with_drafts: false };
+        let actions = actions_after(&mut incarnation, Input::Restored(Box::new(Err(error))));
+        assert!(!actions.iter().any(retires), "{actions:?}");
+        assert!(matches!(actions.last(), Some(Action::Sync(Awaiting::End))), "{actions:?}");
+
+        let actions = actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));
+        assert!(actions.iter().any(retires), "{actions:?}");
     }
 }
