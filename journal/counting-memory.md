@@ -37,6 +37,10 @@ because a heap that has been wholly rewritten exists four times during a checkpo
 guest sees anything. The controller moves the program to a larger executor, or fails it with the two figures if there is none. A program
 that only cannot be *restored* waits instead: it came from a larger executor, and losing that must not make it fail.
 
+At first "none" meant none alive, so a program that grew while the one large executor was down did fail. The controller now saves the most
+room that any executor has ever had. Keeping each executor's room until it is forgotten would be more exact, but that list grows with every
+name. The price of one figure is that after the large machines have gone for good, such a program waits and shows in `status`, and does not fail.
+
 **Placement** uses what the kernel says an executor and its workers take, once a second. Up to half of the capacity only the number of
 programs matters, as before. Beyond that, the fuller executor comes last, and at nine tenths it takes no new programs.
 

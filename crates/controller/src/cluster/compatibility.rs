@@ -12,6 +12,7 @@ use driftwood_protocol::{Boot, Epoch, Position, ProgramId};
 use super::Cluster;
 use super::problems::programs_wait;
 use super::program::{Activity, Program};
+use crate::records::Key;
 use crate::view::Ending;
 
 /// Who cannot take a program. An executor's build and capacity last as long as its boot, and so does
@@ -44,16 +45,22 @@ impl Cluster {
         self.refuse(id, Refusals { by: [owner].into(), last_reason, remedy: "of another version" });
     }
 
-    /// A program fails only if it asks for more than it has ever had, and no executor has that much.
+    /// It is saved and never lowered, since a machine that is down looks like one that has gone for good.
+    pub(super) fn note_room(&mut self, bytes: u64) {
+        if bytes > self.settings.largest_room_bytes {
+            self.settings.largest_room_bytes = bytes;
+            self.unsaved.urgently(Key::Settings);
+        }
+    }
+
+    /// A program fails only if it asks for more than it has ever had, and no executor has had that much.
     /// One that merely cannot be restored has come from a larger executor, which may come back.
     pub(super) fn handle_no_room(&mut self, owner: Boot, id: ProgramId, at: Position, bytes: u64) {
         let program = &self.programs[&id];
         let asks_for_more =
             program.activity == Activity::Running || program.record.epoch == Epoch(1);
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
-        let rooms =
-            || self.executors.iter().map(|(&boot, it)| (boot, it.vitals.memory.room_bytes()));
-        let most = rooms().map(|(_, room)| room).max().unwrap_or(0);
+        let most = self.settings.largest_room_bytes;
         let need = format!("it needs {} MiB of memory", bytes.div_ceil(1 << 20));
         if asks_for_more && most < bytes {
             let text = format!(
@@ -63,7 +70,9 @@ impl Cluster {
             );
             return self.end_program(id, Outcome::Failed(text));
         }
-        let too_small = rooms().filter(|(_, room)| *room < bytes).map(|(boot, _)| boot);
+        // One that this leader has yet to hear from shows no room at all, and may have plenty.
+        let rooms = self.executors.iter().map(|(&boot, it)| (boot, it.vitals.memory.room_bytes()));
+        let too_small = rooms.filter(|(_, room)| (1..bytes).contains(room)).map(|(boot, _)| boot);
         let by = too_small.chain([owner]).collect();
         let text = format!("left {}, which is too small: {need}", self.executors[&owner].name);
         self.record_event(self.programs[&id].spec.name.clone(), text);

@@ -55,6 +55,7 @@ impl Cluster {
 
     pub(super) fn handle_vitals(&mut self, boot: Boot, vitals: Vitals) {
         self.note_use_of_store(boot, &vitals);
+        self.note_room(vitals.memory.room_bytes());
         let executor = self.executor(boot);
         let known = std::mem::replace(&mut executor.vitals, vitals).log_progress();
         executor.heartbeats.has_vitals = true;

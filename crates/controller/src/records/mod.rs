@@ -114,6 +114,8 @@ pub struct Settings {
     pub controllers: BTreeMap<String, FormatRange>,
     /// The cluster's own ports, as `host:port` or `*:port`.
     pub ports: BTreeSet<String>,
+    /// The most memory that any executor has ever had for one program.
+    pub largest_room_bytes: u64,
 }
 
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.

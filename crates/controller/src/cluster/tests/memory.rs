@@ -46,6 +46,34 @@ fn a_program_that_cannot_be_restored_for_want_of_room_waits_for_a_larger_executo
 }
 
 #[test]
+fn a_program_that_grows_while_the_only_large_executor_is_down_waits_for_it_whoever_leads() {
+    let mut world = world_of(&[2, 8]);
+    world.kill(&["e1"]);
+    world.pass(secs(5));
+    world.elect();
+    world.pass(secs(5));
+    report(&mut world, |at| Status::NoRoom(at, GIB));
+    assert!(world.has_problem("1 program waits for an executor with more memory"));
+    world.boot("e1", "r1");
+    world.node("e1").vitals.memory.capacity_bytes = 8 * GIB;
+    world.pass(secs(5));
+    assert_eq!((world.state("p0"), &*world.owner("p0")), (ProgramState::Running, "e1"));
+}
+
+#[test]
+fn an_executor_that_a_new_leader_has_yet_to_hear_from_is_not_taken_to_be_too_small() {
+    let mut world = world_of(&[2, 8]);
+    world.node("e1").is_paused = true;
+    world.elect();
+    let status = Status::NoRoom(world.node("e0").vitals.durable, GIB);
+    world.report("e0", Report::Status(world.incarnation("p0"), status));
+    world.node("e1").is_paused = false;
+    world.connect("e1");
+    world.pass(secs(5));
+    assert_eq!((world.state("p0"), &*world.owner("p0")), (ProgramState::Running, "e1"));
+}
+
+#[test]
 fn new_programs_avoid_an_executor_whose_few_programs_take_most_of_its_memory() {
     let mut world = world_of(&[8, 8]);
     let vitals = &mut world.node("e0").vitals;
