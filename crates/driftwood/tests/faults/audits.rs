@@ -4,7 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use driftwood::cluster_file::ClusterFile;
+use driftwood::commands::block_on;
+use driftwood_controller::api::Client;
 use driftwood_controller::view::StatusView;
 use driftwood_lab::{Cluster, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::Layer;
@@ -25,6 +28,13 @@ fn files(cluster: &Cluster, name: &str) -> Result<(PathBuf, Vec<PathBuf>)> {
     let path = |layer: &Layer| store(cluster).join(layer.key(it.program.id));
     let layers = it.history.latest.checkpoint.layers.iter().map(path).collect();
     Ok((store(cluster).join(it.module.key()), layers))
+}
+
+/// The store's copy of the program's module, decrypted, since no two ciphertexts of it are alike.
+fn stored_module(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
+    let file = ClusterFile::read(cluster.dir())?.context("there is no cluster.json")?;
+    let key = inspect(cluster, name)?.module.key();
+    block_on(async { Ok(Client::new(file.apis, Some(file.token)).object(&key).await?.into()) })
 }
 
 fn start_sleepers(executors: usize, programs: usize) -> Result<(Cluster, Load)> {
@@ -88,15 +98,14 @@ fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
     cluster.kill(&other)?;
     cluster.wipe(&other)?;
     let (module, layers) = files(&cluster, &name)?;
+    let sound = stored_module(&cluster, &name)?;
     for file in layers.iter().chain([&module]) {
         corrupt(file)?;
     }
-    let corrupted = fs::read(&module)?;
     cluster.restart(&other)?;
 
     cluster.drain(&owner)?;
-    // It is encrypted anew, so it is not as it was. The new executors cannot start on a bad copy.
-    assert!(fs::read(&module)? != corrupted, "the module is still corrupt");
+    assert!(stored_module(&cluster, &name)? == sound, "the module is still corrupt");
     replace_every_executor(&cluster)?;
     load.finish().map(drop)
 }
