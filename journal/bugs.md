@@ -266,8 +266,8 @@ The first was found by an independent review, and the others [while fixing it](f
 - The audit puts back modules and layers, but not machine code, though executors have it. After the store has been emptied or corrupted,
   executors that start with empty disks compile again before any program runs. Nothing is lost, but users stalled for 23 and 31 s, against 2.5 s
   with the code in the store (a debug build, on a loaded machine).
-- A journal that is slow for everybody, but unevenly, [can get a healthy executor evicted](failure-detection.md#what-failed-and-wrong-guesses): 3 of 130 seeds did,
-  before the rule was last changed. The simulation's trial has since had every request take at least 0.4 s, so it no longer asks this.
+- A journal that is slow for everybody, but unevenly, [can get a healthy executor evicted](failure-detection.md#what-failed-and-wrong-guesses): under the present rule,
+  2 of 130 seeds do (1 and 59), and break no promise. The simulation's trial has every request take at least 0.4 s, so it no longer asks this.
 - Once, at a load average over 200, a drain was still moving a guest that never stops computing after 150 s. It did finish. Its replica seemed to get half the
   CPU that the original did, which would make each round of the move longer than the last. Rounds do not stop when they stop shrinking.
 - JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`.
