@@ -24,4 +24,4 @@ pub use call::{CallError, answer_call, call};
 pub use channel::{AsyncChannel, Channel, Wait};
 pub use confine::{Limits, confine};
 pub use process::{Process, Sample};
-pub use zygote::{Child, Zygote, fork_on_request, parent_channel, threads_on_request};
+pub use zygote::{Child, Zygote, fork_on_request, parent_channel};

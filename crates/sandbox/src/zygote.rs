@@ -159,28 +159,6 @@ pub unsafe fn fork_on_request(mut parent: Channel) -> io::Result<Option<Channel>
     Ok(None)
 }
 
-/// Runs `child` on a thread of this process for each request, until the parent has gone. A thread
-/// cannot be killed, so the parent is given `no_handle` for its pidfd, and can only hang up.
-pub fn threads_on_request(
-    mut parent: Channel,
-    no_handle: File,
-    child: impl Fn(Channel) + Clone + Send + 'static,
-) -> io::Result<()> {
-    let no_handle = Arc::new(no_handle);
-    while let Ok(Request(socket)) = parent.recv() {
-        let socket = Arc::into_inner(socket).expect("it has only just arrived");
-        let (mut channel, no_handle) = (Channel::new(socket.into()), no_handle.clone());
-        let child = child.clone();
-        std::thread::Builder::new().stack_size(8 << 20).spawn(move || {
-            // SAFETY: it has no arguments.
-            if channel.send(&Started(unsafe { libc::gettid() }, no_handle)).is_ok() {
-                child(channel);
-            }
-        })?;
-    }
-    Ok(())
-}
-
 fn announce(zygote: Pid, socket: OwnedFd) -> io::Result<Channel> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     if getppid() != Some(zygote) {

@@ -101,9 +101,6 @@ impl Args {
                 command: Box::new(move || super::worker::command(&logging)),
                 dir: dir.join("modules"),
                 runtime: platform.io_runtime(),
-                shared: std::env::var("DRIFTWOOD_SHARED_WORKERS")
-                    .ok()
-                    .and_then(|it| it.parse().ok()),
                 room_bytes: platform.memory().room_bytes(),
             }),
             platform,

@@ -6,11 +6,9 @@ mod world;
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -34,8 +32,6 @@ struct Load {
     #[serde(with = "descriptor")]
     artifact: Arc<File>,
     room_bytes: u64,
-    /// Whether its workers are to be threads.
-    is_shared: bool,
 }
 
 /// A worker's first message, after which it confines itself.
@@ -55,44 +51,33 @@ pub struct Processes {
     pub room_bytes: u64,
     /// The runtime that will carry workers' events.
     pub runtime: Handle,
-    /// Run each module's programs as threads of this many processes, and not in one each.
-    pub shared: Option<NonZero<usize>>,
 }
 
-struct Loaded(Vec<Arc<Zygote>>, Handle, AtomicUsize);
+struct Loaded(Arc<Zygote>, Handle);
 
 #[async_trait]
 impl Launcher for Processes {
     async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>> {
         let dir = self.dir.clone();
         let file = tokio::task::spawn_blocking(move || private_copy(artifact.bytes(), &dir));
-        let load = Load {
-            artifact: Arc::new(file.await??),
-            room_bytes: self.room_bytes,
-            is_shared: self.shared.is_some(),
-        };
-        let mut zygotes = Vec::new();
-        for _ in 0..self.shared.map_or(1, NonZero::get) {
-            let (zygote, loaded): (_, Result<(), String>) =
-                Zygote::spawn((self.command)(), &load).await?;
-            loaded.map_err(io::Error::other)?;
-            zygotes.push(zygote);
-        }
-        Ok(Arc::new(Loaded(zygotes, self.runtime.clone(), AtomicUsize::new(0))))
+        let load = Load { artifact: Arc::new(file.await??), room_bytes: self.room_bytes };
+        let (zygote, loaded): (_, Result<(), String>) =
+            Zygote::spawn((self.command)(), &load).await?;
+        loaded.map_err(io::Error::other)?;
+        Ok(Arc::new(Loaded(zygote, self.runtime.clone())))
     }
 }
 
 impl Template for Loaded {
     fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
         let _runtime = self.1.enter();
-        let turn = self.2.fetch_add(1, Ordering::Relaxed) % self.0.len();
-        let mut child = self.0[turn].fork(EVENT_BYTES_MAX)?;
+        let mut child = self.0.fork(EVENT_BYTES_MAX)?;
         child.push(&Confine { memory_bytes });
         Ok(Box::new(child))
     }
 
     fn is_usable(&self) -> bool {
-        self.0.iter().all(|zygote| zygote.is_alive())
+        self.0.is_alive()
     }
 }
 

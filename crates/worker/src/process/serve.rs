@@ -42,14 +42,11 @@ const INLINE_BYTES_MAX: usize = 32 << 10;
 /// [`Processes`](super::Processes).
 pub unsafe fn serve() -> io::Result<()> {
     let (mut executor, engine) = (parent_channel()?, Engine::new());
-    let Load { artifact, room_bytes, is_shared } = executor.recv()?;
+    let Load { artifact, room_bytes } = executor.recv()?;
     // SAFETY: the executor has verified it, and keeps everybody from writing to it.
     let code = unsafe { engine.map_trusted(artifact.try_clone()?) };
     executor.send(&code.as_ref().map(drop).map_err(ToString::to_string))?;
     let Ok(code) = code.map(|code| code.with_room(room_bytes)) else { return Ok(()) };
-    if is_shared {
-        return share(executor, engine, code);
-    }
     // SAFETY: the caller's promise. Loading starts no thread.
     let Some(mut channel) = unsafe { fork_on_request(executor) }? else { return Ok(()) };
     match catch_unwind(AssertUnwindSafe(|| work(&mut channel, engine, code))) {
@@ -57,24 +54,6 @@ pub unsafe fn serve() -> io::Result<()> {
         Ok(Err(error)) => Err(error),
         Err(panic) => channel.send(&Event::Crashed(message_of(&*panic).into())),
     }
-}
-
-/// Runs every worker as a thread of this process.
-fn share(executor: Channel, engine: Engine, code: Code) -> io::Result<()> {
-    let no_handle = std::fs::File::open("/dev/null")?;
-    _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
-    driftwood_image::open_kernel_interfaces();
-    std::thread::spawn(move || {
-        loop {
-            std::thread::sleep(std::time::Duration::from_millis(2));
-            engine.tick();
-        }
-    });
-    confine(Limits { memory_bytes: u64::MAX, files: 64 * FILES_MAX, cpu: None })?;
-    driftwood_sandbox::threads_on_request(executor, no_handle, move |mut channel| {
-        be_nice(GUEST_NICENESS);
-        _ = channel.recv::<Confine>().and_then(|_| run_program(&mut channel, code.clone()));
-    })
 }
 
 fn message_of(panic: &dyn Any) -> &str {
@@ -101,10 +80,7 @@ fn work(channel: &mut Channel, engine: Engine, code: Code) -> io::Result<std::co
         files: FILES_MAX,
         cpu: None,
     })?;
-    run_program(channel, code)
-}
 
-fn run_program(channel: &mut Channel, code: Code) -> io::Result<std::convert::Infallible> {
     let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
     loop {
         while let Some(command) = channel.pop()? {
