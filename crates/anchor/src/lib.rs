@@ -24,6 +24,7 @@ mod node;
 mod outside;
 mod relay;
 mod reserved;
+mod rhythm;
 mod scheduler;
 mod session;
 mod site;

@@ -4,17 +4,19 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pre_auth};
 use driftwood_protocol::FormatRange;
-use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
 use driftwood_tls::Role;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::egress;
 use crate::hub::{Hub, Port};
+use crate::rhythm::Rhythm;
 use crate::scheduler::yield_turn;
 use crate::switchboard::LinkId;
 
@@ -53,11 +55,11 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
 }
 
 async fn run_link(hub: &Arc<Hub>, link: LinkId, inbound: Inbound, outbound: Outbound) -> io::Error {
-    let has_received = AtomicBool::new(true);
+    let (has_received, pinged_at) = (AtomicBool::new(true), Mutex::new(Instant::now()));
     tokio::select! {
         biased;
-        Err(error) = read_loop(hub, link, inbound, &has_received) => error,
-        Err(error) = write_loop(hub, link, outbound) => error,
+        Err(error) = read_loop(hub, link, inbound, &has_received, &pinged_at) => error,
+        Err(error) = write_loop(hub, link, outbound, &pinged_at) => error,
         () = idle_timeout(&has_received) => io::ErrorKind::TimedOut.into(),
     }
 }
@@ -67,12 +69,16 @@ async fn read_loop(
     link: LinkId,
     mut inbound: Inbound,
     has_received: &AtomicBool,
+    pinged_at: &Mutex<Instant>,
 ) -> io::Result<()> {
     loop {
         for _ in 0..CALLS_PER_TURN {
             let mut next = Some(inbound.recv::<ToAnchor>().await?);
             has_received.store(true, Ordering::Relaxed);
             while let Some(message) = next {
+                if matches!(message, ToAnchor::Ping) {
+                    *pinged_at.lock() = Instant::now();
+                }
                 let dial = hub.switchboard().handle_message(link, message);
                 if let Some(dial) = dial {
                     egress::open(Port::new(hub.clone(), dial.slot), dial.opening);
@@ -88,19 +94,16 @@ async fn read_loop(
     }
 }
 
-async fn write_loop(hub: &Hub, link: LinkId, mut outbound: Outbound) -> io::Result<()> {
+async fn write_loop(
+    hub: &Hub,
+    link: LinkId,
+    mut outbound: Outbound,
+    pinged_at: &Mutex<Instant>,
+) -> io::Result<()> {
+    let mut rhythm = Rhythm::new();
     loop {
-        poll_fn(|cx| {
-            let mut switchboard = hub.switchboard();
-            if switchboard.backlog(link).is_none() {
-                return Poll::Ready(Err(link_closed()));
-            }
-            switchboard.watch_link(link, cx.waker());
-            let first = switchboard.poll_message(link);
-            first.map_or(Poll::Pending, |message| Poll::Ready(Ok(message)))
-        })
-        .await
-        .map(|first| outbound.push(&first))?;
+        let first = poll_fn(|cx| poll_first(cx, hub, link, &mut rhythm, *pinged_at.lock())).await?;
+        outbound.push(&first);
 
         // Every socket that is ready now adds its event to this write.
         yield_turn().await;
@@ -113,6 +116,29 @@ async fn write_loop(hub: &Hub, link: LinkId, mut outbound: Outbound) -> io::Resu
             }
         }
     }
+}
+
+/// Waits for a message, and lets the link tick meanwhile.
+fn poll_first(
+    cx: &mut Context<'_>,
+    hub: &Hub,
+    link: LinkId,
+    rhythm: &mut Rhythm,
+    pinged_at: Instant,
+) -> Poll<io::Result<FromAnchor>> {
+    // First, so that whatever begins to gather from now on has this polled again.
+    hub.switchboard().watch_link(link, cx.waker());
+    let period = hub.switchboard().period(link);
+    let has_ticked = period.is_some_and(|it| rhythm.poll_tick(cx, pinged_at, it).is_ready());
+
+    let mut switchboard = hub.switchboard();
+    if has_ticked {
+        switchboard.handle_tick(link);
+    }
+    if switchboard.backlog(link).is_none() {
+        return Poll::Ready(Err(link_closed()));
+    }
+    switchboard.poll_message(link).map_or(Poll::Pending, |message| Poll::Ready(Ok(message)))
 }
 
 fn fill(hub: &Hub, link: LinkId, outbound: &mut Outbound) {

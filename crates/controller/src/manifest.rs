@@ -13,6 +13,9 @@ const MANIFEST_BYTES_MAX: usize = 64 << 10;
 const NAME_BYTES_MAX: usize = 100;
 const MEMORY_BYTES_DEFAULT: u64 = 1 << 30;
 const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=4 << 30;
+/// Nobody who reads text notices this.
+const MAX_DELAY_MS_DEFAULT: u64 = 15;
+const MAX_DELAY_MS_MAX: u64 = 1000;
 
 /// An app's description.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -33,6 +36,9 @@ pub struct Manifest {
     /// Whether inputs wait for the journal.
     #[serde(default)]
     pub journal: JournalMode,
+    /// How long the events of an answer that is under way may be delayed, so that they gather.
+    #[serde(rename = "max_delay", default = "default_max_delay", deserialize_with = "max_delay")]
+    pub max_delay_ms: u64,
     /// Its environment.
     #[serde(default)]
     pub env: BTreeMap<String, String>,
@@ -146,6 +152,17 @@ fn memory<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     Ok(bytes)
 }
 
+fn default_max_delay() -> u64 {
+    MAX_DELAY_MS_DEFAULT
+}
+
+fn max_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let delay = humantime::parse_duration(&String::deserialize(deserializer)?).ok();
+    let ms = delay.and_then(|delay| u64::try_from(delay.as_millis()).ok());
+    ms.filter(|ms| *ms <= MAX_DELAY_MS_MAX)
+        .ok_or_else(|| de::Error::custom("max_delay must be a time from \"0ms\" to \"1s\""))
+}
+
 #[cfg(test)]
 mod tests {
     use driftwood_protocol::FormatLevel;
@@ -167,11 +184,11 @@ mod tests {
     #[test]
     fn a_manifest_survives_being_stored() {
         let manifest = parse(
-            "memory = '256MiB'\njournal = 'strict'\n[[egress]]\nto = 'https://a.example'\n\
+            "memory = '256MiB'\njournal = 'strict'\nmax_delay = '0.1s'\n[[egress]]\nto = 'https://a.example'\n\
              retry = 'never'\nheaders = { Authorization = 'Bearer ${secret.KEY}' }",
         )
         .unwrap();
-        assert_eq!(manifest.memory_bytes, 256 << 20);
+        assert_eq!((manifest.memory_bytes, manifest.max_delay_ms), (256 << 20, 100));
         assert_eq!(stored(&manifest), Ok(manifest));
     }
 
@@ -181,6 +198,8 @@ mod tests {
             ("memroy = '1GiB'", "line 3"),
             ("memory = '5GiB'", "to \"4GiB\""),
             ("memory = 'lots'", "lots"),
+            ("max_delay = '2s'", "to \"1s\""),
+            ("max_delay = '15'", "must be a time"),
             ("journal = 'loose'", "`pipelined` or `strict`"),
             ("[env]\n'A=B' = 'c'", "A=B"),
             ("[[egress]]\nto = 'a:80'", "has no scheme"),

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
@@ -13,7 +13,7 @@ use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
 use driftwood_worker::LinkId;
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use crate::mail::{Mail, Mailbox};
 
@@ -44,6 +44,8 @@ pub struct Links {
     open: RwLock<BTreeMap<Boot, (LinkId, Link)>>,
     mailboxes: RwLock<HashMap<ProgramId, Mailbox>>,
     last_id: AtomicU64,
+    /// Every link is pinged a whole number of periods after this, so that anchors keep in step.
+    first_ping_at: OnceLock<Instant>,
 }
 
 /// Keeps a link among the [`Links`] until it is dropped.
@@ -127,8 +129,8 @@ impl Dialler {
     }
 
     async fn read(&self, mut inbound: Inbound, link: &Link) -> io::Result<Never> {
-        let mut pings = interval(KEEPALIVE);
-        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut pings = interval_at(*self.links.first_ping_at.get_or_init(Instant::now), KEEPALIVE);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut silent_pings = 0;
         loop {
             tokio::select! {

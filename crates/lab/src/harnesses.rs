@@ -103,12 +103,15 @@ impl Launch<'_> {
         // The collector lets a heap double before it runs.
         let memory_mib = self.workload.heap_mb.1.saturating_mul(4).clamp(1024, 4095);
         let journal = if options.strict { "strict" } else { "pipelined" };
+        let max_delay = options.max_delay.iter().map(|delay| format!("max_delay = {delay:?}"));
+        let max_delay: String = max_delay.collect();
         let retry = if options.never_retry_tools { "never" } else { "idempotent" };
         Ok(format!(
             r#"name = "{app}"
                module = {module:?}
                memory = "{memory_mib}MiB"
                journal = "{journal}"
+               {max_delay}
 
                [[egress]]
                to = "{model_url}"

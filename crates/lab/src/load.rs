@@ -44,6 +44,9 @@ pub struct Options {
     /// Deploy with `journal = "strict"`
     #[arg(long)]
     pub strict: bool,
+    /// Deploy with this `max_delay`, such as `0ms`
+    #[arg(long, value_name = "TIME")]
+    pub max_delay: Option<String>,
     /// Deploy with `retry = "never"` for the tool server
     #[arg(long)]
     pub never_retry_tools: bool,
@@ -74,6 +77,7 @@ impl Default for Options {
             lang: Language::Go,
             module: None,
             strict: false,
+            max_delay: None,
             never_retry_tools: false,
             anchors_may_die: false,
             record: None,

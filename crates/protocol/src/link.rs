@@ -16,7 +16,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::stream::Progress;
-use crate::{Boot, Epoch, Frame, ProgramId, Serial};
+use crate::{Boot, Epoch, Frame, ProgramId, Serial, Spec};
 
 /// From an executor to an anchor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub enum ToAnchor {
         /// The app that decides which secrets it may use. It is taken from the controller's
         /// assignment, so neither a guest nor a forged checkpoint can change it.
         app: String,
+        /// How long the events of an answer that is under way may be delayed, so that they gather.
+        max_delay_ms: u64,
         /// What it has of this anchor's streams.
         holdings: Holdings,
     },
@@ -44,8 +46,18 @@ pub enum ToAnchor {
     Frame(ProgramId, Serial, Frame),
     /// The program has ended.
     Retire(Retirement),
-    /// Sent every [`KEEPALIVE`](crate::timeouts::KEEPALIVE), and echoed, so that both ends notice a link that has gone silent.
+    /// Sent every [`KEEPALIVE`](crate::timeouts::KEEPALIVE), and echoed, so that both ends notice a link
+    /// that has gone silent. An executor pings all its anchors at once, which keeps them in step when
+    /// they gather events.
     Ping,
+}
+
+impl ToAnchor {
+    /// The `Attach` for the incarnation of `spec` with that `epoch`.
+    pub fn attach(spec: &Spec, epoch: Epoch, holdings: Holdings) -> Self {
+        let Spec { id: program, max_delay_ms, .. } = *spec;
+        Self::Attach { program, epoch, app: spec.app.clone(), max_delay_ms, holdings }
+    }
 }
 
 /// From an anchor to an executor.

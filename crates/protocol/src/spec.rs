@@ -29,6 +29,8 @@ pub struct Spec {
     pub memory_bytes: u64,
     /// Whether inputs wait for the journal.
     pub journal: JournalMode,
+    /// How long the events of an answer that is under way may be delayed, so that they gather.
+    pub max_delay_ms: u64,
     /// Where it may connect to. Everything else is refused.
     pub egress: Vec<EgressRule>,
 }

@@ -42,6 +42,7 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
             program,
             epoch: Epoch(1),
             app: String::new(),
+            max_delay_ms: 0,
             holdings: Holdings::default(),
         });
     }

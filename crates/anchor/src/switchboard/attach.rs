@@ -1,6 +1,7 @@
 //! The handshake in which an incarnation takes over its program's streams.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use driftwood_protocol::link::{FromAnchor, Holdings, Seen};
 use driftwood_protocol::sabotage::Safeguard;
@@ -8,6 +9,7 @@ use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
 
 use super::{LinkId, Switchboard};
+use crate::rhythm::period_within;
 
 impl Switchboard {
     pub(super) fn attach(
@@ -16,6 +18,7 @@ impl Switchboard {
         id: ProgramId,
         epoch: Epoch,
         app: String,
+        max_delay: Duration,
         theirs: &Holdings,
     ) {
         let program = self.programs.entry(id).or_default();
@@ -25,7 +28,7 @@ impl Switchboard {
             return;
         }
         (program.epoch, program.retired, program.link) = (epoch, false, Some(link));
-        program.app = app;
+        (program.app, program.period) = (app, period_within(max_delay));
         let (ours, egress_watermark) = (program.streams.clone(), program.egress_watermark);
         let held: BTreeMap<_, _> = theirs.streams.iter().map(|s| (s.serial, s.progress)).collect();
         let is_new = |serial| matches!(serial, Serial::Ingress(number) if number > theirs.accepted);

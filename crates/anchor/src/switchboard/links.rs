@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
+use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::FromAnchor;
@@ -23,11 +24,22 @@ pub struct Link {
     pub notices: VecDeque<FromAnchor>,
     /// Streams with frames to send. They take turns, a frame at a time.
     pub turns: VecDeque<Slot>,
+    /// Streams whose frames wait for the next tick, and the shortest period that any of them allows.
+    pub gathered: Vec<Slot>,
+    pub period: Option<Duration>,
     /// Woken once, when there is something to send or the link is closed.
     pub waker: Option<Waker>,
 }
 
 impl Link {
+    pub fn gather(&mut self, slot: Slot, period: Duration) {
+        self.gathered.push(slot);
+        if self.period.is_none_or(|shortest| period < shortest) {
+            self.period = Some(period);
+            self.wake();
+        }
+    }
+
     pub fn wake(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();

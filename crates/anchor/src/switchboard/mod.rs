@@ -5,11 +5,13 @@
 
 mod attach;
 mod budget;
+mod gathering;
 mod links;
 mod stream;
 
 use std::collections::BTreeMap;
 use std::task::Waker;
+use std::time::Duration;
 
 use budget::Budget;
 pub use budget::REQUEST_BYTES_DEFAULT;
@@ -62,6 +64,8 @@ struct Program {
     epoch: Epoch,
     /// From its latest `Attach`.
     app: String,
+    /// How long an answer's events may gather, from the same.
+    period: Duration,
     retired: bool,
     link: Option<LinkId>,
     last_ingress: u64,
@@ -192,14 +196,35 @@ impl Switchboard {
             ToAnchor::Frame(id, serial, frame) => {
                 return self.handle_frame(link, id, serial, frame);
             }
-            ToAnchor::Attach { program, epoch, app, holdings } => {
-                self.attach(link, program, epoch, app, &holdings);
+            ToAnchor::Attach { program, epoch, app, max_delay_ms, holdings } => {
+                let max_delay = Duration::from_millis(max_delay_ms);
+                self.attach(link, program, epoch, app, max_delay, &holdings);
             }
             ToAnchor::Retire(retirement) => self.retire(retirement),
             ToAnchor::Ping => self.links.notify(link, FromAnchor::Pong),
             ToAnchor::Hello { .. } => self.links.close(link),
         }
         None
+    }
+
+    /// How often the link must tick, if anything waits for that.
+    pub fn period(&mut self, link: LinkId) -> Option<Duration> {
+        self.links.get(link)?.period
+    }
+
+    /// Lets go of all that has gathered on the link.
+    pub fn handle_tick(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(id) else { return };
+        link.period = None;
+        for slot in link.gathered.drain(..) {
+            // The stream may have ended or moved to another link while it waited.
+            if let Some(stream) = self.streams.get_mut(slot.0).filter(|s| s.link == Some(id)) {
+                stream.awaits_tick = false;
+                if !std::mem::replace(&mut stream.queued, true) {
+                    link.turns.push_back(slot);
+                }
+            }
+        }
     }
 
     pub fn poll_message(&mut self, id: LinkId) -> Option<FromAnchor> {
@@ -353,8 +378,12 @@ impl Switchboard {
     }
 
     fn insert(&mut self, id: ProgramId, serial: Serial) -> Slot {
-        let slot = Slot(self.streams.insert(Stream::new(id, serial)));
         let program = self.programs.entry(id).or_default();
+        let period = match serial {
+            Serial::Ingress(_) => Duration::ZERO,
+            Serial::Egress(_) => program.period,
+        };
+        let slot = Slot(self.streams.insert(Stream::new(id, serial, period)));
         program.streams.insert(serial, slot);
         *program.stream_count(serial) += 1;
         self.sockets += 1;
@@ -389,9 +418,18 @@ impl Switchboard {
             && !stream.queued
             && let Some(link) = stream.link.and_then(|link| self.links.get(link))
         {
-            stream.queued = true;
-            link.turns.push_back(slot);
-            link.wake();
+            match stream.may_wait() {
+                Some(_) if stream.awaits_tick => {}
+                Some(period) => {
+                    stream.awaits_tick = true;
+                    link.gather(slot, period);
+                }
+                None => {
+                    stream.queued = true;
+                    link.turns.push_back(slot);
+                    link.wake();
+                }
+            }
         }
     }
 }

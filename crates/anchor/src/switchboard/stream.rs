@@ -4,6 +4,7 @@
 //! may leave first, and what it has sent is still delivered to the other.
 
 use std::task::Waker;
+use std::time::Duration;
 
 use driftwood_protocol::stream::{
     ACK_BYTES, Ending, Failure, Progress, Receiver, Sender, Violation, WINDOW_BYTES,
@@ -11,6 +12,7 @@ use driftwood_protocol::stream::{
 use driftwood_protocol::{Frame, ProgramId, Serial};
 
 use super::LinkId;
+use super::gathering::Gathering;
 
 /// What the program has for the peer.
 #[derive(Debug, PartialEq, Eq)]
@@ -38,10 +40,13 @@ pub struct Stream {
     pub(super) link: Option<LinkId>,
     /// Whether it stands in that link's queue.
     pub(super) queued: bool,
+    /// Whether it is listed for that link's next tick.
+    pub(super) awaits_tick: bool,
     /// Its share of the budget for buffered requests.
     pub(super) charged_bytes: usize,
     input: Sender,
     input_changed: bool,
+    gathering: Gathering,
     output: Receiver,
     /// The latest `Ack` or `Stop`, which makes earlier ones pointless.
     receipt: Option<Frame>,
@@ -77,12 +82,13 @@ impl Stream {
 
     pub fn write(&mut self, bytes: &[u8]) {
         self.input.write(bytes);
+        self.gathering.handle_write(bytes.len());
         self.input_changed = true;
     }
 
     pub fn end(&mut self, ending: Ending) {
         self.input.end(ending);
-        self.input_changed = true;
+        self.hurry_input();
     }
 
     pub fn output(&self) -> Output<'_> {
@@ -139,15 +145,17 @@ impl Stream {
 
 /// The program's side.
 impl Stream {
-    pub(super) fn new(program: ProgramId, serial: Serial) -> Self {
+    pub(super) fn new(program: ProgramId, serial: Serial, period: Duration) -> Self {
         Self {
             program,
             serial,
             link: None,
             queued: false,
+            awaits_tick: false,
             charged_bytes: 0,
             input: Sender::default(),
             input_changed: false,
+            gathering: Gathering::new(period),
             output: Receiver::default(),
             receipt: None,
             cut: None,
@@ -160,14 +168,17 @@ impl Stream {
 
     pub(super) fn handle_frame(&mut self, frame: Frame) -> Result<(), Violation> {
         match frame {
-            Frame::Data { offset, bytes } => self.output.handle_data(offset, &bytes)?,
+            Frame::Data { offset, bytes } => {
+                self.output.handle_data(offset, &bytes)?;
+                self.gathering.handle_question();
+            }
             Frame::End { offset, ending } => {
                 self.output.handle_end(offset, ending)?;
                 self.note_receipt();
             }
             Frame::Ack(offset) => {
                 self.input.handle_ack(offset)?;
-                self.input_changed = true;
+                self.hurry_input();
             }
             Frame::Stop => self.input.handle_stop(),
             Frame::Reset(failure) => {
@@ -184,10 +195,10 @@ impl Stream {
     /// Goes on over `link`, from where the program is.
     pub(super) fn resume(&mut self, link: LinkId, theirs: Progress) -> Result<(), Violation> {
         self.input.rewind(theirs)?;
-        self.input_changed = true;
+        self.hurry_input();
         self.output.repeat();
         self.note_receipt();
-        (self.link, self.queued) = (Some(link), false);
+        (self.link, self.queued, self.awaits_tick) = (Some(link), false, false);
         self.wake();
         Ok(())
     }
@@ -208,6 +219,11 @@ impl Stream {
         !self.orphaned && (self.input_changed || self.receipt.is_some())
     }
 
+    /// How long those may wait, if at all.
+    pub(super) fn may_wait(&self) -> Option<Duration> {
+        self.gathering.may_wait().filter(|_| self.receipt.is_none())
+    }
+
     pub(super) fn poll_frame(&mut self) -> Option<Frame> {
         // An acknowledgement must not wait for a long answer, or the other direction would stall.
         if let Some(ack) = self.receipt.take_if(|receipt| matches!(receipt, Frame::Ack(_))) {
@@ -215,6 +231,9 @@ impl Stream {
         }
         let frame = self.input.poll_frame();
         self.input_changed = frame.is_some();
+        if frame.is_none() {
+            self.gathering.handle_sent();
+        }
         // `Stop` comes last, so that the program can read why its writes have begun to fail.
         frame.or_else(|| self.receipt.take())
     }
@@ -228,6 +247,11 @@ impl Stream {
     pub(super) fn hang_up(&mut self) {
         (self.hung_up, self.waker) = (true, None);
         self.cut(Failure::PeerLost);
+    }
+
+    fn hurry_input(&mut self) {
+        self.input_changed = true;
+        self.gathering.hurry();
     }
 
     fn note_receipt(&mut self) {

@@ -29,8 +29,13 @@ fn with_user() -> (Switchboard, Slot) {
 }
 
 fn attach(board: &mut Switchboard, link: LinkId, epoch: u64, holdings: Holdings) {
-    let attach =
-        ToAnchor::Attach { program: PROGRAM, epoch: Epoch(epoch), app: String::new(), holdings };
+    let attach = ToAnchor::Attach {
+        program: PROGRAM,
+        epoch: Epoch(epoch),
+        app: String::new(),
+        max_delay_ms: 15,
+        holdings,
+    };
     board.handle_message(link, attach);
 }
 
@@ -78,6 +83,67 @@ fn drain(board: &mut Switchboard, slot: Slot) -> (Vec<u8>, Option<Ending>) {
         }
         (all, if let Output::Ended(ending) = stream.output() { Some(ending) } else { None })
     })
+}
+
+const MODEL: Serial = Serial::Egress(1);
+
+/// The program has a stream to a model, whose answer is so far under way that it gathers.
+fn with_answer() -> (Switchboard, Slot, Slot) {
+    let (mut board, user) = with_user();
+    let model = send(&mut board, A, MODEL, open()).unwrap().slot;
+    for offset in 0..4 {
+        board.with(model, |stream| stream.write(b"."));
+        assert_eq!(received(&mut board, A), [on(MODEL, data(offset, b"."))]);
+    }
+    board.with(model, |stream| stream.write(b"a"));
+    assert_eq!(received(&mut board, A), []);
+    (board, user, model)
+}
+
+#[test]
+fn the_middle_of_an_answer_waits_for_the_tick_and_a_user_never_does() {
+    let (mut board, user, model) = with_answer();
+    board.with(model, |stream| stream.write(b"b"));
+    for offset in 0..10 {
+        board.with(user, |stream| stream.write(b"?"));
+        assert_eq!(received(&mut board, A), [on(USER, data(offset, b"?"))]);
+    }
+    assert_eq!(board.period(A), Some(Duration::from_millis(12)));
+    board.handle_tick(A);
+    assert_eq!(received(&mut board, A), [on(MODEL, data(4, b"ab"))]);
+    assert_eq!(board.period(A), None);
+
+    board.with(model, |stream| stream.write(b"c"));
+    assert!(board.period(A).is_some() && received(&mut board, A).is_empty());
+}
+
+#[test]
+fn an_end_a_download_and_the_answer_to_a_new_question_do_not_wait() {
+    let causes: [fn(&mut Switchboard, Slot); 3] = [
+        |board, model| board.with(model, |stream| stream.end(Ending::Clean)),
+        |board, model| board.with(model, |stream| stream.write(&[0; 8 << 10])),
+        |board, model| {
+            send(board, A, MODEL, data(0, b"and?"));
+            board.with(model, |stream| stream.write(b"b"));
+        },
+    ];
+    for cause in causes {
+        let (mut board, _, model) = with_answer();
+        cause(&mut board, model);
+        assert_ne!(received(&mut board, A), []);
+    }
+}
+
+#[test]
+fn what_gathered_for_one_executor_goes_to_its_successor_at_once_and_gathers_there() {
+    let (mut board, _, model) = with_answer();
+    attach(&mut board, B, 2, holding(MODEL, b"...."));
+    assert!(received(&mut board, B).contains(&on(MODEL, data(4, b"a"))));
+    board.with(model, |stream| stream.write(b"b"));
+    board.handle_tick(A);
+    assert_eq!((received(&mut board, A), received(&mut board, B)), (vec![], vec![]));
+    board.handle_tick(B);
+    assert_eq!(received(&mut board, B), [on(MODEL, data(5, b"b"))]);
 }
 
 #[test]

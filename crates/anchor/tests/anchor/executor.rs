@@ -97,6 +97,7 @@ impl Executor {
             program: self.program,
             epoch: self.epoch,
             app: APP.into(),
+            max_delay_ms: 15,
             holdings,
         });
         let FromAnchor::Attached { seen, .. } = self.next().await else { panic!("not attached") };

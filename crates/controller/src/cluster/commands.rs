@@ -204,6 +204,7 @@ impl Cluster {
             env: manifest.env.into_iter().chain(start.env.clone()).collect(),
             memory_bytes: manifest.memory_bytes,
             journal: manifest.journal,
+            max_delay_ms: manifest.max_delay_ms,
             egress: manifest.egress,
         };
         if to_json(&spec).len() > SPEC_BYTES_MAX {

@@ -29,6 +29,7 @@ pub struct AppRecord {
     args: Vec<String>,
     memory_bytes: u64,
     journal: JournalMode,
+    max_delay_ms: u64,
     env: BTreeMap<String, String>,
     egress: Vec<EgressRule>,
 }
@@ -42,10 +43,22 @@ impl From<App> for AppRecord {
             args,
             memory_bytes,
             journal,
+            max_delay_ms,
             env,
             egress,
         } = manifest;
-        Self { name, module, module_path, files_path, args, memory_bytes, journal, env, egress }
+        Self {
+            name,
+            module,
+            module_path,
+            files_path,
+            args,
+            memory_bytes,
+            journal,
+            max_delay_ms,
+            env,
+            egress,
+        }
     }
 }
 
@@ -59,6 +72,7 @@ impl From<AppRecord> for App {
             args,
             memory_bytes,
             journal,
+            max_delay_ms,
             env,
             egress,
         } = record;
@@ -69,6 +83,7 @@ impl From<AppRecord> for App {
             args,
             memory_bytes,
             journal,
+            max_delay_ms,
             env,
             egress,
         };

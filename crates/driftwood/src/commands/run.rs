@@ -70,8 +70,17 @@ impl Args {
 
     /// The program's description and its prepared module. Flags add to what a manifest says.
     fn load(&self) -> anyhow::Result<(Spec, Vec<u8>)> {
-        let Manifest { name, module, files, mut args, memory_bytes, journal, mut env, mut egress } =
-            self.manifest()?;
+        let Manifest {
+            name,
+            module,
+            files,
+            mut args,
+            memory_bytes,
+            journal,
+            mut env,
+            mut egress,
+            ..
+        } = self.manifest()?;
         args.extend_from_slice(&self.args);
         env.extend(self.env.iter().cloned());
         let rule = |to: &Target| EgressRule {
@@ -93,7 +102,17 @@ impl Args {
             let name = self.file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
             let (files, args, journal, env, egress) = Default::default();
             let (module, memory_bytes) = (self.file.clone(), 4 << 30);
-            return Ok(Manifest { name, module, files, args, memory_bytes, journal, env, egress });
+            return Ok(Manifest {
+                name,
+                module,
+                files,
+                args,
+                memory_bytes,
+                journal,
+                max_delay_ms: 0,
+                env,
+                egress,
+            });
         }
         Ok(project::read_built(&self.file)?.1)
     }

@@ -112,6 +112,8 @@ impl OwnAnchor {
             program: self.program,
             epoch: EPOCH,
             app: self.app.clone(),
+            // With no journal, there is little to gain.
+            max_delay_ms: 0,
             holdings: program.attach(self.boot),
         };
         self.outbound.send(&attach).await.context(LINK_BROKE)?;

@@ -6,9 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::link::{Seen, ToAnchor};
-use driftwood_protocol::{Boot, ClockShift, Frame, StreamId};
+use driftwood_protocol::{Boot, ClockShift, Epoch, Frame, Spec, StreamId};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::Anchors;
 
@@ -35,7 +34,7 @@ impl Asleep {
     /// Attaches on the links that are `new`.
     pub fn attach(
         &mut self,
-        (id, app): (Incarnation, &str),
+        (spec, epoch): (&Spec, Epoch),
         (old, new): (&Anchors, &Anchors),
         actions: &mut VecDeque<Action>,
     ) {
@@ -43,8 +42,7 @@ impl Asleep {
         self.attached.retain(|anchor| link(old, *anchor) == link(new, *anchor));
         for &anchor in new.keys() {
             if let Some(link) = link(new, anchor).filter(|it| Some(*it) != link(old, anchor)) {
-                let (Incarnation { program, epoch }, holdings) = (id, self.sleeper.attach(anchor));
-                let attach = ToAnchor::Attach { program, epoch, app: app.into(), holdings };
+                let attach = ToAnchor::attach(spec, epoch, self.sleeper.attach(anchor));
                 actions.push_back(Action::Send(anchor, link, attach));
             }
         }

@@ -33,7 +33,7 @@ convert!(struct Digest(u32));
 convert!(struct ModuleHash(String));
 
 convert!(struct Spec as stored::Spec {
-    id, uid, name, app, module, args, env, memory_bytes, journal, egress,
+    id, uid, name, app, module, args, env, memory_bytes, journal, max_delay_ms, egress,
 });
 convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });
 convert!(struct EgressRule as stored::EgressRule { to, retry, headers });

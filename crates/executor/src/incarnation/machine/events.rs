@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{self, Outcome, Report, Status};
+use driftwood_protocol::control::{Outcome, Report, Status};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{Frame, Spec};
@@ -15,13 +15,11 @@ use crate::mail::News;
 
 impl Incarnation {
     pub(super) fn handle_event(&mut self, now: Duration, event: Event) {
-        let control::Incarnation { program, epoch } = self.id;
         match (event, &self.state) {
             (Event::Console(from, bytes), State::Ending(..)) => self.handle_last_words(from, bytes),
             (_, State::Ending(..)) => {}
             (Event::Attach(anchor, link, holdings), _) => {
-                let attach =
-                    ToAnchor::Attach { program, epoch, app: self.spec.app.clone(), holdings };
+                let attach = ToAnchor::attach(&self.spec, self.id.epoch, holdings);
                 self.actions.push_back(Action::Send(anchor, link, attach));
             }
             (Event::Agreed, _) => self.go_live(now),

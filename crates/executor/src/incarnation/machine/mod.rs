@@ -282,7 +282,11 @@ impl Incarnation {
         match &mut self.state {
             State::Asleep(asleep) if asleep.is_affected_by(&self.anchors) => self.wake(),
             State::Asleep(asleep) => {
-                asleep.attach((self.id, &self.spec.app), (&old, &self.anchors), &mut self.actions);
+                asleep.attach(
+                    (&self.spec, self.id.epoch),
+                    (&old, &self.anchors),
+                    &mut self.actions,
+                );
             }
             _ => self.command(Command::Anchors(self.anchors.clone())),
         }

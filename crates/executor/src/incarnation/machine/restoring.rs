@@ -152,7 +152,8 @@ impl Incarnation {
     }
 
     fn fall_asleep(&mut self, mut asleep: Asleep) {
-        let (sender, anchors) = ((self.id, &*self.spec.app), (&Anchors::default(), &self.anchors));
+        let (sender, anchors) =
+            ((&*self.spec, self.id.epoch), (&Anchors::default(), &self.anchors));
         asleep.attach(sender, anchors, &mut self.actions);
         self.state = State::Asleep(asleep);
         self.tell(News::Status(self.id, Status::Sleeping));

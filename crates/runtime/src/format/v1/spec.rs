@@ -15,6 +15,7 @@ pub(crate) struct Spec {
     pub env: BTreeMap<String, String>,
     pub memory_bytes: u64,
     pub journal: JournalMode,
+    pub max_delay_ms: u64,
     pub egress: Vec<EgressRule>,
 }
 
