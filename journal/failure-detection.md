@@ -75,8 +75,8 @@ have more margin, raise no needless suspicions (each restores all of an executor
 being replaced: in the run at 5%, an executor hung up on the leader and came back unsuspected. And the option that sets the timeout needs Linux 6.15.
 
 In the simulation, 30 minutes at 1% evicted nobody with datagrams in six runs, and 10 to 17 executors in three runs without. Its
-TCP always waits 200 ms for a lost packet, so it cannot judge the tuning. Over 20 seeds each, it evicted a frozen executor after 259–324 ms,
-and one without bookies after 1,050–1,549 ms, of which an idle one spends up to 500 with nothing waiting.
+TCP always waits 200 ms for a lost packet, so it cannot judge the tuning. Over 20 seeds each, it evicted a frozen executor after 225–300 ms,
+and one without bookies after 1,061–1,525 ms, of which an idle one spends up to 500 with nothing waiting.
 
 We did not build several observers, as in Rapid. They would tell a bad path to the leader from a dead executor, but an
 executor that the leader cannot reach has to go anyway, and each would send several heartbeats for one.

@@ -17,6 +17,7 @@ use crate::world::{self, Host, chance, datagrams, net, now, sleep, tally_many};
 /// By then a new leader trusts its evidence.
 const SETTLED_AFTER: Duration = Duration::from_secs(6);
 const TROUBLE_LASTS: Duration = Duration::from_secs(12);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 const LOSS_LASTS: Duration = Duration::from_mins(30);
 
 /// What is done to the cluster.
@@ -51,23 +52,23 @@ impl Trial {
             datagrams::drop_all(Duration::MAX);
         }
         sleep(SETTLED_AFTER + chance::millis(0..1_000)).await;
-        let (before, began) = (living_executors(operator).await, now());
+        let mut seen = living_executors(operator).await;
+        let began = operator.cluster.wall(operator.cluster.leaders()[0].0);
         let until = self.begin(operator);
-        let (mut seen, mut first_eviction) = (before.clone(), None);
         loop {
             let living = living_executors(operator).await;
-            if !before.is_subset(&living) {
-                first_eviction.get_or_insert(now());
-            }
             seen.extend(&living);
             if now() > until + SETTLED_AFTER {
                 tally_many("evictions", seen.difference(&living).count() as u64);
                 break;
             }
-            let is_timing = first_eviction.is_none() && now() < began + TROUBLE_LASTS;
-            sleep(Duration::from_millis(if is_timing { 5 } else { 500 })).await;
+            sleep(LOOK_EVERY).await;
         }
-        first_eviction.inspect(|at| tally_many("ms until eviction", millis(*at - began)));
+        // By the leader's own record: a question to it may wait for several of the kernel's turns.
+        let events = operator.retry("list events", async |leader| leader.events(0).await).await;
+        if let Some(eviction) = events.iter().find(|event| event.failover.is_some()) {
+            tally_many("ms until eviction", eviction.at_ms.saturating_sub(millis(began)));
+        }
     }
 
     /// Returns when it will be over.

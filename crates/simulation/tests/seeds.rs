@@ -146,13 +146,15 @@ fn trouble_that_all_executors_share_evicts_none_of_them() {
 fn an_executor_that_alone_fails_is_evicted_in_time_for_its_users() {
     for has_udp in [true, false] {
         let (counts, times_ms) = evictions(Trial::PausedExecutor { has_udp }, 0..20);
-        assert!(counts == [1; 20] && times_ms.iter().all(|ms| (200..=350).contains(ms)));
+        assert!(counts == [1; 20] && times_ms.len() == 20);
+        assert!(times_ms.iter().all(|ms| (200..=325).contains(ms)));
     }
     // An idle log begins to wait up to 500 ms after the fault, and no user waits before it does.
     let (counts, mut times_ms) = evictions(Trial::CutFromJournal, 0..20);
     times_ms.sort_unstable();
-    assert!(counts == [1; 20] && times_ms.iter().all(|ms| (950..=1_150 + 500).contains(ms)));
-    assert!(times_ms[4] <= 1_150, "not even busy executors were evicted in time");
+    assert!(counts == [1; 20] && times_ms.len() == 20);
+    assert!(times_ms.iter().all(|ms| (950..=1_125 + 500).contains(ms)));
+    assert!(times_ms[4] <= 1_125, "not even busy executors were evicted in time");
 }
 
 #[test]

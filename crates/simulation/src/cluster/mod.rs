@@ -219,7 +219,7 @@ impl Cluster {
         self.on(host, |computer| computer.process = Some(pid));
     }
 
-    fn wall(&self, host: Host) -> Duration {
+    pub fn wall(&self, host: Host) -> Duration {
         self.on(host, |computer| computer.wall_at_start) + now()
     }
 }
