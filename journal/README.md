@@ -72,6 +72,8 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Where an event's CPU goes](cpu-per-event.md), and [where its delay goes](where-the-delay-goes.md)
 - [Giving Go its branches back](go-control-flow.md)
 - [How an anchor uses threads](anchor-threading.md)
+- [A process for each program](a-process-for-each-program.md)
+- [Letting events gather](gathering-events.md)
 - [What broke at 40,000 programs](forty-thousand-programs.md), and [what gives first at ten times the load](ten-times.md)
 
 **Trying to break it**

@@ -6,6 +6,8 @@ An agent mostly waits for a person, with 100 MB or more in memory.
 
 ## The choice
 
+*Since [each program has a process](a-process-for-each-program.md), falling asleep ends that process, and a sleeper changes owner without waking.*
+
 After 20 s with nothing to do and no timer near, a program that has been checkpointed drops its instance. Its host state stays, so it keeps its
 connections, and can attach to an anchor or show its console without waking. Waking is a lazy restore with no tail.
 
