@@ -3,7 +3,7 @@
 //! | Thread | Runs |
 //! |---|---|
 //! | `heartbeat` | Heartbeats, and the connection to the controller. |
-//! | `io` | Links, the log's writer and every incarnation: all that an event passes through. |
+//! | `io`, up to four | Links, the log's writer and every incarnation: all that an event passes through. |
 //! | Tokio's own | The supervisor, restores, and transfers of layers and drafts. |
 //! | `memory` | Measuring what the executor and its workers use. |
 //! | `background` | Merging and verifying layers. |
@@ -24,10 +24,14 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::memory;
 use crate::platform::Platform;
 
-/// Granted only with the privilege to raise priorities.
+/// These two are granted only with the privilege to raise priorities.
 const HEARTBEAT_NICENESS: i32 = -15;
+const IO_NICENESS: i32 = -10;
 /// Not the idle class: a starved thread may hold `mmap_lock`.
 const BACKGROUND_NICENESS: i32 = 10;
+/// One thread is saturated by 26,000 events a second, most of it in waking workers.
+const CORES_PER_IO_THREAD: usize = 3;
+const IO_THREADS_MAX: usize = 4;
 const MEASURE_MEMORY_EVERY: Duration = Duration::from_secs(1);
 
 /// The [`Platform`] of a real executor.
@@ -35,7 +39,7 @@ pub struct Linux {
     cores: usize,
     memory: Arc<Mutex<Memory>>,
     heartbeat: Handle,
-    io: Handle,
+    io: &'static Runtime,
     main: Handle,
     background: &'static Runtime,
 }
@@ -51,11 +55,18 @@ impl Linux {
             .thread_name("background")
             .on_thread_start(|| be_nice(BACKGROUND_NICENESS))
             .build()?;
+        let cores = std::thread::available_parallelism()?.get();
+        let io = Builder::new_multi_thread()
+            .worker_threads(cores.div_ceil(CORES_PER_IO_THREAD).min(IO_THREADS_MAX))
+            .thread_name("io")
+            .on_thread_start(|| be_nice(IO_NICENESS))
+            .enable_all()
+            .build()?;
         Ok(Self {
-            cores: std::thread::available_parallelism()?.get(),
+            cores,
             memory: watch_memory(memory::capacity_bytes().min(memory_limit.unwrap_or(u64::MAX)))?,
-            io: start_runtime("io", || ())?,
-            heartbeat: start_runtime("heartbeat", prepare_heartbeat_thread)?,
+            io: Box::leak(Box::new(io)),
+            heartbeat: start_heartbeat_runtime()?,
             main: Handle::current(),
             background: Box::leak(Box::new(background)),
         })
@@ -105,7 +116,7 @@ impl Platform for Linux {
     }
 
     fn io_runtime(&self) -> Handle {
-        self.io.clone()
+        self.io.handle().clone()
     }
 }
 
@@ -122,13 +133,13 @@ fn watch_memory(capacity_bytes: u64) -> io::Result<Arc<Mutex<Memory>>> {
     Ok(latest)
 }
 
-/// Starts a runtime with one thread, and returns once that has run `prepare`.
-fn start_runtime(name: &str, prepare: fn()) -> io::Result<Handle> {
+/// Starts a runtime with one thread, and returns once that is prepared.
+fn start_heartbeat_runtime() -> io::Result<Handle> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     let (prepared, wait) = std::sync::mpsc::channel();
-    std::thread::Builder::new().name(name.into()).spawn(move || {
-        prepare();
+    std::thread::Builder::new().name("heartbeat".into()).spawn(move || {
+        prepare_heartbeat_thread();
         _ = prepared.send(());
         runtime.block_on(std::future::pending::<()>());
     })?;

@@ -70,6 +70,7 @@ fn work(channel: &mut Channel, engine: Engine, code: Code) -> io::Result<std::co
     let Confine { memory_bytes } = channel.recv()?;
     _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
     be_nice(GUEST_NICENESS);
+    never_preempt();
     driftwood_image::open_kernel_interfaces();
     // Keys for hashing pages come from this generator, which the zygote has used.
     rand::rng().reseed().map_err(io::Error::other)?;
@@ -156,6 +157,12 @@ fn run(job: Job) -> io::Result<Done> {
         }
         done => done,
     })
+}
+
+/// Keeps a worker from taking the core of the thread that woke it, which has others to wake.
+fn never_preempt() {
+    // SAFETY: the pointer is to a live value. If it fails, the class stays as it was.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
 
 /// On Linux, niceness belongs to the thread. It cannot be lowered, so this may fail, harmlessly.
