@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::link::{Dialler, Links};
 use crate::mail::{News, Outbox};
+use crate::succession::Succession;
 
 struct Connection {
     anchor: Anchor,
@@ -31,6 +32,7 @@ pub struct Connections {
     outbox: Outbox,
     runtime: Handle,
     all: BTreeMap<Boot, Connection>,
+    diallers: Succession<Boot>,
 }
 
 impl Connections {
@@ -42,7 +44,15 @@ impl Connections {
         outbox: Outbox,
         runtime: Handle,
     ) -> Self {
-        Self { executor, network, links, outbox, runtime, all: BTreeMap::new() }
+        Self {
+            executor,
+            network,
+            links,
+            outbox,
+            runtime,
+            all: BTreeMap::new(),
+            diallers: Succession::new(),
+        }
     }
 
     /// Dials those of `contacts` that are new, and hangs up on all others.
@@ -58,7 +68,8 @@ impl Connections {
                     links: self.links.clone(),
                 };
                 let outbox = self.outbox.clone();
-                let task = self.runtime.spawn(dialler.run(move || outbox.tell(News::Link(anchor))));
+                let run = dialler.run(move || outbox.tell(News::Link(anchor)));
+                let task = self.runtime.spawn(self.diallers.follow(anchor, run));
                 let (anchor, missed_for) = Default::default();
                 Connection { anchor, since: now, missed_for, _task: AbortOnDropHandle::new(task) }
             });

@@ -21,6 +21,7 @@ mod memory;
 mod meters;
 mod monitor;
 mod scheduler;
+mod succession;
 
 mod linux;
 mod mail;

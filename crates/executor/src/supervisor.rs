@@ -26,6 +26,7 @@ use crate::pins::Pins;
 use crate::platform::Platform;
 use crate::restore::Preparation;
 use crate::roster::Roster;
+use crate::succession::Succession;
 
 pub const TICK: Duration = Duration::from_millis(250);
 /// How often a module that failed to load is tried again, and one that is loaded is checked.
@@ -53,6 +54,7 @@ pub struct Supervisor {
     anchors: Anchors,
     roster: Roster,
     slots: BTreeMap<ProgramId, Slot>,
+    drivers: Succession<ProgramId>,
     preparations: BTreeMap<ProgramId, Preparation>,
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
     /// The controller asks for a few at a time.
@@ -79,6 +81,7 @@ impl Supervisor {
             anchors: Anchors::default(),
             roster: Roster::default(),
             slots: BTreeMap::new(),
+            drivers: Succession::new(),
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
             audits: JoinSet::new(),
@@ -228,7 +231,8 @@ impl Supervisor {
         let run = async move {
             Driver::new(assignment, preparation, limits, anchors, ports, shared, mail).run().await;
         };
-        let task = AbortOnDropHandle::new(self.platform.io_runtime().spawn(run.instrument(span)));
+        let run = self.drivers.follow(id.program, run.instrument(span));
+        let task = AbortOnDropHandle::new(self.platform.io_runtime().spawn(run));
         let slot = Slot { id, mailbox, gauges, counted: Usage::default(), _task: task };
         self.slots.insert(id.program, slot);
     }

@@ -161,10 +161,10 @@ impl Log {
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut GroupCommit<Output>) -> T) -> T {
-        let now = self.clock.uptime();
         let mut commit = self.commit.lock();
         let result = change(&mut commit);
-        let has_work = commit.has_work(now);
+        // Read under the lock, or the writer might have looked since, and gone back to sleep.
+        let has_work = commit.has_work(self.clock.uptime());
         drop(commit);
         if has_work {
             self.work.notify_one();
