@@ -254,6 +254,12 @@ The first was found by an independent review, and the others [while fixing it](f
 | An executor that was cut off from the bookies stalled users for 5.5 s. | One timeout covered that and the end of an outage. | A lone stall gets 1 s: `an_executor_that_alone_fails_is_evicted_in_time_for_its_users` |
 | A simulated program stalled for good on an executor that had lost an anchor and the metadata store. | Restores were taken back only from an executor without the checkpoint store. | They are taken back from any that is cut off: `a_program_leaves_an_executor_that_lacks_an_anchor_even_in_mid_restore` |
 
+## Found by draining a guest that never blocks
+
+On an overloaded machine, `drain` never finished: [each round of the move was longer than the last](live-moves.md#a-program-that-outruns-its-replica).
+`a_program_that_outruns_its_replica_is_released_and_goes_on_from_its_newest_checkpoint` and
+`a_replica_that_is_far_behind_starts_again_from_the_newest_draft` guard it.
+
 ## Still open
 
 - A bookie, of the journal or the store, exits if its JVM cannot reach ZooKeeper within 10 s of trying, and `up` then fails. It happened

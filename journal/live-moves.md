@@ -48,3 +48,33 @@ One run each with 60 harnesses on 18 cores of a shared VM:
 | **After** | 96 ms | 106 ms | 14, 14 ms | 3.3 s |
 
 Bystanders' worst stalls were then 103 and 91 ms. These harnesses compute for about that long when they rewrite 8 MB, moved or not.
+
+## A program that outruns its replica
+
+2027-01-01
+
+"A hundred times faster than life" holds for a guest that mostly waits. One that never blocks takes as long to replay as it took to run, and
+longer where it gets less CPU time. Each round replays what was written during the one before, so the rounds then grow, until one takes 60 s
+and the move starts over. The hostile guests' fault test failed like that twice at load averages of 300 to 400: the guest that floods its console
+could not be drained in 300 s.
+
+We suspected starved captures, and a round trip for each chunk. Neither was the cause. The log showed that 100 s of rounds had succeeded before one timed
+out, and pinning the destination's workers to one core brought the failure back. The owner's drafts and checkpoints were of no help, because a
+replica never looked at drafts again and the controller holds back checkpoints while there is one.
+
+- A replica that is over a second of replay behind the newest draft starts again from that draft. This is not enough alone: the destination may not be
+  the standby, or may have become it too late to have the drafts that follow its checkpoint.
+- A round of 5 s or more that is no shorter than the one before is the last. We did not choose less, because the second round also waits to load the
+  memory, and an ordinary program should get a third.
+- The controller then adopts the checkpoint that it has held back, so the destination starts from there.
+
+The same test with that pinning, in debug builds on a shared VM with a load average of up to 250:
+
+| | Until the flooding guest has moved | Its stall |
+|---|---|---|
+| Before, one run | Not in 300 s | |
+| The first two changes, one run | 76 s | 55 s |
+| **All three,** five runs | 1 to 32 s | At most 12 s, which was its whole recovery |
+
+A move still fails if one of its first rounds takes 60 s, and such a guest's stall is still seconds. Slowing the source down, as virtual machines'
+hosts do, would shorten it. We have not tried that.

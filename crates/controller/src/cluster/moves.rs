@@ -19,6 +19,9 @@ use crate::view::Ending;
 
 /// A round this short leaves next to nothing to replay during the stall.
 const QUICK_ROUND: Duration = Duration::from_millis(40);
+/// A round this long, and no shorter than the one before, shows that the program outruns its replica.
+/// More rounds would only lengthen the stall. Loading the memory, in the second, takes less.
+const SLOW_ROUND: Duration = Duration::from_secs(5);
 /// The first round restores lazily, and the second loads the rest of the memory.
 const ROUNDS_MIN: u32 = 2;
 const ROUNDS_MAX: u32 = 6;
@@ -31,6 +34,20 @@ pub struct Replica {
     pub purpose: Purpose,
     rounds: u32,
     round_began_at: Duration,
+    /// How long the round before this one took.
+    previous_round: Option<Duration>,
+}
+
+impl Replica {
+    /// Whether there is nothing to gain from another round, after one that `took` so long.
+    fn is_ready_after(&self, took: Duration) -> bool {
+        let is_close = took <= QUICK_ROUND && self.rounds >= ROUNDS_MIN;
+        is_close || self.is_outrun(took) || self.rounds >= ROUNDS_MAX
+    }
+
+    fn is_outrun(&self, took: Duration) -> bool {
+        self.previous_round.is_some_and(|previous| took >= previous.max(SLOW_ROUND))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +71,8 @@ impl PlacementFailure {
 
 impl Cluster {
     pub(super) fn build_replica(&mut self, id: ProgramId, host: Boot, purpose: Purpose) {
-        let replica = Replica { host, purpose, rounds: 0, round_began_at: self.now };
+        let replica =
+            Replica { host, purpose, rounds: 0, round_began_at: self.now, previous_round: None };
         self.program(id).replica = Some(replica);
         self.executor(host).replicas.insert(id);
         self.begin_round(id);
@@ -68,6 +86,8 @@ impl Cluster {
         let Some(replica) = self.programs.get_mut(&id).and_then(|it| it.replica.as_mut()) else {
             return;
         };
+        replica.previous_round =
+            (replica.rounds > 0).then(|| self.now.saturating_sub(replica.round_began_at));
         replica.rounds += 1;
         replica.round_began_at = self.now;
         if replica.purpose != Purpose::Suspicion {
@@ -91,11 +111,15 @@ impl Cluster {
         if replica.host != host || program.incarnation() != incarnation {
             return;
         }
-        let is_close = self.since(replica.round_began_at) <= QUICK_ROUND;
-        let is_last = (is_close && replica.rounds >= ROUNDS_MIN) || replica.rounds >= ROUNDS_MAX;
+        let took = self.since(replica.round_began_at);
+        let (is_last, is_outrun) = (replica.is_ready_after(took), replica.is_outrun(took));
         match (result, replica.purpose) {
             (Err(text), _) => self.fail_replica(id, &text),
             (Ok(()), Purpose::Move(why)) if self.preparing.remove(&id) => {
+                // The newest checkpoint is then a better start for the destination than its replica.
+                if is_outrun {
+                    self.apply_deferred(id, owner);
+                }
                 if is_last {
                     self.program(id).releasing = Some(why);
                     self.order(owner, Order::Release(incarnation));

@@ -294,9 +294,15 @@ impl Cluster {
     /// Adopts what the owner has reported of its checkpoints, unless a replica needs the old one.
     pub(super) fn advance_history(&mut self, id: ProgramId) {
         let program = self.program(id);
-        let (Some(owner), None) = (program.record.owner(), &program.replica) else { return };
+        if let (Some(owner), None) = (program.record.owner(), &program.replica) {
+            self.apply_deferred(id, owner);
+        }
+    }
+
+    /// No replica may be in the middle of a round, as what it reads may then be deleted.
+    pub(super) fn apply_deferred(&mut self, id: ProgramId, owner: Boot) {
         let Deferred { checkpoint, adoption, drop_fallback } =
-            std::mem::take(&mut program.deferred);
+            std::mem::take(&mut self.program(id).deferred);
         if checkpoint.is_none() && adoption.is_none() && !drop_fallback {
             return;
         }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_image::Layer;
-use driftwood_protocol::control::{Assignment, Incarnation, Report, micros};
+use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, micros};
 use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
 use driftwood_worker::{Command, Event, Failure, FailureKind, Worker};
 use futures::{Stream, StreamExt, stream};
@@ -34,6 +34,9 @@ use crate::scheduler::{Scheduler, Work};
 
 /// What each span of a lineage is reckoned to cost, so that many quick moves bring on a checkpoint.
 const SPAN_COST: Duration = Duration::from_millis(40);
+/// A replica with this much to replay before the newest draft starts again from there. That loses the
+/// memory that it has loaded, which costs less.
+const FAR_BEHIND: Duration = Duration::from_secs(1);
 
 /// Where the parts of a program's past come from.
 pub struct Restorer {
@@ -162,6 +165,7 @@ impl Restorer {
         earlier: Option<Replica>,
     ) -> Result<Replica, Failed> {
         let mut replica = match earlier {
+            Some(earlier) if use_drafts => self.skip_ahead(spec, lineage, earlier).await?,
             Some(earlier) => earlier,
             None => self.begin(spec, lineage, use_drafts).await?,
         };
@@ -196,6 +200,33 @@ impl Restorer {
         let tail = &mut replica.restored.tail;
         tail.time = tail.time.max(SPAN_COST.saturating_mul(spans - spans.min(1)));
         Ok(replica)
+    }
+
+    /// Replaces a replica that is far behind the newest draft. A guest that never blocks takes as long
+    /// to replay as it took to run, so replay alone would never catch up with it.
+    async fn skip_ahead(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        earlier: Replica,
+    ) -> Result<Replica, Failed> {
+        let newest = self.drafts.after(spec.id, lineage).pop();
+        if newest.is_none_or(|draft| earlier.time_to_reach(draft.label.chunks) < FAR_BEHIND) {
+            return Ok(earlier);
+        }
+        let mut fresh = self.begin(spec, lineage, true).await?;
+        // The drafts may have a gap, and those after it are of no use.
+        if fresh.restored.chunks <= earlier.restored.chunks {
+            return Ok(earlier);
+        }
+        let (before, recovery) = (earlier.restored.recovery, &mut fresh.restored.recovery);
+        *recovery = Recovery {
+            fetch_us: before.fetch_us + recovery.fetch_us,
+            load_us: before.load_us + recovery.load_us,
+            drafts: recovery.drafts,
+            ..before
+        };
+        Ok(fresh)
     }
 
     /// Gets as far as the last draft, or finds that the program may be asleep.

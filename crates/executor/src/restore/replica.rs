@@ -83,6 +83,14 @@ impl Replica {
         drafts.last().map_or(checkpoint.chunks, |draft| draft.label.chunks)
     }
 
+    /// How long replaying up to so many `chunks` would take, at its pace so far.
+    pub(super) fn time_to_reach(&self, chunks: u64) -> Duration {
+        let count = |chunks: u64| u32::try_from(chunks).unwrap_or(u32::MAX);
+        let replayed = count(self.restored.chunks - self.restored_chunks());
+        let pace = self.restored.tail.time.checked_div(replayed).unwrap_or_default();
+        pace.saturating_mul(count(chunks.saturating_sub(self.restored.chunks)))
+    }
+
     pub(super) fn has_drafts(&self) -> bool {
         !self.restored.drafts.is_empty()
     }

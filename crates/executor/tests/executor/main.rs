@@ -3,6 +3,7 @@
 mod audit;
 mod levels;
 mod machine;
+mod moves;
 mod rig;
 mod sleep;
 mod trouble;

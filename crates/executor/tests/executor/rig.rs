@@ -8,7 +8,7 @@ use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_bookkeeper::simulated::Simulated;
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_encryption::Keys;
-use driftwood_executor::{CheckpointLimits, Executor};
+use driftwood_executor::{CheckpointLimits, DraftListener, Executor};
 use driftwood_journal::{BookKeeper, Journal, Rolling};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Socket, handshake};
 use driftwood_protocol::control::*;
@@ -62,7 +62,9 @@ impl Rig {
         let disk = tempfile::tempdir().unwrap();
         let cache = Cache::open(disk.path(), store, u64::MAX);
         let spec = Arc::new(deploy(cache.store()).await);
-        tokio::spawn(executor(&cables, &journal, &cache).run(None, Default::default()));
+        let listener = cables.listen("").await.unwrap();
+        let drafts = DraftListener { listener, host: "127.0.0.1".into() };
+        tokio::spawn(executor(&cables, &journal, &cache).run(Some(drafts), Default::default()));
 
         let (mut reports, mut outbound) =
             handshake(control.accept().await.unwrap(), Encoding::Json, FormatRange::SUPPORTED)

@@ -37,6 +37,36 @@ fn the_source_is_released_only_after_a_quick_round() {
     assert!(world.node("e0").programs.is_empty());
 }
 
+/// As when a guest never blocks, and gets half as much CPU time at the destination.
+#[test]
+fn a_program_that_outruns_its_replica_is_released_and_goes_on_from_its_newest_checkpoint() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.node("e1").defers_orders = true;
+    let request = world.ask(migrate("p0", "e1"));
+    let layers = world.checkpoint("p0", &[1]);
+    for round in [3, 6] {
+        assert_eq!(world.load("e0"), 1);
+        world.pass(secs(round));
+        world.handle_deferred_orders("e1");
+    }
+    assert_eq!(world.load("e0"), 0);
+    world.handle_deferred_orders("e1");
+    world.wait(request).unwrap();
+    assert_eq!(world.inspect("p0").history.latest.checkpoint.layers, layers);
+}
+
+#[test]
+fn slow_rounds_go_on_while_each_is_shorter_than_the_last() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.node("e1").defers_orders = true;
+    world.ask(migrate("p0", "e1"));
+    for round in [16, 8, 4, 2] {
+        world.pass(secs(round));
+        world.handle_deferred_orders("e1");
+        assert_eq!(world.load("e0"), 1);
+    }
+}
+
 #[test]
 fn a_checkpoint_waits_while_there_is_a_replica() {
     let mut world = World::with_programs(2, 2, 1);

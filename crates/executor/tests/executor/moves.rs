@@ -1,0 +1,49 @@
+//! Replicas that are built in rounds while their program runs. The executor is its own standby.
+
+use std::time::Duration;
+
+use driftwood_protocol::Position;
+use driftwood_protocol::control::{Assignment, Order, Recovery, Report, Standby, Status};
+use tokio::time::sleep;
+
+use crate::rig::{PROGRAM, Rig};
+
+/// Moves a program whose user asks so many `questions` after the replica's only round. Returns how
+/// it was recovered.
+async fn move_after(questions: usize) -> Recovery {
+    let (mut rig, mut user) = Rig::with_user().await;
+    // A controller keeps the history as it is while there is a replica.
+    let frozen = rig.program.clone();
+    let durable_past = |rig: &Rig| {
+        let mut past: Assignment = frozen.clone();
+        past.history.close(Position(0)..rig.vitals.durable, Default::default());
+        past
+    };
+    rig.until(|it| matches!(it, Report::Vitals(it) if it.durable > Position(0))).await;
+    rig.order(Order::Prepare(durable_past(&rig)));
+    rig.order(Order::Standby(PROGRAM, Standby::At(rig.vitals.address.clone().unwrap())));
+    rig.until(|it| matches!(it, Report::Prepared(_, Ok(())))).await;
+
+    for _ in 0..questions {
+        assert_eq!(rig.during(user.ask(b'a')).await, b'a');
+    }
+    rig.during(sleep(Duration::from_secs(5))).await;
+    rig.release().await;
+    rig.during(sleep(Duration::from_secs(1))).await;
+    rig.program = durable_past(&rig);
+    rig.assign();
+    let running = rig.until(|it| matches!(it, Report::Status(_, Status::Running(_)))).await;
+    assert_eq!(rig.during(user.ask(b'z')).await, b'z');
+    let Report::Status(_, Status::Running(recovery)) = running else { unreachable!() };
+    recovery
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_far_behind_starts_again_from_the_newest_draft() {
+    assert!(move_after(200).await.drafts > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_a_little_behind_keeps_the_memory_that_it_has_loaded() {
+    assert_eq!(move_after(1).await.drafts, 0);
+}
