@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::Position;
 use driftwood_protocol::control::{Assignment, Order, Recovery, Report, Standby, Status};
+use driftwood_protocol::timeouts::VITALS_EVERY;
+use driftwood_protocol::{Position, Span};
 use tokio::time::sleep;
 
 use crate::rig::{PROGRAM, Rig};
@@ -13,13 +14,17 @@ use crate::rig::{PROGRAM, Rig};
 async fn move_after(questions: usize) -> Recovery {
     let (mut rig, mut user) = Rig::with_user().await;
     // A controller keeps the history as it is while there is a replica.
-    let frozen = rig.program.clone();
+    let mut frozen = rig.program.clone();
+    // A short replay may take no virtual time, but a second span is always reckoned to cost some.
+    let spans = &mut frozen.history.latest.spans;
+    spans.insert(0, Span { to: Some(spans[0].from), ..spans[0] });
     let durable_past = |rig: &Rig| {
         let mut past: Assignment = frozen.clone();
         past.history.close(Position(0)..rig.vitals.durable, Default::default());
         past
     };
-    rig.until(|it| matches!(it, Report::Vitals(it) if it.durable > Position(0))).await;
+    // The next vitals cover what the user has been told.
+    rig.during(sleep(VITALS_EVERY * 3 / 2)).await;
     rig.order(Order::Prepare(durable_past(&rig)));
     rig.order(Order::Standby(PROGRAM, Standby::At(rig.vitals.address.clone().unwrap())));
     rig.until(|it| matches!(it, Report::Prepared(_, Ok(())))).await;
