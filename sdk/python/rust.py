@@ -65,6 +65,7 @@ def _compile(name, version, module, library, log):
     # Vendored crates would hide those that the standard library needs. The lock file still pins them.
     shutil.rmtree(source / ".cargo", ignore_errors=True)
     manifest, features = _crate(source)
+    _make_workspace(source, manifest)
     common = [f"--manifest-path={manifest}", f"--target={TARGET}", "-Zbuild-std=std,panic_abort"]
     # Outside the source, whose rust-toolchain.toml would have rustup download another compiler.
     _require("download its crates", ["cargo", "fetch", *common], variables, cwd=CACHE)
@@ -92,6 +93,14 @@ def _crate(source):
     if setup.exists() and (listed := re.search(r"features=\[(.*?)\]", setup.read_text(encoding="utf-8"))):
         features += re.findall(r"[\w/-]+", listed[1])
     return source / (settings.get("manifest-path") or settings.get("path") or "Cargo.toml"), features
+
+
+def _make_workspace(source, manifest):
+    """Cargo looks for one in every directory above, and would find any that the cache happens to be in."""
+    candidates = [directory / "Cargo.toml" for directory in manifest.parents if directory.is_relative_to(source)]
+    if not any("workspace" in read_toml(path) for path in candidates if path.exists()):
+        with open(manifest, "a", encoding="utf-8") as file:
+            file.write("\n[workspace]\n")
 
 
 def _rustc():
