@@ -274,8 +274,13 @@ On an overloaded machine, `drain` never finished: [each round of the move was lo
   with the code in the store (a debug build, on a loaded machine).
 - A journal that is slow for everybody, but unevenly, [can get a healthy executor evicted](failure-detection.md#what-failed-and-wrong-guesses): under the present rule,
   2 of 130 seeds do (1 and 59), and break no promise. The simulation's trial has every request take at least 0.4 s, so it no longer asks this.
-- Once, at a load average over 200, a drain was still moving a guest that never stops computing after 150 s. It did finish. Its replica seemed to get half the
-  CPU that the original did, which would make each round of the move longer than the last. Rounds do not stop when they stop shrinking.
+- An independent reading of the checkpoint store found these. None has been reproduced, and no one of them loses an object to one node's failure.
+  - A store node that exits on a full disk waits for room before it starts, but only a running one deletes files.
+  - A read-only node that restarts has all its copies made again elsewhere, and keeps its own, which can fill the others.
+  - If the nodes of other racks time out during a write, both copies go to one rack. They stay there, and `status` does not say so.
+  - If both of an object's nodes are gone and one address never answers again, it stays listed, so an executor's good copy is not written back.
+  - A surplus copy on a node that has returned is never consulted, and objects that are marked lost are never deleted.
+  - The store's scrub waits its hour again whenever a node comes or goes, and a repairer that dies is not restarted.
 - JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`.
 
 ## Found by a property test, late
@@ -287,5 +292,6 @@ passed hundreds of times before it drew that. Brackets are now refused around an
 
 - ZooKeeper gave a follower 4 s to join, and an empty one needed 3.3 s for 60% of the tree that 40,000 programs make.
   A large heap [now allows 20](a-replicated-checkpoint-store.md#the-load-on-zookeeper). No test guards that.
-- Chaos could [take the last good copy](a-replicated-checkpoint-store.md#faults) of an object, once damaging the store took seconds.
+- Chaos could [take the last good copy](a-replicated-checkpoint-store.md#faults) of an object, once damaging the store took seconds. That is the likeliest
+  cause of one failed seed in 14, and is not proved: two faults of store nodes in quick succession would fit too.
 - The test of a hanging store's `/healthz` hung itself, once the lab's pause stopped a node's exporter along with its server.
