@@ -200,6 +200,7 @@ A second look, at what that work had left open, fixed these.
 | A program was `failed`, and its users closed, for five disk errors, modules that did not load, or releases ordered by a leader that then died. | Giving a program up counted against it, though every reason to is a machine's. Tests required it. | `a_program_that_no_executor_can_run_does_not_fail_but_waits_and_says_why` |
 | A program went back and forth between two idle executors that could not run it, while a busier one could. | Only the last to give it up was avoided. | `a_program_finds_the_one_executor_that_can_run_it_though_that_is_the_busiest` |
 | A program that trapped after two bad writes to the store lost its state (seed 109). | [Nobody had read them back](auditing-the-store.md#a-trap-takes-the-memory), and the simulation had been narrowed to pass. | `programs_outlive_a_store_that_corrupts_and_loses_what_they_write` |
+| A journal or store node whose registration failed stayed alive and never served, until somebody killed it. | BookKeeper starts the thread that ends its process only after it has registered. It takes a restart during a pause of ZooKeeper. | `a_bookie_that_cannot_register_exits_and_can_be_started_again` |
 | A full cache, or a restart with a smaller one, could delete a last good copy. | It evicted its oldest file. No cache in a test of the cluster was ever full. | `a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget_shrinks` |
 | `status` was green while standbys had none of their programs' layers. | A standby counted from when it was chosen. | `a_new_standby_counts_once_it_has_the_layers_and_is_not_waited_for_at_each_checkpoint` |
 | A program was lost after the store was emptied and the leader changed (seed 41). | Its standby deleted the last copies of its layers for a checkpoint that a deposed leader never saved. | `a_standby_keeps_the_layers_that_the_metadata_names_until_their_replacement_is_saved` |

@@ -4,8 +4,9 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use driftwood_bookkeeper::{
@@ -16,6 +17,7 @@ use driftwood_journal::Journal;
 use driftwood_journal::contract::eventually;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use zookeeper_client::{Acls, CreateMode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Node {
@@ -69,6 +71,24 @@ impl Cluster {
             self.wait_until(node, BookieState::Writable).await;
             let address = self.address(node);
             eventually("a bookie to serve", || serves(Arc::new(Tcp), &address)).await;
+        }
+    }
+
+    /// Starts a bookie while something else holds its registration, and returns how it exits.
+    pub async fn start_obstructed(&mut self, node: Node) -> ExitStatus {
+        let zookeeper = zookeeper_client::Client::connect(&self.servers()).await.unwrap();
+        let registration = format!("/ledgers/available/{}", self.address(node));
+        let options = CreateMode::Persistent.with_acls(Acls::anyone_all());
+        self.spawn(node);
+        loop {
+            // The node clears what its last life left, before it becomes a bookie.
+            _ = zookeeper.create(&registration, &[], &options).await;
+            let (_, child) = self.running.last_mut().unwrap();
+            if let Some(status) = child.try_wait().unwrap() {
+                self.running.pop();
+                return status;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 

@@ -133,6 +133,14 @@ async fn bookies_wiped_one_after_another_lose_nothing_if_repair_runs_between() {
 }
 
 #[tokio::test]
+async fn a_bookie_that_cannot_register_exits_and_can_be_started_again() {
+    let mut cluster = Cluster::new().await;
+    let exit = timeout(Duration::from_secs(180), cluster.start_obstructed(D)).await;
+    assert_eq!(exit.expect("it lives on without serving").code(), Some(1));
+    cluster.start(&[D]).await;
+}
+
+#[tokio::test]
 async fn the_copies_on_a_bookie_that_is_gone_are_made_again_on_another() {
     let mut cluster = Cluster::new().await;
     let journal = rolling_often(&cluster);

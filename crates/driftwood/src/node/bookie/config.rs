@@ -29,6 +29,7 @@ numHighPriorityWorkerThreads=2
 numLongPollWorkerThreads=1
 allocatorPoolingConcurrency=4
 enableStatistics=false
+extraServerComponents=driftwood.ExitUnlessServing
 
 allowLoopback=true
 zkTimeout=10000
