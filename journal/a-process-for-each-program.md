@@ -64,6 +64,25 @@ Single runs of 15 s, with 2 MB heaps and `max_delay = "0ms"`. Delays are the med
 
 We kept all but the idle class, in which a busy machine might never finish a checkpoint. It costs about a tenth more CPU.
 
+## Against v0.2.0
+
+125 s of `tool-loop` with its four faults, three runs each, taking turns on a quiet 32-core VM. Medians, with the worst run in brackets.
+No promise was broken. The new build also has encryption, the replicated store, the new failure detector and gathering, and this does not tell their shares apart.
+
+| | v0.2.0 | Now |
+|---|---|---|
+| The run's worst stall, ms | 1,292 (1,338) | 375 (758) |
+| At a frozen executor, over six, ms | 795 (1,338) | 341 (758) |
+| At a killed executor, ms | 130 (145) | **375 (516)** |
+| CPU, µs an event | 1,332 (1,497) | **1,768 (1,797)** |
+| Of that: executors, journal, store, metadata | 819, 315, 83, 26 | 1,189, 224, 188, 81 |
+| Added delay outside faults: p50, p99, ms | 2.6, 15 (17) | 11.5, **61 (84)** |
+| A first token's p99, ms | 38 (46) | **117 (122)** |
+| Peak RSS, GB, with shared pages counted for each process | 38 | 48 |
+
+**The worst stall is shorter, and the rest is worse.** The aims of 500 ms for a freeze and 300 for a kill are missed, the first in one run of three.
+Gathering explains the median delay, but not the p99, which was 18 in the single run above. Nothing here has been profiled yet.
+
 ## Not known yet
 
 None of this has run on separate machines, which is where the 14 s were seen. The delay while first checkpoints are stored, planned
