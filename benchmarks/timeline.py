@@ -23,7 +23,7 @@ def merge(reports):
     timelines = [report["timeline"][round(began - report["began_unix_s"]) :] for report in reports]
     return [
         {key: max(lab[key] for lab in labs) for key, _, _ in LINES}
-        | {"count": sum(lab["count"] for lab in labs)}
+        | {"count": sum(lab["events"] for lab in labs)}
         for labs in zip(*timelines)
     ]
 

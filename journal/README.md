@@ -6,7 +6,7 @@ is written when its decision is made, so its figures are of that day. Current on
 
 **One program**
 - [Prior art](prior-art.md)
-- [Saving a call stack](continuations.md)
+- [Saving a call stack](continuations.md), and [Wasm exceptions](exceptions.md)
 - [A stack that overflows at the same call everywhere](stack-depth.md)
 - [Interrupting a guest that spins](interruption.md)
 - [Where the boundary of record and replay lies](record-and-replay.md)
@@ -14,20 +14,15 @@ is written when its decision is made, so its figures are of that day. Current on
 - [No verdict by the clock](no-verdict-by-the-clock.md)
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
 - [Stock networking for Go](go-networking.md)
-- [`driftwood dev`, and where an edit's time goes](edit-and-run.md)
+- [`driftwood dev`, and the time from an edit to a running program](edit-and-run.md)
+- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md) and [threads](python-threads.md)
 - TypeScript: [AsyncLocalStorage](async-context.md), and [Node's modules, rejections and stacks](node-modules.md)
-- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [thread pools](thread-pools.md) and [the time from an edit to a deploy](edit-loop.md)
-- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md) and [thread pools](thread-pools.md)
-- TypeScript: [AsyncLocalStorage](async-context.md), [Node's modules, rejections and stacks](node-modules.md), and [a one-line edit](editing-typescript.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)
 - [The stream between a program and an anchor](stream-protocol.md)
 - [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
 - [Slow readers](slow-readers.md)
-- [Effects](effects.md)
-- [Mutual TLS](mutual-tls.md)
-- [Effects](effects.md)
 - [Mutual TLS](mutual-tls.md), and why [loopback is not a credential](loopback.md)
 
 **Keeping programs apart**
@@ -46,16 +41,15 @@ is written when its decision is made, so its figures are of that day. Current on
 - Old and empty disks: [under a bookie](old-and-empty-journal-disks.md), and [under a metadata node](old-and-empty-metadata-disks.md)
 
 **Checkpoints**
-- [Finding the pages that changed](dirty-tracking.md)
 - [The format of an image](image-format.md), and [a schema for all that is stored of a program](stored-formats.md)
 - [Finding the pages that changed](dirty-tracking.md), and [a hash for them that users cannot defeat](hashing-pages.md)
-- [The format of an image](image-format.md)
 - [When to checkpoint](checkpoint-cadence.md)
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
-- [Sleep](sleep.md)
+- [Cheaper checkpoints](cheaper-checkpoints.md)
+- [Sleep](sleep.md), and [letting cold pages leave](cold-pages.md)
 - [Auditing the store](auditing-the-store.md)
 - [Encrypting what is stored](encrypting-what-is-stored.md)
-- [A replicated checkpoint store](a-replicated-checkpoint-store.md)
+- [A replicated checkpoint store](a-replicated-checkpoint-store.md), and [what its CPU goes on](the-stores-cpu.md)
 - [A guest that makes no host call for hours](long-computations.md)
 
 **Failover and moves**
@@ -66,7 +60,10 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Restore storms](restore-storms.md)
 - [Drafts: keeping a standby within a second](drafts.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
-- [Moving a live program](live-moves.md)
+- [Moving a live program](live-moves.md), and [shedding load](shedding-load.md)
+- [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
+- [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)
+- [Upgrading a program](upgrading-programs.md), and [forking one](forking-programs.md)
 
 **Cost and scale**
 - [Where an event's CPU goes](cpu-per-event.md), and [where its delay goes](where-the-delay-goes.md)
@@ -74,10 +71,11 @@ is written when its decision is made, so its figures are of that day. Current on
 - [How an anchor uses threads](anchor-threading.md)
 - [A process for each program](a-process-for-each-program.md)
 - [Letting events gather](gathering-events.md)
+- [What an idle cluster spends, and what a journal entry costs](idle-for-less.md)
 - [What broke at 40,000 programs](forty-thousand-programs.md), and [what gives first at ten times the load](ten-times.md)
 
 **Trying to break it**
-- [Checking and timing from outside](checking-from-outside.md)
+- [Checking and timing from outside](checking-from-outside.md), and [measuring without disturbing](measuring-without-disturbing.md)
 - [Deterministic simulation](simulation.md), and [what its checks excuse](excuses.md)
 - [Mutation testing](mutation-testing.md)
 - [Reviewing the promises](reviewing-the-promises.md)

@@ -83,7 +83,7 @@ No promise was broken. The new build also has encryption, the replicated store, 
 **The worst stall is shorter, and the rest is worse.** The aims of 500 ms for a freeze and 300 for a kill are missed, the first in one run of three.
 Gathering explains the median delay, but not the p99, which was 18 in the single run above. Nothing here has been profiled yet.
 
-## Not known yet
+## Since
 
-None of this has run on separate machines, which is where the 14 s were seen. The delay while first checkpoints are stored, planned
-moves and a lost rack have not been measured on this design.
+[Twelve executors](twelve-executors.md) has the first runs on separate machines, and
+[the benchmarks](../docs/benchmarks.md#the-present-executor-on-one-machine) have later figures for one.

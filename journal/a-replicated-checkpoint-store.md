@@ -58,9 +58,10 @@ BookKeeper replicates in the client, so in fairness that code is ours too, but i
   2 MB. This one reserves an id, sends the entries over pooled connections, and publishes ledger and name in one transaction,
   which checks that neither bookie has restarted. A bookie that fails is replaced by another during the write.
 - **A storage plug-in** (`deps/bookie/FilePerLedger.java`): one file for each ledger, synced before the answer, with the
-  write-ahead log off. Every 20 s it deletes the files that ZooKeeper does not list.
+  write-ahead log off.
 - **A repairer beside each node.** Through the controller, as for the journal, a node's 500 GB would cross the network twice. It
   publishes what is left to do together with a fingerprint of all bookies' boots, so `status` cannot be green on an old report.
+  Every 20 s it deletes the files that ZooKeeper does not list.
 
 Writing the data first would save one of two transactions, but a node could then tell an unfinished write from garbage only by its
 age. The reservation is an ephemeral node instead: a writer that dies leaves nothing, and one that was given up cannot publish.
@@ -99,6 +100,26 @@ Placement by hash missed the target of 80%, as writes queued at the slowest VMs.
 a free rack, the one at which it has the fewest writes. The margin is thin: the worst run is at 80%. The writers and the VMs' network
 tunnels share the nodes' cores, so real machines should do more each.
 
+## Growing, with encryption and reads
+
+We measured again after encryption and [the tuning](the-stores-cpu.md), with a release build, on VMs of two cores. The load now reads each object once.
+Every run began with an empty store, and had 5 s to warm up. The rate is all bytes over the slowest writer's time.
+
+| MB/s | 3 nodes | 6 | 12 | Of proportion, at 12 |
+|---|---|---|---|---|
+| Four writers on each store node's VM, one run | 422 | 583 | 870 | **52%** |
+| Eight, one run | 472 | | 1,006 | **53%** |
+| Eight on a VM of their own for each node, three runs | 410, 384, 448 | 864, 935, 889 | 1,672, 1,785, 1,750 | **107%** |
+
+The first two rows miss the target, and use the method that had given 82%. We suspected the VMs' disks or a network that they share. But with twelve at once,
+each VM still wrote 1.5 GB/s or more to its disk, and took in 250–470 MB/s over plain TCP, no less than with three. The counters showed the cause. The network's tunnels run on the VMs' cores,
+which were nearly full, and most of their time was not ours. And for each GB stored, three nodes sent 1.1 GB between machines, where twelve sent 2.6:
+a writer's own node is one of three, and is the one with the shortest queue. So the run on three nodes was flattered.
+
+With writers elsewhere, as executors are, every run sent 3.1 GB for each GB, and the store grew in proportion. The writers' VMs were then as busy as the nodes',
+so this shows that nothing shared holds twelve nodes back, and not the most that one can do. More than 100% is the VMs' differing speeds. No write failed, and the slowest took 7 s.
+The store nodes took 1.9–2.4 CPU-s per GB, reads included, where the first table has 9.0 without them, on other VMs. [The benchmarks](../docs/benchmarks.md#the-checkpoint-store) have the rest.
+
 ## Faults
 
 **On separate machines,** six store nodes in three racks held 24 programs with heaps of 8–40 MB, 18 or more of them asleep. We cut the power of all six,
@@ -107,17 +128,42 @@ rack were destroyed. At the first and the last of these, both executors were kil
 store had the only copies. Every program verified its heap at the end, nothing was reported lost, and the longest stall was 7.5 s.
 That was one run, before encryption was added, and the metadata and journal nodes kept their power.
 
+**Again with encryption,** in one run of 314 s on twelve VMs, with the same programs, of which about 21 were asleep at any time:
+
+| Fault | What followed |
+|---|---|
+| All store, metadata and journal nodes and both executors lost power within 1.5 s, with what they had not synced. They were started at once, the executors with empty disks. | All 24 programs were back within 6.8 s. Two users were waiting, for at most 3.4 s. |
+| A store node was destroyed, and an empty machine took its place a minute later. | By then the others had made its copies again, and `status` was green. |
+| A rack was cut off and switched off for good, with two store nodes, a metadata node, a journal node and an executor. The other executor restarted with an empty disk. | All were back within 4.7 s, and every object had two copies again within 40 s. |
+
+Every program then verified its heap, and no turn had failed. The controller and the anchor kept their power. The store held under 1 GB, so these times say nothing of a full one.
+
 **Chaos** now wipes, rolls back and corrupts store nodes too. Of the first 14 runs, one ended two programs for want of a good copy. As far as the
 logs show, the lab had taken the last one: it listed which objects executors had, damaged them all, and only then
 watched for executors dropping theirs. On files that took milliseconds, and through store nodes it took seconds. It now checks, damages and watches each
 object in turn. Then 14 of 14 passed, two of them with the seed that had failed.
 
+## What a review found
+
+Each has a test in `crates/driftwood/tests/store_node`.
+
+| Defect | Now |
+|---|---|
+| A node that exited on a full disk waited for room, which only a running one could make. | It does not exit: BookKeeper's write-ahead log, which held only keys, is discarded. The storage leaves 96 MiB alone, so that a full store can be restarted and read. Collection has moved out of the JVM, and also runs while a node waits for room. |
+| A read-only node that restarted had all its copies made again, which could fill the others. | They are checked where they are, and only those that it lacks go elsewhere. |
+| Both copies could land in one rack, unreported and for good. | The transaction that publishes such an object marks it. `status` counts the marks, and repairers move a copy. Refusing the write instead would have stopped all checkpoints whenever one rack of two is down. |
+| An object whose nodes never answered again stayed listed, so the audit did not write it back. | After the 20 s of grace it is hidden, if enough nodes take writes. Readers are told to try again, never that it does not exist. |
+| A surplus copy was never consulted. | Every registered node is asked before an object counts as lost. Surplus is not deleted early, since that would race with a repair that is about to record it. |
+| Lost objects were never deleted, because deleting went by the listing that hides them. | The controller deletes by a listing that shows them. |
+| The scrub began its pause again whenever a node came or went, and a dead repairer stayed dead. | It keeps its own schedule, and the JVM restarts the repairer. |
+| A file that was deleted and written again did not have its name synced. | Any new file does. |
+| A bookie exited if ZooKeeper was away for its first 10 s. | It waits. |
+
 ## What is left
 
 - Checkpoints now need a quorum of metadata nodes, even to be read. A store node's key opens ZooKeeper, as a journal node's does.
 - A node that restarts reads all its copies before `status` is green: some tens of minutes for 500 GB, by arithmetic.
-- Copies are never moved: not to a new node, nor apart if they were made while only one rack took writes. A node
-  that returns after its copies were made again keeps the surplus until those objects are deleted.
+- Copies are never moved to a new node. A node that returns after its copies were made again keeps the surplus until those objects are deleted.
 - Each node lists all ids every 20 s, and reads all ledgers' metadata when any node comes or goes. That was measured with
   three nodes, and grows with nodes times objects.
 - A file that is corrupted or deleted under a running node is replaced only by its scrub, at 8 MB/s, or at its next start.

@@ -185,7 +185,7 @@ disks, and chaos never touched the store's.
 | Symptom | Cause | Test |
 |---|---|---|
 | One flipped bit in the store destroyed a healthy program. | Before it slept, its owner downloaded the layer and saw that it was bad. That only marked the file as unverified, and the download counted as a success. | `a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_program_sleeps` |
-| After the store was emptied, `status` was green, and the next failure killed sleepers. | Only a program that wrote a checkpoint looked for its earlier ones. Executors kept machine code, but not the modules. | `an_emptied_store_gets_back_its_sleepers_and_modules` |
+| After the store was emptied, `status` was green, and the next failure killed sleepers. | Only a program that wrote a checkpoint looked for its earlier ones. Executors kept machine code, but not the modules. | `an_emptied_store_gets_back_its_sleepers_modules_and_machine_code` |
 | A standby deleted a good checkpoint when the store lacked the one that replaced it. | It stopped short only if the store was unavailable. | `a_standby_keeps_its_layers_when_the_store_lacks_those_that_replace_them` |
 | An idle program's fallback, and the journal behind it, were deleted for a checkpoint that was corrupt. | Nobody had read that back. | `the_fallback_stays_until_the_latest_checkpoint_has_been_read` |
 | A move, a drain or a restart deleted an executor's files, though they might be the last. | The store was assumed to have them. | `drain_puts_back_what_only_that_executor_had_a_good_copy_of` |
@@ -254,6 +254,29 @@ The first was found by an independent review, and the others [while fixing it](f
 | Healthy executors were evicted at 0.5% packet loss. | Heartbeats waited behind TCP's retransmissions. | They are datagrams: `half_an_hour_of_packet_loss_evicts_nobody_thanks_to_datagrams` |
 | An executor that was cut off from the bookies stalled users for 5.5 s. | One timeout covered that and the end of an outage. | A lone stall gets 1 s: `an_executor_that_alone_fails_is_evicted_in_time_for_its_users` |
 | A simulated program stalled for good on an executor that had lost an anchor and the metadata store. | Restores were taken back only from an executor without the checkpoint store. | They are taken back from any that is cut off: `a_program_leaves_an_executor_that_lacks_an_anchor_even_in_mid_restore` |
+| A journal that was unevenly slow got healthy executors evicted, and a cut near an election took 5 s. | A slow commit and a lost one looked alike. | [The log probes its bookies](failure-detection.md#slow-or-out-of-reach): `a_journal_that_is_slow_for_all_but_unevenly_evicts_nobody` |
+| A restore waited for a partition to end. | An executor without the metadata store did not say so. | `a_program_that_fails_over_to_an_executor_without_the_metadata_store_goes_on_elsewhere` |
+| Users of a removed program waited for good, at an anchor that no controller reached. | A new leader passed on only the endings of programs that still had records. | `the_next_leader_passes_on_the_ending_of_a_program_that_has_been_removed_meanwhile` |
+| With an emptied store, executors with empty disks compiled for 23 and 31 s. | The audit did not put back machine code. | `an_emptied_store_gets_back_its_sleepers_modules_and_machine_code` |
+
+## Found by reviewing upgrades, forks and egress
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Under load, a rescued fork kept its parent's spoilt state. | On trial, a fork that waits for an answer seems well. | [Trials have no egress](forking-programs.md#which-wait-a-rescue-goes-back-to). |
+| After an upgrade put a wildcard in a private host's place, a program could go on using its idle connection. | The pool did not know how a connection was dialled. | `a_wildcard_is_not_given_an_idle_connection_to_a_private_address` |
+| `%%32%65` and overlong UTF-8 passed an `allow` rule. | Paths were searched for known traps, and never decoded. | `dots_cannot_hide_in_a_second_encoding_an_overlong_one_or_spaces` |
+| On a NAT64 network, a wildcard could reach a node's own public address. | Only one of three checks knew that spelling. | They share one function. |
+| A user could have an anchor copy 2 GB with 1.5 MB of one-byte TLS records. | A partial message was copied for each. | It stays in place. |
+| Under a limit on file sizes, a download panicked. | Files in memory obey it too. | `nothing_is_lost_when_the_file_refuses_to_grow` |
+
+## Found by a soak
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Each executor boot left znodes for ever. | A deleted log's mark was all that kept its zombie from making it again. | The writer counts its ledgers, and the mark goes after 15 minutes: `zombie_cannot_revive_a_log_of_which_no_trace_is_left` |
+| A controller still had 106 MB after 1,500 large programs were removed. | glibc kept it. | It trims its heap, and kept 19. No test guards that but the soak. |
+| A metadata node's disk grew for hours. | It took a snapshot every 100,000 writes, and keeps three. | A small ensemble takes one every 10,000. |
 
 ## Found by draining a guest that never blocks
 
@@ -263,26 +286,39 @@ On an overloaded machine, `drain` never finished: [each round of the move was lo
 
 ## Still open
 
-- A bookie, of the journal or the store, exits if its JVM cannot reach ZooKeeper within 10 s of trying, and `up` then fails. It happened
-  once, with three clusters starting together under TLS on four cores.
-- An executor that loses only the metadata store goes on writing its own log, but cannot read others'. It does not report that, so
-  a restore there can wait until the partition ends. We found this by reading the trace of the last bug above.
 - On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
-- The audit puts back modules and layers, but not machine code, though executors have it. After the store has been emptied or corrupted,
-  executors that start with empty disks compile again before any program runs. Nothing is lost, but users stalled for 23 and 31 s, against 2.5 s
-  with the code in the store (a debug build, on a loaded machine).
-- A journal that is slow for everybody, but unevenly, [can get a healthy executor evicted](failure-detection.md#what-failed-and-wrong-guesses): under the present rule,
-  2 of 130 seeds do (1 and 59), and break no promise. The simulation's trial has every request take at least 0.4 s, so it no longer asks this.
-- An independent reading of the checkpoint store found these. None has been reproduced, and no one of them loses an object to one node's failure.
-  - A store node that exits on a full disk waits for room before it starts, but only a running one deletes files.
-  - A read-only node that restarts has all its copies made again elsewhere, and keeps its own, which can fill the others.
-  - If the nodes of other racks time out during a write, both copies go to one rack. They stay there, and `status` does not say so.
-  - If both of an object's nodes are gone and one address never answers again, it stays listed, so an executor's good copy is not written back.
-  - A surplus copy on a node that has returned is never consulted, and objects that are marked lost are never deleted.
-  - The store's scrub waits its hour again whenever a node comes or goes, and a repairer that dies is not restarted.
+- In one of four chaos runs on three starved cores, a program ended as diverged for want of a good copy of a layer, while the lab was corrupting the store's objects.
+  The logs fit [the race that cannot be closed](auditing-the-store.md): an executor dropped its copy once the store's was verified, and the program was restored before the lab had put
+  the object back. That is not proved. The program was being restored on the executor that had probably just dropped the copy, and keeping it until then would narrow the race.
+- Two runs of `dirty-heaps` on one machine failed. In the one whose report survived, some users waited for over 30 s. The disk that all nodes shared had about 9 GB free when
+  it was looked at, and may have filled. Two later runs, on a newer build, passed. The cause is not known.
+- While the store is out, three heaps that wait to be stored keep all other large heaps on their executor from being captured. Those programs then send no drafts, and would replay more.
+- `up --replace` fails during an election instead of waiting, as it did in 6 of 115 tries under faults. The old anchor goes on.
+- Layers that only a fresh fork names are not audited.
+- A standby with a full cache keeps up to two programs that it has no room for, though another might have.
+- A draft of up to 128 MB is checked on a thread that also carries the journal's traffic.
+- In one of three [surges](shedding-load.md#what-was-measured) at twice the cluster's capacity, an executor was evicted and users waited for over 30 s. Why it was is not known.
+- A soak of 36 minutes, with 92 faults, broke no promise. Journal nodes' disks stayed at 107 to 114 MB, so the 62 MB an hour that a review saw did not recur, and
+  ZooKeeper's node count levelled off. These had not yet: store nodes' disks (0.8 to 2.1 GB), journal nodes' memory (152 to 216 MB), a controller's (5 to 31 MB), some
+  executors' memory and disks, and metadata nodes' disks, which are purged once an hour. Only a longer soak can tell which of them leak.
 - JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`.
+
+## A reset that the lab made itself
+
+One chaos run in six, at a load average of 130, failed with "a turn failed although its anchor lives". Its logs showed the program waking at 105 s for no user. That is
+when Go would close a connection that had been idle since 15 s, and with that seed the model breaks off in the next turn. The checker allows such a turn to fail only once the user has all its events.
+
+The model slept for 1 ms before it broke off, so that hyper would write the last events. But hyper discards what it holds when a body fails, and it writes only when the body has to wait.
+A thread that loses its core while it sets the timer may find that there is nothing to wait for. The model now waits until hyper has let go of the bytes: `a_stream_breaks_only_after_all_its_events_have_been_written`.
+
+| Answers broken off | Lost their last write |
+|---|---|
+| 4,930 under chaos, at a load average of about 40 | 0 |
+| 34,771 to native harnesses, on two starved cores | 0, which nearly made us drop the idea |
+| 5,921 under chaos, with the lab and the cluster on three cores beside twelve busy loops | 4 |
+| 11,776 in two more such runs, with the fix, and on a somewhat newer cluster | 0 |
 
 ## Found by a property test, late
 
@@ -291,6 +327,8 @@ passed hundreds of times before it drew that. Brackets are now refused around an
 
 ## Found while replicating the checkpoint store
 
+- An independent reading found nine defects, none of which lost an object to one node's failure. They are
+  [listed with their fixes](a-replicated-checkpoint-store.md#what-a-review-found).
 - ZooKeeper gave a follower 4 s to join, and an empty one needed 3.3 s for 60% of the tree that 40,000 programs make.
   A large heap [now allows 20](a-replicated-checkpoint-store.md#the-load-on-zookeeper). No test guards that.
 - Chaos could [take the last good copy](a-replicated-checkpoint-store.md#faults) of an object, once damaging the store took seconds. That is the likeliest

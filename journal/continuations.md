@@ -81,8 +81,8 @@ that harmless, since a guest cannot catch an overflow. [It was not](stack-depth.
 ## What is refused
 
 Threads cannot be replayed. GC objects live in a heap that Wasmtime does not expose, and typed function references
-bring locals with no default value, which a copy cannot start with. Exceptions could be supported, with more work
-in liveness and in the copy; none of our Go, C, Python or JavaScript toolchains emits them by default. Each refusal
+bring locals with no default value, which a copy cannot start with. Exceptions were refused too, until they were
+[lowered](exceptions.md). Each refusal
 names the feature and a remedy. A module built to make the transform quadratic is refused too.
 
 ## How we know it is right

@@ -42,8 +42,8 @@ room that any executor has ever had. Keeping each executor's room until it is fo
 name. The price of one figure is that after the large machines have gone for good, such a program waits and shows in `status`, and does not fail.
 
 **Placement** uses what the kernel says an executor and its workers take, once a second. Up to half of the capacity only the number of
-programs matters, as before. Beyond that, the fuller executor comes last, and at nine tenths it takes no new programs.
+programs matters, as before. Beyond that, the fuller executor comes last, and a nearly full one [sheds programs](shedding-load.md).
 
-**What remains.** Programs that each fit can still outgrow a machine together, and none is moved away for that. The kernel then kills a
+**What remains.** Programs can still outgrow a machine together faster than they can be moved. The kernel then kills a
 worker and not the executor, and the program fails over. One that loses its worker three times without a checkpoint is named in
 `driftwood status`. Merging a chain holds more copies in the executor than the four above, for a few programs at a time.

@@ -25,7 +25,8 @@ A node has failed once it has shown no progress for a fixed time, while most oth
 | Sign of progress | Suspect after | Failed after | If most share the trouble |
 |---|---|---|---|
 | An executor's heartbeats | 100 ms | 250 ms | 10 s, and never while the leader hears nobody |
-| An executor's commits | 850 ms | 1 s | 5 s, counting only while some other log is quick |
+| Its contact with the journal: a commit, or a connection that a quorum accepts | 850 ms | 1 s | not counted |
+| Its commits | | 5 s | counted by the share of other logs that are quick |
 | An anchor's reports | | 20 s, if no executor reaches it either | |
 
 A connection that drops without a goodbye is a verdict at once, or for an anchor a reason to probe its port.
@@ -46,6 +47,26 @@ commits every 500 ms, which would have left an idle executor only half of its se
 We did not take an accrual detector: the pauses that matter are not in the tail of any distribution that calm
 times would teach it, and a timeout that adapts is how the stalls came to add up.
 
+## Slow, or out of reach
+
+A commit that does not come was one sign, with two timeouts: 1 s, or 5 s near an election or a slow spell. It was too quick for a journal that is
+unevenly slow, and too slow for a cut near an election. No choice of times can fix that, since both look alike.
+
+So a log that has waited 150 ms opens connections to its ledger's bookies. The kernel accepts those however slow the disk is, and they cost
+a bookie no TLS. A read would have queued behind the same disk. The second now applies only to an executor that gets neither commits nor connections,
+which includes one whose I/O thread is stuck. A new leader takes all but 250 ms of such a wait on trust.
+
+The slow journal's first trial evicts nobody in its 130 seeds, all of which `make test` now runs. On real processes, with an executor in a network
+namespace of its own and the bookies' packets to it dropped, users were served again after these times (debug builds, at a load of about 100):
+
+| The leader was killed | never | with the cut | 0.5 s later | 0.9 s later | 1 s later |
+|---|---|---|---|---|---|
+| Seconds from the cut | 1.11, 1.15 | 1.44 | 1.08, 1.11 | 1.38, 1.31 | 1.43 |
+
+An executor that lacks only the metadata store can write its log, but read no other. It now says so, once a read or a change of ledger has
+gone unanswered. Failovers avoid it from then on, and after 5 s in which the leader's own commits go through, its programs leave. The first
+program to be sent there still waits about 7 s.
+
 ## Two ways to survive loss
 
 **Tuned TCP** (commit `89fd877`) keeps the one connection, and sets `TCP_THIN_LINEAR_TIMEOUTS` and a least
@@ -53,7 +74,7 @@ retransmission timeout of 20 ms. It is 25 lines.
 
 **Datagrams** go to the UDP port of the same number, 49 bytes each, signed with a key that the leader makes for each
 boot and sends over the control connection. A serial stops replays. The whole vitals, about 300 bytes of JSON, stay on
-TCP at a quarter of the rate. Until the leader says that datagrams arrive, and whenever they stop, vitals go at the full rate, so
+TCP at a tenth of the rate. Until the leader says that datagrams arrive, and whenever they stop, vitals go at the full rate, so
 a network without UDP works as before.
 
 Each ran as an idle local cluster of eight executors in a network namespace, with 2.4 ms added to every packet (a
@@ -91,14 +112,22 @@ executor that the leader cannot reach has to go anyway, and each would send seve
   that is behind reads vitals in bursts, and would have asked the whole fleet for four times as many. It now decides at a tick.
 - **One witness is thin evidence.** We first made the simulated journal slow by giving each request to each bookie a delay from
   zero up to 0.05, 0.5 or 3 s. In 3 of 130 seeds an executor was evicted. In the two that we traced there were only two executors, and the
-  other's commits happened to be quick while this one waited a second. That remains possible, and costs a failover. The trial now has every request
-  take at least 0.4 s, and a log's wait counts only while another is quick. Asking the bookies for a sign of life would tell the cases apart.
+  other's commits happened to be quick while this one waited a second. For a while we changed the trial, to have every request take
+  at least 0.4 s, which only hid it. It is [as it was](#slow-or-out-of-reach) again.
 - **A new leader that inherits a half-done failover** can seal the log before the executors have found it, and would give every
   program to whichever connected first. Placement waits until all known nodes have connected, for 500 ms at most.
 
 ## What it costs
 
-- An executor that loses the journal within 5 s of an election, or of a moment at which most logs waited 250 ms, takes up to 5 s.
+- An executor that can connect to the bookies, but whose open connections are dead, now takes 4 to 5 s and not one.
 - A hiccup of 300 ms evicts an executor, every time. Raise `--evict-after-ms` on machines that have those.
 - An executor whose datagrams arrive but whose control connection is dead is evicted 3 s later than it was.
 - A leader that is cut off from most executors for over 10 s, but reaches some and the stores, does evict the majority.
+
+## One commit elsewhere proved too little
+
+2027-01-01
+
+A log's wait for a commit counted whenever any one other log was not waiting. Under a journal that is slow for all, that passed the simulation's
+130 seeds by luck: a change to the timing of entries made two fail, and of 800 seeds, three did. Each tick of the wait now counts by the share of the
+others that are committing. None of the 800 fails. The price is that two stuck logs of three take 10 s to be evicted, not 5.

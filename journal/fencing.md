@@ -23,7 +23,7 @@ The obvious design *checks* a leader key in each transaction. We *rewrite* it in
 - A commit that timed out may have been applied: in an earlier prototype, in 9 of 24 faults. One
   read of the lease settles it for the whole batch. Our serial is there, or it is not and the same
   commit can be sent again, or the lease is somebody else's.
-- An idle leader commits nothing but the lease four times a second, and that is its heartbeat.
+- A leader that a follower [does not hear](idle-for-less.md) commits the lease four times a second, and that is its heartbeat.
   Followers judge it by the one thing that a leader must be able to do. Had they judged by a TCP
   connection alone, two controllers that reach the store but not each other would take turns
   deposing one another.

@@ -29,6 +29,15 @@ like a token, and so does the first text of a model that sends more than three e
 An executor hears from many anchors, and gains most if they all send at once. It already pinged each of them every second. Now it pings all at the same
 instant, and each counts periods from the latest ping. They are in step to within the difference of their latencies, with no new message and no clock.
 
+## One entry for each tick
+
+We were wrong that the executor need not be told. The first worker to answer a tick set off an entry, and the others followed in more. So the anchor now marks
+what it has gathered, and output that only such input caused waits 1.5 ms for company. A first token, or any output of a program with `"0ms"`, still
+goes at once, and takes along whatever is waiting. Nor does a draft force an entry any more.
+
+Each event also caused two wake-ups for nothing. When one end of a Unix socket reads, the kernel wakes the other, if that is blocked in a read or is
+watching for room to write. Workers now wait in `poll`, and the executor watches for room only when it has none.
+
 ## Figures
 
 Single runs of `one-executor` on eight cores, with replicated stores. They predate

@@ -66,3 +66,4 @@ verify up to half as much again. We kept the faster restore.
 
 Both reasons have since gone. With [drafts](drafts.md), a layer is stored every 35 s, and a restore [no longer reads what it does not touch](lazy-or-eager-restore.md#verifying-ahead-of-time).
 So a chain may have 48 layers and weigh as much as the memory, and a streaming harness gets a new base before it needs any other merge.
+That [filled disks](twelve-executors.md#what-else-was-missed), and the limit is now one and a half times the base, or three fifths of the memory.

@@ -1,5 +1,7 @@
 # Restoring lazily or eagerly
 
+*The background loading described here [has since gone](cold-pages.md).*
+
 ## The problem
 
 When an executor dies, survivors restore 50 to 133 memories of 200 MB at once, and users wait for the

@@ -48,8 +48,8 @@ pip judged markers for the machine that ran it. uv is faster, but its WebAssembl
 
 ## What is left
 
-Strands, Agno, smolagents and Google's ADK were tried as far as importing them, which works. LlamaIndex does not: it imports SQLAlchemy's `asyncio`
-extension, which calls `greenlet` while it is imported, so a stand-in was no help.
+smolagents and Google's ADK were tried as far as importing them, which works. Strands, AutoGen, Agno and LlamaIndex have each taken a turn. The last imports
+SQLAlchemy's `asyncio` extension, which asks for `greenlet` inside a `try` and raises if it is missing, so that package has a stand-in of its own.
 
-Exceptions are removed from converted wheels, so a panic or a C++ `throw` ends the program. C extensions cannot be compiled from source,
+Exceptions were at first removed from converted wheels, and are now [lowered](exceptions.md). C extensions cannot be compiled from source,
 because no registry that we use has CPython 3.14's headers for WebAssembly.

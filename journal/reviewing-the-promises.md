@@ -94,3 +94,18 @@ Cached look-ups of ledgers were not aimed at, beyond moves and failovers that fo
 
 The whole check was repeated at `b595d73`, after the last change to the code: 13 replicated clusters, 1,510 faults and 10,000 fresh seeds. No promise was
 broken, no healthy executor was evicted in the eight clusters that count that, and the worst stall was 7.4 s.
+
+## After lazy memory, upgrades and forks
+
+An independent check wrote its own guest, client and checker, which recomputes each heap from what clients sent and got back. It caught four errors that were planted in a record.
+It ran 13 replicated clusters on one loaded machine, each with six programs of 30–50 MB, and **found no promise broken.**
+
+| | Two earlier builds | `11da72d` |
+|---|---|---|
+| Faults, with wiped executors, damaged caches, and store disks corrupted or rolled back | 711 | 439 |
+| Failovers and moves | 946 | 551 |
+| Outputs, and effects | 2.1 million, 11,402 | 1.6 million, 7,300 |
+| Upgrades, forks, and anchors replaced | 79, 162, 202 | 30, 107, 109 |
+| Worst stall | 11.8 s | 9.6 s |
+
+It had no partitions, power cuts, full disks, wrong clocks, TLS, raw TCP, slow readers or guests other than Go. It did not check promises 11, 13, 14 and 19, and checked 1, 2, 4, 6, 15 and 20 only indirectly.

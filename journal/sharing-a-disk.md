@@ -38,3 +38,5 @@ One run each, on an otherwise idle VM. The second also had gentler background lo
 
 The price is that a standby takes longer to catch up with a new base, and a failover in that time reads the store. In production, give
 bookies disks of their own regardless.
+
+The cache's pace has since changed, as it [starved standbys](twelve-executors.md#why-standbys-lacked-layers).

@@ -69,9 +69,9 @@ about 90. Eight such writers cost them 200 to 240 µs an entry, because they sha
 agrees: 63% of a bookie's time is in system calls, with three threads waking one another for each
 sync. So the lever is how often an executor appends, not what.
 
-**The optimising compiler is off.** In a new bookie's first and second 12 s it cost 1,944 and
+**The optimising compiler was off** [at first](idle-for-less.md#a-journal-entry). In a new bookie's first and second 12 s it cost 1,944 and
 1,149 µs an entry with it, and 963 and 872 without, and memory fell from 297 to 163 MB. These are
-single runs. A bookie that has been busy for hours might do better with it; that was not measured.
+single runs. A bookie that has been busy for hours might do better with it, we thought, and half a minute proved enough.
 
 **The third bookie trails.** Two acknowledgements suffice, so the third bookie is sent 20 ms of entries
 at a time. If a confirmation takes 3 ms, all three get everything at once. The price is that an entry

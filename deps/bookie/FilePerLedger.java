@@ -4,16 +4,21 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,86 +40,88 @@ import org.apache.bookkeeper.stats.StatsLogger;
  *
  * <p>BookKeeper's own storage suits small entries that die together. It writes each to a log and then
  * to a file shared by all ledgers, and once more whenever that file is compacted. Here a byte is
- * written once, and its space is free as soon as its ledger is collected.
+ * written once, and its space is free as soon as the node's collector deletes the file. The page
+ * cache is bypassed, since filling it cost more than all the rest.
  *
  * <pre>
- *   at entry id * SLOT_BYTES:   size: i32 | the entry, with the client's checksum
+ *   at entry id * SLOT_BYTES:   size: i32 | the entry, with the client's checksum | zeros to the end of a block
  * </pre>
  *
  * <p>Nobody reads these ledgers before they are closed, so fences, keys and the last confirmed entry
  * are not kept.
  */
 public final class FilePerLedger implements LedgerStorage {
-    /** The client's largest payload, and a page for the headers. */
-    private static final int SLOT_BYTES = (2 << 20) + 4096;
+    private static final int BLOCK_BYTES = 4096;
+    /** The client's largest payload, and a block for the headers. */
+    private static final int SLOT_BYTES = (2 << 20) + BLOCK_BYTES;
     private static final int SIZE_BYTES = Integer.BYTES;
+    private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+    private static final ThreadLocal<ByteBuffer> STAGING =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SLOT_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
-    /** The ledgers whose files this process has synced, along with their names. */
-    private final Set<Long> synced = ConcurrentHashMap.newKeySet();
+    /** The ledgers that have been used since the last checkpoint, and whether each is known to be synced. */
+    private final Map<Long, Boolean> recent = new ConcurrentHashMap<>();
     private final List<LedgerDeletionListener> listeners = new CopyOnWriteArrayList<>();
+    private final Set<OpenOption> forReading = new HashSet<>(Set.of(READ));
+    private final Set<OpenOption> forWriting = new HashSet<>(Set.of(CREATE, WRITE));
     private Path dir;
+    private FileStore disk;
+    private long reserveBytes;
     private ByteBufAllocator allocator;
-    private Thread collector;
 
     @Override
     public void initialize(ServerConfiguration settings, LedgerManager unused, LedgerDirsManager dirs,
             LedgerDirsManager indexDirs, StatsLogger stats, ByteBufAllocator allocator) throws IOException {
         this.allocator = allocator;
+        reserveBytes = settings.getLong("driftwoodReserveBytes");
         dir = Files.createDirectories(dirs.getAllLedgerDirs().get(0).toPath().resolve("files"));
+        disk = Files.getFileStore(dir);
         sync(dir.getParent());
-        collector = new Thread(new LedgerCollector(settings, dir, this), "ledger-collector");
-        collector.setDaemon(true);
-    }
-
-    @Override
-    public void start() {
-        collector.start();
-    }
-
-    @Override
-    public void shutdown() {
-        collector.interrupt();
+        if (settings.getBoolean("driftwoodDirectIo", true) && allowsDirectIo()) {
+            forReading.add(ExtendedOpenOption.DIRECT);
+            forWriting.add(ExtendedOpenOption.DIRECT);
+        }
     }
 
     @Override
     public long addEntry(ByteBuf entry) throws IOException {
         int start = entry.readerIndex(), size = entry.readableBytes();
         long ledger = entry.getLong(start), id = entry.getLong(start + Long.BYTES);
+        recent.putIfAbsent(ledger, false);
         if (id < 0 || id > Integer.MAX_VALUE || size > SLOT_BYTES - SIZE_BYTES) {
             throw new IOException("entry " + id + " of " + size + " bytes does not fit a slot");
         }
-        try (FileChannel file = FileChannel.open(path(ledger), CREATE, WRITE)) {
-            file.position(id * SLOT_BYTES);
-            writeAll(file, ByteBuffer.allocate(SIZE_BYTES).putInt(0, size));
-            for (ByteBuffer part : entry.nioBuffers()) {
-                writeAll(file, part);
+        if (disk.getUsableSpace() < reserveBytes) {
+            throw new IOException("the disk is full");
+        }
+        ByteBuffer slot = STAGING.get().clear().putInt(size);
+        entry.getBytes(start, slot.limit(SIZE_BYTES + size));
+        slot.limit(wholeBlocks(slot.position())).put(ZEROS, 0, slot.remaining()).flip();
+        try (FileChannel file = FileChannel.open(path(ledger), forWriting)) {
+            // An earlier file of this ledger may have been synced, and deleted since.
+            boolean isNew = file.size() == 0;
+            while (slot.hasRemaining()) {
+                file.write(slot, id * SLOT_BYTES + slot.position());
             }
             file.force(false);
+            if (isNew || !isSynced(ledger)) {
+                syncName(ledger);
+            }
         }
-        syncName(ledger);
         return id;
     }
 
     @Override
     public ByteBuf getEntry(long ledger, long id) throws IOException {
-        try (FileChannel file = FileChannel.open(path(ledger), READ)) {
-            int size = sizeOf(file, id);
-            if (size == 0) {
-                throw new Bookie.NoEntryException(ledger, id);
-            }
-            // Repair takes a copy that it can read for a durable one, and the last process may have
-            // died between writing and syncing.
-            if (!synced.contains(ledger)) {
-                file.force(false);
-                syncName(ledger);
-            }
-            ByteBuf entry = allocator.directBuffer(size, size);
+        recent.putIfAbsent(ledger, false);
+        try (FileChannel file = FileChannel.open(path(ledger), forReading)) {
+            ByteBuf entry = read(file, ledger, id);
             try {
-                long start = id * SLOT_BYTES + SIZE_BYTES;
-                while (entry.isWritable()) {
-                    if (entry.writeBytes(file, start + entry.writerIndex(), entry.writableBytes()) < 0) {
-                        throw new Bookie.NoEntryException(ledger, id);
-                    }
+                // Repair takes a copy that it can read for a durable one, and the last process may
+                // have died between writing and syncing.
+                if (!isSynced(ledger)) {
+                    file.force(false);
+                    syncName(ledger);
                 }
                 return entry.retain();
             } finally {
@@ -125,12 +132,23 @@ public final class FilePerLedger implements LedgerStorage {
         }
     }
 
-    @Override
-    public boolean entryExists(long ledger, long id) throws IOException {
-        try (FileChannel file = FileChannel.open(path(ledger), READ)) {
-            return sizeOf(file, id) > 0;
-        } catch (NoSuchFileException absent) {
-            return false;
+    /** Reads a whole slot with one request to the disk, into memory that is aligned for that. */
+    private ByteBuf read(FileChannel file, long ledger, long id) throws IOException {
+        long left = id < 0 || id > Integer.MAX_VALUE ? 0 : file.size() - id * SLOT_BYTES;
+        int wanted = (int) Math.max(0, Math.min(left, SLOT_BYTES));
+        ByteBuf room = allocator.directBuffer(wholeBlocks(wanted) + BLOCK_BYTES);
+        try {
+            int skipped = Math.floorMod(-room.memoryAddress(), BLOCK_BYTES);
+            ByteBuffer slot = room.nioBuffer(skipped, wholeBlocks(wanted));
+            while (slot.position() < wanted && file.read(slot, id * SLOT_BYTES + slot.position()) > 0) {}
+            int size = slot.position() < SIZE_BYTES ? 0 : slot.getInt(0);
+            // The slot was never written, or its size is damaged.
+            if (size <= 0 || size > slot.position() - SIZE_BYTES) {
+                throw new Bookie.NoEntryException(ledger, id);
+            }
+            return room.retainedSlice(skipped + SIZE_BYTES, size);
+        } finally {
+            room.release();
         }
     }
 
@@ -139,11 +157,13 @@ public final class FilePerLedger implements LedgerStorage {
         return Files.exists(path(ledger));
     }
 
+    /** The bookie caches something for each ledger until it hears that the ledger is deleted. */
     @Override
-    public void deleteLedger(long ledger) throws IOException {
-        Files.deleteIfExists(path(ledger));
-        synced.remove(ledger);
-        listeners.forEach(listener -> listener.ledgerDeleted(ledger));
+    public void checkpoint(CheckpointSource.Checkpoint checkpoint) {
+        for (long ledger : recent.keySet()) {
+            recent.remove(ledger);
+            listeners.forEach(listener -> listener.ledgerDeleted(ledger));
+        }
     }
 
     @Override
@@ -151,27 +171,25 @@ public final class FilePerLedger implements LedgerStorage {
         listeners.add(listener);
     }
 
-    /** Zero for a slot that was never written, or whose size is damaged. */
-    private static int sizeOf(FileChannel file, long id) throws IOException {
-        ByteBuffer field = ByteBuffer.allocate(SIZE_BYTES);
-        if (id < 0 || id > Integer.MAX_VALUE || file.read(field, id * SLOT_BYTES) < SIZE_BYTES) {
-            return 0;
+    private boolean allowsDirectIo() {
+        try (FileChannel cookie = FileChannel.open(dir.resolveSibling("VERSION"), READ, ExtendedOpenOption.DIRECT)) {
+            return BLOCK_BYTES % disk.getBlockSize() == 0;
+        } catch (IOException | UnsupportedOperationException refused) {
+            return false;
         }
-        int size = field.getInt(0);
-        return size > 0 && size <= SLOT_BYTES - SIZE_BYTES ? size : 0;
     }
 
-    private static void writeAll(FileChannel file, ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            file.write(bytes);
-        }
+    private static int wholeBlocks(int bytes) {
+        return (bytes + BLOCK_BYTES - 1) / BLOCK_BYTES * BLOCK_BYTES;
+    }
+
+    private boolean isSynced(long ledger) {
+        return recent.getOrDefault(ledger, false);
     }
 
     private void syncName(long ledger) throws IOException {
-        if (!synced.contains(ledger)) {
-            sync(dir);
-            synced.add(ledger);
-        }
+        sync(dir);
+        recent.put(ledger, true);
     }
 
     private static void sync(Path directory) throws IOException {
@@ -186,8 +204,9 @@ public final class FilePerLedger implements LedgerStorage {
 
     // Every entry is synced as it is added, so there is nothing to flush or to remember.
 
+    @Override public void start() {}
+    @Override public void shutdown() {}
     @Override public void flush() {}
-    @Override public void checkpoint(CheckpointSource.Checkpoint checkpoint) {}
     @Override public void setCheckpointSource(CheckpointSource source) {}
     @Override public void setCheckpointer(Checkpointer checkpointer) {}
     @Override public void setStateManager(StateManager manager) {}
@@ -197,8 +216,10 @@ public final class FilePerLedger implements LedgerStorage {
     @Override public boolean hasLimboState(long ledger) { return false; }
     @Override public EnumSet<StorageState> getStorageStateFlags() { return EnumSet.noneOf(StorageState.class); }
 
-    // The rest serves open ledgers and BookKeeper's own recovery, and is refused.
+    // The rest serves open ledgers and BookKeeper's own recovery and collection, and is refused.
 
+    @Override public boolean entryExists(long ledger, long id) throws IOException { throw refusal(); }
+    @Override public void deleteLedger(long ledger) throws IOException { throw refusal(); }
     @Override public boolean setFenced(long ledger) throws IOException { throw refusal(); }
     @Override public void setLimboState(long ledger) throws IOException { throw refusal(); }
     @Override public void clearLimboState(long ledger) throws IOException { throw refusal(); }

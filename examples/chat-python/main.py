@@ -1,7 +1,7 @@
 """An agent with one conversation, which it keeps in an ordinary list.
 
-Nothing here saves state, retries a request or resumes a stream. On Driftwood, the list, the user's
-WebSocket and the model's half-finished answer outlive the machine all the same.
+Nothing here recovers from a crash, retries a request or resumes a stream. On Driftwood, the list, the
+user's WebSocket and the model's half-finished answer outlive the machine all the same.
 """
 
 import asyncio
@@ -53,12 +53,18 @@ async def answer():
 
 
 async def talk(socket):
-    for past in transcript:
-        broadcast([socket], past)
+    # A user who was connected to the old code has seen the transcript.
+    if "Driftwood-Resumed" not in socket.request.headers:
+        for past in transcript:
+            broadcast([socket], past)
     sockets.add(socket)
     try:
         async for message in socket:
-            await questions.put(json.loads(message)["text"])
+            event = json.loads(message)
+            if event.get("kind") == "ping":
+                await socket.send(json.dumps({"kind": "pong"}))
+            else:
+                await questions.put(event["text"])
     finally:
         sockets.remove(socket)
 
@@ -70,6 +76,19 @@ def serve_page(connection, request):
     del response.headers["Content-Type"]
     response.headers["Content-Type"] = "text/html; charset=utf-8"
     return response
+
+
+def driftwood_save():
+    """With this and the next, `driftwood upgrade` hands the conversation to new code."""
+    if not questions.empty() or transcript and json.loads(transcript[-1])["kind"] != "done":
+        return None
+    return json.dumps([conversation[1:], transcript], default=lambda message: message.to_dict())
+
+
+def driftwood_restore(state):
+    messages, events = json.loads(state)
+    conversation.extend(messages)
+    transcript.extend(events)
 
 
 async def main():

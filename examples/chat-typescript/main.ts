@@ -1,7 +1,7 @@
 // An agent with one conversation, which it keeps in an ordinary array.
 //
-// Nothing here saves state, retries a request or resumes a stream. On Driftwood, the array, the
-// user's WebSocket and the model's half-finished answer outlive the machine all the same.
+// Nothing here recovers from a crash, retries a request or resumes a stream. On Driftwood, the array,
+// the user's WebSocket and the model's half-finished answer outlive the machine all the same.
 
 import { serve } from "driftwood";
 import OpenAI from "openai";
@@ -19,6 +19,7 @@ const messages: OpenAI.ChatCompletionMessageParam[] = [
 const transcript: string[] = [];
 const sockets = new Set<WebSocket>();
 let lastTurn = Promise.resolve();
+let openTurns = 0;
 
 /** Shows an event to everyone who has the page open, now or later. */
 function say(kind: "user" | "text" | "tool" | "error" | "done", text = "") {
@@ -47,16 +48,28 @@ async function answer(question: string) {
 
 serve({
   fetch: () => new Response(page, { headers: { "Content-Type": "text/html; charset=utf-8" } }),
-  websocket(socket) {
-    for (const past of transcript) socket.send(past);
+  websocket(socket, request) {
+    // A user who was connected to the old code has seen the transcript.
+    if (!request.headers.has("Driftwood-Resumed")) for (const past of transcript) socket.send(past);
     sockets.add(socket);
     socket.onclose = () => sockets.delete(socket);
     socket.onmessage = ({ data }) => {
+      const { kind, text } = JSON.parse(data);
+      if (kind === "ping") return socket.send(JSON.stringify({ kind: "pong" }));
+      openTurns++;
       lastTurn = lastTurn
-        .then(() => answer(JSON.parse(data).text))
+        .then(() => answer(text))
         .catch((error) => say("error", String(error)))
-        .then(() => say("done"));
+        .then(() => say("done"))
+        .finally(() => openTurns--);
     };
+  },
+  // With these two, `driftwood upgrade` hands the conversation to new code.
+  saveState: () => (openTurns > 0 ? null : JSON.stringify({ messages: messages.slice(1), transcript })),
+  restoreState(bytes) {
+    const state = JSON.parse(new TextDecoder().decode(bytes));
+    for (const message of state.messages) messages.push(message);
+    for (const event of state.transcript) transcript.push(event);
   },
 });
 console.log("ready");

@@ -1,7 +1,7 @@
 // Chat is an agent with one conversation, which it keeps in an ordinary slice.
 //
-// Nothing here saves state, retries a request or resumes a stream. On Driftwood, the slice, the
-// user's WebSocket and the model's half-finished answer outlive the machine all the same.
+// Nothing here recovers from a crash, retries a request or resumes a stream. On Driftwood, the slice,
+// the user's WebSocket and the model's half-finished answer outlive the machine all the same.
 package main
 
 import (
@@ -19,8 +19,10 @@ var page []byte
 func main() {
 	room := newRoom()
 	questions := make(chan string, 16)
-	go newAgent(room).answerAll(questions)
+	agent := newAgent(room)
+	go agent.answerAll(questions)
 
+	http.HandleFunc("/.driftwood/state", agent.serveState)
 	http.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Upgrade") == "" {
 			w.Header().Set("Content-Type", "text/html; charset=utf-8")
@@ -33,13 +35,17 @@ func main() {
 			return
 		}
 		defer socket.CloseNow()
-		room.enter(socket)
+		room.enter(socket, r.Header.Get("Driftwood-Resumed") != "")
 		defer room.leave(socket)
 		for {
 			var question event
 			if err := wsjson.Read(r.Context(), socket, &question); err != nil {
 				log.Print("a user left: ", err)
 				return
+			}
+			if question.Kind == "ping" {
+				send(socket, event{Kind: "pong"})
+				continue
 			}
 			questions <- question.Text
 		}

@@ -10,7 +10,7 @@ import (
 
 // An event is one message on the WebSocket.
 type event struct {
-	Kind string `json:"kind"` // "user", "text", "tool", "error" or "done"
+	Kind string `json:"kind"` // "user", "text", "tool", "error" or "done"; and for the page's heartbeat, "ping" or "pong"
 	Text string `json:"text"`
 }
 
@@ -25,10 +25,14 @@ func newRoom() *room {
 	return &room{sockets: map[*websocket.Conn]bool{}}
 }
 
-func (r *room) enter(socket *websocket.Conn) {
+// A user who was connected to the old code, before an upgrade, has seen the transcript.
+func (r *room) enter(socket *websocket.Conn, hasSeenTranscript bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.sockets[socket] = true
+	if hasSeenTranscript {
+		return
+	}
 	for _, past := range r.transcript {
 		send(socket, past)
 	}

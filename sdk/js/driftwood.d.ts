@@ -10,6 +10,13 @@ declare module "driftwood" {
     websocket?(socket: WebSocket, request: Request): void | Promise<void>;
     /** Answers every other HTTP request. `request.signal` is aborted if the user leaves first. */
     fetch?(request: Request): Response | Promise<Response>;
+    /** For `driftwood upgrade`: all that new code needs to go on, or `null` in the middle of a turn. */
+    saveState?(): string | Uint8Array | null;
+    /**
+     * Gets that in the new code, before any user. If it throws, the old code goes on. Then `websocket` is
+     * called for each user who is connected, with the header `Driftwood-Resumed` in the request.
+     */
+    restoreState?(state: Uint8Array): void | Promise<void>;
   }
 
   /** Takes the connections made to the program's URLs, from now until `process.exit`. */

@@ -81,12 +81,26 @@ def main(project, work):
     copy(project, root / "app")
     refuse_native_code(root / "app")
     description = describe_interpreter(work)
-    if interpreter.exists() and stamp.exists() and stamp.read_text() == description:
+    earlier = stamp.read_text() if interpreter.exists() and stamp.exists() else None
+    if earlier == description:
         return
     stamp.unlink(missing_ok=True)
     copy(SDK / "guest", root / "1")
+    kept = renew(work / "kept")
+    if earlier:
+        (root / "python").rename(kept / "python")
     renew(root / "python")
-    componentize(root, interpreter)
+    try:
+        componentize(root, kept / interpreter.name)
+    except SystemExit:
+        # The cause is usually a typo, and the last interpreter will do again once that is mended.
+        if earlier:
+            shutil.rmtree(root / "python")
+            (kept / "python").rename(root / "python")
+            stamp.write_text(earlier)
+        raise
+    (kept / interpreter.name).replace(interpreter)
+    shutil.rmtree(kept)
     immortalize(interpreter, root / "python/objects")
     for leftover in ("objects", "plan.json"):
         (root / "python" / leftover).unlink(missing_ok=True)

@@ -68,6 +68,8 @@ def replace_native_code(distribution, packages):
     if "-none-any" in wheel:
         return True
     name, version = distribution.metadata["Name"].lower().replace("_", "-"), distribution.version
+    if name == "greenlet":
+        (packages / "greenlet/__init__.py").write_text("from _driftwood.greenlets import *\n")
     is_final = True
     for path in filter(is_native, (packages / file for file in distribution.files)):
         code, module = path.read_bytes(), path.name.partition(".")[0]

@@ -66,7 +66,7 @@ def _compile(name, version, module, library, log):
     shutil.rmtree(source / ".cargo", ignore_errors=True)
     manifest, features = _crate(source)
     _make_workspace(source, manifest)
-    common = [f"--manifest-path={manifest}", f"--target={TARGET}", "-Zbuild-std=std,panic_abort"]
+    common = [f"--manifest-path={manifest}", f"--target={TARGET}", "-Zbuild-std=std,panic_unwind"]
     # Outside the source, whose rust-toolchain.toml would have rustup download another compiler.
     _require("download its crates", ["cargo", "fetch", *common], variables, cwd=CACHE)
     command = ["cargo", "rustc", *common, "--release", "--lib", "--crate-type=cdylib"]
@@ -165,9 +165,11 @@ def _cross_compilation(zig):
             (tools / name).write_text(text)
             (tools / name).chmod(0o755)
     flags = ["-Crelocation-model=pic", "-Clink-self-contained=no", f"-Clinker={tools}/linker", f"-L{tools}"]
+    # PyO3 turns a panic into a Python exception, provided that it unwinds.
+    flags += ["-Cpanic=unwind", "-Ctarget-feature=+exception-handling"]
     flags += [f"-Clink-arg={flag}" for flag in ("--experimental-pic", "--shared", "--unresolved-symbols=import-dynamic")]
     # One profile for all, so that they share the standard library.
-    profile = {"LTO": "off", "PANIC": "abort", "CODEGEN_UNITS": 16, "OPT_LEVEL": 3, "DEBUG": "false", "STRIP": "true"}
+    profile = {"LTO": "off", "PANIC": "unwind", "CODEGEN_UNITS": 16, "OPT_LEVEL": 3, "DEBUG": "false", "STRIP": "true"}
     return {
         **{f"CARGO_PROFILE_RELEASE_{name}": value for name, value in profile.items()},
         "AR_wasm32_wasip1": tools / "ar",

@@ -9,22 +9,32 @@ use std::task::Poll;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::AnchorSettings;
+use driftwood_protocol::control::{Access, AnchorSettings};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 
-use crate::egress::Upstreams;
+use crate::egress::{Children, Upstreams};
+use crate::handover::{Gate, Parked, Stage, Task};
+use crate::ingress::Front;
 use crate::scheduler::Scheduler;
 use crate::switchboard::{Slot, Stream, Switchboard};
+use crate::wire::Wire;
 use crate::{Domain, Options};
+
+const IDLE_USERS_MAX: usize = 8192;
 
 pub struct Hub {
     pub boot: Boot,
     /// See [`Options::linger`](crate::Options::linger).
     pub linger: Duration,
     pub domain: Option<Domain>,
+    pub front: Front,
+    /// A permit for each connection that is kept open for another request.
+    pub idle_users: Semaphore,
     pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
+    pub children: Children,
+    pub gate: Gate,
     /// The latest settings from the controller. They stay in force while it is down.
     settings: Mutex<Arc<AnchorSettings>>,
     /// Not a `watch`, which wakes its waiters in a random order that no simulation could repeat.
@@ -38,13 +48,19 @@ impl Hub {
         scheduler: Arc<Scheduler>,
         upstreams: Upstreams,
         options: Options,
+        has_tls: bool,
+        stage: Stage,
     ) -> Arc<Self> {
         Arc::new(Self {
             boot,
             linger: options.linger,
             domain: options.domain,
+            front: Front { has_tls, proxies: options.proxies },
+            idle_users: Semaphore::new(IDLE_USERS_MAX),
             scheduler,
             upstreams,
+            children: Children::default(),
+            gate: Gate::new(stage),
             settings: Mutex::default(),
             has_settings: SetOnce::new(),
             switchboard: Mutex::new(Switchboard::new(options.request_bytes)),
@@ -59,6 +75,10 @@ impl Hub {
     pub async fn settings(&self) -> Arc<AnchorSettings> {
         self.has_settings.wait().await;
         self.settings.lock().clone()
+    }
+
+    pub fn current_settings(&self) -> Option<Arc<AnchorSettings>> {
+        self.has_settings().then(|| self.settings.lock().clone())
     }
 
     pub fn has_settings(&self) -> bool {
@@ -82,6 +102,15 @@ impl Port {
         Self { hub, slot }
     }
 
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    /// Ends the task, which the anchor has [frozen](Gate::unless_frozen), and keeps its stream.
+    pub fn park(self, wire: Option<Wire>, task: Task) {
+        self.hub.clone().gate.park(Parked { port: self, wire, task });
+    }
+
     pub fn with<T>(&self, act: impl FnOnce(&mut Stream) -> T) -> T {
         self.hub.switchboard().with(self.slot, act)
     }
@@ -101,6 +130,10 @@ impl Port {
         self.hub.switchboard().app(self.slot).to_owned()
     }
 
+    pub fn access(&self) -> Option<Arc<Access>> {
+        self.hub.switchboard().access(self.slot)
+    }
+
     pub fn read_ahead_bytes(&self) -> usize {
         self.hub.switchboard().read_ahead_bytes(self.slot)
     }
@@ -114,5 +147,6 @@ impl Port {
 impl Drop for Port {
     fn drop(&mut self) {
         self.hub.switchboard().hang_up(self.slot);
+        self.hub.gate.handle_task_stopped();
     }
 }

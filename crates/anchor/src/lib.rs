@@ -12,9 +12,11 @@
 //! a [`Network`](driftwood_net::Network) that a simulation can replace.
 //!
 //! This crate must not know about WebAssembly, journals or where programs run. It keeps nothing on
-//! disk: a restarted anchor is a new boot, and its streams are gone.
+//! disk: a restarted anchor is a new boot, and its streams are gone. One that is replaced in place
+//! makes a `handover` instead, and stays the same boot.
 
 mod egress;
+mod handover;
 mod hub;
 mod ingress;
 mod linger;
@@ -30,10 +32,13 @@ mod session;
 mod site;
 mod switchboard;
 mod trust;
+mod wire;
 
+pub use handover::{Arrivals, Departures, Frozen, Handover};
+pub use ingress::{Proxies, PublicUrl};
 pub use linger::LINGER_DEFAULT;
 pub use monitor::{AnchorStatus, Monitor};
-pub use node::{Anchor, Config, Error, Membership, Options};
+pub use node::{Anchor, Config, Error, Listeners, Membership, Options};
 pub use outside::OutsideTcp;
 pub use reserved::{FilteredTcp, Reserved};
 pub use scheduler::paced_runtime;

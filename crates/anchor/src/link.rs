@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pre_auth};
-use driftwood_protocol::FormatRange;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
+use driftwood_protocol::{Boot, FormatRange};
 use driftwood_tls::Role;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -44,7 +44,7 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
     let Ok(ToAnchor::Hello { executor, anchor }) = inbound.recv().await else { return };
     if !roles.contains(Role::Executor) {
         tracing::warn!("refusing a caller that acts as executor: its certificate is for {roles}");
-    } else if anchor == hub.boot && hub.switchboard().open_link(link, executor) {
+    } else if anchor == hub.boot && open(&hub, link, executor) {
         let task_hub = hub.clone();
         hub.scheduler.spawn(async move {
             let error = run_link(&task_hub, link, inbound, outbound).await;
@@ -52,6 +52,11 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
             task_hub.switchboard().close_link(link);
         });
     }
+}
+
+fn open(hub: &Hub, link: LinkId, executor: Boot) -> bool {
+    let mut switchboard = hub.switchboard();
+    hub.gate.is_open() && switchboard.open_link(link, executor)
 }
 
 async fn run_link(hub: &Arc<Hub>, link: LinkId, inbound: Inbound, outbound: Outbound) -> io::Error {

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_net::{Listener, Network, Uplink, UplinkEvent, with_tls};
+use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
 };
@@ -18,10 +18,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::egress::Upstreams;
+use crate::handover::{Frozen, Handover, Stage};
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
 use crate::switchboard::{Phase, REQUEST_BYTES_DEFAULT};
-use crate::{Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Trust, ingress, link};
+use crate::{
+    Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, Trust, ingress, link,
+};
 
 /// How often to ask the controller whether programs that peers are waiting for have ended.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(500);
@@ -31,7 +34,7 @@ const SHUTDOWN_POLL: Duration = Duration::from_millis(10);
 
 /// An anchor's identity, addresses and networks.
 pub struct Config {
-    /// Identifies this run of the process. Draw it at random, and never use it twice.
+    /// Identifies this run of the anchor. Draw it at random, and give it to none but a successor.
     pub boot: Boot,
     /// The `host:port` for users.
     pub listen: String,
@@ -47,12 +50,24 @@ pub struct Config {
     pub trust: Trust,
 }
 
+/// Where an anchor accepts connections.
+pub struct Listeners {
+    /// On the outside network.
+    pub users: Box<dyn Listener>,
+    /// On the cluster's.
+    pub links: Box<dyn Listener>,
+}
+
 /// How an anchor treats users and servers, where the default will not do.
 pub struct Options {
     /// With this, users must speak TLS, and URLs begin with `wss://`.
     pub tls: Option<Acceptor>,
     /// With this, each program has a host name, and so a web origin, of its own.
     pub domain: Option<Domain>,
+    /// With this, programs' URLs lead to a load balancer, and not to this anchor.
+    pub public_url: Option<PublicUrl>,
+    /// Those who are believed when they say whom they connect for.
+    pub proxies: Vec<Proxies>,
     /// How long a peer may take no output at all, once its program has finished with it.
     pub linger: Duration,
     /// The memory that all programs share for requests that have not been sent yet.
@@ -64,6 +79,8 @@ impl Default for Options {
         Self {
             tls: None,
             domain: None,
+            public_url: None,
+            proxies: Vec::new(),
             linger: LINGER_DEFAULT,
             request_bytes: REQUEST_BYTES_DEFAULT,
         }
@@ -89,6 +106,8 @@ pub enum Error {
     Listen { address: String, source: io::Error },
     #[error("nobody can dial {address}; name this machine with --advertise")]
     Wildcard { address: String },
+    #[error("with --domain, the host of --public-url must be `*.` and that domain, and only then")]
+    PublicDomain,
     #[error("cannot trust {}: {problem}", file.display())]
     Authority { file: PathBuf, problem: String },
     #[error("cannot start a thread")]
@@ -117,19 +136,35 @@ impl Anchor {
     }
 
     /// Like [`bind`](Self::bind), with options.
-    pub async fn bind_with(config: Config, mut options: Options) -> Result<Self, Error> {
+    pub async fn bind_with(config: Config, options: Options) -> Result<Self, Error> {
+        let users = listen(&*config.outside, &config.listen).await?;
+        let links = listen(&*config.cluster, &config.link_listen).await?;
+        Self::on(Listeners { users, links }, config, options)
+    }
+
+    /// Like [`bind_with`](Self::bind_with), for a caller who has bound the addresses.
+    pub fn on(listeners: Listeners, config: Config, options: Options) -> Result<Self, Error> {
+        Self::new(listeners, config, options, Stage::Open)
+    }
+
+    /// An anchor that is to take over from another, whose boot and listeners it shares. It accepts
+    /// nobody until it has been [loaded](Handover::load) and [takes over](Self::take_over), and must
+    /// not serve before.
+    pub fn succeed(listeners: Listeners, config: Config, options: Options) -> Result<Self, Error> {
+        Self::new(listeners, config, options, Stage::Frozen)
+    }
+
+    fn new(
+        Listeners { users, links }: Listeners,
+        config: Config,
+        mut options: Options,
+        stage: Stage,
+    ) -> Result<Self, Error> {
         let advertise = config.advertise.as_deref();
-        let (users, address) = listen(&*config.outside, &config.listen, advertise).await?;
-        let address = match &options.domain {
-            Some(domain) => format!("*.{domain}:{}", users.port()),
-            None => address,
-        };
-        let (users, url) = match options.tls.take() {
-            Some(acceptor) => (with_tls(users, acceptor), format!("wss://{address}")),
-            None => (users, format!("ws://{address}")),
-        };
-        let (links, link_address) =
-            listen(&*config.cluster, &config.link_listen, advertise).await?;
+        let PublicUrl { has_tls, authority } = users_url(&config, &options, users.port())?;
+        let url = format!("{}://{authority}", if has_tls { "wss" } else { "ws" });
+        let tls = options.tls.take();
+        let link_address = public_address(&config.link_listen, advertise, links.port())?;
 
         let scheduler = Scheduler::new();
         let hub = Hub::new(
@@ -137,11 +172,14 @@ impl Anchor {
             scheduler.clone(),
             Upstreams::new(config.outside, config.trust),
             options,
+            has_tls,
+            stage,
         );
+        let handover = Handover(hub.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(scheduler.run_primary());
-        tasks.spawn(ingress::listen(hub.clone(), users));
-        tasks.spawn(link::listen(hub.clone(), links));
+        tasks.spawn(ingress::listen(hub.clone(), handover.gate(users), tls));
+        tasks.spawn(link::listen(hub.clone(), handover.gate(links)));
         tracing::info!(boot = %config.boot, url, link_address, "listening");
         Ok(Self {
             hub,
@@ -168,6 +206,19 @@ impl Anchor {
     /// A handle for reading its status.
     pub fn monitor(&self) -> Monitor {
         Monitor(self.hub.clone())
+    }
+
+    /// Has a successor go on with what it has loaded, once its predecessor never will.
+    pub fn take_over(&mut self, loaded: Frozen) {
+        if let Some(settings) = self.hub.current_settings() {
+            self.apply(&settings);
+        }
+        loaded.thaw();
+    }
+
+    /// A handle for replacing its process.
+    pub fn handover(&self) -> Handover {
+        Handover(self.hub.clone())
     }
 
     /// The start of every URL that it serves, in which `*` stands for a program's label.
@@ -198,8 +249,17 @@ impl Anchor {
             AnchorReport::Vitals { connections: switchboard.connections() as u64, draining }
         };
         let (reports, reported) = mpsc::unbounded_channel();
+        self.hub.children.report_to(reports.clone());
         let (ordered, orders) = mpsc::channel(16);
-        self.tasks.spawn(uplink.run(vitals, reported, ordered));
+        let hub = self.hub.clone();
+        self.tasks.spawn(async move {
+            tokio::select! {
+                biased;
+                // The controller keeps one session for a boot, and that is the successor's now.
+                () = hub.gate.until(Stage::HandedOver) => {}
+                () = uplink.run(vitals, reported, ordered) => {}
+            }
+        });
         self.follow_orders(orders, |report| _ = reports.send(report), shutdown).await
     }
 
@@ -227,12 +287,20 @@ impl Anchor {
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
-                Some(event) = orders.recv() => match event {
+                Some(event) = orders.recv() => match self.once_open(event).await {
                     UplinkEvent::Connected => self.inquire(|_is_awaited| true, &report),
                     UplinkEvent::Disconnected => self.hub.switchboard().allow_unlisted(),
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
+                    UplinkEvent::Message(AnchorOrder::Access(programs)) => {
+                        for (program, access) in programs {
+                            self.hub.switchboard().set_access(program, access);
+                        }
+                    }
                     UplinkEvent::Message(AnchorOrder::Retire(ended)) => {
                         ended.into_iter().for_each(|ended| self.hub.switchboard().retire(ended));
+                    }
+                    UplinkEvent::Message(AnchorOrder::Child(id, answer)) => {
+                        self.hub.children.handle_answer(id, answer);
                     }
                     UplinkEvent::Message(AnchorOrder::Evicted) => return Err(Error::Evicted),
                     UplinkEvent::Refused(mismatch) => return Err(Error::Refused(mismatch)),
@@ -251,19 +319,29 @@ impl Anchor {
         Ok(())
     }
 
+    /// An order that came after the state was copied would be confirmed here, and unknown to the
+    /// successor. So it waits, and the successor is given it afresh.
+    async fn once_open<T>(&self, order: T) -> T {
+        self.hub.gate.until(Stage::Open).await;
+        order
+    }
+
     fn adopt(&mut self, settings: AnchorSettings) {
+        self.apply(&settings);
+        let executors = settings.executors.clone();
+        self.hub.adopt(settings);
+        self.hub.switchboard().allow(&executors);
+    }
+
+    /// Puts in force what a successor does not find in its switchboard.
+    fn apply(&mut self, settings: &AnchorSettings) {
         let within = settings.drain_within_ms.map(Duration::from_millis);
         self.drain_deadline = within.and_then(|within| Instant::now().checked_add(within));
         // Before any executor is allowed in, so that no program dials unguarded.
         if let Some(outside) = &self.egress_filter {
             outside.set_cluster_ports(&settings.reserved);
         }
-        let executors = settings.executors.clone();
-        self.hub.adopt(settings);
-
-        let mut switchboard = self.hub.switchboard();
-        switchboard.allow(&executors);
-        switchboard.set_phase(match within {
+        self.hub.switchboard().set_phase(match within {
             None => Phase::Serving,
             Some(Duration::ZERO) => Phase::Closed,
             Some(_) => Phase::Draining,
@@ -297,24 +375,33 @@ impl Anchor {
 impl Drop for Anchor {
     fn drop(&mut self) {
         self.hub.scheduler.stop();
+        self.hub.gate.clear();
     }
 }
 
-/// Returns the listener and the `host:port` at which others find it.
-async fn listen(
-    network: &dyn Network,
-    address: &str,
-    advertise: Option<&str>,
-) -> Result<(Box<dyn Listener>, String), Error> {
+/// Where users find an anchor that listens on `port`.
+fn users_url(config: &Config, options: &Options, port: u16) -> Result<PublicUrl, Error> {
+    let wildcard = options.domain.as_ref().map(|domain| format!("*.{domain}"));
+    if let Some(url) = &options.public_url {
+        let host = url.authority.split(':').next().filter(|host| host.starts_with('*'));
+        return (host == wildcard.as_deref()).then(|| url.clone()).ok_or(Error::PublicDomain);
+    }
+    let address = public_address(&config.listen, config.advertise.as_deref(), port)?;
+    let authority = wildcard.map_or(address, |host| format!("{host}:{port}"));
+    Ok(PublicUrl { has_tls: options.tls.is_some(), authority })
+}
+
+async fn listen(network: &dyn Network, address: &str) -> Result<Box<dyn Listener>, Error> {
+    let listener = network.listen(address).await;
+    listener.map_err(|source| Error::Listen { address: address.into(), source })
+}
+
+/// The `host:port` at which others find a listener on `address`, which was given `port`.
+fn public_address(address: &str, advertise: Option<&str>, port: u16) -> Result<String, Error> {
     let host = advertise.unwrap_or(address.rsplit_once(':').map_or(address, |(host, _)| host));
     let host = host.trim_matches(['[', ']']);
     if host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_unspecified()) {
         return Err(Error::Wildcard { address: address.into() });
     }
-    let listener = network.listen(address).await;
-    let listener = listener.map_err(|source| Error::Listen { address: address.into(), source })?;
-    let port = listener.port();
-    let public =
-        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
-    Ok((listener, public))
+    Ok(if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") })
 }

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -17,9 +17,12 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::wire::Wire;
+
 const READ_BYTES: usize = 16 << 10;
 /// When an anchor dies, all its users reconnect to the others at once.
 const BACKLOG: i32 = 4096;
+const PAIR_TIMEOUT: Duration = Duration::from_millis(100);
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
     .with_interval(Duration::from_secs(10))
@@ -37,6 +40,32 @@ impl OutsideTcp {
     pub(crate) async fn connect_to(addresses: &[SocketAddr]) -> io::Result<Socket> {
         Resetting::socket(TcpStream::connect(addresses).await?)
     }
+
+    /// Both ends of a connection over loopback, on which nothing has to be waited for.
+    pub(crate) fn pair() -> io::Result<(Socket, Socket)> {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let near = std::net::TcpStream::connect_timeout(&listener.local_addr()?, PAIR_TIMEOUT)?;
+        let (far, caller) = listener.accept()?;
+        if caller != near.local_addr()? {
+            return Err(io::Error::other("another process has connected in our place"));
+        }
+        let adopt = |stream: std::net::TcpStream| {
+            stream.set_nonblocking(true)?;
+            Resetting::socket(TcpStream::from_std(stream)?)
+        };
+        Ok((adopt(near)?, adopt(far)?))
+    }
+
+    /// Accepts users on a socket that is listening already.
+    pub fn listener(listener: TcpListener) -> Box<dyn Listener> {
+        Box::new(ResettingListener(listener))
+    }
+
+    /// A connection that another process has set up. Its options are left as they are, since that
+    /// process may yet go on with it.
+    pub fn inherit(descriptor: OwnedFd) -> io::Result<Socket> {
+        Ok(Resetting::wrap(TcpStream::from_std(descriptor.into())?))
+    }
 }
 
 #[async_trait]
@@ -48,7 +77,7 @@ impl Network for OutsideTcp {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let listener = TcpListener::bind(address).await?;
         SockRef::from(&listener).listen(BACKLOG)?;
-        Ok(Box::new(ResettingListener(listener)))
+        Ok(Self::listener(listener))
     }
 }
 
@@ -74,14 +103,20 @@ impl Resetting {
         options.set_linger(Some(Duration::ZERO))?;
         options.set_tcp_keepalive(&KEEPALIVE)?;
         stream.set_nodelay(true)?;
+        Ok(Self::wrap(stream))
+    }
+
+    fn wrap(stream: TcpStream) -> Socket {
+        let (peer, descriptor) = (stream.peer_addr().ok(), Some(stream.as_raw_fd()));
         let shared = Self(Arc::new(Mutex::new(stream)));
-        Ok(Socket {
+        Socket {
             send_queue: Some(Arc::new(shared.clone())),
-            peer: None,
+            peer,
+            descriptor,
             reader: Box::new(shared.clone()),
             writer: Box::new(shared),
             roles: Roles::ALL,
-        })
+        }
     }
 }
 
@@ -144,13 +179,17 @@ pub async fn read_more(
 ) -> io::Result<()> {
     buffer.reserve(1024);
     match reader.read_buf(buffer).await? {
-        0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
+        0 => Err(closed()),
         _ => Ok(()),
     }
 }
 
+pub fn closed() -> io::Error {
+    io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")
+}
+
 /// Closes cleanly, and waits for the peer to: unread input would turn the close into a reset.
-pub async fn close_gracefully(mut socket: Socket) -> io::Result<()> {
-    socket.writer.shutdown().await?;
-    tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.map(drop)
+pub async fn close_gracefully(mut wire: Wire) -> io::Result<()> {
+    wire.shutdown().await?;
+    tokio::io::copy(&mut wire, &mut tokio::io::sink()).await.map(drop)
 }

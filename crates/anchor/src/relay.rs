@@ -2,19 +2,23 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use driftwood_net::Socket;
 use driftwood_protocol::stream::{Ending, Failure};
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
+use crate::handover::Task;
 use crate::hub::Port;
+use crate::ingress::{self, Visitor};
 use crate::linger::Linger;
 use crate::outside;
 use crate::session::{Session, Shutdown};
 use crate::switchboard::Stream;
+use crate::wire::Wire;
 
 /// How long a user waits for a program that has not attached. Once the connection has been
 /// announced to the program, there is no timeout.
@@ -22,19 +26,44 @@ const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a peer has to read the final error and close its side, if the stream was broken off.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub fn run(port: Port, socket: Socket, session: Session) -> impl Future<Output = ()> {
-    let mut relay =
-        Relay { port, socket, session, reading: true, writing: Writing::Open, timer: Timer::Off };
-    poll_fn(move |cx| relay.poll(cx))
+pub fn start(port: Port, wire: Wire, session: Session) {
+    resume(port, wire, State { session, reading: true, writing: Writing::Open });
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+pub fn resume(port: Port, wire: Wire, State { session, reading, writing }: State) {
+    let hub = port.hub.clone();
+    let mut relay = Relay { port, wire, session, reading, writing, timer: Timer::Off };
+    hub.clone().scheduler.spawn(async move {
+        let ended = hub.gate.unless_frozen(pin!(poll_fn(|cx| relay.poll(cx)))).await;
+        let may_reuse = relay.is_ready_for_reuse();
+        let Relay { port, wire, session, reading, writing, timer: _ } = relay;
+        if ended.is_none() {
+            port.park(Some(wire), Task::Relay(Box::new(State { session, reading, writing })));
+        } else if may_reuse {
+            // While the port is held, no handover can have closed the exit.
+            let visitor = Visitor { wire, received: session.next_request().to_vec() };
+            ingress::await_request(hub.clone(), visitor, hub.gate.exit());
+        }
+    });
+}
+
+/// What is handed over of a [`Relay`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct State {
+    session: Session,
+    reading: bool,
+    writing: Writing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Writing {
     Open,
     /// The kernel has all output, and the end of it.
     Closed,
     /// The kernel has all output. The reset that is due would destroy what it has not sent yet.
     ResetDue,
+    /// The kernel has all of an answer, and another request may follow.
+    Answered,
     Failed,
 }
 
@@ -55,7 +84,7 @@ enum Timer {
 
 struct Relay {
     port: Port,
-    socket: Socket,
+    wire: Wire,
     session: Session,
     reading: bool,
     writing: Writing,
@@ -85,6 +114,9 @@ impl Relay {
                 (Poll::Ready(Ok(())), Some(Shutdown::Close)) => {
                     (self.writing, again) = (Writing::Closed, true);
                 }
+                (Poll::Ready(Ok(())), Some(Shutdown::Reuse)) => {
+                    (self.writing, again) = (Writing::Answered, true);
+                }
                 (Poll::Ready(Err(_)), _) => {
                     // Keep reading: the peer may have sent data before it closed.
                     self.port.with(Stream::refuse_output);
@@ -104,7 +136,12 @@ impl Relay {
         }
         // Before the queue is looked at, so that it cannot empty unnoticed after the last look.
         let is_out_of_time = self.poll_timer(limit, cx).is_ready();
-        if self.writing != Writing::Open && queued_bytes(&self.socket) == 0 {
+        if self.is_ready_for_reuse() {
+            return Poll::Ready(());
+        }
+        if !matches!(self.writing, Writing::Open | Writing::Answered)
+            && self.wire.queued_bytes() == 0
+        {
             // Input that arrives at a closed socket is answered with a reset, and on some systems
             // that destroys what the peer has received and not yet read. So the peer closes first.
             if !self.reading || self.writing == Writing::ResetDue {
@@ -126,9 +163,15 @@ impl Relay {
         Poll::Pending
     }
 
+    /// The stream stays until the answer has arrived, so that a drain or an exit waits for that.
+    fn is_ready_for_reuse(&self) -> bool {
+        self.writing == Writing::Answered
+            && (!self.session.next_request().is_empty() || self.wire.queued_bytes() == 0)
+    }
+
     /// Ready once the outbox, and a clean close if one is due, are out.
     fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut writer = Pin::new(&mut *self.socket.writer);
+        let mut writer = Pin::new(&mut self.wire);
         while !self.session.outbox().is_empty() {
             match ready!(writer.as_mut().poll_write(cx, self.session.outbox()))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
@@ -140,12 +183,12 @@ impl Relay {
         }
         match self.session.shutdown() {
             Some(Shutdown::Close) => writer.poll_shutdown(cx),
-            Some(Shutdown::Reset) | None => writer.poll_flush(cx),
+            Some(Shutdown::Reset | Shutdown::Reuse) | None => writer.poll_flush(cx),
         }
     }
 
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        outside::poll_read(&mut self.socket.reader, cx, |bytes| {
+        outside::poll_read(&mut self.wire, cx, |bytes| {
             self.reading = !bytes.is_empty();
             self.port.with(|stream| match (bytes, self.writing) {
                 // The kernel reports a reset once, and the failed write got it. So this EOF is not
@@ -169,7 +212,7 @@ impl Relay {
                 }
                 (Timer::Linger(linger, timer), Limit::Linger) => {
                     ready!(timer.as_mut().poll(cx));
-                    match linger.handle_queue(queued_bytes(&self.socket), Instant::now()) {
+                    match linger.handle_queue(self.wire.queued_bytes(), Instant::now()) {
                         Some(next) => timer.as_mut().reset(next),
                         None => return Poll::Ready(()),
                     }
@@ -188,15 +231,11 @@ impl Relay {
     }
 }
 
-fn queued_bytes(socket: &Socket) -> usize {
-    socket.send_queue.as_ref().map_or(0, |queue| queue.bytes())
-}
-
 fn limit(stream: &Stream, writing: Writing, reading: bool) -> Limit {
     match (writing, stream.is_closed_by_program() || !reading && writing != Writing::Open) {
         _ if stream.is_cut() => Limit::Close,
         (Writing::Failed, true) => Limit::Close,
-        (Writing::ResetDue, _) | (_, true) => Limit::Linger,
+        (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,
         _ if !stream.is_announced() => Limit::Attach,
         _ => Limit::None,
     }

@@ -1,7 +1,7 @@
 //! Keeps programs away from the cluster's own ports, whatever their rules' names resolve to.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -37,14 +37,26 @@ impl Reserved {
         let Some(host) = &self.host else { return true };
         // Looked up each time, because nodes move. One that cannot be found could be anywhere.
         let Ok(mut found) = lookup_host((&**host, self.port)).await else { return true };
-        let ip = address.ip().to_canonical();
-        found.any(|own| own.ip().to_canonical() == ip || (is_here(own.ip()) && is_here(ip)))
+        let ip = destination(address.ip());
+        found.any(|own| destination(own.ip()) == ip || (is_here(own.ip()) && is_here(ip)))
+    }
+}
+
+/// The address that `ip` is another spelling of, if it is.
+pub fn destination(ip: IpAddr) -> IpAddr {
+    match ip.to_canonical() {
+        // NAT64, by which a network that has only IPv6 reaches IPv4.
+        IpAddr::V6(ip) if ip.segments()[..6] == [0x64, 0xff9b, 0, 0, 0, 0] => {
+            let [.., a, b, c, d] = ip.octets();
+            Ipv4Addr::new(a, b, c, d).into()
+        }
+        ip => ip,
     }
 }
 
 /// A listener on a wildcard answers at each of this machine's addresses.
-fn is_here(ip: IpAddr) -> bool {
-    let ip = ip.to_canonical();
+pub fn is_here(ip: IpAddr) -> bool {
+    let ip = destination(ip);
     // A socket that is connected to one of our own addresses is given that address as its source.
     let source = || {
         let any = if ip.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };

@@ -8,14 +8,12 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use driftwood_protocol::timeouts::ANCHOR_LEAVES;
 use tokio::time::{Instant, Sleep, sleep};
-
-/// What an event's budget must leave for the executor's group commit, and for timers' rounding.
-const RESERVED: Duration = Duration::from_millis(3);
 
 /// How long input may wait here, for a program whose manifest allows `max_delay`.
 pub fn period_within(max_delay: Duration) -> Duration {
-    max_delay.saturating_sub(RESERVED)
+    max_delay.saturating_sub(ANCHOR_LEAVES)
 }
 
 pub struct Rhythm {

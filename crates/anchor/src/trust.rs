@@ -4,14 +4,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use driftwood_net::Socket;
+use driftwood_tls::{Connector, Records};
 use rustls::client::Resumption;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
-use tokio_rustls::TlsConnector;
 
 use crate::Error;
+use crate::wire::Wire;
 
 /// Where Linux distributions keep their roots. Setting `SSL_CERT_FILE` hides them from the usual
 /// search, but here it only adds to them.
@@ -20,7 +20,7 @@ const SYSTEM_BUNDLES: [&str; 2] =
 
 /// The certificate authorities that may sign upstream servers' certificates.
 #[derive(Clone)]
-pub struct Trust(TlsConnector);
+pub struct Trust(Connector);
 
 impl Trust {
     /// The system's roots, those in `SSL_CERT_FILE` and `SSL_CERT_DIR`, and those in PEM `files`.
@@ -56,15 +56,20 @@ impl Trust {
         // A resumed session can inherit what a server knew of the last one, which may have been
         // another program's. Under TLS 1.3 it would not save a round trip either.
         config.resumption = Resumption::disabled();
-        Self(Arc::new(config).into())
+        Self(Connector::of(config))
+    }
+
+    /// Has this, and all its clones, judge future connections as `newer` does.
+    pub fn replace_with(&self, newer: &Self) {
+        self.0.replace_with(&newer.0);
     }
 
     /// Starts TLS, and checks that the server is `host`.
-    pub(crate) async fn secure(&self, host: &str, socket: Socket) -> io::Result<Socket> {
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    pub(crate) async fn secure(&self, host: &str, wire: &mut Wire) -> io::Result<()> {
         // Boxed, or every effect's task would carry the room for a handshake.
-        let handshake = self.0.connect(name, tokio::io::join(socket.reader, socket.writer));
-        Ok(Socket { send_queue: socket.send_queue, ..Socket::new(Box::pin(handshake).await?) })
+        let tls = Box::pin(Records::connect(&self.0.config(), host, &mut wire.bare())).await?;
+        wire.tls = Some(Box::new(tls));
+        Ok(())
     }
 }
 

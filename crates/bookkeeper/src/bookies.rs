@@ -10,14 +10,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::connection::Connection;
 use crate::proto::entry::Entry;
 use crate::proto::recovery::ReadOutcome;
-use crate::proto::wire::{Priority, Request, Response, Status};
+use crate::proto::wire::{Frame, Priority, Request, Response, Status};
 use crate::{Address, LedgerId, Transport};
 
 /// The most entries that one read asks for.
@@ -48,6 +47,10 @@ impl Bookies {
         let request = Request::Read { first: 0, most: 1, priority: Priority::High };
         exchange(&mut connection, &[request.encode(ledger)]).await?;
         Ok(connection)
+    }
+
+    pub async fn accepts(&self, bookie: &str) -> bool {
+        self.transport.accepts(bookie).await
     }
 
     /// Fences the ledger, and returns the bookie's last entry if it has an intact one.
@@ -95,7 +98,7 @@ impl Bookies {
         }
     }
 
-    async fn call(&self, bookie: &str, requests: &[Bytes]) -> io::Result<Response> {
+    async fn call(&self, bookie: &str, requests: &[Frame]) -> io::Result<Response> {
         let idle = self.idle.lock().get_mut(bookie).and_then(Vec::pop);
         if let Some(connection) = idle {
             match self.call_on(connection, bookie, requests).await {
@@ -111,7 +114,7 @@ impl Bookies {
         &self,
         mut connection: Connection,
         bookie: &str,
-        requests: &[Bytes],
+        requests: &[Frame],
     ) -> io::Result<Response> {
         let outcome = exchange(&mut connection, requests).await;
         let mut idle = self.idle.lock();
@@ -131,7 +134,7 @@ impl Bookies {
 }
 
 /// Sends `requests`, awaits every answer, and returns the first that is not a success, or the last.
-async fn exchange(connection: &mut Connection, requests: &[Bytes]) -> io::Result<Response> {
+async fn exchange(connection: &mut Connection, requests: &[Frame]) -> io::Result<Response> {
     requests.iter().for_each(|request| connection.queue(request.clone()));
     let mut verdict: Option<Response> = None;
     for _ in requests {

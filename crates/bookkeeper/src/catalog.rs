@@ -30,6 +30,16 @@ pub struct Bookie {
     pub state: BookieState,
 }
 
+impl Bookie {
+    pub(crate) fn is_registered(&self) -> bool {
+        self.state != BookieState::Unregistered
+    }
+
+    pub(crate) fn is_writable(&self) -> bool {
+        self.state == BookieState::Writable
+    }
+}
+
 /// Whether a bookie is registered, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BookieState {

@@ -1,15 +1,19 @@
 //! The handle on a cluster. Each of its larger operations has a file of its own.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::bookies::Bookies;
+use crate::proto::ACKS;
 use crate::proto::ledger::Ledger;
 use crate::read::{Hedging, Source};
-use crate::{Bookie, Catalog, Error, LedgerId, Recent, Transport, Version};
+use crate::{Address, Bookie, Catalog, Error, LedgerId, Recent, Transport, Version};
 
 const BOOKIE_LIST_TTL: Duration = Duration::from_millis(500);
 
@@ -41,6 +45,14 @@ impl Client {
         self.catalog.delete(id).await?;
         self.sources.forget(id);
         Ok(())
+    }
+
+    /// Whether the machines of enough of `ensemble` to confirm an entry accept a connection. It asks
+    /// nothing of the bookies themselves, and the caller supplies the time limit.
+    pub async fn reaches(&self, ensemble: &[Address]) -> bool {
+        let calls = ensemble.iter().map(|bookie| self.bookies.accepts(bookie));
+        let accepted = FuturesUnordered::from_iter(calls).filter(|&accepts| ready(accepts));
+        accepted.take(ACKS).count().await == ACKS
     }
 
     pub(crate) async fn ledger(&self, id: LedgerId) -> Result<(Ledger, Version), Error> {

@@ -11,9 +11,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
 
-use crate::proto::wire::Response;
+use crate::proto::wire::{Frame, Response};
 
-const FRAMES_PER_WRITE: usize = 32;
+const PARTS_PER_WRITE: usize = 64;
 const MIN_READ_BYTES: usize = 1024;
 
 /// A connection to a bookie.
@@ -29,6 +29,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 pub trait Transport: Send + Sync + 'static {
     /// Connects to the bookie at `address`. The caller supplies the time limit.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
+
+    /// Whether a connection to `address` can be opened, at the least cost to the bookie.
+    async fn accepts(&self, address: &str) -> bool {
+        self.connect(address).await.is_ok()
+    }
 }
 
 /// Plain TCP.
@@ -57,8 +62,8 @@ impl Connection {
     }
 
     /// The caller bounds how much is queued.
-    pub fn queue(&mut self, frame: Bytes) {
-        self.unsent.push_back(frame);
+    pub fn queue(&mut self, frame: Frame) {
+        self.unsent.extend(frame.into_iter().filter(|part| !part.is_empty()));
     }
 
     /// Sends what it can, and returns the next response.
@@ -80,21 +85,21 @@ impl Connection {
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.unsent.is_empty() {
-            let mut slices = [IoSlice::new(&[]); FRAMES_PER_WRITE];
+            let mut slices = [IoSlice::new(&[]); PARTS_PER_WRITE];
             slices
                 .iter_mut()
                 .zip(&self.unsent)
-                .for_each(|(slice, frame)| *slice = IoSlice::new(frame));
-            let slices = &slices[..self.unsent.len().min(FRAMES_PER_WRITE)];
+                .for_each(|(slice, part)| *slice = IoSlice::new(part));
+            let slices = &slices[..self.unsent.len().min(PARTS_PER_WRITE)];
             let mut written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
             if written == 0 {
                 return Poll::Ready(Err(ErrorKind::WriteZero.into()));
             }
-            while let Some(frame) = self.unsent.pop_front_if(|frame| frame.len() <= written) {
-                written -= frame.len();
+            while let Some(part) = self.unsent.pop_front_if(|part| part.len() <= written) {
+                written -= part.len();
             }
-            if let Some(frame) = self.unsent.front_mut() {
-                frame.advance(written);
+            if let Some(part) = self.unsent.front_mut() {
+                part.advance(written);
             }
         }
         Pin::new(&mut self.stream).poll_flush(cx)

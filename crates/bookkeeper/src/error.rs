@@ -11,9 +11,13 @@ pub enum Error {
     /// The ledger was deleted, or never created.
     #[error("ledger {0} does not exist")]
     NoLedger(LedgerId),
-    /// Every bookie that should have an entry of this named ledger answered that it does not.
+    /// Every bookie that is registered, or should have an entry of this named ledger, answered that
+    /// it does not.
     #[error("no bookie has a good copy of ledger {0}")]
     Lost(LedgerId),
+    /// Only bookies that have left could have an entry of this named ledger.
+    #[error("the bookies that have ledger {0} are gone")]
+    Stranded(LedgerId),
     /// The id is taken by a ledger with another label, or by one that has been closed.
     #[error("ledger {0} already exists")]
     Exists(LedgerId),

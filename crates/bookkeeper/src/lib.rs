@@ -13,7 +13,7 @@
 //!   a new ledger would do better.
 //!
 //! [`NamedLedgers`] are written in one go and found by name, on a separate set of bookies. They are
-//! placed, read and repaired by the same code.
+//! placed and read by the same code, and their copies are doubted by the same rule.
 //!
 //! The decisions are in `proto`, which does no I/O. Bookies are reached through a [`Transport`] and
 //! metadata through a [`Catalog`], and both can be simulated.
@@ -44,7 +44,7 @@ pub use catalog::{Address, Bookie, BookieState, BootCount, Catalog, Version};
 pub use client::Client;
 pub use connection::{Stream, Tcp, Transport};
 pub use error::Error;
-pub use named::{Backlog, NamedLedger, NamedLedgers};
+pub use named::{Backlog, Listed, NamedLedger, NamedLedgers};
 pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
 pub use proto::{COPIES, LedgerId};

@@ -50,7 +50,7 @@ impl Client {
         let mut round = Round { client: self, bookie_list: &bookie_list, failed: BTreeSet::new() };
         let mut repairs = Repairs::default();
         for id in in_doubt {
-            match round.repair(id, |_| true).await {
+            match round.repair(id).await {
                 Ok(true) => repairs.repaired += 1,
                 Ok(false) => repairs.degraded += 1,
                 Err(Error::NoLedger(_)) => {}
@@ -85,25 +85,8 @@ impl Client {
         Ok(missing)
     }
 
-    /// Repairs the copy that `member` should have of a closed ledger. Returns whether it is no
-    /// longer in doubt.
-    pub(crate) async fn repair_copy(
-        &self,
-        id: LedgerId,
-        member: &str,
-        bookie_list: &[Bookie],
-    ) -> Result<bool, Error> {
-        let mut round = Round { client: self, bookie_list, failed: BTreeSet::new() };
-        round.repair(id, |other| other == member).await
-    }
-
     /// Gives `target` every entry that it lacks. Returns `false` if it would not take them.
-    pub(crate) async fn fill(
-        &self,
-        id: LedgerId,
-        ledger: &Ledger,
-        target: &str,
-    ) -> Result<bool, Error> {
+    async fn fill(&self, id: LedgerId, ledger: &Ledger, target: &str) -> Result<bool, Error> {
         let (mut next, entries) = (0, ledger.closed_at().unwrap_or(0));
         while next < entries {
             let batch = match self.bookies.read(target, id, next..entries, Priority::Bulk).await {
@@ -136,19 +119,14 @@ struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    /// Whether the copies of the chosen members are now all good.
-    async fn repair(
-        &mut self,
-        id: LedgerId,
-        is_chosen: impl Fn(&str) -> bool,
-    ) -> Result<bool, Error> {
+    /// Whether the ledger's copies are now all good.
+    async fn repair(&mut self, id: LedgerId) -> Result<bool, Error> {
         let (mut before, mut version) = self.client.ledger(id).await?;
         if before.closed_at().is_none() {
             self.client.recover(id).await?;
             (before, version) = self.client.ledger(id).await?;
         }
-        let mut doubted = members_in_doubt(&before, self.bookie_list);
-        doubted.retain(|&member| is_chosen(&before.last_ensemble().1[member]));
+        let doubted = members_in_doubt(&before, self.bookie_list);
         let (mut ledger, mut boots) = (before.clone(), Vec::new());
         for &member in &doubted {
             let Some(target) = self.target(id, &ledger, member) else { continue };

@@ -42,4 +42,8 @@ impl Transport for StartTls {
         stream.read_exact(answer.ok_or(io::ErrorKind::InvalidData)?).await?;
         Ok(Box::new(self.0.secure(address, stream).await?))
     }
+
+    async fn accepts(&self, address: &str) -> bool {
+        Tcp.accepts(address).await
+    }
 }

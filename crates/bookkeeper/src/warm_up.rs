@@ -18,7 +18,7 @@ use crate::proto::entry::Entry;
 use crate::proto::wire::Priority;
 use crate::{Bookie, BookieState, Client, LedgerId};
 
-const POLL_PERIOD: Duration = Duration::from_secs(2);
+const POLL_PERIOD: Duration = Duration::from_secs(10);
 /// A JVM compiles what has run some hundreds of times.
 const ROUNDS: u64 = 300;
 const ENTRIES: u64 = 600;

@@ -17,8 +17,8 @@ use crate::connection::Connection;
 use crate::proto::ledger::Ledger;
 use crate::proto::pacing::Pacing;
 use crate::proto::quorum::{Event, Quorum, TICK};
-use crate::proto::wire::{MAX_PAYLOAD_BYTES, Request};
-use crate::{Client, Error, LedgerId, Version};
+use crate::proto::wire::{Frame, MAX_PAYLOAD_BYTES, Request};
+use crate::{Address, Client, Error, LedgerId, Version};
 
 /// A bookie remembers for seven days that a deleted ledger was fenced, and would then take its
 /// entries again. So a writer gives up its ledger before it is that old.
@@ -40,7 +40,7 @@ pub struct Writer {
     connections: Vec<Option<Connection>>,
     pacing: Pacing,
     /// Frames that are being kept from the lazy replica.
-    held: Vec<Bytes>,
+    held: Vec<Frame>,
     release_timer: Pin<Box<Sleep>>,
     ticks: Interval,
     created: Instant,
@@ -93,7 +93,8 @@ impl Writer {
     pub fn append(&mut self, payload: Bytes) {
         assert!(payload.len() <= MAX_PAYLOAD_BYTES, "{} bytes are too many", payload.len());
         let frame = Request::Add(&self.quorum.append(payload)).encode(self.id);
-        let lazy_replica = self.pacing.handle_append(frame.len(), Instant::now());
+        let lazy_replica =
+            self.pacing.handle_append(frame.iter().map(Bytes::len).sum(), Instant::now());
         for (member, connection) in self.connections.iter_mut().enumerate() {
             match connection {
                 Some(_) if lazy_replica == Some(member) => self.held.push(frame.clone()),
@@ -115,6 +116,11 @@ impl Writer {
             Some(event) => Poll::Ready(event),
             None => self.poll_rollover(age, cx).map(|()| Event::NeedsRollover),
         }
+    }
+
+    /// The bookies that were chosen for the ledger, whether or not they still answer.
+    pub fn ensemble(&self) -> &[Address] {
+        self.ledger.last_ensemble().1
     }
 
     /// Whether new entries get fewer than three copies.

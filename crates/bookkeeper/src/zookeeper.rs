@@ -25,14 +25,15 @@ use futures::future::try_join_all;
 use futures::try_join;
 use tokio::time::{Instant, timeout_at};
 use zookeeper_client::{
-    Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiWriteError, MultiWriteResult,
+    Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiReadResult, MultiWriteError,
+    MultiWriteResult, Stat,
 };
 
 use crate::named::index;
 use crate::{Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Version};
 
 const ROOT: &str = "/ledgers";
-const INSTANCE: &str = "/ledgers/INSTANCEID";
+pub const INSTANCE: &str = "/ledgers/INSTANCEID";
 pub const AVAILABLE: &str = "/ledgers/available";
 const READ_ONLY: &str = "/ledgers/available/readonly";
 const COOKIES: &str = "/ledgers/cookies";
@@ -60,7 +61,7 @@ impl ZooKeeper {
     /// The catalog, on the same servers, of the separate bookies that keep named ledgers.
     #[must_use]
     pub fn for_named_ledgers(self) -> Self {
-        Self { is_for_named: true, ..self }
+        Self { is_for_named: true, session: self.session.for_bulk() }
     }
 
     /// Speaks TLS, if given credentials.
@@ -156,15 +157,18 @@ impl ZooKeeper {
 impl Catalog for ZooKeeper {
     async fn bookies(&self) -> Result<Vec<Bookie>, Error> {
         self.repeat(|zk| async move {
-            let list =
-                async |dir| if_exists(zk.list_children(dir).await).map(Option::unwrap_or_default);
-            let (mut enrolled, writable, read_only) =
-                try_join!(list(BOOTS), list(AVAILABLE), list(READ_ONLY))?;
+            let lists = read_children(&zk, [BOOTS, AVAILABLE, READ_ONLY]).await?;
+            // There are no lists until the first bookie has been started.
+            let Ok([Some(mut enrolled), Some(writable), Some(read_only)]) =
+                <[_; 3]>::try_from(lists)
+            else {
+                return Ok(Vec::new());
+            };
             enrolled.sort_unstable();
-            let nodes: Vec<_> = enrolled.iter().map(|a| zk.get_data(&boot_path(a))).collect();
-            let nodes = try_join_all(nodes).await?;
+            let nodes = read_data(&zk, enrolled.iter().map(|it| boot_path(it))).await?;
             let mut bookies = Vec::new();
-            for (address, (rack, stat)) in enrolled.into_iter().zip(nodes) {
+            for (address, node) in enrolled.into_iter().zip(nodes) {
+                let (rack, stat) = node.ok_or(ZkError::NoNode)?;
                 let state = match (read_only.contains(&address), writable.contains(&address)) {
                     (true, _) => BookieState::ReadOnly,
                     (false, true) => BookieState::Writable,
@@ -236,6 +240,41 @@ pub fn if_exists<T>(outcome: Result<T, ZkError>) -> Result<Option<T>, ZkError> {
     match outcome {
         Err(ZkError::NoNode) => Ok(None),
         outcome => outcome.map(Some),
+    }
+}
+
+/// Reads many nodes with one request, which costs a server hardly more than reading one.
+pub async fn read_data(
+    zk: &Client,
+    paths: impl IntoIterator<Item = String>,
+) -> Result<Vec<Option<(Vec<u8>, Stat)>>, ZkError> {
+    let mut multi = zk.new_multi_reader();
+    paths.into_iter().try_for_each(|path| multi.add_get_data(&path))?;
+    let node = |result| match result {
+        MultiReadResult::Data { data, stat } => Ok(Some((data, stat))),
+        other => absent(other),
+    };
+    multi.commit().await?.into_iter().map(node).collect()
+}
+
+/// Lists many nodes with one request.
+pub async fn read_children(
+    zk: &Client,
+    paths: impl IntoIterator<Item: AsRef<str>>,
+) -> Result<Vec<Option<Vec<String>>>, ZkError> {
+    let mut multi = zk.new_multi_reader();
+    paths.into_iter().try_for_each(|path| multi.add_get_children(path.as_ref()))?;
+    let list = |result| match result {
+        MultiReadResult::Children { children } => Ok(Some(children)),
+        other => absent(other),
+    };
+    multi.commit().await?.into_iter().map(list).collect()
+}
+
+fn absent<T>(result: MultiReadResult) -> Result<Option<T>, ZkError> {
+    match result {
+        MultiReadResult::Error { err } => if_exists(Err(err)),
+        _ => Err(ZkError::UnexpectedError("a read got another kind of answer".into())),
     }
 }
 

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! Each program writes a first layer of 25-100 MB and then nine of 0.2-8 MB, and starts again.
-//! After every layer it lists its prefix, and deletes what the newest first layer has replaced.
+//! Every layer is read once, as by a standby. Then the program lists its prefix, and deletes what
+//! the newest first layer has replaced.
 //! `SHRINK` divides the sizes, to load a store's index rather than its disks, and `PERIOD_MS` is
 //! the least time between one writer's layers. Programs start at different points of their chains.
 
@@ -16,10 +17,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use driftwood_checkpoint::Store;
 use driftwood_encryption::Keys;
+use driftwood_image::Buffer;
 use xxhash_rust::xxh3::xxh3_64;
 
 const CHAIN_LAYERS: u64 = 10;
 const MAX_BYTES: usize = 100_000_000;
+/// An executor keeps spare buffers too.
+const SPARE_BYTES: usize = 512 << 20;
 
 #[derive(Default)]
 struct Tally {
@@ -37,6 +41,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [programs, writers, seconds, shrink, period_ms] = numbers[..] else {
         return Err("see the usage".into());
     };
+    Buffer::keep_spare(SPARE_BYTES);
     let store = Store::open(url, None, Keys::for_tests())?;
     let words = (0..MAX_BYTES as u64 / 8).map(|word| xxh3_64(&word.to_le_bytes()));
     let noise: Bytes = words.flat_map(u64::to_le_bytes).collect();
@@ -99,6 +104,7 @@ async fn checkpoint(
     store.put(&key(layer), contents).await?;
     tally.put_times.push(began.elapsed());
     tally.bytes += bytes;
+    store.get(&key(layer)).await?;
     let mut keys = store.list(prefix).await?;
     keys.retain(|it| *it < key(layer - layer % CHAIN_LAYERS));
     store.delete_all(&keys).await

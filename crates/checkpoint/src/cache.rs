@@ -123,6 +123,15 @@ impl Cache {
         self.local.as_ref().map_or(0, |local| local.inventory.lock().free_bytes())
     }
 
+    /// Whether `bytes` more could be kept for convenience, and still leave both the budget and the
+    /// disk as much again as is in use for copies that are needed.
+    pub fn has_room_to_spare(&self, bytes: u64) -> bool {
+        self.local.as_ref().is_some_and(|local| {
+            let used_bytes = local.inventory.lock().used_bytes();
+            self.free_bytes().min(local.disk.free_bytes()) / 2 >= used_bytes + bytes
+        })
+    }
+
     /// Every key that there is thought to be a copy of, in order.
     pub fn keys(&self) -> Vec<String> {
         self.local.as_ref().map_or_else(Vec::new, |local| local.inventory.lock().keys())
@@ -183,17 +192,18 @@ impl Cache {
             if !is_sound(object.clone()) {
                 return Err(Error::Corrupt(key.to_owned()));
             }
-            local.write(key, &object, true, key_lock);
+            local.write(key, object, Trust::Verified, key_lock);
+            local.disk.wait_for_room();
             Ok(())
         };
         local.on_disk(key, write).await
     }
 
-    /// Puts a copy on disk. It does not write to the store.
-    pub async fn insert(&self, key: &str, object: Bytes) {
+    /// Puts a copy on disk, where it can be read at once. It does not write to the store.
+    pub async fn insert(&self, key: &str, object: Bytes, trust: Trust) {
         let Some(local) = &self.local else { return };
         let key_lock = local.lock_key(key).await;
-        local.on_disk(key, move |local, key| local.write(key, &object, false, key_lock)).await;
+        local.on_disk(key, move |local, key| local.write(key, object, trust, key_lock)).await;
     }
 
     /// Stops treating the copies under `prefix` as [`Trust::Verified`].
@@ -316,17 +326,15 @@ impl Local {
     }
 
     /// Owns the key's lock, so that it is held until the write ends even if the caller gives up.
-    fn write(&self, key: &str, object: &[u8], is_sound: bool, key_lock: OwnedMutexGuard<()>) {
+    fn write(&self, key: &str, object: Bytes, trust: Trust, _key_lock: OwnedMutexGuard<()>) {
         if !self.inventory.lock().admit(key, (object.len() + CHECKSUM_BYTES) as u64) {
             return;
         }
-        match self.disk.write(key, &[object, &checksum(key, object).to_le_bytes()]) {
+        match self.disk.write(key, &[&object, &checksum(key, &object).to_le_bytes()]) {
             // It was discarded meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),
             Ok(stamp) => {
-                self.inventory.lock().set_verified(key, stamp.filter(|_| is_sound));
-                drop(key_lock);
-                self.disk.write_back(key);
+                self.inventory.lock().set_verified(key, stamp.filter(|_| trust == Trust::Verified));
             }
             Err(error) => {
                 tracing::warn!(key, %error, "cannot write to the checkpoint cache");

@@ -12,7 +12,7 @@ pub struct Stamp(pub u128);
 
 /// Files by key. Nothing is synced, so a file may be lost or hold anything.
 ///
-/// Every call may block, so all but [`Disk::list`] are made from a job given to [`Disk::run`].
+/// Every call may block, so all but [`Disk::list`] and [`Disk::free_bytes`] are made from a job given to [`Disk::run`].
 pub trait Disk: Send + Sync + 'static {
     /// Runs `job` where it holds up no task.
     fn run(&self, job: Box<dyn FnOnce() + Send>);
@@ -26,8 +26,13 @@ pub trait Disk: Send + Sync + 'static {
     /// Replaces a file with `parts` in a row. Contents that have been read do not change.
     fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>>;
 
-    /// Passes a written file on to the device, at a rate that delays nobody else.
-    fn write_back(&self, _key: &str) {}
+    /// Blocks while much that has been written has yet to reach the device.
+    fn wait_for_room(&self) {}
+
+    /// How much more the device has room for, whoever writes it.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
 
     /// Whether there is such a file.
     fn exists(&self, key: &str) -> bool;

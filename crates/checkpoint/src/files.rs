@@ -4,12 +4,13 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use driftwood_image::Source;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::write_back::{throttled, write_back_slowly};
+use crate::write_back::{WriteBack, throttled};
 use crate::{Disk, Stamp, Trust};
 
 /// Dots are escaped, so only an unfinished file's name starts with one.
@@ -18,11 +19,12 @@ const UNFINISHED: &str = ".unfinished-";
 
 pub(crate) struct Files {
     dir: PathBuf,
+    write_back: Arc<WriteBack>,
 }
 
 impl Files {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.to_owned() }
+        Self { dir: dir.to_owned(), write_back: Arc::default() }
     }
 
     fn path(&self, key: &str) -> PathBuf {
@@ -64,11 +66,17 @@ impl Disk for Files {
         fs::create_dir_all(&self.dir)?;
         let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(&self.dir)?;
         parts.iter().try_for_each(|part| file.write_all(part))?;
-        Ok(stamp(&file.persist(self.path(key))?))
+        let stamp = stamp(&file.persist(self.path(key))?);
+        self.write_back.push(self.path(key), parts.iter().map(|part| part.len() as u64).sum());
+        Ok(stamp)
     }
 
-    fn write_back(&self, key: &str) {
-        File::open(self.path(key)).iter().for_each(write_back_slowly);
+    fn wait_for_room(&self) {
+        self.write_back.wait_for_room();
+    }
+
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.dir).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize))
     }
 
     fn exists(&self, key: &str) -> bool {

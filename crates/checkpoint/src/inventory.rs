@@ -30,6 +30,10 @@ impl Inventory {
         self.entries.keys().cloned().collect()
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
     pub fn free_bytes(&self) -> u64 {
         self.budget_bytes.saturating_sub(self.used_bytes)
     }

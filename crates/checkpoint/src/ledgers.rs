@@ -5,7 +5,7 @@
 use std::fmt;
 
 use async_trait::async_trait;
-use driftwood_bookkeeper::{self as bookkeeper, NamedLedgers};
+use driftwood_bookkeeper::{self as bookkeeper, Listed, NamedLedger, NamedLedgers};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
@@ -16,6 +16,8 @@ use object_store::{
 };
 
 const DELETIONS_AT_ONCE: usize = 64;
+/// The version that a listing gives an object with no copy left.
+const LOST: &str = "lost by the store nodes";
 
 pub(crate) struct Ledgers(pub NamedLedgers);
 
@@ -27,20 +29,23 @@ impl ObjectStore for Ledgers {
     }
 
     async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
-        let ledger = self.0.open(key.as_ref()).await.map_err(failure)?;
+        let ledger = match options.extensions.get::<NamedLedger>() {
+            Some(opened) => Some(opened.clone()),
+            None => self.0.open(key.as_ref()).await.map_err(failure)?,
+        };
         let ledger = ledger.ok_or_else(|| not_found(key, "there is no such name".into()))?;
         let size = ledger.length();
         let range = options.range.map_or(Ok(0..size), |range| range.as_range(size));
         let range = range.map_err(failure)?;
         let meta = ObjectMeta { size, e_tag: Some(ledger.id().to_string()), ..named(key.clone()) };
-        let key = key.clone();
+        let (key, mut extensions) = (key.clone(), options.extensions);
+        extensions.insert(ledger.clone());
         let contents = ledger.read(range.clone()).map_err(move |error| match error {
             bookkeeper::Error::Lost(_) => not_found(&key, error.into()),
             error => failure(error),
         });
         let payload = GetResultPayload::Stream(contents.boxed());
-        let (attributes, extensions) = (Attributes::new(), <_>::default());
-        Ok(GetResult { payload, meta, range, attributes, extensions })
+        Ok(GetResult { payload, meta, range, attributes: Attributes::new(), extensions })
     }
 
     fn delete_stream(
@@ -65,7 +70,13 @@ impl ObjectStore for Ledgers {
         let ledgers = self.0.clone();
         let listing = async move {
             let names = ledgers.list(&prefix).await.map_err(failure)?;
-            Ok::<_, Error>(stream::iter(names).map(|name| Ok(named(Path::parse(name)?))))
+            let describe = |Listed { name, is_lost }| {
+                Ok(ObjectMeta {
+                    version: is_lost.then(|| LOST.into()),
+                    ..named(Path::parse(name)?)
+                })
+            };
+            Ok::<_, Error>(stream::iter(names).map(describe))
         };
         stream::once(listing).try_flatten().boxed()
     }
@@ -97,6 +108,10 @@ impl fmt::Debug for Ledgers {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
+}
+
+pub(crate) fn is_lost(object: &ObjectMeta) -> bool {
+    object.version.as_deref() == Some(LOST)
 }
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;

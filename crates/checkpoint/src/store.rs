@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_encryption::{Keys, TRAILER_BYTES};
+use driftwood_image::Buffer;
 use driftwood_protocol::{KeyId, UnsupportedFormat};
 use driftwood_tls::Credentials;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use memmap2::MmapMut;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 
+use crate::ledgers::is_lost;
 use crate::{backend, ciphertext};
 
 /// How long to wait for a response, or for the next part of one.
@@ -134,9 +135,11 @@ impl Store {
         self.keys.key_of(&end).map_err(|why| ciphertext::error(key, why))
     }
 
-    async fn download(&self, key: &str) -> Result<MmapMut, Error> {
+    async fn download(&self, key: &str) -> Result<Buffer, Error> {
         let first = within(TIMEOUT, key, self.objects.get(&path(key)?)).await?;
         let meta = first.meta.clone();
+        // Store nodes say here where the object is, so that it is looked up only once.
+        let options = GetOptions::new().with_extensions(first.extensions.clone());
         let size = usize::try_from(meta.size).ok().filter(|size| *size <= MAX_OBJECT_BYTES);
         let size = size.ok_or_else(|| unavailable(key, "it is too large to be ours"))?;
         let mut contents = ciphertext::buffer(key, size)?;
@@ -145,7 +148,7 @@ impl Store {
         let mut first = Some(first);
         let mut parts = Vec::new();
         for (index, part) in contents.chunks_mut(PART_BYTES).enumerate() {
-            parts.push(self.get_part(&meta, first.take(), index * PART_BYTES, part));
+            parts.push(self.get_part(&meta, &options, first.take(), index * PART_BYTES, part));
         }
         stream::iter(parts).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;
         Ok(contents)
@@ -154,6 +157,7 @@ impl Store {
     async fn get_part(
         &self,
         meta: &ObjectMeta,
+        options: &GetOptions,
         response: Option<GetResult>,
         offset: usize,
         mut part: &mut [u8],
@@ -163,7 +167,7 @@ impl Store {
         let response = match response {
             Some(response) => response,
             None => {
-                let options = GetOptions::new().with_range(Some(range.clone()));
+                let options = options.clone().with_range(Some(range.clone()));
                 within(TIMEOUT, key, self.objects.get_opts(&meta.location, options)).await?
             }
         };
@@ -207,11 +211,25 @@ impl Store {
     /// Every key that starts with `prefix`, in order. It costs a listing of all that lies under the
     /// prefix's last `/`.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        self.list_where(prefix, |object| !is_lost(object)).await
+    }
+
+    /// The same, and also the keys of objects that are lost for now. Store nodes keep what is left
+    /// of those until they are deleted, in case a disk comes back.
+    pub async fn list_for_deletion(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        self.list_where(prefix, |_| true).await
+    }
+
+    async fn list_where(
+        &self,
+        prefix: &str,
+        is_wanted: fn(&ObjectMeta) -> bool,
+    ) -> Result<Vec<String>, Error> {
         let directory = path(prefix.rsplit_once('/').map_or("", |(directory, _)| directory))?;
         let mut listing = self.objects.list(Some(&directory));
         let mut keys = Vec::new();
         while let Some(object) = next(prefix, &mut listing).await? {
-            if object.location.as_ref().starts_with(prefix) {
+            if object.location.as_ref().starts_with(prefix) && is_wanted(&object) {
                 keys.push(object.location.into());
             }
         }

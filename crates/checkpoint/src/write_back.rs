@@ -1,26 +1,63 @@
-//! Writes a cached file out slowly, before the kernel writes it out all at once.
+//! Writes cached files out slowly, before the kernel writes them out all at once.
 //!
 //! Left alone, the kernel collects gigabytes and then floods the disk with them. Whatever shares
 //! that disk waits for seconds, and if that is a journal node, so does every user.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{FairMutex, const_fair_mutex};
+use parking_lot::{Condvar, Mutex};
 
 const PIECE_BYTES: u32 = 1 << 20;
-/// The pause is proportional to the work's duration, so it grows when the disk is slow.
-const PAUSE_PER_WORK: u32 = 4;
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Downloads wait while this much has yet to be written.
+const BACKLOG_BYTES_MAX: u64 = 512 << 20;
 
-static THROTTLE: FairMutex<()> = const_fair_mutex(());
+/// The files that have yet to be written, and the thread that does so while there are any.
+#[derive(Default)]
+pub(crate) struct WriteBack {
+    /// Each with its size. The first is being written.
+    queue: Mutex<VecDeque<(PathBuf, u64)>>,
+    progressed: Condvar,
+}
+
+impl WriteBack {
+    pub fn push(self: &Arc<Self>, path: PathBuf, bytes: u64) {
+        let (mut queue, this) = (self.queue.lock(), self.clone());
+        let thread = std::thread::Builder::new().name("write-back".into());
+        // With no thread to be had, the kernel writes the file in its own time.
+        if !queue.is_empty() || thread.spawn(move || this.run()).is_ok() {
+            queue.push_back((path, bytes));
+        }
+    }
+
+    /// Blocks while the disk is far behind.
+    pub fn wait_for_room(&self) {
+        self.progressed.wait_while(&mut self.queue.lock(), |queue| {
+            queue.iter().map(|(_, bytes)| bytes).sum::<u64>() > BACKLOG_BYTES_MAX
+        });
+    }
+
+    fn run(&self) {
+        let mut next = self.queue.lock().front().cloned();
+        while let Some((path, bytes)) = next {
+            File::open(path).iter().for_each(|file| write_slowly(file, bytes));
+            let mut queue = self.queue.lock();
+            queue.pop_front();
+            self.progressed.notify_all();
+            next = queue.front().cloned();
+        }
+    }
+}
 
 /// Blocks until the disk has been given all of `file`, which stays in the page cache.
-pub(crate) fn write_back_slowly(file: &File) {
+fn write_slowly(file: &File, bytes: u64) {
     const FLAGS: libc::c_uint = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    let bytes = file.metadata().map_or(0, |metadata| metadata.len().cast_signed());
-    for offset in (0..bytes).step_by(PIECE_BYTES as usize) {
+    for offset in (0..bytes.cast_signed()).step_by(PIECE_BYTES as usize) {
         throttled(|| {
             // SAFETY: the call touches no memory. If it fails, the kernel writes in its own time.
             unsafe { libc::sync_file_range(file.as_raw_fd(), offset, PIECE_BYTES.into(), FLAGS) };
@@ -28,10 +65,9 @@ pub(crate) fn write_back_slowly(file: &File) {
     }
 }
 
-/// Does `work` while no other throttled work runs, and then pauses to leave the disk to others.
+/// Does `work`, and then leaves the disk to others for as long as that took.
 pub(crate) fn throttled(work: impl FnOnce()) {
-    let _guard = THROTTLE.lock();
     let began = Instant::now();
     work();
-    std::thread::sleep(PAUSE_MAX.min(began.elapsed() * PAUSE_PER_WORK));
+    std::thread::sleep(PAUSE_MAX.min(began.elapsed()));
 }

@@ -64,7 +64,7 @@ async fn a_copy_with_any_byte_changed_or_missing_is_not_served() {
 #[tokio::test]
 async fn a_copy_that_its_reader_refuses_is_discarded() {
     let (_dir, _, cache) = warmed().await;
-    cache.insert("spoiled", "nonsense".into()).await;
+    cache.insert("spoiled", "nonsense".into(), Trust::Unknown).await;
     let keys = [KEY, "absent", "spoiled"].map(String::from);
     let open = |object: Source, _| object.read_all().ok().filter(|object| *object == OBJECT);
     assert_eq!(cache.open_copies(&keys, open).await, [Some(OBJECT), None, None]);
@@ -140,15 +140,15 @@ async fn a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget
     let dir = tempdir().unwrap();
     let cache = Cache::open(dir.path(), Store::memory(), 1000);
     for key in ["a", "b", "b", "c"] {
-        cache.insert(key, vec![0; 400].into()).await;
+        cache.insert(key, vec![0; 400].into(), Trust::Unknown).await;
     }
     assert_eq!((cache.keys(), files(dir.path()).len()), (vec!["a".into(), "b".into()], 2));
 
     cache.retain("a", |_| false);
     cache.delete_discarded().await;
-    cache.insert("c", vec![0; 400].into()).await;
+    cache.insert("c", vec![0; 400].into(), Trust::Unknown).await;
     let smaller = Cache::open(dir.path(), Store::memory(), 500);
-    smaller.insert("d", OBJECT).await;
+    smaller.insert("d", OBJECT, Trust::Unknown).await;
     assert_eq!((smaller.keys(), files(dir.path()).len()), (vec!["b".into(), "c".into()], 2));
 }
 
@@ -158,7 +158,7 @@ async fn retain_discards_only_under_its_prefix_and_spares_readers() {
     let cache = Cache::open(dir.path(), Store::memory(), 1000);
     let keys = ["p/1/new", "p/1/old", "p/17/old"];
     for key in keys {
-        cache.insert(key, OBJECT).await;
+        cache.insert(key, OBJECT, Trust::Unknown).await;
     }
     let in_use = cache.get("p/1/old").await;
     cache.retain("p/1/", |key| key == "p/1/new");

@@ -7,7 +7,7 @@ use wasmparser::BinaryReaderError;
 #[derive(Debug, thiserror::Error)]
 pub enum FlattenError {
     /// The bytes are not a component, or need a feature that cannot be checkpointed.
-    #[error("not a valid WASI 0.2 component without threads, exceptions or GC: {0}")]
+    #[error("not a valid WASI 0.2 component without threads or GC: {0}")]
     Invalid(String),
     /// The component is valid, but is not a plain command.
     #[error("the component {problem}\n  help: {remedy}")]

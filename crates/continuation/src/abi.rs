@@ -63,6 +63,8 @@ pub(crate) enum Export {
     /// Zero while the guest runs. Otherwise it means "unwind" after a call, and "go to this site"
     /// at the top of a resume copy or of one of its loops.
     Flag,
+    /// The depth of the guest's stack, which is also the last [`Global`](Self::Global).
+    Depth,
     Slot(Kind, u32),
     /// Rewinds, when the outermost frame has this shape.
     Resume(u32),
@@ -83,6 +85,7 @@ impl fmt::Display for Export {
         f.write_str(PREFIX)?;
         match self {
             Self::Flag => write!(f, "flag"),
+            Self::Depth => write!(f, "depth"),
             Self::Slot(kind, n) => write!(f, "slot:{}:{n}", *kind as u8),
             Self::Resume(shape) => write!(f, "resume:{shape}"),
             Self::Start => write!(f, "start"),

@@ -11,17 +11,16 @@ pub(crate) const ACCEPTED: WasmFeatures = WasmFeatures::WASM2
     .union(WasmFeatures::RELAXED_SIMD)
     .union(WasmFeatures::TAIL_CALL);
 
+/// Accepted too, but [lowered](crate::lower_exceptions) before anything else sees them.
+pub(crate) const EXCEPTIONS: WasmFeatures =
+    WasmFeatures::EXCEPTIONS.union(WasmFeatures::LEGACY_EXCEPTIONS);
+
 /// Flags, name and remedy. A feature comes after those that it builds on.
-const REFUSED: [(WasmFeatures, &str, &str); 5] = [
+const REFUSED: [(WasmFeatures, &str, &str); 4] = [
     (
         WasmFeatures::THREADS,
         "threads (shared memory or atomics)",
         "build for wasm32-wasip1 instead of wasm32-wasip1-threads, without -pthread or -matomics",
-    ),
-    (
-        WasmFeatures::EXCEPTIONS.union(WasmFeatures::LEGACY_EXCEPTIONS),
-        "exception handling",
-        "build with -fno-exceptions (C++) or panic=abort (Rust), and without setjmp",
     ),
     (
         WasmFeatures::FUNCTION_REFERENCES,
@@ -46,13 +45,13 @@ pub fn configure(config: &mut wasmtime::Config) -> &mut wasmtime::Config {
     config.wasm_features(ACCEPTED, true).wasm_branch_hinting(true)
 }
 
-/// Names the feature, if any, that would make a module valid which [`ACCEPTED`] does not.
+/// Names the feature, if any, that would make a module valid that is refused without it.
 pub(crate) fn diagnose(wasm: &[u8]) -> Option<TransformError> {
     if Parser::is_component(wasm) {
         let (feature, remedy) = ("the component model", "flatten it into a core module first");
         return Some(TransformError::Unsupported { feature, remedy });
     }
-    let mut features = ACCEPTED;
+    let mut features = ACCEPTED | EXCEPTIONS;
     REFUSED.into_iter().find_map(|(flags, feature, remedy)| {
         features |= flags;
         let valid = Validator::new_with_features(features).validate_all(wasm).is_ok();

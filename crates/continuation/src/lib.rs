@@ -5,7 +5,10 @@
 //! module in Wasmtime, so that nothing else needs to know how a frame is saved. It knows nothing
 //! of WASI, journals or clusters, and it never reads or writes linear memory.
 //!
+//! A guest may also have several stacks, and [`switch`] among them.
+//!
 //! [`straighten_go`] is a second rewrite, apart from the first, which only makes Go's code faster.
+//! [`lower_exceptions`] is a third, which turns exceptions into code that the first can handle.
 //!
 //! ```text
 //!             a host function calls `unwind`
@@ -50,15 +53,17 @@
 mod abi;
 mod driver;
 mod error;
+mod exceptions;
 mod features;
 mod go;
 mod transform;
 
 pub use driver::{
-    Continuation, Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, Value, add_to_linker, capture,
-    forget_frames, memories, restore, resume, start_function, unwind,
+    Continuation, Dormant, Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, Value, add_to_linker,
+    capture, forget_frames, memories, restore, resume, start_function, switch, unwind,
 };
 pub use error::TransformError;
+pub use exceptions::lower_exceptions;
 pub use features::configure;
 pub use go::straighten_go;
 pub use transform::transform;

@@ -2,19 +2,24 @@
 //!
 //! The claim is a compare-and-swap, so when it is made matters for speed only. A controller that cannot
 //! read the lease gives up without having written anything.
+//!
+//! A read costs a quorum write, so there is none while the leader itself keeps saying that all is well.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::control::{Down, Greeting, Up};
-use driftwood_protocol::timeouts::{CONTROL_DIAL_TIMEOUT, LEASE_EXPIRES_AFTER, LEASE_POLL_EVERY};
+use driftwood_protocol::timeouts::{
+    CONTROL_DIAL_TIMEOUT, FOLLOWER_CONTACT_MAX, LEASE_EXPIRES_AFTER, LEASE_POLL_EVERY,
+};
 use driftwood_protocol::{FormatLevel, FormatRange, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, cluster_format, within};
 use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
@@ -36,10 +41,43 @@ struct LeaseWatch {
     term: Term,
     version: Version,
     /// Only reads that succeed count, so an outage of the store deposes nobody.
-    unchanged_polls: u32,
+    unchanged_for: Duration,
+    /// When the leader last said that all is well.
+    reassured_at: watch::Sender<Option<Instant>>,
     /// Ends when the leader is known to be gone.
     watcher: JoinSet<()>,
     is_gone: bool,
+    /// Whether the next read follows a time in which the leader said so.
+    has_fallen_silent: bool,
+}
+
+impl LeaseWatch {
+    /// Returns when it is time to read the lease again.
+    async fn wait(&mut self) {
+        let mut until = Instant::now() + LEASE_POLL_EVERY;
+        while until > Instant::now() {
+            tokio::select! {
+                biased;
+                Some(_) = self.watcher.join_next() => return self.is_gone = true,
+                () = sleep_until(until) => {}
+            }
+            let trusted_until = self.reassured_at.borrow().map(|at| at + FOLLOWER_CONTACT_MAX);
+            if let Some(later) = trusted_until.filter(|it| *it > until) {
+                (until, self.has_fallen_silent) = (later, true);
+            }
+        }
+    }
+
+    /// Takes in a read of the lease, and returns for how long the leader has shown no sign of life.
+    fn handle_read(&mut self, version: Version) -> Duration {
+        let is_unchanged = std::mem::replace(&mut self.version, version) == version;
+        self.unchanged_for = match std::mem::take(&mut self.has_fallen_silent) {
+            true => FOLLOWER_CONTACT_MAX,
+            false if is_unchanged => self.unchanged_for + LEASE_POLL_EVERY,
+            false => Duration::ZERO,
+        };
+        self.unchanged_for
+    }
 }
 
 impl Candidate {
@@ -80,13 +118,12 @@ impl Candidate {
                         return Ok((writer, predecessor.filter(|it| it.name != self.contact.name)));
                     }
                 }
-                Err(_) => lease_watch.unchanged_polls = 0,
+                Err(_) => {
+                    (lease_watch.unchanged_for, lease_watch.has_fallen_silent) =
+                        (Duration::ZERO, false)
+                }
             }
-            tokio::select! {
-                biased;
-                Some(_) = lease_watch.watcher.join_next() => lease_watch.is_gone = true,
-                () = sleep(LEASE_POLL_EVERY) => {}
-            }
+            lease_watch.wait().await;
         }
     }
 
@@ -109,13 +146,16 @@ impl Candidate {
                     control_address: control_address.clone(),
                 });
                 let (network, name) = (self.network.clone(), self.contact.name.clone());
-                lease_watch.watcher.spawn(watch_leader(network, control_address, name));
+                let reassured_at = lease_watch.reassured_at.clone();
+                lease_watch.watcher.spawn(watch_leader(
+                    network,
+                    control_address,
+                    name,
+                    reassured_at,
+                ));
             }
         }
-        let is_unchanged = std::mem::replace(&mut lease_watch.version, *version) == *version;
-        lease_watch.unchanged_polls =
-            if is_unchanged { lease_watch.unchanged_polls + 1 } else { 0 };
-        let unchanged_for = LEASE_POLL_EVERY * lease_watch.unchanged_polls;
+        let unchanged_for = lease_watch.handle_read(*version);
         if is_ours {
             self.may_reclaim || unchanged_for >= 2 * LEASE_EXPIRES_AFTER
         } else {
@@ -153,10 +193,15 @@ fn decode(found: &Versioned) -> Result<((Lease, Version), FormatLevel), Unreadab
 /// Returns once a leader that has answered before rejects our connection. One that never answered
 /// may just be behind a firewall, and the two of us would then take the lease from each other in
 /// turn.
-async fn watch_leader(network: Arc<dyn Network>, address: String, name: String) {
+async fn watch_leader(
+    network: Arc<dyn Network>,
+    address: String,
+    name: String,
+    reassured_at: watch::Sender<Option<Instant>>,
+) {
     let mut has_answered = false;
     loop {
-        match follow(&*network, &address, &name).await {
+        match follow(&*network, &address, &name, &reassured_at).await {
             FollowOutcome::Answered => has_answered = true,
             FollowOutcome::Rejected if has_answered => return,
             FollowOutcome::Rejected | FollowOutcome::Unanswered => sleep(LEASE_POLL_EVERY).await,
@@ -171,7 +216,12 @@ enum FollowOutcome {
 }
 
 /// Answers the leader's heartbeats for as long as they come.
-async fn follow(network: &dyn Network, address: &str, name: &str) -> FollowOutcome {
+async fn follow(
+    network: &dyn Network,
+    address: &str,
+    name: &str,
+    reassured_at: &watch::Sender<Option<Instant>>,
+) -> FollowOutcome {
     let socket = match timeout(CONTROL_DIAL_TIMEOUT, network.connect(address)).await {
         Ok(Ok(socket)) => socket,
         Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
@@ -193,11 +243,14 @@ async fn follow(network: &dyn Network, address: &str, name: &str) -> FollowOutco
             inbound.recv::<Down<()>>().await
         };
         match timeout(CONTROL_DIAL_TIMEOUT, heartbeat).await {
-            Ok(Ok(_)) => has_answered = true,
+            Ok(Ok(Down::Message(()))) => _ = reassured_at.send_replace(Some(Instant::now())),
+            Ok(Ok(_)) => {
+                has_answered = true;
+                outbound.push(&Up::Message(()));
+            }
             _ if has_answered => return FollowOutcome::Answered,
             Ok(Err(_)) => return FollowOutcome::Rejected,
             Err(_) => return FollowOutcome::Unanswered,
         }
-        outbound.push(&Up::Message(()));
     }
 }

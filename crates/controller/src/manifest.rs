@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use driftwood_protocol::egress::RequestPattern;
 use driftwood_protocol::{EgressRule, JournalMode, Target};
 use serde::{Deserialize, Deserializer, de};
 
@@ -72,14 +73,19 @@ impl FromStr for Manifest {
 impl Manifest {
     /// Every secret that it names, and where it would send each.
     pub(crate) fn secrets(&self) -> BTreeMap<&str, BTreeSet<&Target>> {
-        let mut secrets = BTreeMap::<_, BTreeSet<_>>::new();
-        for rule in &self.egress {
-            for name in rule.headers.values().flat_map(|value| references(value)).flatten() {
-                secrets.entry(name).or_default().insert(&rule.to);
-            }
-        }
-        secrets
+        secrets_named_by(&self.egress)
     }
+}
+
+/// Every secret that `rules` name, and where they would send each.
+pub fn secrets_named_by(rules: &[EgressRule]) -> BTreeMap<&str, BTreeSet<&Target>> {
+    let mut secrets = BTreeMap::<_, BTreeSet<_>>::new();
+    for rule in rules {
+        for name in rule.headers.values().flat_map(|value| references(value)).flatten() {
+            secrets.entry(name).or_default().insert(&rule.to);
+        }
+    }
+    secrets
 }
 
 /// For each `${` in a header's value, the secret that it names, if it is well formed.
@@ -89,10 +95,17 @@ fn references(value: &str) -> impl Iterator<Item = Option<&str>> {
 
 fn check_rule(rule: &EgressRule, earlier: &[EgressRule]) -> Result<(), Refusal> {
     let to = &rule.to;
-    if earlier.iter().any(|other| other.to.authority() == to.authority()) {
-        return Err(invalid(format!("two egress rules name {}", to.authority()))
-            .help("a program picks a rule by host and port alone, so keep one of them"));
+    let clashes = |other: &EgressRule| {
+        other.to.authority() == to.authority()
+            && (other.to.scheme.carries_effects() == to.scheme.carries_effects()
+                || other.to.scheme.is_encrypted() != to.scheme.is_encrypted())
+    };
+    if earlier.iter().any(clashes) {
+        return Err(invalid(format!("two egress rules name {}", to.authority())).help(
+            "keep one; only https:// with tls://, or http:// with tcp://, can share a host and port",
+        ));
     }
+    check_reach(rule, earlier)?;
     if !rule.headers.is_empty() && !to.scheme.carries_effects() {
         return Err(invalid(format!("{to} carries raw bytes, so it cannot have `headers`")));
     }
@@ -110,6 +123,37 @@ fn check_rule(rule: &EgressRule, earlier: &[EgressRule]) -> Result<(), Refusal> 
             };
             check_name("a secret", secret)?;
         }
+    }
+    Ok(())
+}
+
+/// Refuses a rule that would grant more, or less, than it seems to.
+fn check_reach(rule: &EgressRule, earlier: &[EgressRule]) -> Result<(), Refusal> {
+    let to = &rule.to;
+    if to.is_internal() && to.app().is_none() {
+        return Err(invalid(format!("{to} leads nowhere"))
+            .help("to start and call programs of an app, write `http://APP.app.driftwood`"));
+    }
+    if to.is_wildcard() && !to.stands_for(&to.host.replacen('*', "a", 1)) {
+        return Err(invalid(format!("the host of {to} is no wildcard"))
+            .help("write `*` for any host, or `*.example.com` for those under a domain"));
+    }
+    if to.is_wildcard() && !secrets_named_by(std::slice::from_ref(rule)).is_empty() {
+        return Err(invalid(format!("{to} would let the program choose where a secret goes"))
+            .help("give each host that needs it a rule of its own"));
+    }
+    if let Some(pattern) = rule.allow.iter().find(|it| RequestPattern::parse(it).is_none()) {
+        return Err(invalid(format!("{pattern:?} of {to} is not a method and a path"))
+            .help("write it like `POST /v1/responses`, `GET /repos/*/issues/**` or `* /**`"));
+    }
+    let same_place = earlier.iter().filter(|it| it.to.authority() == to.authority()).chain([rule]);
+    if same_place.clone().any(|it| !it.allow.is_empty())
+        && same_place.clone().any(|it| !it.to.scheme.carries_effects())
+    {
+        let place = to.authority();
+        return Err(invalid(format!(
+            "raw bytes may go to {place}, so `allow` could not be enforced"
+        )));
     }
     Ok(())
 }
@@ -203,10 +247,24 @@ mod tests {
             ("journal = 'loose'", "`pipelined` or `strict`"),
             ("[env]\n'A=B' = 'c'", "A=B"),
             ("[[egress]]\nto = 'a:80'", "has no scheme"),
-            ("[[egress]]\nto = 'http://a'\n[[egress]]\nto = 'tcp://a:80'", "two egress rules"),
+            ("[[egress]]\nto = 'http://a'\n[[egress]]\nto = 'http://a:80'", "two egress rules"),
+            ("[[egress]]\nto = 'https://a'\n[[egress]]\nto = 'tcp://a:443'", "two egress rules"),
             ("[[egress]]\nto = 'tcp://a:1'\nheaders = { A = 'b' }", "raw bytes"),
             ("[[egress]]\nto = 'http://a'\nheaders = { A = \"b\\r\\nC: d\" }", "valid HTTP header"),
             ("[[egress]]\nto = 'http://a'\nheaders = { A = '${secrets.B}' }", "means nothing"),
+            (
+                "[[egress]]\nto = 'https://*'\nheaders = { A = '${secret.B}' }",
+                "where a secret goes",
+            ),
+            ("[[egress]]\nto = 'https://*a.test'", "no wildcard"),
+            ("[[egress]]\nto = 'https://a.*.test'", "no wildcard"),
+            ("[[egress]]\nto = 'https://a.app.driftwood'", "leads nowhere"),
+            ("[[egress]]\nto = 'http://*.app.driftwood'", "leads nowhere"),
+            ("[[egress]]\nto = 'http://a'\nallow = ['/v1']", "not a method and a path"),
+            (
+                "[[egress]]\nto = 'http://a'\nallow = ['GET /']\n[[egress]]\nto = 'tcp://a:80'",
+                "enforced",
+            ),
         ] {
             let error = parse(rest).unwrap_err().error;
             assert!(error.contains(complaint), "{rest}: {error}");

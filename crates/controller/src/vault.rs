@@ -45,8 +45,8 @@ impl Vault {
         [&nonce[..], &text].concat()
     }
 
-    /// Undoes [`encrypt`](Self::encrypt), unless the key is another or a byte has changed.
-    pub(crate) fn decrypt(&self, encrypted: &[u8]) -> Option<Vec<u8>> {
+    /// Opens what this vault has encrypted, unless the key is another or a byte has changed.
+    pub fn decrypt(&self, encrypted: &[u8]) -> Option<Vec<u8>> {
         open(&self.key, encrypted).or_else(|| self.decrypt_old(encrypted))
     }
 

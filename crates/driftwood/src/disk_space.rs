@@ -1,11 +1,11 @@
 //! Free space on a store's disk.
 
+use std::io;
 use std::path::Path;
 use std::time::Duration;
-use std::{io, thread};
 
 /// BookKeeper and ZooKeeper each reserve a piece of log as they start, and exit if they cannot.
-const LEAST_FREE_BYTES: u64 = 64 << 20;
+pub const LEAST_FREE_BYTES: u64 = 64 << 20;
 const POLL_EVERY: Duration = Duration::from_millis(250);
 const POLLS_PER_WARNING: u32 = 240;
 
@@ -34,7 +34,7 @@ pub fn measure(dir: &Path) -> io::Result<Space> {
 
 /// Returns once `dir` is not full. A server that is restarted on a full disk waits here and logs
 /// why, instead of crashing once a second.
-pub fn wait(dir: &Path) -> io::Result<()> {
+pub async fn wait(dir: &Path) -> anyhow::Result<()> {
     for poll in (0..POLLS_PER_WARNING).cycle() {
         if !measure(dir)?.is_full() {
             break;
@@ -43,7 +43,7 @@ pub fn wait(dir: &Path) -> io::Result<()> {
             let (dir, mib) = (dir.display(), LEAST_FREE_BYTES >> 20);
             tracing::warn!("the disk of {dir} is full; this node starts once {mib} MiB are free");
         }
-        thread::sleep(POLL_EVERY);
+        tokio::time::sleep(POLL_EVERY).await;
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ pub mod node;
 pub mod ports;
 pub mod probe;
 pub mod project;
+mod replacement;
 pub mod report;
 pub mod security;
 pub mod servers;

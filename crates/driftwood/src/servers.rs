@@ -3,12 +3,12 @@
 //! `make deps` puts them in `.deps`, which is looked for beside this binary and in each directory
 //! above it, unless `DRIFTWOOD_DEPS` names it.
 
+use std::env;
 use std::os::unix::process::{CommandExt, parent_id};
 use std::path::PathBuf;
 use std::process::Command;
-use std::{env, io};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use driftwood_tls::Credentials;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -51,22 +51,30 @@ pub fn exec(mut server: Command) -> anyhow::Result<()> {
     Err(server.exec()).with_context(|| format!("cannot run {}", server.get_program().display()))
 }
 
-/// `driftwood node SUBCOMMAND`, to run beside the server that this process is about to become. It is
-/// killed when the thread that spawns it ends, so that must be the main thread.
+/// `driftwood node SUBCOMMAND`, to run beside the server that this process is about to become.
 pub fn companion(subcommand: &str, security: &Security) -> anyhow::Result<Command> {
     let mut companion = Command::new(env::current_exe().context("cannot find this binary")?);
-    companion.args(["node", subcommand]);
+    companion.args(["node", subcommand, &format!("--server-pid={}", std::process::id())]);
     if let Some(tls) = security.tls() {
         companion.arg("--certs").arg(tls.dir());
     }
-    let launcher = std::process::id();
-    let follow_launcher = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        if parent_id() == launcher { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
-    };
-    // SAFETY: between fork and exec, the closure makes only plain system calls.
-    unsafe { companion.pre_exec(follow_launcher) };
     Ok(companion)
+}
+
+/// The flag that every [`companion`] is given.
+#[derive(Debug, clap::Args)]
+pub struct Companion {
+    #[arg(long)]
+    server_pid: u32,
+}
+
+impl Companion {
+    /// Has this process killed when the thread that spawned it ends, and returns the server's pid.
+    pub fn follow_server(&self) -> anyhow::Result<u32> {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(parent_id() == self.server_pid, "the server has ended already");
+        Ok(self.server_pid)
+    }
 }
 
 fn find(file: &str) -> anyhow::Result<PathBuf> {

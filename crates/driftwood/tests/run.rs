@@ -163,7 +163,7 @@ fn a_go_program_serves_a_user_from_a_model_and_replays_with_neither() {
         line.strip_prefix("listening on ws://").unwrap().split_once('/').unwrap();
 
     let mut user = TcpStream::connect(address).unwrap();
-    write!(user, "GET /{credential} HTTP/1.1\r\nHost: relay\r\n\r\n").unwrap();
+    write!(user, "GET /{credential} HTTP/1.1\r\nHost: relay\r\nConnection: close\r\n\r\n").unwrap();
     let (mut upstream, _) = model.accept().unwrap();
     let head =
         BufReader::new(&upstream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());

@@ -4,7 +4,7 @@
 //! Nothing is decided or remembered here. The controller says what to check, and when.
 
 use bytes::Bytes;
-use driftwood_checkpoint::{Cache, Error};
+use driftwood_checkpoint::{Cache, Error, Trust};
 use driftwood_image::Corrupt;
 use driftwood_protocol::KeyId;
 use driftwood_protocol::audit::{Condition, Object};
@@ -12,6 +12,7 @@ use driftwood_protocol::control::Report;
 use driftwood_runtime::module_hash;
 
 use crate::mail::Outbox;
+use crate::modules::Modules;
 use crate::scheduler::{Scheduler, Work};
 
 /// This executor's part in auditing the store.
@@ -24,20 +25,28 @@ pub struct Auditor {
 
 impl Auditor {
     /// Audits objects one at a time, which bounds the memory that it takes.
-    pub async fn audit_all(&self, objects: Vec<Object>) -> Vec<(Object, Condition)> {
+    pub async fn audit_all(
+        &self,
+        objects: Vec<Object>,
+        modules: &Modules,
+    ) -> Vec<(Object, Condition)> {
         let mut findings = Vec::new();
         for object in objects {
             // Each further try would keep the controller from asking an executor that is better placed.
             let condition = match findings.last() {
                 Some((_, Condition::Unknown)) => Condition::Unknown,
-                _ => self.audit(&object).await.unwrap_or(Condition::Unknown),
+                _ => self.audit(&object, modules).await.unwrap_or(Condition::Unknown),
             };
             findings.push((object, condition));
         }
         findings
     }
 
-    async fn audit(&self, object: &Object) -> Result<Condition, Error> {
+    async fn audit(&self, object: &Object, modules: &Modules) -> Result<Condition, Error> {
+        // The code goes first, so that a module stays damaged until both are back.
+        if let Object::Module(hash) = object {
+            modules.audit_code(hash).await?;
+        }
         let (key, store) = (object.key(), self.cache.store());
         let was_cached = self.cache.contains(&key);
         match (self.cache.verify(&key).await, self.download(object).await) {
@@ -48,7 +57,7 @@ impl Auditor {
                 self.download(object).await.map(|_| Condition::Sound)
             }
             (None, Ok((stored, _))) if was_cached => {
-                self.cache.insert(&key, stored).await;
+                self.cache.insert(&key, stored, Trust::Verified).await;
                 Ok(Condition::Sound)
             }
             (_, Ok(_)) => Ok(Condition::Sound),

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use driftwood_journal::LogWriter;
 use driftwood_net::{Uplink, UplinkEvent};
-use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals};
+use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals, micros};
 use driftwood_protocol::heartbeat::LogProgress;
+use driftwood_protocol::timeouts::OVERLOADED_LAG;
 use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -36,8 +37,6 @@ use crate::supervisor::{Supervisor, TICK};
 /// The allocator would keep the drafts of programs that have long been asleep.
 const TRIM_EVERY: Duration = Duration::from_secs(10);
 const ORDERS_QUEUED_MAX: usize = 256;
-/// An executor is overloaded if its own tasks and its workers get their turns this late on average.
-const OVERLOADED_LAG: Duration = Duration::from_millis(40);
 
 /// Why a boot ended.
 #[derive(Debug, PartialEq, Eq)]
@@ -66,7 +65,8 @@ impl Node {
         let ((reports, outgoing), (news, incoming)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let ports = self.ports(Outbox { news, reports, monitor: monitor.clone() });
-        let Layers { meters, auditor, .. } = ports.restorer.layers.clone();
+        let layers = ports.restorer.layers.clone();
+        let meters = layers.meters.clone();
 
         let address = self.drafts_address.clone();
         let vitals = Arc::new(Mutex::new(Vitals {
@@ -74,11 +74,13 @@ impl Node {
             memory: platform.memory(),
             ..Vitals::default()
         }));
-        let (orders, _uplink) = self.connect(boot, &ports.log, &meters, &vitals, outgoing);
+        let (log, contact) = (ports.log.clone(), writer.contact());
+        let progress = move || log.progress(&contact);
+        let (orders, _uplink) = self.connect(boot, progress, &meters, &vitals, outgoing);
         let log = ports.log.clone();
         let writing = platform.io_runtime().spawn(async move { log.write(writer, &meters).await });
 
-        let (links, outbox, pins) = (ports.links.clone(), ports.outbox.clone(), Pins::new(auditor));
+        let (links, outbox, pins) = (ports.links.clone(), ports.outbox.clone(), Pins::new(layers));
         let connections =
             Connections::new(boot, network.clone(), links, outbox, platform.io_runtime());
         let (pins, outbox) = (Arc::new(pins), ports.outbox.clone());
@@ -91,6 +93,7 @@ impl Node {
             }
             end = self.supervise(supervisor, &outbox, &vitals, orders, incoming) => end,
             never = pins.run() => match never {},
+            never = self.executor.journal.watch_metadata(boot) => match never {},
         }
     }
 
@@ -111,6 +114,7 @@ impl Node {
         };
         Arc::new(Ports {
             log: Arc::new(Log::new(clock.clone())),
+            platform: platform.clone(),
             clock,
             links: Arc::default(),
             restorer: Arc::new(restorer),
@@ -125,14 +129,13 @@ impl Node {
     fn connect(
         &self,
         boot: Boot,
-        log: &Arc<Log>,
+        progress: impl Fn() -> LogProgress + Clone + Send + Sync + 'static,
         meters: &Arc<Meters>,
         vitals: &Arc<Mutex<Vitals>>,
         reports: mpsc::UnboundedReceiver<Report>,
     ) -> (mpsc::Receiver<UplinkEvent<Order>>, DropGuard) {
         let executor = &self.executor;
         let (name, rack) = (executor.name.clone(), executor.rack.clone());
-        let watched = log.clone();
         let uplink = Uplink {
             network: executor.network.clone(),
             controllers: executor.controllers.clone(),
@@ -143,17 +146,19 @@ impl Node {
                 role: Role::Executor,
                 formats: FormatRange::SUPPORTED,
             },
-            log_progress: Some(Box::new(move || watched.progress())),
+            log_progress: Some(Box::new(progress.clone())),
         };
-        let (log, meters, vitals) = (log.clone(), meters.clone(), vitals.clone());
+        let (journal, meters, vitals) = (executor.journal.clone(), meters.clone(), vitals.clone());
         let (controllers, keys) = (executor.controllers.len(), executor.keys.clone());
         let probe: Arc<Probe> = Arc::new(move || {
             let slow_figures = vitals.lock().clone();
-            let LogProgress { durable, stalled_ms } = log.progress();
+            let LogProgress { durable, stalled_ms, unreached_ms } = progress();
             Vitals {
                 durable,
                 stalled_ms,
+                unreached_ms,
                 store_down: meters.is_store_down(),
+                metadata_down: journal.is_metadata_down(),
                 keys: keys.progress(),
                 controllers,
                 commit_us: meters.commit_us.get(),
@@ -193,6 +198,7 @@ impl Node {
                     let late = due.elapsed() + supervisor.handle_tick(&mut fresh);
                     lag = (lag * 3 + late.min(OVERLOADED_LAG * 2)) / 4;
                     fresh.overloaded = lag >= OVERLOADED_LAG || platform.is_short_of_memory();
+                    (fresh.lag_us, fresh.steal_percent) = (micros(lag), platform.steal_percent());
                     *vitals.lock() = fresh;
                 }
                 _ = trims.tick() => platform.trim_memory(),
@@ -206,6 +212,7 @@ impl Node {
                     // The verdict on an anchor that has died waits for this.
                     if concerns_link {
                         vitals.lock().unreachable = supervisor.unreachable();
+                        outbox.monitor.vitals().into_iter().for_each(|it| outbox.report(Report::Vitals(it)));
                     }
                 }
                 event = orders.recv() => match event {

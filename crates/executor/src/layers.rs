@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error, Trust};
-use driftwood_image::{self as image, Corrupt, Source};
+use driftwood_image::{self as image, Corrupt, Source, Spool};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec};
 use driftwood_runtime::Sleeper;
@@ -17,10 +17,8 @@ use crate::audit::Auditor;
 use crate::drafts::Draft;
 use crate::meters::Meters;
 use crate::retry::{PAUSE_MAX, PAUSE_MIN, retry};
-use crate::scheduler::{Scheduler, Work};
+use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
 
-/// A transfer of more than this is scheduled as one of a whole heap.
-const LARGE_BYTES: u64 = 8 << 20;
 /// How long the end of a program waits for its console to be stored, and for how long the upload is
 /// tried after that. Should it never succeed, `driftwood replay` prints the same text.
 const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,6 +42,13 @@ impl LayerError {
                 | Self::Corrupt(Corrupt::Unsupported(_))
         )
     }
+}
+
+/// A checkpoint that has become durable.
+pub struct Stored {
+    pub layers: Vec<Layer>,
+    /// The last of them, which has been verified.
+    top: Bytes,
 }
 
 /// Clones share everything.
@@ -85,18 +90,67 @@ impl Layers {
     async fn download(&self, program: ProgramId, layer: Layer) -> Result<image::Layer, LayerError> {
         let key = layer.key(program);
         let object = retry(&self.meters, || self.cache.store().get(&key)).await?;
-        Ok(self.scheduler.run(Work::Restore, move || image::Layer::open(object)).await?)
+        let open = move || {
+            let mut spool = Spool::default();
+            spool.extend(&object);
+            image::Layer::open(spool.finish().share()?)
+        };
+        Ok(self.scheduler.run(Work::Restore, open).await?)
     }
 
     /// Puts on this disk, in the background, those of `fetched` that came from the store.
     pub fn keep(&self, program: ProgramId, layers: &[Layer], fetched: &[image::Layer]) {
         for (layer, fetched) in layers.iter().zip(fetched) {
             let key = layer.key(program);
-            if let (Source::Memory(object), false) = (fetched.source(), self.cache.contains(&key)) {
+            if let (Some(object), false) = (fetched.source().in_memory(), self.cache.contains(&key))
+            {
                 let (cache, object) = (self.cache.clone(), object.clone());
-                tokio::spawn(async move { cache.insert(&key, object).await });
+                tokio::spawn(async move { cache.insert(&key, object, Trust::Verified).await });
             }
         }
+    }
+
+    /// Puts the last of `layers` on this disk by merging `drafts`, as its owner did, if they turn out to
+    /// be all that it holds. That spares the store a read.
+    pub async fn assemble(&self, program: ProgramId, layers: &[Layer], drafts: Vec<Draft>) {
+        let (Some((top, below)), Some(last)) = (layers.split_last(), drafts.last()) else { return };
+        let key = top.key(program);
+        if (Layer { bytes: top.bytes, ..last.label.layer }) != *top || self.cache.contains(&key) {
+            return;
+        }
+        let below = Vec::from_iter(below.last().map(|layer| layer.key(program)));
+        let below = self.cache.open_copies(&below, open).await.pop();
+        let Some(below) = below.map_or(Some(None), |copy| copy.map(Some)) else { return };
+        let bytes = top.bytes;
+        let assemble = move || {
+            let first = image::Layer::reopen(drafts[0].object.clone()).ok()?;
+            first.follows(below.as_ref()).then(|| merge(&drafts).ok())?
+        };
+        let merged = self.scheduler.run(Work::Bulk, assemble).await;
+        if let Some(object) = merged.filter(|object| object.len() as u64 == bytes) {
+            self.cache.insert(&key, object, Trust::Verified).await;
+        }
+    }
+
+    /// Has all of a checkpoint that has just been stored on this disk, if there is room to spare, and
+    /// opens it for a worker to load pages from.
+    pub async fn keep_stored(&self, program: ProgramId, stored: Stored) -> Option<Vec<Source>> {
+        let Stored { layers, top } = stored;
+        let keys: Vec<_> = layers.iter().map(|layer| layer.key(program)).collect();
+        let missing = layers.iter().zip(&keys).filter(|(_, key)| !self.cache.contains(key));
+        if !self.cache.has_room_to_spare(missing.map(|(layer, _)| layer.bytes).sum()) {
+            return None;
+        }
+        self.cache.insert(keys.last()?, top, Trust::Verified).await;
+        for (layer, _) in layers.iter().zip(&keys).filter(|(_, key)| !self.cache.contains(key)) {
+            self.auditor.warm(&Object::Layer(program, *layer)).await.ok()?;
+        }
+        // The worker reads the indexes, so we need not.
+        let verify = |source: Source, trust| match trust {
+            Trust::Verified => Some(source),
+            Trust::Unknown => image::Layer::open(source.clone()).ok().map(|_| source),
+        };
+        self.cache.open_copies(&keys, verify).await.into_iter().collect()
     }
 
     /// The program as a sleeper, if it was idle at the checkpoint whose last layer is `top`.
@@ -151,11 +205,9 @@ impl Layers {
         }
     }
 
-    /// Reads the layer that a worker has made, which must not be able to make us allocate at will.
-    pub async fn read_capture(&self, layer: Source) -> io::Result<Bytes> {
-        let Source::File { file, .. } = &layer else { return layer.read_all() };
-        let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
-        self.scheduler.run(Work::Draft, move || layer.truncated(bytes).read_all()).await
+    /// Takes the layer that a worker has made, which must not be able to change it any more.
+    pub async fn take_capture(&self, layer: Source) -> io::Result<Source> {
+        self.scheduler.run(Work::Draft, || layer.share()).await
     }
 
     /// Stores `drafts` as one layer on top of `layers`, merged with some of them if it is time for
@@ -164,14 +216,14 @@ impl Layers {
         &self,
         program: ProgramId,
         mut layers: Vec<Layer>,
-        drafts: &[Draft],
+        drafts: Vec<Draft>,
         memory_bytes: u64,
-    ) -> Result<Vec<Layer>, LayerError> {
+    ) -> Result<Stored, LayerError> {
         let Layer { epoch, serial, .. } = drafts.last().expect("there is a draft").label.layer;
-        let mut object = self.merge_drafts(drafts).await?;
         if !layers.is_empty() {
             self.check_stored(program, &layers).await?;
         }
+        let mut object = self.scheduler.run(Work::Bulk, move || merge(&drafts)).await?;
         let sizes: Vec<_> = layers.iter().map(|it| it.bytes).chain([object.len() as u64]).collect();
         let memory_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
         if let Some(kept) = image::compaction(&sizes, memory_bytes) {
@@ -189,7 +241,7 @@ impl Layers {
         tracing::debug!(stored_kb = layer.bytes / 1000, "stored a layer");
         self.meters.checkpoint_bytes.add(layer.bytes);
         layers.push(layer);
-        Ok(layers)
+        Ok(Stored { layers, top: object })
     }
 
     /// A new checkpoint displaces the fallback, and a trap or a crash can take the program's memory at
@@ -212,14 +264,6 @@ impl Layers {
             }
         });
         _ = timeout(CONSOLE_TIMEOUT, put).await;
-    }
-
-    async fn merge_drafts(&self, drafts: &[Draft]) -> Result<Bytes, Corrupt> {
-        if let [draft] = drafts {
-            return Ok(draft.object.clone());
-        }
-        let objects: Vec<_> = drafts.iter().map(|draft| draft.object.clone()).collect();
-        self.scheduler.run(Work::Bulk, move || image::merge(&objects)).await
     }
 
     /// Makes sure that the store still has what a program is building on.
@@ -259,9 +303,67 @@ impl Layers {
     }
 }
 
+/// One verified layer that holds all of `drafts`.
+fn merge(drafts: &[Draft]) -> Result<Bytes, Corrupt> {
+    match drafts {
+        [draft] => Ok(image::Layer::open(draft.object.clone())?.source().read_all()?),
+        _ => image::merge(&Vec::from_iter(drafts.iter().map(|draft| draft.object.clone()))),
+    }
+}
+
 fn open(source: Source, trust: Trust) -> Option<image::Layer> {
     match trust {
         Trust::Verified => image::Layer::reopen(source).ok(),
         Trust::Unknown => image::Layer::open(source).ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_checkpoint::Store;
+    use driftwood_image::{Mode, Tracker};
+    use driftwood_protocol::{Epoch, Position};
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+    use crate::drafts::Label;
+    use crate::mail::Outbox;
+    use crate::{Linux, Monitor};
+
+    const PROGRAM: ProgramId = ProgramId(1);
+
+    fn executor(dir: &tempfile::TempDir, store: Store) -> Layers {
+        let (cache, scheduler) =
+            (Cache::open(dir, store, 1 << 20), Scheduler::new(Arc::new(Linux::new(None).unwrap())));
+        let (news, reports) = (unbounded_channel().0, unbounded_channel().0);
+        let outbox = Outbox { news, reports, monitor: Monitor::default() };
+        let auditor = Auditor { cache: cache.clone(), scheduler: scheduler.clone(), outbox };
+        Layers { cache, auditor, scheduler, meters: Arc::default() }
+    }
+
+    #[tokio::test]
+    async fn a_standby_makes_a_layer_of_its_drafts_only_if_it_has_them_all() {
+        // SAFETY: there is no memory, and none is reserved.
+        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
+        let drafts = [1, 2, 3].map(|serial| {
+            let object = tracker.capture(&[], vec![0]).finish();
+            let layer = Layer { epoch: Epoch(1), serial, bytes: object.size() as u64 };
+            Draft { label: Label { layer, chunks: 0, from: Position(0) }, object }
+        });
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [owner, standby] = dirs.each_ref().map(|dir| executor(dir, Store::memory()));
+        let Stored { layers, top } =
+            owner.store(PROGRAM, vec![], drafts.to_vec(), 0).await.unwrap();
+        let key = layers[0].key(PROGRAM);
+
+        // Each of these merges to a layer of the very same size.
+        for some in [&[1, 2][..], &[0, 1], &[0, 2]] {
+            standby
+                .assemble(PROGRAM, &layers, some.iter().map(|it| drafts[*it].clone()).collect())
+                .await;
+            assert!(!standby.cache.contains(&key), "from {some:?}");
+        }
+        standby.assemble(PROGRAM, &layers, drafts.to_vec()).await;
+        assert_eq!(standby.cache.get(&key).await, Ok(top));
     }
 }

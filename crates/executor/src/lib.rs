@@ -21,6 +21,7 @@ mod memory;
 mod meters;
 mod monitor;
 mod scheduler;
+mod steal;
 mod succession;
 
 mod linux;

@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
-use crate::mail::{Mail, Mailbox};
+use crate::mail::{Mail, Mailbox, Urgency};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_MIN: Duration = Duration::from_millis(10);
@@ -158,7 +158,10 @@ impl Dialler {
         let anchor = self.anchor;
         let (program, mail) = match message {
             FromAnchor::Frame(program, serial, frame) => {
-                (program, Mail::Frame(StreamId { anchor, serial }, frame))
+                (program, Mail::Frame(StreamId { anchor, serial }, frame, Urgency::AtOnce))
+            }
+            FromAnchor::Gathered(program, serial, frame) => {
+                (program, Mail::Frame(StreamId { anchor, serial }, frame, Urgency::Gathered))
             }
             FromAnchor::Attached { program, epoch, seen } => {
                 (program, Mail::Attached { anchor, epoch, seen })

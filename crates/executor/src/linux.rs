@@ -5,7 +5,7 @@
 //! | `heartbeat` | Heartbeats, and the connection to the controller. |
 //! | `io`, up to four | Links, the log's writer and every incarnation: all that an event passes through. |
 //! | Tokio's own | The supervisor, restores, and transfers of layers and drafts. |
-//! | `memory` | Measuring what the executor and its workers use. |
+//! | `usage` | Measuring what the executor and its workers use, and what the machine has left. |
 //! | `background` | Merging and verifying layers. |
 //!
 //! No guest runs in this process.
@@ -14,30 +14,38 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_image::Buffer;
 use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
+use driftwood_sandbox::be_nice;
 use driftwood_worker::SystemWorld;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rustix::process::Resource;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::memory;
 use crate::platform::Platform;
+use crate::steal::Ticks;
 
 /// These two are granted only with the privilege to raise priorities.
 const HEARTBEAT_NICENESS: i32 = -15;
 const IO_NICENESS: i32 = -10;
 /// Not the idle class: a starved thread may hold `mmap_lock`.
-const BACKGROUND_NICENESS: i32 = 10;
+const BACKGROUND_NICENESS: i32 = 15;
 /// One thread is saturated by 26,000 events a second, most of it in waking workers.
 const CORES_PER_IO_THREAD: usize = 3;
 const IO_THREADS_MAX: usize = 4;
-const MEASURE_MEMORY_EVERY: Duration = Duration::from_secs(1);
+/// Enough for a heap, its ciphertext and its copy from the store, unless memory is short.
+const SPARE_BUFFERS_BYTES_MAX: u64 = 384 << 20;
+const MEMORY_PER_SPARE_BUFFERS: u64 = 32;
+const DESCRIPTORS_EXPECTED: u64 = 16 << 10;
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 /// The [`Platform`] of a real executor.
 pub struct Linux {
     cores: usize,
-    memory: Arc<Mutex<Memory>>,
+    usage: Arc<Mutex<Usage>>,
     heartbeat: Handle,
     io: &'static Runtime,
     main: Handle,
@@ -51,6 +59,10 @@ impl Linux {
     /// The executor counts on no more memory than `memory_limit`, if the machine has more.
     pub fn new(memory_limit: Option<u64>) -> io::Result<Self> {
         keep_allocator_lean();
+        grow_descriptor_table();
+        let capacity_bytes = memory::capacity_bytes().min(memory_limit.unwrap_or(u64::MAX));
+        let spare_bytes = (capacity_bytes / MEMORY_PER_SPARE_BUFFERS).min(SPARE_BUFFERS_BYTES_MAX);
+        Buffer::keep_spare(usize::try_from(spare_bytes).unwrap_or_default());
         let background = Builder::new_current_thread()
             .thread_name("background")
             .on_thread_start(|| be_nice(BACKGROUND_NICENESS))
@@ -64,7 +76,7 @@ impl Linux {
             .build()?;
         Ok(Self {
             cores,
-            memory: watch_memory(memory::capacity_bytes().min(memory_limit.unwrap_or(u64::MAX)))?,
+            usage: watch_usage(capacity_bytes)?,
             io: Box::leak(Box::new(io)),
             heartbeat: start_heartbeat_runtime()?,
             main: Handle::current(),
@@ -93,15 +105,20 @@ impl Platform for Linux {
     }
 
     fn is_short_of_memory(&self) -> bool {
-        let Memory { capacity_bytes, used_bytes } = self.memory();
-        used_bytes > capacity_bytes / 10 * 9 || memory::is_machine_full()
+        let usage = self.usage.lock();
+        usage.memory.percent_with(0) >= 90 || usage.is_machine_full
     }
 
     fn memory(&self) -> Memory {
-        *self.memory.lock()
+        self.usage.lock().memory
+    }
+
+    fn steal_percent(&self) -> u64 {
+        self.usage.lock().steal_percent
     }
 
     fn trim_memory(&self) {
+        self.background.spawn_blocking(Buffer::release_idle);
         #[cfg(target_env = "gnu")]
         // SAFETY: it has no preconditions, and takes the allocator's own locks.
         self.background.spawn_blocking(|| unsafe { libc::malloc_trim(0) });
@@ -120,14 +137,29 @@ impl Platform for Linux {
     }
 }
 
-fn watch_memory(capacity_bytes: u64) -> io::Result<Arc<Mutex<Memory>>> {
-    let latest = Arc::new(Mutex::new(memory::measure(capacity_bytes)));
+/// The latest measurements.
+#[derive(Default)]
+struct Usage {
+    memory: Memory,
+    is_machine_full: bool,
+    steal_percent: u64,
+}
+
+fn watch_usage(capacity_bytes: u64) -> io::Result<Arc<Mutex<Usage>>> {
+    let first = Usage { memory: memory::measure(capacity_bytes), ..Usage::default() };
+    let latest = Arc::new(Mutex::new(first));
     let shared = latest.clone();
-    std::thread::Builder::new().name("memory".into()).spawn(move || {
+    std::thread::Builder::new().name("usage".into()).spawn(move || {
+        let mut ticks = Ticks::read();
         loop {
-            std::thread::sleep(MEASURE_MEMORY_EVERY);
-            let measured = memory::measure(capacity_bytes);
-            *shared.lock() = measured;
+            std::thread::sleep(MEASURE_EVERY);
+            let before = std::mem::replace(&mut ticks, Ticks::read());
+            let usage = Usage {
+                memory: memory::measure(capacity_bytes),
+                is_machine_full: memory::is_machine_full(),
+                steal_percent: ticks.steal_percent_since(before),
+            };
+            *shared.lock() = usage;
         }
     })?;
     Ok(latest)
@@ -163,6 +195,14 @@ fn prepare_heartbeat_thread() {
     drop(std::hint::black_box([(); 32].map(|()| Vec::<u8>::with_capacity(512 << 10))));
 }
 
+/// Each time that the table doubles, a process with threads waits for an RCU grace period, which is tens
+/// of milliseconds on a busy machine. It would do so in a failover, which opens hundreds of files.
+fn grow_descriptor_table() {
+    let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let last = i32::try_from(limit.min(DESCRIPTORS_EXPECTED).saturating_sub(1)).unwrap_or_default();
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last);
+}
+
 /// Left to itself, glibc raises these limits whenever a large block is freed, until each thread's
 /// heap may keep tens of megabytes that not even trimming gives back.
 fn keep_allocator_lean() {
@@ -171,11 +211,6 @@ fn keep_allocator_lean() {
         // SAFETY: it has no preconditions.
         unsafe { libc::mallopt(limit, 1 << 20) };
     }
-}
-
-/// On Linux, niceness belongs to the thread. If this fails, the thread keeps its priority.
-fn be_nice(niceness: i32) {
-    _ = rustix::process::setpriority_process(None, niceness);
 }
 
 #[cfg(test)]

@@ -1,5 +1,8 @@
 //! What the supervisor, the links and incarnations tell each other.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use driftwood_protocol::control::{Incarnation, Report, Standby, Status};
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::{
@@ -10,14 +13,25 @@ use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
 
 use crate::monitor::Monitor;
+use crate::restore::Bequest;
 
 /// The way to an incarnation. The streams' windows bound how much can queue up.
 pub type Mailbox = mpsc::UnboundedSender<Mail>;
 
+/// How soon something that waits for the log is wanted. Waiting lets more records share an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// No user is waiting.
+    Whenever,
+    /// It is part of an answer that is under way.
+    Gathered,
+    AtOnce,
+}
+
 /// What an incarnation is told.
 #[derive(Debug)]
 pub enum Mail {
-    Frame(StreamId, Frame),
+    Frame(StreamId, Frame, Urgency),
     Attached {
         anchor: Boot,
         epoch: Epoch,
@@ -30,6 +44,9 @@ pub enum Mail {
     Standby(Standby),
     /// Nobody has a good copy of this layer.
     LayerLost(Layer),
+    /// Hand over to this code, if the program is between turns within so long. The driver takes the
+    /// bequest.
+    Upgrade(Arc<Spec>, Duration, Option<Bequest>),
     Release,
     Stop,
 }

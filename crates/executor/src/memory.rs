@@ -8,22 +8,27 @@ use std::path::Path;
 
 use driftwood_protocol::control::Memory;
 
+const MACHINE: &str = "/proc/meminfo";
+
 /// The smaller of the machine's memory and the limits of this process's cgroups.
 pub fn capacity_bytes() -> u64 {
     let cgroups = read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = [kib_field("MemTotal:"), cgroup_limit(&cgroups, Path::new("/sys/fs/cgroup"))];
+    let limits =
+        [kib_field(MACHINE, "MemTotal:"), cgroup_limit(&cgroups, Path::new("/sys/fs/cgroup"))];
     limits.into_iter().flatten().min().unwrap_or(u64::MAX)
 }
 
 /// Whether the machine as a whole is nearly full, whoever has filled it.
 pub fn is_machine_full() -> bool {
-    let both = kib_field("MemAvailable:").zip(kib_field("MemTotal:"));
+    let both = kib_field(MACHINE, "MemAvailable:").zip(kib_field(MACHINE, "MemTotal:"));
     both.is_some_and(|(free, all)| free < all / 20)
 }
 
 /// Reads a few files for each worker.
 pub fn measure(capacity_bytes: u64) -> Memory {
-    let used_bytes = private_pages("self") * rustix::param::page_size() as u64;
+    // The drafts that are in files are mapped here, and nowhere else.
+    let drafts_bytes = kib_field("/proc/self/status", "RssShmem:").unwrap_or(0);
+    let used_bytes = private_pages("self") * rustix::param::page_size() as u64 + drafts_bytes;
     Memory { capacity_bytes, used_bytes }
 }
 
@@ -39,8 +44,8 @@ fn private_pages(process: &str) -> u64 {
     resident.saturating_sub(of_files) + of_children.sum::<u64>()
 }
 
-fn kib_field(name: &str) -> Option<u64> {
-    let info = read_to_string("/proc/meminfo").ok()?;
+fn kib_field(file: &str, name: &str) -> Option<u64> {
+    let info = read_to_string(file).ok()?;
     let value = info.lines().find_map(|line| line.strip_prefix(name))?;
     Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }

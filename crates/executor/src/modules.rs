@@ -214,6 +214,27 @@ impl Modules {
         Ok(artifact)
     }
 
+    /// Puts this disk's machine code in the store, unless that has a good copy under the current key.
+    /// Executors with empty disks would otherwise compile the module while their users wait.
+    pub async fn audit_code(&self, hash: &ModuleHash) -> Result<(), Error> {
+        let store = self.auditor.cache.store();
+        let key = hash.artifact_key(&self.templates.engine().fingerprint());
+        let is_sound = match store.get_with_key_id(&key).await {
+            Ok((_, key_id)) if store.keys().is_old(key_id) => false,
+            Ok((bytes, _)) => {
+                let verified = self.blocking(hash, |it, hash| it.verify(hash, bytes)).await;
+                !matches!(verified, Err(CodeError::Unusable(_)))
+            }
+            Err(error @ Error::Unavailable(_)) => return Err(error),
+            Err(error) => matches!(error, Error::Unsupported(..)),
+        };
+        if !is_sound && let Some(Ok(ours)) = self.blocking(hash, Templates::read_from_disk).await {
+            tracing::warn!(key, "putting a module's machine code back in the store");
+            store.put(&key, ours.bytes().clone()).await?;
+        }
+        Ok(())
+    }
+
     fn refuse_code(&self, module: &ModuleHash, place: &str, why: &str) {
         let why = format!("the copy {place}: {why}");
         tracing::error!(%module, "refusing machine code: {why}");

@@ -1,7 +1,7 @@
 //! Which layers and modules stay on this executor's disk.
 //!
 //! A standby keeps its programs' layers so that a failover need not fetch them, and an owner keeps
-//! those that its program has slept on. Every executor keeps every module.
+//! those that its program sleeps on or loads pages from. Every executor keeps every module.
 //!
 //! Any of these may be the last good copy. So a layer is deleted only when newer ones have replaced
 //! it, or when the controller, having had the store's copy verified, says to discard it.
@@ -18,16 +18,25 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval_at, sleep};
 
-use crate::audit::Auditor;
+use crate::drafts::Draft;
+use crate::layers::Layers;
 
 const DOWNLOADS_MAX: usize = 4;
-const EMPTY_BIN_EVERY: Duration = Duration::from_secs(1);
+/// Drafts beyond this are dropped, and what was made of them is downloaded.
+const DRAFT_BYTES_MAX: u64 = 512 << 20;
+const TICK: Duration = Duration::from_secs(1);
+/// A standby that had a checkpoint says so once it has lacked the next for this long.
+const LATE_AFTER: Duration = Duration::from_secs(2);
 const SWEEP: Duration = Duration::from_secs(20);
 
 /// A program that this executor is the standby of.
 #[derive(Default)]
 struct Standby {
     layers: Vec<Layer>,
+    /// What the last of them was made of, until that has been put to use.
+    drafts: Vec<Draft>,
+    /// Since when it has yet to look for some of them.
+    due_since: Option<Instant>,
     /// What the controller was last told: whether the layers are on disk.
     reported: Option<bool>,
     /// How many bytes of them the cache had no room for.
@@ -49,6 +58,17 @@ impl Wanted {
         self.fetched.contains_key(&program) || self.kept.contains_key(&program)
     }
 
+    fn has_room_for_drafts(&self) -> bool {
+        let drafts = self.fetched.values().flat_map(|standby| &standby.drafts);
+        drafts.map(|draft| draft.label.layer.bytes).sum::<u64>() < DRAFT_BYTES_MAX
+    }
+
+    fn take_drafts(&mut self, subject: &Subject) -> Option<(ProgramId, Vec<Layer>, Vec<Draft>)> {
+        let &Subject::Program(program) = subject else { return None };
+        let Standby { layers, drafts, .. } = self.fetched.get_mut(&program)?;
+        Some((program, layers.clone(), std::mem::take(drafts)))
+    }
+
     fn downloads(&self, subject: &Subject) -> Vec<Object> {
         match subject {
             Subject::Program(id) => {
@@ -64,23 +84,27 @@ impl Wanted {
 
 /// Makes the cache follow the controller's wishes.
 pub struct Pins {
-    auditor: Auditor,
+    layers: Layers,
     wanted: Mutex<Wanted>,
     changed: Notify,
 }
 
 impl Pins {
-    pub fn new(auditor: Auditor) -> Self {
-        Self { auditor, wanted: Mutex::default(), changed: Notify::new() }
+    pub fn new(layers: Layers) -> Self {
+        Self { layers, wanted: Mutex::default(), changed: Notify::new() }
     }
 
-    /// Downloads these, as the program's standby. With none, it no longer is.
-    pub fn fetch(&self, program: ProgramId, layers: Vec<Layer>) {
+    /// Gets these, as the program's standby. With none, it no longer is. `drafts` may be the parts of
+    /// the last.
+    pub fn fetch(&self, program: ProgramId, layers: Vec<Layer>, drafts: Vec<Draft>) {
         let mut wanted = self.wanted.lock();
         if layers.is_empty() {
             wanted.fetched.remove(&program);
         } else {
-            wanted.fetched.entry(program).or_default().layers = layers;
+            let drafts = if wanted.has_room_for_drafts() { drafts } else { Vec::new() };
+            let standby = wanted.fetched.entry(program).or_default();
+            (standby.layers, standby.drafts) = (layers, drafts);
+            standby.due_since.get_or_insert_with(Instant::now);
             wanted.changed.insert(Subject::Program(program));
             self.changed.notify_one();
         }
@@ -108,7 +132,7 @@ impl Pins {
     /// Deletes a program's layers, unless it has come to need them again.
     pub fn discard(&self, program: ProgramId) {
         if !self.wanted.lock().has_duty(program) {
-            self.auditor.cache.retain(&program.prefix(), |_| false);
+            self.layers.cache.retain(&program.prefix(), |_| false);
         }
     }
 
@@ -117,7 +141,7 @@ impl Pins {
         let mut wanted = self.wanted.lock();
         if wanted.modules != modules {
             let keys: BTreeSet<_> = modules.iter().map(ModuleHash::key).collect();
-            self.auditor.cache.retain("modules/", |key| keys.contains(key));
+            self.layers.cache.retain("modules/", |key| keys.contains(key));
             wanted.modules = modules.to_vec();
             wanted.changed.extend(modules.iter().cloned().map(Subject::Module));
             self.changed.notify_one();
@@ -129,14 +153,14 @@ impl Pins {
         let leftovers = self.leftovers();
         for part in leftovers.chunks(LIST_ITEMS_MAX).chain(leftovers.is_empty().then_some(&[][..]))
         {
-            self.auditor.outbox.report(Report::Leftovers(part.to_vec()));
+            self.layers.auditor.outbox.report(Report::Leftovers(part.to_vec()));
         }
     }
 
     /// The programs that it has layers of and no duty to, including those of earlier boots.
     fn leftovers(&self) -> Vec<ProgramId> {
         let wanted = self.wanted.lock();
-        let programs = self.auditor.cache.keys().into_iter().filter_map(|key| {
+        let programs = self.layers.cache.keys().into_iter().filter_map(|key| {
             let Subject::Program(program) = Subject::of_key(&key)? else { return None };
             Some(program).filter(|program| !wanted.has_duty(*program))
         });
@@ -144,13 +168,24 @@ impl Pins {
     }
 
     pub async fn run(&self) -> Infallible {
-        let clear_up = async {
+        let tick = async {
             loop {
-                sleep(EMPTY_BIN_EVERY).await;
-                self.auditor.cache.delete_discarded().await;
+                sleep(TICK).await;
+                self.report_late();
+                self.layers.cache.delete_discarded().await;
             }
         };
-        tokio::join!(self.follow(), clear_up).0
+        tokio::join!(self.follow(), tick).0
+    }
+
+    fn report_late(&self) {
+        for (&program, standby) in &mut self.wanted.lock().fetched {
+            let is_late = standby.due_since.is_some_and(|since| since.elapsed() >= LATE_AFTER);
+            if is_late && standby.reported == Some(true) {
+                standby.reported = Some(false);
+                self.layers.auditor.outbox.report(Report::Warmed(program, false));
+            }
+        }
     }
 
     async fn follow(&self) -> Infallible {
@@ -168,10 +203,14 @@ impl Pins {
 
     async fn download(&self, subject: Subject) {
         let objects = self.wanted.lock().downloads(&subject);
-        let (cache, mut excess_bytes) = (&self.auditor.cache, 0);
+        let parts = self.wanted.lock().take_drafts(&subject);
+        if let Some((program, layers, drafts)) = parts {
+            self.layers.assemble(program, &layers, drafts).await;
+        }
+        let (cache, mut excess_bytes) = (&self.layers.cache, 0);
         let download_all = async {
             for object in objects.iter().filter(|object| !cache.contains(&object.key())) {
-                self.auditor.warm(object).await.ok()?;
+                self.layers.auditor.warm(object).await.ok()?;
                 if let (Object::Layer(_, layer), false) = (object, cache.contains(&object.key())) {
                     excess_bytes += layer.bytes;
                 }
@@ -190,11 +229,16 @@ impl Pins {
         }
         let standby = wanted.fetched.get_mut(&program).filter(|_| !objects.is_empty());
         let Some(standby) = standby.filter(|_| is_verified || is_current) else { return };
-        standby.excess_bytes = excess_bytes;
+        // One that has fallen behind must catch up, and not merely get on.
+        if !is_current && standby.reported == Some(false) {
+            return;
+        }
+        (standby.excess_bytes, standby.due_since) =
+            (excess_bytes, (!is_current).then(Instant::now));
         // An executor that was given no cache is not expected to keep anything.
         let is_warm = !cache.keeps_copies() || (is_verified && excess_bytes == 0);
         if standby.reported.replace(is_warm) != Some(is_warm) {
-            self.auditor.outbox.report(Report::Warmed(program, is_warm));
+            self.layers.auditor.outbox.report(Report::Warmed(program, is_warm));
         }
     }
 
@@ -205,7 +249,7 @@ impl Pins {
         let keys: BTreeSet<_> = layers.flatten().map(|layer| layer.key(program)).collect();
         if let Some(newest) = keys.last() {
             let is_needed = |key: &str| key > newest.as_str() || keys.contains(key);
-            self.auditor.cache.retain(&program.prefix(), is_needed);
+            self.layers.cache.retain(&program.prefix(), is_needed);
         }
     }
 
@@ -213,7 +257,7 @@ impl Pins {
     fn sweep(&self) {
         self.report_leftovers();
         let Wanted { fetched, modules, changed, .. } = &mut *self.wanted.lock();
-        let free_bytes = self.auditor.cache.free_bytes();
+        let free_bytes = self.layers.cache.free_bytes();
         let may_fit = fetched.iter().filter(|(_, it)| it.excess_bytes <= free_bytes);
         changed.extend(may_fit.map(|(&program, _)| Subject::Program(program)));
         changed.extend(modules.iter().cloned().map(Subject::Module));

@@ -1,18 +1,26 @@
 //! A worker whose heavy jobs wait for the scheduler.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use driftwood_worker::{Command, Event, Lost, Worker};
+use driftwood_image::Source;
+use driftwood_protocol::Spec;
+use driftwood_worker::{Activity, Command, Depth, Event, Lost, Worker};
 
-use crate::scheduler::{Scheduler, Ticket, Work};
+use crate::scheduler::{LARGE_BYTES, Scheduler, Ticket, Work};
 
 pub struct ScheduledWorker {
     worker: Worker,
     scheduler: Scheduler,
     capture: Option<Job>,
+    /// The ticket of a heap that has been captured, and has yet to be stored.
+    heap: Option<Ticket>,
     prefetch: Option<Job>,
-    has_prefetched: bool,
+    /// How near its pages are to be brought, and how near they are once `prefetch` is over. A new
+    /// program's are all in its memory.
+    wanted: Option<Depth>,
+    depth: Option<Depth>,
 }
 
 struct Job {
@@ -23,7 +31,36 @@ struct Job {
 
 impl ScheduledWorker {
     pub fn new(worker: Worker, scheduler: Scheduler) -> Self {
-        Self { worker, scheduler, capture: None, prefetch: None, has_prefetched: false }
+        Self {
+            worker,
+            scheduler,
+            capture: None,
+            heap: None,
+            prefetch: None,
+            wanted: None,
+            depth: Some(Depth::Memory),
+        }
+    }
+
+    /// Has it start its program from `layers`, base first.
+    pub fn start(&mut self, layers: Vec<Source>, spec: Arc<Spec>) {
+        self.depth = self.depth.filter(|_| layers.is_empty());
+        layers.into_iter().for_each(|layer| self.send(Command::Layer(layer)));
+        self.send(Command::Start(spec));
+    }
+
+    /// Has it load missing pages from `layers`, which have just been written or read.
+    pub fn back_with(&mut self, layers: Vec<Source>, evict: bool) {
+        // A prefetch that is under way ends with the layers that it reads.
+        (self.wanted, self.depth) = (None, Some(Depth::Cache));
+        self.prefetch.take_if(|job| job.command.is_some());
+        layers.into_iter().for_each(|layer| self.send(Command::Layer(layer)));
+        self.send(Command::Back { evict });
+    }
+
+    /// Whether some of its pages may be only in layers.
+    pub fn needs_layers(&self) -> bool {
+        self.depth.max(self.wanted) < Some(Depth::Memory)
     }
 
     /// Queues a command. It is sent while somebody waits for an event.
@@ -32,15 +69,30 @@ impl ScheduledWorker {
     }
 
     pub fn capture(&mut self, work: Work, is_base: bool) {
+        // To wait for a second ticket would keep the first heap from being stored.
+        let work = if work == Work::Heap && self.heap.is_some() { Work::Bulk } else { work };
         self.capture = Some(self.job(work, Command::Capture { is_base }));
     }
 
-    /// Has the memory loaded, unless that has been asked for. Returns whether it has yet to finish.
-    pub fn prefetch(&mut self) -> bool {
-        if !self.has_prefetched && self.prefetch.is_none() {
-            self.prefetch = Some(self.job(Work::Prefetch, Command::Prefetch));
+    /// What must be held until its captures so far have been stored, if one was of a whole heap.
+    pub fn take_heap_ticket(&mut self) -> Option<Ticket> {
+        self.heap.take()
+    }
+
+    /// Has its pages brought this near, unless they are. Returns whether that has yet to finish.
+    pub fn prefetch(&mut self, depth: Depth) -> bool {
+        self.wanted = self.wanted.max(Some(depth));
+        self.start_prefetch();
+        self.prefetch.is_some()
+    }
+
+    fn start_prefetch(&mut self) {
+        if let Some(depth) =
+            self.wanted.filter(|_| self.wanted > self.depth && self.prefetch.is_none())
+        {
+            self.depth = Some(depth);
+            self.prefetch = Some(self.job(Work::Prefetch, Command::Prefetch(depth)));
         }
-        !self.has_prefetched
     }
 
     /// Waits for the worker's next event. Cancel safe.
@@ -59,12 +111,26 @@ impl ScheduledWorker {
             for job in [&mut self.capture, &mut self.prefetch] {
                 job.take_if(|job| job.command.is_none() && self.worker.is_unresponsive());
             }
+            self.heap.take_if(|_| self.worker.is_unresponsive());
             return Poll::Pending;
         };
-        match event {
+        match &event {
+            Event::Layer(layer) => {
+                let is_heap =
+                    |it: &Ticket| it.work() == Work::Heap && layer.size() as u64 > LARGE_BYTES;
+                let ticket = self.capture.take().map(|job| job.ticket).filter(is_heap);
+                self.heap = ticket.or(self.heap.take());
+            }
             // Nor must one whose capture waits for the end of a long computation.
-            Event::Layer(_) | Event::CaptureDeferred => self.capture = None,
-            Event::Prefetched => (self.prefetch, self.has_prefetched) = (None, true),
+            Event::CaptureDeferred => (self.capture, self.heap) = (None, None),
+            // A guest that has exited is not captured.
+            Event::Status(status) if matches!(status.activity, Activity::Exited { .. }) => {
+                (self.capture, self.heap) = (None, None);
+            }
+            Event::Prefetched => {
+                self.prefetch = None;
+                self.start_prefetch();
+            }
             _ => {}
         }
         Poll::Ready(Ok(event))

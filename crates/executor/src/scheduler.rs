@@ -14,6 +14,10 @@ use tokio::sync::oneshot;
 
 use crate::platform::Platform;
 
+/// A layer of more than this is scheduled as a whole heap.
+pub const LARGE_BYTES: u64 = 8 << 20;
+/// Two being uploaded, and the next being compressed. More would only wait in memory.
+const HEAPS_MAX: usize = 3;
 /// More calls than this would time out and be sent again when the store is slow.
 const STORE_CALLS_MAX: usize = 8;
 
@@ -30,6 +34,8 @@ pub enum Work {
     Prefetch,
     /// Capturing much of a heap, merging drafts, or checking a download.
     Bulk,
+    /// Capturing a whole heap, and keeping it until it has been stored.
+    Heap,
     /// Merging or verifying stored layers, which needs them in memory.
     Maintenance,
     /// Uploading a small layer, or listing.
@@ -41,16 +47,18 @@ pub enum Work {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Resource {
     Cpu,
+    Memory,
     Store,
 }
 
 impl Work {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Restore,
         Self::Download,
         Self::Draft,
         Self::Prefetch,
         Self::Bulk,
+        Self::Heap,
         Self::Maintenance,
         Self::StoreCall,
         Self::Upload,
@@ -63,6 +71,7 @@ impl Work {
             Self::Draft => (Resource::Cpu, cores),
             Self::Prefetch => (Resource::Cpu, cores / 4),
             Self::Bulk => (Resource::Cpu, cores / 2),
+            Self::Heap => (Resource::Memory, HEAPS_MAX),
             Self::Maintenance => (Resource::Cpu, 2),
             Self::Download => (Resource::Store, 6),
             Self::StoreCall => (Resource::Store, STORE_CALLS_MAX),
@@ -108,7 +117,11 @@ impl RunQueue {
         let (resource, limit) = work.limit(self.cores);
         let sharing = Work::ALL.into_iter().filter(|other| other.limit(self.cores).0 == resource);
         let in_use: usize = sharing.map(|other| self.running[other as usize]).sum();
-        let capacity = if resource == Resource::Cpu { self.cores } else { STORE_CALLS_MAX };
+        let capacity = match resource {
+            Resource::Cpu => self.cores,
+            Resource::Memory => HEAPS_MAX,
+            Resource::Store => STORE_CALLS_MAX,
+        };
         let running = self.running[work as usize];
         work == Work::Restore || running == 0 || running < limit && in_use < capacity
     }
@@ -167,6 +180,10 @@ impl Scheduler {
 }
 
 impl Ticket {
+    pub fn work(&self) -> Work {
+        self.work
+    }
+
     pub fn poll_admitted(&self, cx: &Context<'_>) -> Poll<()> {
         let (queue, wakers) = &mut *self.scheduler.state.lock();
         if !queue.waiting.contains(&(self.work, self.number)) {

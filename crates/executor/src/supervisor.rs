@@ -11,7 +11,7 @@ use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals, micros,
 };
 use driftwood_protocol::link::{Retirement, ToAnchor};
-use driftwood_protocol::{Boot, History, ModuleHash, Offset, Page, Pages, ProgramId};
+use driftwood_protocol::{Boot, History, ModuleHash, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -23,7 +23,6 @@ use crate::connections::Connections;
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::pins::Pins;
-use crate::platform::Platform;
 use crate::restore::Preparation;
 use crate::roster::Roster;
 use crate::succession::Succession;
@@ -31,6 +30,8 @@ use crate::succession::Succession;
 pub const TICK: Duration = Duration::from_millis(250);
 /// How often a module that failed to load is tried again, and one that is loaded is checked.
 const PRELOAD_EVERY: Duration = Duration::from_secs(10);
+/// As many as the controller moves off an executor at a time.
+const LARGEST_MAX: usize = 8;
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
@@ -45,7 +46,6 @@ struct Slot {
 /// Owns every task of one boot, so dropping it ends them all.
 pub struct Supervisor {
     ports: Arc<Ports>,
-    platform: Arc<dyn Platform>,
     journal: Journal,
     keys: Keys,
     limits: CheckpointLimits,
@@ -59,6 +59,8 @@ pub struct Supervisor {
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
     /// The controller asks for a few at a time.
     audits: JoinSet<()>,
+    /// An operator is waiting for each.
+    rescues: JoinSet<()>,
     assignment_pages: Pages<Assignment>,
     module_pages: Pages<ModuleHash>,
 }
@@ -72,7 +74,6 @@ impl Supervisor {
     ) -> Self {
         Self {
             ports,
-            platform: executor.platform.clone(),
             journal: executor.journal.clone(),
             keys: executor.keys.clone(),
             limits: executor.limits,
@@ -85,6 +86,7 @@ impl Supervisor {
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
             audits: JoinSet::new(),
+            rescues: JoinSet::new(),
             assignment_pages: Pages::default(),
             module_pages: Pages::default(),
         }
@@ -99,11 +101,18 @@ impl Supervisor {
             Order::Assign(assignment) => self.assign(assignment),
             Order::Saved(id, history) => self.handle_saved(id, history),
             Order::Release(id) => self.post_to(id, Mail::Release),
+            Order::Upgrade { incarnation, spec, wait_ms } => {
+                self.upgrade(incarnation, spec, Duration::from_millis(wait_ms));
+            }
+            Order::Locate(request) => {
+                self.report([Report::Located(request, self.ports.log.durable())]);
+            }
+            Order::Rescue(request, parent) => self.rescue(request, parent),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
             Order::Forget(id) => self.forget(id),
             Order::Warm(program, layers) => {
-                self.ports.restorer.drafts.handle_checkpoint(program, &layers);
-                self.pins.fetch(program, layers);
+                let drafts = self.ports.restorer.drafts.handle_checkpoint(program, &layers);
+                self.pins.fetch(program, layers, drafts);
             }
             Order::Discard(program) => self.pins.discard(program),
             Order::Audit(subject, objects) => self.audit(subject, objects),
@@ -158,7 +167,7 @@ impl Supervisor {
         self.announce_anchors();
 
         vitals.unreachable = self.unreachable();
-        vitals.memory = self.platform.memory();
+        vitals.memory = self.ports.platform.memory();
         vitals.programs = self.slots.len() + self.preparations.len();
         vitals.memory_bytes = 0;
         let (mut answers, mut answer_delay) = (0, Duration::ZERO);
@@ -170,7 +179,17 @@ impl Supervisor {
             answers += counted.answers - before.answers;
             answer_delay += counted.answer_delay - before.answer_delay;
         }
+        vitals.largest =
+            if vitals.memory.percent_with(0) > 50 { self.largest() } else { Vec::new() };
         answer_delay / u32::try_from(answers).unwrap_or(u32::MAX).max(1)
+    }
+
+    fn largest(&self) -> Vec<(ProgramId, u64)> {
+        let sizes = self.slots.iter().map(|(&program, slot)| (program, slot.counted.memory_bytes));
+        let mut sizes: Vec<_> = sizes.filter(|(_, bytes)| *bytes > 0).collect();
+        sizes.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
+        sizes.truncate(LARGEST_MAX);
+        sizes
     }
 
     /// The anchors that have no link, and for how many milliseconds.
@@ -225,14 +244,14 @@ impl Supervisor {
         self.ports.links.register(id.program, mailbox.clone());
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);
         let preparation = self.preparations.remove(&id.program);
-        let limits = self.limits.with_jitter(self.platform.random());
+        let limits = self.limits.with_jitter(self.ports.platform.random());
         let (anchors, ports, shared) = (self.anchors.clone(), self.ports.clone(), gauges.clone());
         // It is made on the I/O runtime, which its timer then belongs to.
         let run = async move {
             Driver::new(assignment, preparation, limits, anchors, ports, shared, mail).run().await;
         };
         let run = self.drivers.follow(id.program, run.instrument(span));
-        let task = AbortOnDropHandle::new(self.platform.io_runtime().spawn(run));
+        let task = AbortOnDropHandle::new(self.ports.platform.io_runtime().spawn(run));
         let slot = Slot { id, mailbox, gauges, counted: Usage::default(), _task: task };
         self.slots.insert(id.program, slot);
     }
@@ -259,11 +278,30 @@ impl Supervisor {
         self.preparations.insert(program, self.ports.restorer.clone().prepare(assignment, earlier));
     }
 
+    /// The new code's worker waits as a replica for the assignment that follows the upgrade's commit.
+    fn upgrade(&mut self, id: Incarnation, spec: Arc<Spec>, wait: Duration) {
+        if self.slot(id).is_some() {
+            let (preparation, bequest) = Preparation::for_successor();
+            self.preparations.insert(id.program, preparation);
+            self.post(id.program, Mail::Upgrade(spec, wait, Some(bequest)));
+        }
+    }
+
+    fn rescue(&mut self, request: u64, parent: Assignment) {
+        while self.rescues.try_join_next().is_some() {}
+        let ports = self.ports.clone();
+        self.rescues.spawn(async move {
+            let rescue = ports.restorer.rescue(&parent, &ports.clock).await;
+            ports.outbox.report(Report::Rescued(request, rescue));
+        });
+    }
+
     fn audit(&mut self, subject: Subject, objects: Vec<Object>) {
         while self.audits.try_join_next().is_some() {}
-        let auditor = self.ports.restorer.layers.auditor.clone();
+        let restorer = self.ports.restorer.clone();
         self.audits.spawn(async move {
-            let findings = auditor.audit_all(objects).await;
+            let auditor = &restorer.layers.auditor;
+            let findings = auditor.audit_all(objects, &restorer.modules).await;
             auditor.outbox.report(Report::Audited(subject, findings));
         });
     }

@@ -1,9 +1,11 @@
 //! Finds the end of a body without holding any of it.
 
+use serde::{Deserialize, Serialize};
+
 use crate::Malformed;
 
 /// What is left of a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
     /// This many bytes.
     Sized(u64),
@@ -24,7 +26,7 @@ pub enum Body {
 /// ```
 ///
 /// The numbers are the chunk's size so far, or in `Data` how much of it is left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the drawing explains the variants")]
 pub enum Chunking {
     Size(Option<u64>),

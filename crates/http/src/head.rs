@@ -1,6 +1,7 @@
 //! The head of a request or a response, and the framing of the body that follows.
 
 use httparse::{Header, ParserConfig, Status};
+use serde::{Deserialize, Serialize};
 
 use crate::{Body, Headers, Malformed};
 
@@ -9,7 +10,7 @@ pub const HEAD_BYTES_MAX: usize = 64 << 10;
 
 /// The head of a request.
 #[allow(missing_docs, reason = "the fields are those of RFC 9112")]
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub method: String,
     pub target: String,

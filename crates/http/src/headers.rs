@@ -1,12 +1,14 @@
 //! The headers of a message, kept in the order and case that they were written in.
 
+use serde::{Deserialize, Serialize};
+
 use crate::Malformed;
 
 /// These describe one connection, so the anchor does not forward them.
 const HOP_BY_HOP: [&str; 4] = ["connection", "keep-alive", "proxy-connection", "upgrade"];
 
 /// Names are looked up whatever their case. What is added must already be valid.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Headers(Vec<(String, Vec<u8>)>);
 
 impl Headers {

@@ -13,6 +13,7 @@ mod body;
 mod head;
 mod headers;
 mod notice;
+pub mod websocket;
 
 pub use body::{Body, Chunking};
 pub use head::{HEAD_BYTES_MAX, Request, Response};

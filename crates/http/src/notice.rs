@@ -1,6 +1,7 @@
 //! Error responses that Driftwood generates itself, for users and for guests whose effect failed.
 
 use http::StatusCode;
+use serde::{Deserialize, Serialize};
 
 use crate::{Headers, Malformed, Response};
 
@@ -32,9 +33,10 @@ impl Outcome {
 }
 
 /// An error response that comes from Driftwood, not from a server or a program.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     /// 503 if trying again later may help.
+    #[serde(serialize_with = "write_status", deserialize_with = "read_status")]
     pub status: StatusCode,
     /// What went wrong. It leaves out whether the request was sent, which the code that creates it
     /// may not know.
@@ -54,9 +56,14 @@ impl Notice {
 
     /// For a user, whose connection then closes.
     pub fn to_user(&self) -> Vec<u8> {
+        self.to_user_with(true)
+    }
+
+    /// The same, for a request that may have been a `HEAD`.
+    pub fn to_user_with(&self, with_body: bool) -> Vec<u8> {
         let mut head = head(self.status);
         head.headers.add("Connection", "close");
-        encode(head, "text/plain; charset=utf-8", &format!("{}\n", self.message), true)
+        encode(head, "text/plain; charset=utf-8", &format!("{}\n", self.message), with_body)
     }
 
     /// For a guest, in the shape that model SDKs show as an error's message.
@@ -78,6 +85,14 @@ impl From<Malformed> for Notice {
     fn from(problem: Malformed) -> Self {
         Self::new(StatusCode::BAD_REQUEST, format!("bad request: {problem}"))
     }
+}
+
+fn write_status<S: serde::Serializer>(status: &StatusCode, to: S) -> Result<S::Ok, S::Error> {
+    status.as_u16().serialize(to)
+}
+
+fn read_status<'a, D: serde::Deserializer<'a>>(from: D) -> Result<StatusCode, D::Error> {
+    Ok(StatusCode::from_u16(u16::deserialize(from)?).unwrap_or(StatusCode::BAD_GATEWAY))
 }
 
 fn head(status: StatusCode) -> Response {

@@ -1,49 +1,113 @@
 //! Large, short-lived buffers.
 //!
-//! They are mapped from the kernel and unmapped when dropped. `malloc` would keep up to tens of
-//! megabytes per thread after they were freed, which is more than a sleeping program may cost.
-//!
-//! They are filled by page faults. Populating them in advance is cheaper, but holds `mmap_lock`,
-//! which blocks every guest in the process that grows its memory meanwhile.
+//! Fresh memory can cost more than the work that is done in it: the kernel clears every page, and a
+//! hypervisor may have to find one first. So a process can keep dropped buffers for the next user.
+//! `malloc` would do that too, but for each thread and for ever.
 
 use std::alloc::{Layout, handle_alloc_error};
-use std::ops::Deref;
+use std::io;
+use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use memmap2::MmapMut;
+use parking_lot::Mutex;
 
-/// Smaller results are copied to the heap. There are many drafts, and Linux allows a process only
-/// 65,530 mappings.
+/// Smaller results are copied to the heap, as they may be kept for long.
 const SMALL_BYTES: usize = 512 << 10;
+/// Only the part of a mapping that has been used costs memory, so one size can fit most users.
+const MAPPING_BYTES_MIN: usize = 256 << 20;
 
-/// Bytes appended within a fixed capacity, of which only the part in use costs memory.
-pub(crate) struct Buffer {
+static SPARES: Mutex<Spares> = Mutex::new(Spares { mappings: Vec::new(), bytes_max: 0 });
+
+struct Spares {
+    mappings: Vec<Mapping>,
+    bytes_max: usize,
+}
+
+struct Mapping {
     map: MmapMut,
+    /// How much of it has ever been used.
+    touched_bytes: usize,
+    /// Whether nobody has wanted it since the last [`Buffer::release_idle`].
+    is_idle: bool,
+}
+
+/// Bytes within a fixed capacity.
+pub struct Buffer {
+    /// Taken only when it is dropped.
+    mapping: Option<Mapping>,
     len: usize,
 }
 
 impl Buffer {
+    /// Lets this process keep up to `bytes` of dropped buffers. At first it keeps none.
+    pub fn keep_spare(bytes: usize) {
+        SPARES.lock().bytes_max = bytes;
+    }
+
+    /// Frees the spare buffers that nobody has used since this was last called.
+    pub fn release_idle() {
+        let is_idle = |mapping: &mut Mapping| std::mem::replace(&mut mapping.is_idle, true);
+        let _unmapped_after_unlocking: Vec<_> = {
+            let mut spares = SPARES.lock();
+            spares.mappings.extract_if(.., is_idle).collect()
+        };
+    }
+
+    /// An empty one.
     pub fn with_capacity(bytes: usize) -> Self {
-        let map = MmapMut::map_anon(bytes).unwrap_or_else(|_| {
-            handle_alloc_error(Layout::array::<u8>(bytes).expect("a size within the limits"))
-        });
-        Self { map, len: 0 }
+        Self::for_overwriting(bytes).map_or_else(
+            |_| handle_alloc_error(Layout::array::<u8>(bytes).expect("a size within the limits")),
+            |mut buffer| {
+                buffer.len = 0;
+                buffer
+            },
+        )
     }
 
+    /// One of this length, which holds whatever its last user left. Every byte must be overwritten.
+    pub fn for_overwriting(bytes: usize) -> io::Result<Self> {
+        let mut spares = SPARES.lock();
+        // The smallest that needs no fresh memory, or else the one that needs least.
+        let fitting = spares.mappings.iter().enumerate().filter(|(_, it)| it.map.len() >= bytes);
+        let best = fitting
+            .min_by_key(|(_, it)| (bytes.saturating_sub(it.touched_bytes), it.touched_bytes));
+        if let Some((index, _)) = best {
+            return Ok(Self { mapping: Some(spares.mappings.swap_remove(index)), len: bytes });
+        }
+        let capacity = bytes.max(MAPPING_BYTES_MIN.min(spares.bytes_max));
+        drop(spares);
+        let mapping =
+            Mapping { map: MmapMut::map_anon(capacity)?, touched_bytes: 0, is_idle: false };
+        Ok(Self { mapping: Some(mapping), len: bytes })
+    }
+
+    /// Appends `bytes`, for which there must be room.
     pub fn extend(&mut self, bytes: &[u8]) {
-        self.map[self.len..][..bytes.len()].copy_from_slice(bytes);
+        let start = self.len;
         self.len += bytes.len();
+        self[start..].copy_from_slice(bytes);
     }
 
-    pub fn overwrite(&mut self, at: usize, bytes: &[u8]) {
-        self.map[at..self.len][..bytes.len()].copy_from_slice(bytes);
-    }
-
+    /// Makes it immutable and cheap to clone.
     pub fn freeze(self) -> Bytes {
         if self.len <= SMALL_BYTES {
-            return Bytes::copy_from_slice(&self);
+            Bytes::copy_from_slice(&self)
+        } else {
+            Bytes::from_owner(self)
         }
-        Bytes::from_owner(self.map).slice(..self.len)
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        let Some(Mapping { map, touched_bytes, .. }) = self.mapping.take() else { return };
+        let mapping = Mapping { map, touched_bytes: touched_bytes.max(self.len), is_idle: false };
+        let mut spares = SPARES.lock();
+        let kept_bytes: usize = spares.mappings.iter().map(|it| it.touched_bytes).sum();
+        if kept_bytes + mapping.touched_bytes < spares.bytes_max {
+            spares.mappings.push(mapping);
+        }
     }
 }
 
@@ -51,6 +115,18 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.map[..self.len]
+        self.mapping.as_ref().map_or(&[], |mapping| &mapping.map[..self.len])
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        self.mapping.as_mut().map_or(&mut [], |mapping| &mut mapping.map[..self.len])
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
     }
 }

@@ -25,6 +25,9 @@ const UNKNOWN: u64 = !hasher::ZEROS;
 
 /// A pass over this few pages is so quick that the guest dirties few more meanwhile.
 const FEW_PAGES: usize = 1024;
+/// A first pass over more pages than this compresses them at once. Of fewer, too large a share would
+/// be written again before the pause, and be stored twice.
+const COMPRESS_ABOVE_PAGES: usize = 256;
 /// Bounds the passes, because a guest may write pages as fast as they are copied.
 const PASSES_MAX: usize = 4;
 
@@ -36,6 +39,9 @@ pub(crate) struct Changes {
     hasher: Hasher,
     /// The hash of each page when it was last read.
     hashes: Table<u64>,
+    /// How many captures there have been, and for each page the one that last took it, from 1.
+    captures: u32,
+    captured_in: Vec<u32>,
     copies: Copies,
     /// Whether the next capture must hold every page, changed or not.
     wants_all: bool,
@@ -72,12 +78,26 @@ impl Changes {
             Some(_) => vec![UNKNOWN; memory.len() / PAGE_BYTES],
         });
         let address = memory.as_ptr().expose_provenance();
-        Self { address, scanner, hasher, hashes, copies: Copies::default(), wants_all: false }
+        let (captured_in, copies) = (vec![0; hashes.len()], Copies::default());
+        Self {
+            address,
+            scanner,
+            hasher,
+            hashes,
+            captures: 0,
+            captured_in,
+            copies,
+            wants_all: false,
+        }
     }
 
-    /// Where the memory was at the last pass.
-    pub fn addresses(&self) -> Range<usize> {
-        self.address..self.address + self.hashes.len() * PAGE_BYTES
+    pub fn captures(&self) -> u32 {
+        self.captures
+    }
+
+    /// Whether no pass since so many `captures` has found `page` changed.
+    pub fn is_unchanged_since(&self, page: usize, captures: u32) -> bool {
+        !self.wants_all && self.captured_in[page] <= captures
     }
 
     /// Counts every page as changed.
@@ -94,9 +114,12 @@ impl Changes {
     pub fn take(&mut self, memory: &[u8], state: &[u8]) -> Copies {
         assert_eq!(memory.as_ptr().addr(), self.address, "a tracked memory moved");
         for page in self.begin_pass(memory.len()).into_iter().flatten() {
-            self.consider(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES]);
+            let contents = &memory[page * PAGE_BYTES..][..PAGE_BYTES];
+            if let Some(hash) = self.hash_if_changed(page, contents) {
+                self.copies.push(page, contents, hash);
+            }
         }
-        self.wants_all = false;
+        (self.wants_all, self.captures) = (false, self.captures + 1);
         self.copies.add_to_digest(state.len(), self.hasher.hash(state));
         std::mem::take(&mut self.copies)
     }
@@ -112,6 +135,8 @@ impl Changes {
         };
         self.cover(memory_bytes);
         let pages = written.iter().map(Range::len).sum();
+        let is_bulk = pages > COMPRESS_ABOVE_PAGES && self.copies.is_empty();
+        let keep = if is_bulk { Copies::compress } else { Copies::push };
         let mut contents = [0; PAGE_BYTES];
         for page in written.into_iter().flatten() {
             let start = std::ptr::with_exposed_provenance(self.address + page * PAGE_BYTES);
@@ -122,7 +147,9 @@ impl Changes {
             for (bytes, word) in contents.chunks_exact_mut(8).zip(words) {
                 bytes.copy_from_slice(&word.load(Ordering::Relaxed).to_ne_bytes());
             }
-            self.consider(page, &contents);
+            if let Some(hash) = self.hash_if_changed(page, &contents) {
+                keep(&mut self.copies, page, &contents, hash);
+            }
         }
         pages
     }
@@ -139,12 +166,15 @@ impl Changes {
     fn cover(&mut self, memory_bytes: usize) {
         let known = self.hashes.len().max(memory_bytes / PAGE_BYTES);
         self.hashes.resize(known, hasher::ZEROS);
+        self.captured_in.resize(known, 0);
     }
 
-    fn consider(&mut self, page: usize, contents: &[u8]) {
+    fn hash_if_changed(&mut self, page: usize, contents: &[u8]) -> Option<u64> {
         let hash = self.hasher.hash(contents);
-        if std::mem::replace(&mut self.hashes[page], hash) != hash || self.wants_all {
-            self.copies.push(page, contents, hash);
-        }
+        let has_changed = std::mem::replace(&mut self.hashes[page], hash) != hash || self.wants_all;
+        has_changed.then(|| {
+            self.captured_in[page] = self.captures + 1;
+            hash
+        })
     }
 }

@@ -1,8 +1,8 @@
 //! When to merge, and what.
 //!
 //! Merging writes bytes again, so it waits until a chain has too many layers or too many bytes. A
-//! streaming program's chain reaches the byte limit first, so each change is written once in its
-//! layer and once in a new base. A program that changes little has its recent layers merged in
+//! streaming program's chain reaches the byte limit first, at half as much again as its base. So each
+//! change is written once in its layer, and costs twice that in a new base. A program that changes little has its recent layers merged in
 //! between.
 
 /// The longest chain that is left alone.
@@ -24,8 +24,8 @@ pub fn compaction(sizes: &[u64], memory_bytes: usize) -> Option<usize> {
     // The bulk of the memory is not in the base if the heap was built after the first capture.
     let (bulk, bulk_bytes) = sizes.iter().enumerate().rev().max_by_key(|(_, bytes)| **bytes)?;
     // A heap that was built over several layers makes the chain much larger than any one of them,
-    // although merging would reclaim nothing.
-    let limit_bytes = bulk_bytes.saturating_mul(2).max(memory_bytes as u64);
+    // although merging would reclaim nothing. Text compresses to a little over half.
+    let limit_bytes = bulk_bytes.saturating_add(bulk_bytes / 2).max(memory_bytes as u64 / 5 * 3);
     let too_large = total_bytes(sizes) > limit_bytes.saturating_add(SLACK_BYTES);
     if too_large && sizes.len() > SHORT_CHAIN_LAYERS {
         return Some(0);
@@ -65,16 +65,25 @@ mod tests {
     }
 
     #[test]
-    fn a_day_of_streaming_writes_each_change_at_most_twice_and_of_trickling_three_times() {
-        for (layer_bytes, times) in [(2_500_000, 2), (5_000_000, 2), (300_000, 3)] {
+    fn a_day_of_streaming_writes_each_change_at_most_three_times_and_of_trickling_four_times() {
+        for (layer_bytes, times) in [(2_500_000, 3), (5_000_000, 3), (300_000, 4)] {
             assert!(bytes_per_minute(layer_bytes, 24 * 60) <= times * 2 * layer_bytes);
         }
     }
 
     #[test]
+    fn a_chain_weighs_little_more_than_half_as_much_again_as_its_base() {
+        let mut sizes = vec![BASE_BYTES];
+        while compaction(&sizes, MEMORY_BYTES).is_none() {
+            sizes.push(2_000_000);
+        }
+        assert!(sizes.iter().sum::<u64>() <= BASE_BYTES * 5 / 3);
+    }
+
+    #[test]
     fn a_heap_built_after_the_first_capture_is_not_written_twice() {
         let mut sizes = vec![50_000, BASE_BYTES];
-        sizes.extend([500_000; MAX_LAYERS - 2]);
+        sizes.extend([400_000; MAX_LAYERS - 2]);
         assert_eq!(compaction(&sizes, MEMORY_BYTES), None);
         sizes.push(500_000);
         assert_eq!(compaction(&sizes, MEMORY_BYTES), Some(2));

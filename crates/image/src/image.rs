@@ -8,7 +8,7 @@ use crate::layer::{self, Header, Id};
 use crate::pager::Paging;
 use crate::plan::Plan;
 use crate::tracker::Detector;
-use crate::{Corrupt, Layer, Mode, Tracker, eager};
+use crate::{Backing, Corrupt, Layer, Mode, PAGE_BYTES, Tracker, eager};
 
 /// A memory and a state as they were at one capture.
 #[derive(Clone)]
@@ -61,21 +61,53 @@ impl Image {
         if memory.len() != memory_bytes {
             return Err(Corrupt::WrongMemory { image_bytes: memory_bytes, bytes: memory.len() });
         }
-        let (initial, grown) = Plan::new(&self.layers).split_at(baseline_bytes);
-        // The baseline may be a mapping of a file, in which no page can be made missing.
+        let (initial, grown) = self.split();
         eager::load(&initial, memory, baseline_bytes)?;
 
         let grown = Arc::new(grown);
-        let detector = if mode == Mode::Fastest
-            // SAFETY: the caller's promise.
-            && let Some(paging) = unsafe { Paging::start(&grown, memory, baseline_bytes, reserved_bytes) }
-        {
+        // SAFETY: the caller's promise.
+        let paging = unsafe { page_lazily(&grown, memory, baseline_bytes, reserved_bytes, mode) };
+        let detector = if let Some(paging) = paging {
             Detector::Paged(paging)
         } else {
-            eager::load(&grown, memory, baseline_bytes)?;
+            eager::load(&grown.plan, memory, baseline_bytes)?;
             // SAFETY: the caller's promise.
             unsafe { Detector::new(memory, reserved_bytes, mode) }
         };
         Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id, mode))
     }
+
+    /// The pages within the baseline, and those beyond it. The baseline may be a mapping of a file,
+    /// in which no page can be made missing.
+    pub(crate) fn split(&self) -> (Plan, Backing) {
+        let (initial, grown) = Plan::new(&self.layers).split_at(self.tip.baseline_bytes);
+        (initial, Backing::new(grown, &self.tip))
+    }
+}
+
+/// Leaves `memory` beyond the baseline to be loaded from `backing`, if the kernel can.
+///
+/// # Safety
+///
+/// As for [`Image::load`].
+unsafe fn page_lazily(
+    backing: &Arc<Backing>,
+    memory: &[u8],
+    baseline_bytes: usize,
+    reserved_bytes: usize,
+    mode: Mode,
+) -> Option<Paging> {
+    if mode != Mode::Fastest || backing.plan.len() == 0 {
+        return None;
+    }
+    // SAFETY: the caller's promise.
+    let paging = unsafe { Paging::new(&memory[..baseline_bytes], reserved_bytes) }?;
+    // A page that was merely read is present, and would never be asked for.
+    let grown = baseline_bytes / PAGE_BYTES..memory.len() / PAGE_BYTES;
+    (paging.set_backing(backing.clone(), baseline_bytes))
+        // SAFETY: nobody has seen them yet, so they are what the backing says by definition.
+        .and_then(|()| unsafe { paging.evict(grown) })
+        .inspect_err(|error| tracing::warn!(%error, "this memory must be loaded eagerly"))
+        .ok()?;
+    Some(paging)
 }

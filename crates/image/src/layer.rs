@@ -15,7 +15,7 @@
 //!
 //! The trailer has the checksum of the index, and the index that of each block. The blocks must
 //! fill the space before the index exactly, so no byte goes unchecked. A slot whose page number is
-//! all ones is dead: a merge kept the block, though a newer copy of that page exists.
+//! all ones is dead: the block was kept, though a newer copy of that page exists.
 //!
 //! The preamble and the trailer are the same at every level, and the trailer's checksum covers the
 //! version, so a layer from another build can be told from one whose version has been damaged.
@@ -38,7 +38,7 @@ use crate::{Corrupt, PAGE_BYTES, Source};
 pub(crate) const MAGIC: &[u8; 4] = b"DWIL";
 pub(crate) const MAX_MEMORY_BYTES: usize = 64 << 30;
 pub(crate) const MAX_STATE_BYTES: usize = 1 << 30;
-const PREAMBLE_BYTES: usize = 8;
+pub(crate) const PREAMBLE_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 12;
 const SMALLEST_ENTRY_BYTES: usize = 17;
 

@@ -11,12 +11,14 @@
 //!
 //! This crate must not know about Wasmtime, nor about where layers are kept.
 
+mod backing;
 mod block;
 mod buffer;
 mod changes;
 mod compaction;
 mod corrupt;
 mod eager;
+mod eviction;
 mod fault;
 mod hasher;
 mod image;
@@ -26,11 +28,14 @@ mod pager;
 mod plan;
 mod snapshot;
 mod source;
+mod spool;
 mod table;
 mod tracker;
 mod userfault;
 mod writer;
 
+pub use backing::Backing;
+pub use buffer::Buffer;
 pub use changes::Precopy;
 pub use compaction::compaction;
 pub use corrupt::Corrupt;
@@ -40,6 +45,7 @@ pub use merge::merge;
 pub use pager::Prefetch;
 pub use snapshot::Snapshot;
 pub use source::Source;
+pub use spool::Spool;
 pub use tracker::Tracker;
 pub use userfault::open_kernel_interfaces;
 
@@ -51,7 +57,7 @@ pub const PAGE_BYTES: usize = 4096;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Mode {
     /// Whatever gets the guest running soonest. If the kernel allows, a page is loaded when it is
-    /// first touched, or when a [`Prefetch`] gets to it.
+    /// first touched, or when a [`Prefetch`] gets to it, and can be evicted again.
     #[default]
     Fastest,
     /// The kernel tracks writes if it can. Loading finishes on the caller's thread.

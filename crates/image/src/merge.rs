@@ -6,11 +6,16 @@ use crate::block::{BLOCK_PAGES, Block, Inflater};
 use crate::layer::{self, Header};
 use crate::plan::Plan;
 use crate::writer::Writer;
-use crate::{Corrupt, Layer, PAGE_BYTES};
+use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source};
+
+/// More than a page can add to a layer: itself, and a frame and an index entry of its own.
+const WORST_PAGE_BYTES: usize = PAGE_BYTES + 128;
+/// More than the preamble, the header and the trailer.
+const FIXED_BYTES: usize = 128;
 
 /// Returns one layer that can stand in any chain in place of `layers`, which need not begin with
 /// a base. It needs memory for its result and little else.
-pub fn merge(layers: &[Bytes]) -> Result<Bytes, Corrupt> {
+pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
     let layers = layers.iter().cloned().map(Layer::open).collect::<Result<Vec<_>, _>>()?;
     let (first, last) = layer::ends_of_chain(&layers)?;
     let header = Header { parent: first.header.parent, ..last.header };
@@ -26,7 +31,8 @@ pub fn merge(layers: &[Bytes]) -> Result<Bytes, Corrupt> {
             pages += block.live().count();
         }
     }
-    let mut writer = Writer::new(header, &last.stored_state, pages, kept_bytes);
+    let capacity = FIXED_BYTES + last.stored_state.len() + pages * WORST_PAGE_BYTES + kept_bytes;
+    let mut writer = Writer::new(Buffer::with_capacity(capacity));
     let (mut inflater, mut buffer) = (Inflater::new(), Vec::new());
     for (block, layer) in plan.iter() {
         if is_worth_keeping(block) {
@@ -38,7 +44,7 @@ pub fn merge(layers: &[Bytes]) -> Result<Bytes, Corrupt> {
             writer.push_page(page, &contents[slot * PAGE_BYTES..][..PAGE_BYTES]);
         }
     }
-    Ok(writer.finish())
+    Ok(writer.finish(&header, &last.stored_state).freeze())
 }
 
 /// Copying a block is far cheaper than recompressing it, and worth a few dead slots.

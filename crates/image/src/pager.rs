@@ -1,22 +1,23 @@
-//! Loads the pages of a memory while its guest is already running.
+//! Loads the pages of a memory while its guest is running.
 //!
-//! A restored guest needs a small part of its memory to catch up and answer. So pages are left
-//! missing, and a block is decompressed when one of its pages is touched ([`crate::fault`]) or when
-//! a [`Prefetch`] on another thread gets to it. The two need no lock between them: the
-//! kernel installs a page only while it is missing, so neither can undo what the guest wrote.
+//! A guest seldom needs more than a small part of its memory. So pages are left missing, and a
+//! block is decompressed when one of its pages is touched ([`crate::fault`]) or when a [`Prefetch`]
+//! on another thread gets to it. The kernel installs a page only while it is missing, so neither can
+//! undo what the guest wrote.
+//!
+//! **A missing page holds what the backing says.** That stays true when the backing is replaced by a
+//! later one, since a page cannot change without being present.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 
 use crate::block::{BLOCK_BYTES, Inflater};
-use crate::plan::Plan;
-use crate::table::Table;
 use crate::userfault::{Scanner, Watch};
-use crate::writer::narrow;
-use crate::{Corrupt, PAGE_BYTES, fault};
+use crate::{Backing, Corrupt, PAGE_BYTES, fault};
 
 /// Large enough for a disk to read at its best, and small enough for a fault not to wait long behind it.
 const READ_AHEAD_BYTES: usize = 1 << 20;
@@ -26,72 +27,118 @@ static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 /// The owner's handle. Once it is dropped, nothing touches the memory again.
 pub(crate) struct Paging(Arc<Pager>);
 
-/// Loads the pages that the guest has not touched yet, so that it will not have to wait for them.
+/// Fetches the pages that the guest has not touched yet, so that it will wait less for them.
 ///
 /// It begins with the newest layer. That holds what the guest wrote last, which is also what it and
-/// its garbage collector will touch first.
-pub struct Prefetch(Weak<Pager>);
+/// its garbage collector will touch first. It ends early if the memory is dropped or gets another
+/// backing.
+pub struct Prefetch(Weak<Pager>, Arc<Backing>);
 
 impl Prefetch {
-    /// Loads all of them, on any thread. It ends early if the memory is dropped.
-    pub fn run(self) {
+    /// Reads them into the kernel's page cache, which takes hardly any CPU. Touching one then costs
+    /// tens of microseconds, and no trip to the disk.
+    pub fn cache(self) {
+        _ = self.for_each_block(|pager, _| pager.with_current(&self.1, |_| Ok(())));
+    }
+
+    /// Loads them, and lets go of the layers.
+    pub fn load(self) {
+        let mut inflater = Inflater::new();
         // What cannot be installed now is still loaded when it is touched.
-        _ = self.0.upgrade().map(|pager| pager.install_rest());
+        let loaded = self.for_each_block(|pager, index| {
+            pager.with_current(&self.1, |it| pager.install_block(it, &self.1, index, &mut inflater))
+        });
+        if let (Ok(()), Some(pager)) = (loaded, self.0.upgrade()) {
+            pager.state.write().backing.take_if(|current| Arc::ptr_eq(current, &self.1));
+        }
+    }
+
+    /// Visits each block that has not been asked for, while the disk reads ahead.
+    fn for_each_block(
+        &self,
+        mut visit: impl FnMut(&Pager, usize) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let pager = self.0.upgrade().ok_or(io::ErrorKind::NotFound)?;
+        let mut read_ahead = (std::ptr::null(), 0..0);
+        for (index, (block, layer)) in self.1.plan.iter().enumerate() {
+            if block.is_zeros() || self.1.installed[index].load(Ordering::Acquire) {
+                continue;
+            }
+            // Asking again half-way through keeps the disk at work, and waiting for the first byte
+            // keeps its queue short.
+            let (ahead_in, ahead) = &read_ahead;
+            let start = block.stored.start;
+            if !std::ptr::eq(*ahead_in, layer) || !ahead.contains(&(start + READ_AHEAD_BYTES / 2)) {
+                read_ahead = (layer, start..start + READ_AHEAD_BYTES);
+                layer.read_ahead(read_ahead.1.clone());
+                _ = layer.read(start..start + 1);
+            }
+            visit(&pager, index)?;
+        }
+        Ok(())
     }
 }
 
 /// What the owner, the fault handler and a prefetch share.
 pub(crate) struct Pager {
     address: usize,
-    /// `None` once the owner is gone, when the addresses may belong to another memory.
-    watch: RwLock<Option<Watch>>,
-    /// `None` once every block is in, when a page that is still missing is a page of zeros.
-    backlog: Mutex<Option<Arc<Backlog>>>,
+    state: RwLock<State>,
     damage: OnceLock<Corrupt>,
 }
 
-struct Backlog {
-    plan: Arc<Plan>,
-    /// For each page, its block's index in the plan. An index past the end means zeros.
-    block_of_page: Table<u32>,
-    /// For each block. This only saves a prefetch work.
-    installed: Vec<AtomicBool>,
+struct State {
+    /// `None` once the owner is gone, when the addresses may belong to another memory.
+    watch: Option<Watch>,
+    /// `None` if every block is in, when a page that is still missing is a page of zeros.
+    backing: Option<Arc<Backing>>,
 }
 
 impl Paging {
-    /// Arranges for `memory` beyond the baseline to follow `plan`, if the kernel can.
+    /// Tracks a memory that begins with `present`, if the kernel can. No page is missing yet.
     ///
     /// # Safety
     ///
     /// As for [`crate::Image::load`].
-    pub unsafe fn start(
-        plan: &Arc<Plan>,
-        memory: &mut [u8],
-        baseline_bytes: usize,
-        reserved_bytes: usize,
-    ) -> Option<Self> {
-        if plan.len() == 0 {
-            return None;
-        }
+    pub unsafe fn new(present: &[u8], reserved_bytes: usize) -> Option<Self> {
         // SAFETY: the caller's promise.
-        let watch = unsafe { Watch::new(&memory[..baseline_bytes], reserved_bytes) }?;
-        let (address, memory_bytes) = (memory.as_ptr().addr(), memory.len());
-        // SAFETY: nothing can touch the memory before it is routed below.
-        unsafe { watch.make_missing(memory, baseline_bytes..memory_bytes) }
-            .inspect_err(|error| tracing::warn!(%error, "this memory must be loaded eagerly"))
-            .ok()?;
-        let pager = Arc::new(Pager {
-            address,
-            watch: RwLock::new(Some(watch)),
-            backlog: Mutex::new(Some(Arc::new(Backlog::new(plan.clone(), memory_bytes)))),
-            damage: OnceLock::new(),
-        });
-        fault::route(address..address + memory_bytes, pager.clone());
-        Some(Self(pager))
+        let watch = Some(unsafe { Watch::new(present, reserved_bytes) }?);
+        let state = RwLock::new(State { watch, backing: None });
+        let address = present.as_ptr().addr();
+        Some(Self(Arc::new(Pager { address, state, damage: OnceLock::new() })))
+    }
+
+    /// Has pages beyond the baseline come from `backing` whenever they are missing.
+    pub fn set_backing(&self, backing: Arc<Backing>, baseline_bytes: usize) -> io::Result<()> {
+        let (Self(pager), memory_bytes) = (self, backing.memory_bytes);
+        let State { watch, backing: current } = &mut *pager.state.write();
+        fault::route(pager.address..pager.address + memory_bytes, pager.clone());
+        watch.as_ref().expect(WATCHED).catch_missing(baseline_bytes..memory_bytes)?;
+        *current = Some(backing);
+        Ok(())
+    }
+
+    /// Makes `pages` missing.
+    ///
+    /// # Safety
+    ///
+    /// Nobody is writing to them, they hold what the backing says, and no prefetch of it has begun.
+    pub unsafe fn evict(&self, pages: Range<usize>) -> io::Result<()> {
+        let State { watch, backing } = &*self.0.state.read();
+        let backing = backing.as_ref().expect("evicted pages have somewhere to come from");
+        for index in pages.clone().filter_map(|page| backing.block_of(page)) {
+            backing.installed[index].store(false, Ordering::Release);
+        }
+        let bytes = pages.start * PAGE_BYTES..pages.end * PAGE_BYTES;
+        // SAFETY: the caller's promise, and `set_backing` has routed their faults.
+        unsafe { watch.as_ref().expect(WATCHED).discard(bytes) }
+    }
+
+    pub fn has_backing(&self) -> bool {
+        self.0.state.read().backing.is_some()
     }
 
     pub fn scanner(&self) -> Scanner {
-        self.0.watch.read().as_ref().expect("only dropping ends the watch").scanner()
+        self.0.state.read().watch.as_ref().expect(WATCHED).scanner()
     }
 
     pub fn check(&self) -> Result<(), Corrupt> {
@@ -99,56 +146,53 @@ impl Paging {
     }
 
     pub fn prefetch(&self) -> Option<Prefetch> {
-        self.0.backlog.lock().is_some().then(|| Prefetch(Arc::downgrade(&self.0)))
+        Some(Prefetch(Arc::downgrade(&self.0), self.0.state.read().backing.clone()?))
     }
 }
+
+const WATCHED: &str = "only dropping ends the watch";
 
 impl Drop for Paging {
     fn drop(&mut self) {
         fault::unroute(self.0.address);
-        *self.0.watch.write() = None;
+        *self.0.state.write() = State { watch: None, backing: None };
     }
 }
 
 impl Pager {
     /// Installs the page that holds `address`, and the others of its block.
     pub fn handle_fault(&self, address: usize, inflater: &mut Inflater) -> io::Result<()> {
-        let page = (address - self.address) / PAGE_BYTES;
-        let backlog = self.backlog.lock().clone();
-        match backlog.as_ref().and_then(|backlog| Some((backlog, backlog.block_of(page)?))) {
-            Some((backlog, index)) => self.install_block(backlog, index, inflater),
-            None => self.install(page * PAGE_BYTES, &ZEROS[..PAGE_BYTES]),
+        let (page, state) = ((address - self.address) / PAGE_BYTES, self.state.read());
+        let watch = state.watch.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        match state.backing.as_ref().and_then(|backing| Some((backing, backing.block_of(page)?))) {
+            Some((backing, index)) => self.install_block(watch, backing, index, inflater),
+            None => watch.install(page * PAGE_BYTES, &ZEROS[..PAGE_BYTES]),
         }
     }
 
-    /// Installs every block that has not been asked for, and then lets go of the layers.
-    fn install_rest(&self) -> io::Result<()> {
-        let Some(backlog) = self.backlog.lock().clone() else { return Ok(()) };
-        let (mut inflater, mut read_ahead) = (Inflater::new(), (std::ptr::null(), 0..0));
-        for (index, (block, layer)) in backlog.plan.iter().enumerate() {
-            if block.is_zeros() || backlog.installed[index].load(Ordering::Acquire) {
-                continue;
+    /// Does `step` only while `backing` is the present one. An earlier one may hold an old copy of a
+    /// page that has since changed and been evicted.
+    fn with_current(
+        &self,
+        backing: &Arc<Backing>,
+        step: impl FnOnce(&Watch) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match &*self.state.read() {
+            State { watch: Some(watch), backing: Some(it) } if Arc::ptr_eq(it, backing) => {
+                step(watch)
             }
-            // Asking again half-way through keeps the disk at work while we decompress.
-            let (ahead_in, ahead) = &read_ahead;
-            let half_way = block.stored.start + READ_AHEAD_BYTES / 2;
-            if !std::ptr::eq(*ahead_in, layer) || !ahead.contains(&half_way) {
-                read_ahead = (layer, block.stored.start..block.stored.start + READ_AHEAD_BYTES);
-                layer.read_ahead(read_ahead.1.clone());
-            }
-            self.install_block(&backlog, index, &mut inflater)?;
+            _ => Err(io::ErrorKind::NotFound.into()),
         }
-        *self.backlog.lock() = None;
-        Ok(())
     }
 
     fn install_block(
         &self,
-        backlog: &Backlog,
+        watch: &Watch,
+        backing: &Backing,
         index: usize,
         inflater: &mut Inflater,
     ) -> io::Result<()> {
-        let (block, layer) = backlog.plan.get(index);
+        let (block, layer) = backing.plan.get(index);
         // A load instruction cannot fail, so it reads zeros. `check` then reports the corruption,
         // and the caller discards what the guest did.
         let contents = inflater.inflate(block, layer).unwrap_or_else(|damage| {
@@ -156,28 +200,9 @@ impl Pager {
             &ZEROS
         });
         for run in block.runs() {
-            self.install(run.in_memory.start, &contents[run.in_block])?;
+            watch.install(run.in_memory.start, &contents[run.in_block])?;
         }
-        backlog.installed[index].store(true, Ordering::Release);
+        backing.installed[index].store(true, Ordering::Release);
         Ok(())
-    }
-
-    fn install(&self, offset: usize, contents: &[u8]) -> io::Result<()> {
-        self.watch.read().as_ref().ok_or(io::ErrorKind::NotFound)?.install(offset, contents)
-    }
-}
-
-impl Backlog {
-    fn new(plan: Arc<Plan>, memory_bytes: usize) -> Self {
-        let mut block_of_page = Table(vec![u32::MAX; memory_bytes / PAGE_BYTES]);
-        for (index, (block, _)) in plan.iter().enumerate() {
-            block.live().for_each(|(_, page)| block_of_page[page as usize] = narrow(index));
-        }
-        let installed = (0..plan.len()).map(|_| AtomicBool::new(false)).collect();
-        Self { plan, block_of_page, installed }
-    }
-
-    fn block_of(&self, page: usize) -> Option<usize> {
-        Some(self.block_of_page[page] as usize).filter(|index| *index < self.plan.len())
     }
 }

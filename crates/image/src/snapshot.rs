@@ -6,19 +6,23 @@ use bytes::Bytes;
 use driftwood_protocol::FormatLevel;
 use sha2::{Digest, Sha256};
 
-use crate::PAGE_BYTES;
-use crate::buffer::Buffer;
 use crate::layer::{Header, Id, MAX_STATE_BYTES};
-use crate::writer::{Writer, ZSTD_LEVEL, narrow};
+use crate::writer::{Writer, narrow};
+use crate::{Buffer, PAGE_BYTES, Source, Spool};
 
 /// Enough that the pass during the pause seldom has to map another buffer.
 const BUFFER_PAGES: usize = 2048;
 
-/// The latest copy of each page. A guest that rewrites its pages as fast as they are copied thus
-/// costs one copy of its memory, however many passes are made.
+/// The pages that a capture has read so far.
+///
+/// A large first pass is compressed as it is read, so a new heap is never held twice. Of what is read
+/// after that, the latest copy of each page is kept as it is. A guest that rewrites its pages as fast
+/// as they are copied thus costs one more copy of its memory, however many passes are made.
 #[derive(Default)]
 pub(crate) struct Copies {
-    /// Where each page is, counting pages through the buffers.
+    compressed: Option<Writer<Spool>>,
+    compressed_pages: usize,
+    /// Where each of the other pages is, counting pages through the buffers.
     slots: BTreeMap<u32, usize>,
     buffers: Vec<Buffer>,
     /// Of every page's number and hash so far.
@@ -26,6 +30,18 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
+    pub fn is_empty(&self) -> bool {
+        self.compressed.is_none() && self.slots.is_empty()
+    }
+
+    /// Takes a page of the first pass.
+    pub fn compress(&mut self, page: usize, contents: &[u8], hash: u64) {
+        let writer = self.compressed.get_or_insert_with(|| Writer::new(Spool::default()));
+        writer.push_page(narrow(page), contents);
+        self.compressed_pages += 1;
+        self.add_to_digest(page, hash);
+    }
+
     pub fn push(&mut self, page: usize, contents: &[u8], hash: u64) {
         let next = self.slots.len();
         let slot = *self.slots.entry(narrow(page)).or_insert(next);
@@ -36,7 +52,7 @@ impl Copies {
         if slot == next {
             buffer.extend(contents);
         } else {
-            buffer.overwrite(slot % BUFFER_PAGES * PAGE_BYTES, contents);
+            buffer[slot % BUFFER_PAGES * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(contents);
         }
         self.add_to_digest(page, hash);
     }
@@ -47,7 +63,7 @@ impl Copies {
     }
 
     /// In the order of their numbers.
-    fn pages(&self) -> impl ExactSizeIterator<Item = (u32, &[u8])> {
+    fn pages(&self) -> impl Iterator<Item = (u32, &[u8])> {
         self.slots.iter().map(|(&page, slot)| {
             let buffer = &self.buffers[slot / BUFFER_PAGES];
             (page, &buffer[slot % BUFFER_PAGES * PAGE_BYTES..][..PAGE_BYTES])
@@ -55,7 +71,7 @@ impl Copies {
     }
 }
 
-/// A layer that has not been compressed yet.
+/// A layer that has not been finished yet.
 pub struct Snapshot {
     header: Header,
     state: Vec<u8>,
@@ -102,21 +118,24 @@ impl Snapshot {
         self.header.memory_bytes
     }
 
-    /// How many bytes of changed pages this holds.
+    /// How many bytes of changed pages this holds. One that was read twice may count twice.
     pub fn changed_bytes(&self) -> usize {
-        self.copies.pages().len() * PAGE_BYTES
+        (self.copies.compressed_pages + self.copies.slots.len()) * PAGE_BYTES
     }
 
-    /// Compresses this into a layer. That takes milliseconds per megabyte, so do it where no guest
-    /// waits.
-    pub fn encode(&self) -> Bytes {
-        let stored_state =
-            zstd::bulk::compress(&self.state, ZSTD_LEVEL).expect("any bytes can be compressed");
-        let pages = self.copies.pages();
-        let mut writer = Writer::new(self.header, &stored_state, pages.len(), 0);
-        for (page, contents) in pages {
-            writer.push_page(page, contents);
-        }
-        writer.finish()
+    /// Compresses what is left to compress. That takes a millisecond or two per megabyte, so do it
+    /// where no guest waits.
+    pub fn finish(mut self) -> Source {
+        let new = || Writer::new(Spool::default());
+        let mut writer = self.copies.compressed.take().unwrap_or_else(new);
+        writer.supersede(|page| self.copies.slots.contains_key(&page));
+        self.copies.pages().for_each(|(page, contents)| writer.push_page(page, contents));
+        let stored_state = writer.compress(&self.state);
+        writer.finish(&self.header, &stored_state).finish()
+    }
+
+    /// The same, as bytes in this process.
+    pub fn encode(self) -> Bytes {
+        self.finish().read_all().expect("a file in memory can be read")
     }
 }

@@ -1,6 +1,6 @@
 //! Where a layer's bytes are.
 //!
-//! A file is read with `pread`, and never mapped. A page of a mapped file that is not in the page
+//! A file on a disk is read with `pread`, and never mapped. A page of a mapped file that is not in the page
 //! cache costs a major fault, which ends under the process's `mmap_lock`, and a read error there is
 //! a `SIGBUS`.
 
@@ -8,17 +8,30 @@ use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustix::fs::{Advice, fadvise};
+use memmap2::MmapOptions;
+use rustix::fs::{Advice, SealFlags, fadvise, fcntl_add_seals};
+
+use crate::Buffer;
+
+/// A larger read goes to a [`Buffer`].
+const SMALL_BYTES: usize = 1 << 20;
 
 /// The bytes of a layer. Cheap to clone.
 #[derive(Clone, Debug)]
 pub enum Source {
     /// They are in memory.
     Memory(Bytes),
+    /// They are in a file in memory, which nobody can change and which is mapped here.
+    Shared {
+        /// What another process can be given.
+        file: Arc<File>,
+        /// The mapping.
+        contents: Bytes,
+    },
     /// They are the start of a file, which may have been unlinked.
     File {
         /// The file.
@@ -38,7 +51,7 @@ impl Source {
     /// How many bytes there are.
     pub fn size(&self) -> usize {
         match self {
-            Self::Memory(bytes) => bytes.len(),
+            Self::Memory(contents) | Self::Shared { contents, .. } => contents.len(),
             Self::File { bytes, .. } => *bytes,
         }
     }
@@ -48,7 +61,32 @@ impl Source {
     pub fn truncated(self, bytes: usize) -> Self {
         match self {
             Self::Memory(all) => Self::Memory(all.slice(..bytes.min(all.len()))),
+            Self::Shared { file, contents } => {
+                Self::Shared { file, contents: contents.slice(..bytes.min(contents.len())) }
+            }
             Self::File { file, bytes: all } => Self::File { file, bytes: bytes.min(all) },
+        }
+    }
+
+    /// Seals and maps the file of a [`Spool`](crate::Spool), which may be a process's that is not
+    /// trusted. It fails for any other file, and for one with holes, which reading would fill.
+    pub fn share(self) -> io::Result<Self> {
+        let Self::File { file, bytes } = self else { return Ok(self) };
+        fcntl_add_seals(&file, SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW)?;
+        let metadata = file.metadata()?;
+        if metadata.len() != bytes as u64 || metadata.blocks() * 512 < metadata.len() {
+            return Err(io::Error::other("a layer's file is not of the size that it claims"));
+        }
+        // SAFETY: the seals keep it from changing.
+        let map = unsafe { MmapOptions::new().populate().map_copy_read_only(&*file) }?;
+        Ok(Self::Shared { file, contents: Bytes::from_owner(map) })
+    }
+
+    /// The bytes, if they are in this process's memory.
+    pub fn in_memory(&self) -> Option<&Bytes> {
+        match self {
+            Self::Memory(contents) | Self::Shared { contents, .. } => Some(contents),
+            Self::File { .. } => None,
         }
     }
 
@@ -59,12 +97,20 @@ impl Source {
 
     /// Part of it.
     pub fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
-        let mut buffer = Vec::new();
-        let part = self.read_into(range, &mut buffer)?;
-        Ok(match self {
-            Self::Memory(bytes) => bytes.slice_ref(part),
-            Self::File { .. } => buffer.into(),
-        })
+        self.check(&range)?;
+        match self {
+            Self::Memory(contents) | Self::Shared { contents, .. } => Ok(contents.slice(range)),
+            Self::File { file, .. } if range.len() > SMALL_BYTES => {
+                let mut buffer = Buffer::for_overwriting(range.len())?;
+                file.read_exact_at(&mut buffer, range.start as u64)?;
+                Ok(buffer.freeze())
+            }
+            Self::File { .. } => {
+                let mut buffer = Vec::new();
+                self.read_into(range, &mut buffer)?;
+                Ok(buffer.into())
+            }
+        }
     }
 
     /// Part of it, which is copied to `buffer` only if it has to be.
@@ -73,17 +119,20 @@ impl Source {
         range: Range<usize>,
         buffer: &'a mut Vec<u8>,
     ) -> io::Result<&'a [u8]> {
-        if range.start > range.end || range.end > self.size() {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
+        self.check(&range)?;
         match self {
-            Self::Memory(bytes) => Ok(&bytes[range]),
+            Self::Memory(contents) | Self::Shared { contents, .. } => Ok(&contents[range]),
             Self::File { file, .. } => {
                 buffer.resize(range.len(), 0);
                 file.read_exact_at(buffer, range.start as u64)?;
                 Ok(buffer)
             }
         }
+    }
+
+    fn check(&self, range: &Range<usize>) -> io::Result<()> {
+        let is_within = range.start <= range.end && range.end <= self.size();
+        if is_within { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     /// Has the kernel start reading `range` from the disk.

@@ -1,16 +1,22 @@
 //! Follows a memory from one capture to the next.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::changes::{Changes, Precopy, Shared};
+use crate::eviction::Eviction;
 use crate::hasher::Hasher;
 use crate::layer::{Id, MAX_MEMORY_BYTES};
 use crate::pager::Paging;
 use crate::userfault::{Scanner, Watch};
-use crate::{Corrupt, Mode, PAGE_BYTES, Prefetch, Snapshot};
+use crate::{Backing, Corrupt, Mode, PAGE_BYTES, Prefetch, Snapshot};
+
+/// A backing that ends more captures ago than this is ignored.
+const TIPS_MAX: usize = 512;
+/// Evicting this many takes about a fifth of a millisecond.
+const EVICT_STEP_PAGES: usize = 1024;
 
 /// Tracks the changes to one linear memory, and captures them as a chain of layers.
 pub struct Tracker {
@@ -20,12 +26,16 @@ pub struct Tracker {
     baseline_bytes: usize,
     /// The layer that the next one builds on.
     tip: Id,
+    /// The layers that a backing may end in, from the present one's on, each with how many captures
+    /// there had been by then.
+    tips: VecDeque<(Id, u32)>,
+    eviction: Eviction,
 }
 
 /// Narrows down the pages that may have changed.
 pub(crate) enum Detector {
     Kernel(Watch),
-    /// The same, over a memory that is loaded as it is touched.
+    /// The same, over a memory whose pages can be missing.
     Paged(Paging),
     HashEveryPage,
 }
@@ -35,13 +45,14 @@ impl Detector {
     ///
     /// As for [`Tracker::new`].
     pub unsafe fn new(memory: &[u8], reserved_bytes: usize, mode: Mode) -> Self {
-        if mode != Mode::Portable
+        let assisted = match mode {
             // SAFETY: the caller's promise.
-            && let Some(watch) = unsafe { Watch::new(memory, reserved_bytes) }
-        {
-            return Self::Kernel(watch);
-        }
-        Self::HashEveryPage
+            Mode::Fastest => unsafe { Paging::new(memory, reserved_bytes) }.map(Self::Paged),
+            // SAFETY: the same.
+            Mode::Eager => unsafe { Watch::new(memory, reserved_bytes) }.map(Self::Kernel),
+            Mode::Portable => None,
+        };
+        assisted.unwrap_or(Self::HashEveryPage)
     }
 
     fn scanner(&self) -> Option<Scanner> {
@@ -64,7 +75,8 @@ impl Tracker {
     /// `memory` is whole pages at the start of `reserved_bytes` of private mappings, which stay in
     /// place until the tracker is dropped. It grows only into anonymous, zeroed pages of that
     /// reservation, and none of its pages is ever discarded or remapped. Once the tracker is dropped,
-    /// the memory's contents are unspecified.
+    /// the memory's contents are unspecified. Once it has been [backed](Self::back_with), a system call
+    /// may fail to read it.
     pub unsafe fn new(memory: &mut [u8], reserved_bytes: usize, mode: Mode) -> Self {
         // SAFETY: the caller's promise.
         let detector = unsafe { Detector::new(memory, reserved_bytes, mode) };
@@ -82,7 +94,8 @@ impl Tracker {
     ) -> Self {
         let changes = Changes::new(memory, detector.scanner(), Hasher::new(mode));
         let changes = Arc::new(Mutex::new(Some(changes)));
-        Self { detector, changes, reserved_bytes, baseline_bytes, tip }
+        let (tips, eviction) = ([(tip, 0)].into(), Eviction::default());
+        Self { detector, changes, reserved_bytes, baseline_bytes, tip, tips, eviction }
     }
 
     /// Gives up the chain, because part of it was lost: the next capture is the base of a new one.
@@ -111,7 +124,13 @@ impl Tracker {
         assert!(memory.len().is_multiple_of(PAGE_BYTES));
         let copies = self.changes().take(memory, &state);
         let snapshot = Snapshot::new(self.tip, self.baseline_bytes, memory.len(), state, copies);
+        let captures = self.changes().captures();
         self.tip = snapshot.id();
+        self.tips.push_back((self.tip, captures));
+        // The first stands for the present backing.
+        if self.tips.len() > TIPS_MAX {
+            self.tips.remove(1);
+        }
         snapshot
     }
 
@@ -124,9 +143,54 @@ impl Tracker {
         }
     }
 
-    /// Work that loads the pages that are still missing, and lets go of the image's layers. There is
-    /// none once that has been done.
-    pub fn prefetch(&self) -> Option<Prefetch> {
+    /// Loads missing pages from `backing` from now on, and lets go of the layers that they came from
+    /// so far. With `evict`, a round of [`Self::evict`] begins. It does nothing unless `backing` ends in
+    /// one of this memory's captures, and in none before the present backing's.
+    pub fn back_with(&mut self, backing: Backing, evict: bool) {
+        let Detector::Paged(paging) = &self.detector else { return };
+        let Some(index) = self.tips.iter().position(|(id, _)| *id == backing.tip) else { return };
+        let pages = self.baseline_bytes / PAGE_BYTES..backing.memory_bytes / PAGE_BYTES;
+        if (evict || paging.has_backing())
+            && paging.set_backing(backing.into(), self.baseline_bytes).is_ok()
+        {
+            self.tips.drain(..index);
+            self.eviction.end_round();
+            if evict {
+                self.eviction.begin_round(pages);
+            }
+        }
+    }
+
+    /// Whether [`Self::evict`] has anything to do.
+    pub fn is_evicting(&self) -> bool {
+        self.eviction.is_under_way()
+    }
+
+    /// Drops a few megabytes of the pages that the backing has, and that seem to be unused.
+    ///
+    /// # Safety
+    ///
+    /// Nothing writes to the memory meanwhile.
+    pub unsafe fn evict(&mut self) {
+        let Detector::Paged(paging) = &self.detector else { return };
+        // A precopy has pages that the kernel no longer calls written, and that it has yet to read.
+        let Some(changes) = self.changes.try_lock() else { return self.eviction.end_round() };
+        let (pages, (_, backed_at)) = (self.eviction.advance(EVICT_STEP_PAGES), self.tips[0]);
+        let unwritten = paging.scanner().unwritten(&pages).unwrap_or_default();
+        let mut unwritten = unwritten.into_iter().flatten().peekable();
+        let is_spare = |page| {
+            unwritten.next_if_eq(&page).is_some()
+                && changes.as_ref().is_some_and(|it| it.is_unchanged_since(page, backed_at))
+        };
+        for run in self.eviction.choose(pages, is_spare) {
+            // SAFETY: the caller's promise, and a prefetch ends the round. On failure they stay.
+            _ = unsafe { paging.evict(run) };
+        }
+    }
+
+    /// Work that fetches the pages that are missing. There is none once they have all been loaded.
+    pub fn prefetch(&mut self) -> Option<Prefetch> {
+        self.eviction.end_round();
         match &self.detector {
             Detector::Paged(paging) => paging.prefetch(),
             Detector::Kernel(_) | Detector::HashEveryPage => None,
@@ -145,25 +209,7 @@ impl Tracker {
 
 impl Drop for Tracker {
     fn drop(&mut self) {
-        if let Some(changes) = self.changes.lock().take().filter(|_| self.is_kernel_assisted()) {
-            // SAFETY: the promise made to `new`. Nobody may rely on the memory's contents now.
-            unsafe { discard(changes.addresses()) };
-        }
-    }
-}
-
-/// Frees a memory's pages a few at a time. Unmapping them all at once would hold `mmap_lock` for
-/// tens of milliseconds, and block every guest in the process that needs to map a page.
-///
-/// # Safety
-///
-/// `addresses` are private mappings, whose contents nobody needs.
-unsafe fn discard(addresses: Range<usize>) {
-    const PIECE_BYTES: usize = 2 << 20;
-    for start in addresses.clone().step_by(PIECE_BYTES) {
-        let bytes = PIECE_BYTES.min(addresses.end - start);
-        let start = std::ptr::with_exposed_provenance_mut(start);
-        // SAFETY: the caller's promise. If it fails, the pages go when they are unmapped.
-        unsafe { libc::madvise(start, bytes, libc::MADV_DONTNEED) };
+        // A precopy that has yet to begin must find nothing to do.
+        self.changes.lock().take();
     }
 }

@@ -116,8 +116,8 @@ impl Watch {
     ///
     /// As for [`crate::Tracker::new`].
     pub unsafe fn new(memory: &[u8], reserved_bytes: usize) -> Option<Self> {
-        let watch =
-            Self { kernel: KERNEL.as_ref()?, address: memory.as_ptr().addr(), reserved_bytes };
+        let address = memory.as_ptr().expose_provenance();
+        let watch = Self { kernel: KERNEL.as_ref()?, address, reserved_bytes };
         // Registering is free, but protecting builds page tables, so only the part in use is
         // protected. A page beyond it is unprotected when it appears, and so counts as written.
         watch
@@ -132,21 +132,25 @@ impl Watch {
         Scanner { kernel: self.kernel, address: self.address }
     }
 
-    /// Discards `bytes` of the memory, so that touching them faults.
+    /// Makes touching a missing page among `bytes` of the memory raise `SIGBUS`.
+    pub fn catch_missing(&self, bytes: Range<usize>) -> io::Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        self.register(bytes, REGISTER_MODE_MISSING | REGISTER_MODE_WP)
+    }
+
+    /// Makes `bytes` of the memory missing.
     ///
     /// # Safety
     ///
-    /// A fault handler must be ready to install each page that is touched.
-    pub unsafe fn make_missing(&self, memory: &mut [u8], bytes: Range<usize>) -> io::Result<()> {
-        let missing = &mut memory[bytes.clone()];
-        // A page that was merely read is present, and would never be asked for.
-        // SAFETY: whole pages that we have to ourselves.
-        if unsafe { libc::madvise(missing.as_mut_ptr().cast(), missing.len(), libc::MADV_DONTNEED) }
-            != 0
-        {
-            return Err(io::Error::last_os_error());
-        }
-        self.register(bytes, REGISTER_MODE_MISSING | REGISTER_MODE_WP)
+    /// Nobody is writing to them, and a fault handler is ready to install what they should hold.
+    pub unsafe fn discard(&self, bytes: Range<usize>) -> io::Result<()> {
+        assert!(bytes.end <= self.reserved_bytes);
+        let start = std::ptr::with_exposed_provenance_mut(self.address + bytes.start);
+        // SAFETY: the caller's promise.
+        let result = unsafe { libc::madvise(start, bytes.len(), libc::MADV_DONTNEED) };
+        if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     /// Gives missing pages from `offset` on their contents, atomically and without counting as a
@@ -212,37 +216,51 @@ pub(crate) struct Scanner {
 impl Scanner {
     /// The pages among the first `memory_bytes` that were written since the last call.
     pub fn take_written(&self, memory_bytes: usize) -> io::Result<Vec<Range<usize>>> {
-        self.scan(memory_bytes).inspect_err(|error| {
+        let written = Scan {
+            flags: SCAN_WP_MATCHING | SCAN_CHECK_WPASYNC,
+            category_mask: PAGE_IS_WRITTEN,
+            // Otherwise a page that was never touched would count as written.
+            category_anyof_mask: PAGE_IS_PRESENT | PAGE_IS_SWAPPED,
+            ..Scan::default()
+        };
+        self.scan(0..memory_bytes, written).inspect_err(|error| {
             tracing::warn!(%error, "could not scan for written pages; capturing all of them");
         })
     }
 
-    fn scan(&self, memory_bytes: usize) -> io::Result<Vec<Range<usize>>> {
+    /// Those of `pages` that are present, and that [`Self::take_written`] would not list.
+    pub fn unwritten(&self, pages: &Range<usize>) -> io::Result<Vec<Range<usize>>> {
+        let unwritten = Scan {
+            flags: SCAN_CHECK_WPASYNC,
+            category_mask: PAGE_IS_WRITTEN | PAGE_IS_PRESENT,
+            category_inverted: PAGE_IS_WRITTEN,
+            ..Scan::default()
+        };
+        self.scan(pages.start * PAGE_BYTES..pages.end * PAGE_BYTES, unwritten)
+    }
+
+    fn scan(&self, bytes: Range<usize>, query: Scan) -> io::Result<Vec<Range<usize>>> {
         let page_at = |address: usize| (address - self.address) / PAGE_BYTES;
-        let mut written = Vec::new();
+        let mut pages = Vec::new();
         // Each is a `struct page_region`. The kernel gathers up to 512 before copying them out.
         let mut regions = [[0usize; 3]; 512];
         let mut scan = Scan {
             size: size_of::<Scan>(),
-            flags: SCAN_WP_MATCHING | SCAN_CHECK_WPASYNC,
-            start: self.address,
-            end: self.address + memory_bytes,
+            start: self.address + bytes.start,
+            end: self.address + bytes.end,
             vec_len: regions.len(),
-            category_mask: PAGE_IS_WRITTEN,
-            // Otherwise a page that was never touched would count as written.
-            category_anyof_mask: PAGE_IS_PRESENT | PAGE_IS_SWAPPED,
             return_mask: PAGE_IS_WRITTEN,
-            ..Scan::default()
+            ..query
         };
         while scan.start < scan.end {
             scan.vec = regions.as_mut_ptr().expose_provenance();
             // SAFETY: `vec` points to `vec_len` regions.
             let found = unsafe { ioctl(&self.kernel.pagemap, PAGEMAP_SCAN, &mut scan) }?;
             let found = regions[..found].iter();
-            written.extend(found.map(|[start, end, _]| page_at(*start)..page_at(*end)));
+            pages.extend(found.map(|[start, end, _]| page_at(*start)..page_at(*end)));
             scan.start = scan.walk_end;
         }
-        Ok(written)
+        Ok(pages)
     }
 }
 

@@ -1,42 +1,102 @@
 //! Packs pages into the format that [`crate::layer`] describes.
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use xxhash_rust::xxh3::xxh3_64;
-use zstd::zstd_safe::{CCtx, compress_bound};
+use zstd::zstd_safe::{CCtx, CParameter, ParamSwitch, compress_bound};
 
-use crate::PAGE_BYTES;
-use crate::block::{BLOCK_BYTES, BLOCK_PAGES, Block};
-use crate::buffer::Buffer;
-use crate::layer::{self, Header, MAGIC};
+use crate::block::{BLOCK_BYTES, BLOCK_PAGES, Block, DEAD};
+use crate::layer::{self, Header, MAGIC, PREAMBLE_BYTES};
+use crate::{Buffer, PAGE_BYTES};
 
-pub(crate) const ZSTD_LEVEL: i32 = 1;
+/// Looking for repeats is most of what compression costs, and entropy coding most of what it gains.
+/// A negative level looks in few places, but leaves the entropy coding out unless told otherwise.
+const COMPRESSION: [CParameter; 3] = [
+    CParameter::CompressionLevel(-8),
+    CParameter::MinMatch(7),
+    CParameter::LiteralCompressionMode(ParamSwitch::Enable),
+];
 
-/// More than a page can add to a layer: itself, and a frame and an index entry of its own.
-const WORST_PAGE_BYTES: usize = PAGE_BYTES + 128;
+/// Where a layer is written.
+pub(crate) trait Sink {
+    fn append(&mut self, bytes: &[u8]);
+    fn overwrite_start(&mut self, bytes: &[u8]);
+}
 
-/// More than the preamble, the header and the trailer.
-const FIXED_BYTES: usize = 128;
+impl Sink for Buffer {
+    fn append(&mut self, bytes: &[u8]) {
+        self.extend(bytes);
+    }
 
-pub(crate) struct Writer {
-    header: Header,
-    layer: Buffer,
-    index: Vec<u8>,
+    fn overwrite_start(&mut self, bytes: &[u8]) {
+        self[..bytes.len()].copy_from_slice(bytes);
+    }
+}
+
+pub(crate) struct Writer<S> {
+    sink: S,
+    /// The index's entries so far. Only the lengths of their ranges mean anything.
+    blocks: Vec<Block>,
     context: CCtx<'static>,
     frame: Vec<u8>,
     /// The block being gathered, and its contents.
     pages: Vec<u32>,
     contents: Vec<u8>,
-    /// The block of zeros being gathered.
     zero_pages: Vec<u32>,
 }
 
-impl Writer {
-    /// A writer with room for `pages` pages, and for `kept_bytes` of blocks from other layers.
-    pub fn new(header: Header, stored_state: &[u8], pages: usize, kept_bytes: usize) -> Self {
-        let capacity = FIXED_BYTES + stored_state.len() + pages * WORST_PAGE_BYTES + kept_bytes;
-        let mut layer = Buffer::with_capacity(capacity);
-        layer.extend(MAGIC);
-        layer.extend(&u32::from(header.level.version()).to_le_bytes());
+impl<S: Sink> Writer<S> {
+    pub fn new(mut sink: S) -> Self {
+        // The level is known only at the end.
+        sink.append(&[0; PREAMBLE_BYTES]);
+        let mut context = CCtx::create();
+        for parameter in COMPRESSION {
+            context.set_parameter(parameter).expect("the parameters are valid");
+        }
+        Self {
+            sink,
+            blocks: Vec::new(),
+            context,
+            frame: Vec::with_capacity(compress_bound(BLOCK_BYTES)),
+            pages: Vec::new(),
+            contents: Vec::with_capacity(BLOCK_BYTES),
+            zero_pages: Vec::new(),
+        }
+    }
+
+    pub fn compress(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let mut frame = Vec::with_capacity(compress_bound(bytes.len()));
+        self.context.compress2(&mut frame, bytes).expect("the frame has room for the worst case");
+        frame
+    }
+
+    pub fn push_page(&mut self, page: u32, contents: &[u8]) {
+        if contents == [0; PAGE_BYTES] {
+            return self.zero_pages.push(page);
+        }
+        self.pages.push(page);
+        self.contents.extend_from_slice(contents);
+        if self.pages.len() == BLOCK_PAGES {
+            self.flush_pages();
+        }
+    }
+
+    /// Adds a block of another layer, without recompressing it.
+    pub fn push_block(&mut self, block: &Block, stored: &[u8]) {
+        self.sink.append(stored);
+        self.blocks.push(block.clone());
+    }
+
+    /// Marks those of the pages so far as dead that are about to be pushed again.
+    pub fn supersede(&mut self, has_newer: impl Fn(u32) -> bool) {
+        let slots = self.blocks.iter_mut().flat_map(|block| &mut block.pages);
+        slots.chain(&mut self.pages).filter(|page| has_newer(**page)).for_each(|it| *it = DEAD);
+        self.zero_pages.retain(|page| !has_newer(*page));
+    }
+
+    pub fn finish(mut self, header: &Header, stored_state: &[u8]) -> S {
+        self.flush_pages();
+        self.zero_pages.retain(|page| !header.is_zero_beneath(*page));
+        let zeros = self.zero_pages.chunks(BLOCK_PAGES).map(|pages| Block::new(&[], pages));
 
         let mut index = Vec::new();
         index.put_u128_le(header.id.0);
@@ -46,46 +106,18 @@ impl Writer {
         index.put_u32_le(narrow(header.state_bytes));
         index.put_u32_le(narrow(stored_state.len()));
         index.put_slice(stored_state);
-        Self {
-            header,
-            layer,
-            index,
-            context: CCtx::create(),
-            frame: Vec::with_capacity(compress_bound(BLOCK_BYTES)),
-            pages: Vec::new(),
-            contents: Vec::with_capacity(BLOCK_BYTES),
-            zero_pages: Vec::new(),
+        for block in self.blocks.into_iter().chain(zeros) {
+            index.put_u32_le(narrow(block.stored.len()));
+            index.put_u64_le(block.checksum);
+            index.put_u8(narrow(block.slots));
+            block.pages[..block.slots].iter().for_each(|page| index.put_u32_le(*page));
         }
-    }
-
-    pub fn push_page(&mut self, page: u32, contents: &[u8]) {
-        if contents != [0; PAGE_BYTES] {
-            self.pages.push(page);
-            self.contents.extend_from_slice(contents);
-            if self.pages.len() == BLOCK_PAGES {
-                self.flush_pages();
-            }
-        } else if !self.header.is_zero_beneath(page) {
-            self.zero_pages.push(page);
-            if self.zero_pages.len() == BLOCK_PAGES {
-                self.flush_zero_pages();
-            }
-        }
-    }
-
-    /// Adds a block of another layer, without recompressing it.
-    pub fn push_block(&mut self, block: &Block, stored: &[u8]) {
-        self.layer.extend(stored);
-        put_entry(&mut self.index, stored.len(), block.checksum, &block.pages[..block.slots]);
-    }
-
-    pub fn finish(mut self) -> Bytes {
-        self.flush_pages();
-        self.flush_zero_pages();
-        self.layer.extend(&self.index);
-        self.layer.extend(&narrow::<u32>(self.index.len()).to_le_bytes());
-        self.layer.extend(&layer::checksum(self.header.level.version(), &self.index).to_le_bytes());
-        self.layer.freeze()
+        self.sink.append(&index);
+        self.sink.append(&narrow::<u32>(index.len()).to_le_bytes());
+        let version = header.level.version();
+        self.sink.append(&layer::checksum(version, &index).to_le_bytes());
+        self.sink.overwrite_start([*MAGIC, u32::from(version).to_le_bytes()].as_flattened());
+        self.sink
     }
 
     fn flush_pages(&mut self) {
@@ -93,27 +125,21 @@ impl Writer {
             return;
         }
         self.context
-            .compress(&mut self.frame, &self.contents, ZSTD_LEVEL)
+            .compress2(&mut self.frame, &self.contents)
             .expect("the frame has room for the worst case");
-        self.layer.extend(&self.frame);
-        put_entry(&mut self.index, self.frame.len(), xxh3_64(&self.frame), &self.pages);
+        self.sink.append(&self.frame);
+        self.blocks.push(Block::new(&self.frame, &self.pages));
         self.pages.clear();
         self.contents.clear();
     }
-
-    fn flush_zero_pages(&mut self) {
-        if !self.zero_pages.is_empty() {
-            put_entry(&mut self.index, 0, xxh3_64(&[]), &self.zero_pages);
-            self.zero_pages.clear();
-        }
-    }
 }
 
-fn put_entry(index: &mut Vec<u8>, stored_bytes: usize, checksum: u64, pages: &[u32]) {
-    index.put_u32_le(narrow(stored_bytes));
-    index.put_u64_le(checksum);
-    index.put_u8(narrow(pages.len()));
-    pages.iter().for_each(|page| index.put_u32_le(*page));
+impl Block {
+    fn new(stored: &[u8], slots: &[u32]) -> Self {
+        let mut pages = [DEAD; BLOCK_PAGES];
+        pages[..slots.len()].copy_from_slice(slots);
+        Self { stored: 0..stored.len(), checksum: xxh3_64(stored), slots: slots.len(), pages }
+    }
 }
 
 pub(crate) fn narrow<T: TryFrom<usize>>(number: usize) -> T {

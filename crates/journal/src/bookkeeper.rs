@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -63,6 +64,10 @@ impl Ledgers for BookKeeper {
         Ok(self.0.missing_copies(&numbers).await?)
     }
 
+    async fn reaches(&self, servers: &[String]) -> bool {
+        self.0.reaches(servers).await
+    }
+
     async fn warm_up(&self, nonce: u64) {
         match self.0.warm_up(nonce).await {}
     }
@@ -80,6 +85,10 @@ impl LedgerWriter for Writer {
             Event::Broken => LedgerEvent::Broken,
             Event::Fenced => LedgerEvent::Fenced,
         })
+    }
+
+    fn servers(&self) -> Arc<[String]> {
+        self.ensemble().into()
     }
 
     fn close(self: Box<Self>) {

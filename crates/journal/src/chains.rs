@@ -5,8 +5,8 @@
 //!   deleted-logs/<boot>   the same, with no ledgers left
 //! ```
 //!
-//! The second key is a few bytes that stay for ever. Without it, a process that was paused through
-//! its own eviction could resume, find no chain, and create its log afresh.
+//! The second key names the ledger that a process which was paused through its own eviction may yet
+//! create. It stays until the log is forgotten.
 
 use std::sync::Arc;
 
@@ -66,7 +66,7 @@ impl Chains {
         }
     }
 
-    /// Puts a log on the list, unless it has ever been there, and returns its chain.
+    /// Puts a log on the list, unless it is known, and returns its chain.
     pub async fn register(&self, log: Boot) -> Result<Chain, Error> {
         let chain = Chain::default();
         let ops = vec![
@@ -89,6 +89,18 @@ impl Chains {
                 },
             ];
             if self.swap(ops).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the last trace of a deleted log.
+    pub async fn forget(&self, log: Boot) -> Result<(), Error> {
+        let key = key(DELETED, log);
+        while let Some(stored) = self.metadata.get(&key).await? {
+            let expect = Expect::Version(stored.version);
+            if self.swap(vec![Op::Delete { key: key.clone(), expect }]).await? {
                 break;
             }
         }

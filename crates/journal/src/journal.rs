@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::chain::Chain;
 use crate::chains::Chains;
+use crate::outage::Outage;
 use crate::{
     BookKeeper, Error, Files, LedgerId, Ledgers, LogWriter, Redundancy, Rolling, ciphertext, read,
     seal,
@@ -29,6 +30,7 @@ pub struct Journal {
     pub(crate) chains: Chains,
     /// Only for reads, which can tell when a chain is out of date.
     pub(crate) recent_chains: Arc<Recent<Boot, Chain>>,
+    pub(crate) outage: Arc<Outage>,
     pub(crate) keys: Keys,
     pub(crate) rolling: Rolling,
     pub(crate) format_level: watch::Sender<FormatLevel>,
@@ -44,6 +46,7 @@ impl Journal {
             format_level,
             keys,
             recent_chains: Arc::default(),
+            outage: Arc::default(),
             rolling: Rolling::default(),
         }
     }
@@ -96,7 +99,7 @@ impl Journal {
     /// The log may be live. The caller must know that the range is durable: beyond that, this may
     /// return entries that a seal leaves out.
     pub async fn read(&self, log: Boot, range: Range<Position>) -> Result<Vec<Bytes>, Error> {
-        let entries = read::read(self, log, range.clone()).await?;
+        let entries = self.outage.watch(read::read(self, log, range.clone())).await?;
         ciphertext::decrypt(&self.keys, log, range.start, entries).await
     }
 
@@ -140,6 +143,16 @@ impl Journal {
         let chain = self.chains.get(log).await?;
         self.delete_ledgers(log, Vec::from_iter(chain.is_frozen().then(|| chain.next_index())))
             .await
+    }
+
+    /// Sweeps a deleted log for the last time, and removes the mark that it was sealed. A log that
+    /// has not been deleted stays as it is.
+    ///
+    /// Its writer is still refused, however late it wakes. To all others it is then a log that was
+    /// never created.
+    pub async fn forget(&self, log: Boot) -> Result<(), Error> {
+        self.sweep(log).await?;
+        self.chains.forget(log).await
     }
 
     /// Every log that has been created or sealed, and not deleted.

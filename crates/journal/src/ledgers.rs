@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -77,6 +78,12 @@ pub trait Ledgers: Send + Sync + 'static {
         Ok(BTreeMap::new())
     }
 
+    /// Whether enough of a ledger's [servers](LedgerWriter::servers) for a commit accept a connection.
+    /// The caller supplies the time limit.
+    async fn reaches(&self, _servers: &[String]) -> bool {
+        true
+    }
+
     /// Keeps the servers ready for a seal, if they need that. It may never return.
     async fn warm_up(&self, _nonce: u64) {}
 }
@@ -89,6 +96,11 @@ pub trait LedgerWriter: Send + 'static {
     /// Makes progress and reports it. Must be called after appending, and never again after
     /// `Broken` or `Fenced`.
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<LedgerEvent>;
+
+    /// The addresses that its entries go to, if they leave the machine.
+    fn servers(&self) -> Arc<[String]> {
+        Arc::default()
+    }
 
     /// Tidies up in the background. Entries not yet reported durable may be dropped.
     fn close(self: Box<Self>) {}

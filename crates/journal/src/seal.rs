@@ -29,6 +29,8 @@ pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error
     };
 
     let settled = journal.chains.update(log, |chain| {
+        // It has been forgotten meanwhile, if it is not frozen.
+        chain.freeze();
         chain.finish_fenced(&fenced);
         Ok(())
     });

@@ -32,6 +32,7 @@ func main() {
 		churnBytes: setting("CHURN_KB") << 10,
 		heap:       newHeap(setting("HEAP_KB") << 10),
 		chain:      newChain(),
+		users:      map[string]*user{},
 	}
 	agent.chain.observe([]byte(agent.instance))
 

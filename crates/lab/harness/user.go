@@ -24,6 +24,7 @@ type agent struct {
 	// mu is held while a message is sent, so that a hello describes exactly what came before it.
 	mu       sync.Mutex
 	user     *user
+	users    map[string]*user // by the key in their handshakes, which an upgrade repeats
 	progress progress
 	unsent   []body // what must not be missed, but happened while no user was connected
 }
@@ -98,6 +99,10 @@ type lost struct {
 }
 
 func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/.driftwood/state" {
+		a.serveState(w, r)
+		return
+	}
 	conn := r.Context().Value(connKey{}).(*observedConn)
 	socket, err := websocket.Accept(w, r, nil)
 	if err != nil {
@@ -105,11 +110,12 @@ func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer socket.CloseNow()
-	u := &user{socket: socket}
+	key := r.Header.Get("Sec-WebSocket-Key")
+	u := a.enter(key, socket)
 	for {
 		_, data, err := socket.Read(context.Background())
 		if err != nil {
-			a.leave(u, conn.sawEOF || websocket.CloseStatus(err) == websocket.StatusNormalClosure)
+			a.leave(key, conn.sawEOF || websocket.CloseStatus(err) == websocket.StatusNormalClosure)
 			return
 		}
 		if err := a.handle(u, data); err != nil {
@@ -156,9 +162,21 @@ func (a *agent) handle(u *user, data []byte) error {
 	return nil
 }
 
-func (a *agent) leave(u *user, clean bool) {
+func (a *agent) enter(key string, socket *websocket.Conn) *user {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.users[key] == nil {
+		a.users[key] = &user{}
+	}
+	a.users[key].socket = socket
+	return a.users[key]
+}
+
+func (a *agent) leave(key string, clean bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	u := a.users[key]
+	delete(a.users, key)
 	if a.user == u {
 		a.user = nil
 	}

@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	oldrand "math/rand"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -24,8 +26,11 @@ var (
 )
 
 // obey carries out "VERB [ARGUMENT [REST]]", and returns what came of it.
-func obey(command string) string {
+func obey(command string, handshake http.Header) string {
 	verb, argument, _ := strings.Cut(command, " ")
+	if verb == "header" {
+		return handshake.Get(argument)
+	}
 	answer, err := carryOut(verb, argument)
 	if err != nil {
 		return "error: " + err.Error()
@@ -42,6 +47,14 @@ func carryOut(verb, argument string) (answer string, err error) {
 		answer = os.Getenv(argument)
 	case "entropy":
 		answer = rand.Text()
+	case "draw":
+		answer = fmt.Sprint(rand.Text(), " ", oldrand.Int63(), " ", mathrand.Uint64())
+	case "busy":
+		busy = argument == "yes"
+	case "poison":
+		count = -1
+		post(argument, "")
+		return carryOut("panic", "poisoned")
 	case "print":
 		fmt.Println(argument)
 	case "exit":
@@ -57,6 +70,14 @@ func carryOut(verb, argument string) (answer string, err error) {
 			hoard = append(hoard, make([]byte, 1<<20))
 		}
 		answer = strconv.Itoa(len(hoard))
+	case "fill":
+		// Unlike zeros, this compresses only by about a half.
+		for _, piece := range hoard {
+			rand.Read(piece)
+			for i := range piece {
+				piece[i] = 'a' + piece[i]%16
+			}
+		}
 	case "trap":
 		trap()
 	case "post":
@@ -66,6 +87,10 @@ func carryOut(verb, argument string) (answer string, err error) {
 		case posted <- fmt.Sprint(answer, err):
 		default:
 		}
+	case "send":
+		method, rest, _ := strings.Cut(argument, " ")
+		url, body, _ := strings.Cut(rest, " ")
+		answer, err = send(method, url, body, "")
 	case "upload":
 		// It leaves the answer's body unread, and so the request under way.
 		url, size, _ := strings.Cut(argument, " ")
@@ -90,7 +115,11 @@ func carryOut(verb, argument string) (answer string, err error) {
 }
 
 func post(url, key string) (string, error) {
-	request, err := http.NewRequest(http.MethodPost, url, strings.NewReader("body"))
+	return send(http.MethodPost, url, "body", key)
+}
+
+func send(method, url, content, key string) (string, error) {
+	request, err := http.NewRequest(method, url, strings.NewReader(content))
 	if err != nil {
 		return "", err
 	}

@@ -26,10 +26,15 @@ func main() {
 	http.HandleFunc("/", serve)
 	http.HandleFunc("/say", say)
 	http.HandleFunc("/show", show)
+	http.HandleFunc("/.driftwood/state", serveState)
 	log.Fatal(http.Serve(listener, nil))
 }
 
 func serve(w http.ResponseWriter, r *http.Request) {
+	if os.Getenv("STATE") == "drops users" {
+		http.Error(w, "no", http.StatusForbidden)
+		return
+	}
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{
 		Subprotocols:    []string{"obey"},
 		CompressionMode: websocket.CompressionContextTakeover,
@@ -45,7 +50,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		if socket.Subprotocol() == "obey" {
-			message = []byte(obey(string(message)))
+			message = []byte(obey(string(message), r.Header))
 		}
 		if socket.Write(context.Background(), kind, message) != nil {
 			return

@@ -30,7 +30,7 @@ pub fn add_chaos(workload: &mut Workload, replicated: bool, gap_s: f64) {
         };
         let kinds: Vec<_> = FAULT_KINDS.iter().filter(is_open).collect();
         let &(role, action) = kinds.choose(&mut rng).map_or(&MIGRATE, |choice| *choice);
-        let count = if action == Action::Migrate { rng.random_range(1..=4) } else { 1 };
+        let count = if action.is_on_programs() { rng.random_range(1..=4) } else { 1 };
         let for_s = Some(rng.random_range(LENGTH_S));
         faults.push(Fault {
             at_s,
@@ -48,7 +48,7 @@ pub fn add_chaos(workload: &mut Workload, replicated: bool, gap_s: f64) {
 fn harms(fault: &Fault, role: Role, at_s: f64) -> bool {
     let rest_s = if role == Role::Executor { 2.0 } else { RECOVERY_S };
     fault.role == Victim::Node(role)
-        && fault.action != Action::Migrate
+        && !fault.action.is_on_programs()
         && at_s < fault.at_s + fault.for_s.unwrap_or(f64::INFINITY) + rest_s
 }
 
@@ -63,10 +63,16 @@ fn tolerance(role: Role, workload: &Workload, replicated: bool) -> usize {
 }
 
 const MIGRATE: (Role, Action) = (Role::Executor, Action::Migrate);
+const UPGRADE: (Role, Action) = (Role::Executor, Action::Upgrade);
+const FORK: (Role, Action) = (Role::Executor, Action::Fork);
 
 /// `CorruptCopies` and `DeleteObjects` hit all the store's copies, of objects that an executor has.
-const FAULT_KINDS: [(Role, Action); 36] = [
+const FAULT_KINDS: [(Role, Action); 41] = [
     MIGRATE,
+    UPGRADE,
+    UPGRADE,
+    FORK,
+    FORK,
     (Role::Executor, Action::Kill),
     (Role::Executor, Action::Pause),
     (Role::Executor, Action::Wipe),
@@ -77,6 +83,7 @@ const FAULT_KINDS: [(Role, Action); 36] = [
     (Role::Anchor, Action::Kill),
     (Role::Anchor, Action::Fill),
     (Role::Anchor, Action::Pause),
+    (Role::Anchor, Action::Replace),
     (Role::Controller, Action::Wipe),
     (Role::Controller, Action::Pause),
     (Role::Controller, Action::Fill),

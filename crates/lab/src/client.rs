@@ -85,15 +85,22 @@ impl Client {
 
     /// The binary, pointed at this cluster, with no arguments yet.
     pub fn command(&self) -> Command {
+        let mut command = self.plain_command();
+        disk::survive_limits(&mut command);
+        if let Some(cpus) = self.cpus {
+            cpus.confine(&mut command);
+        }
+        command
+    }
+
+    /// Enough for a command that starts no node. It can be spawned without a fork, which would hold
+    /// up every thread of the lab and make each of its pages fault again.
+    fn plain_command(&self) -> Command {
         let mut command = Command::new(&self.binary);
         command.env_remove("DRIFTWOOD_API").env_remove("DRIFTWOOD_DIR").stdin(Stdio::null());
         command.env(self.locator.0, &self.locator.1);
         command.envs(self.settings.iter().cloned());
         command.env("DRIFTWOOD_TOOLCHAINS", guest::toolchains());
-        disk::survive_limits(&mut command);
-        if let Some(cpus) = self.cpus {
-            cpus.confine(&mut command);
-        }
         command
     }
 
@@ -102,7 +109,7 @@ impl Client {
         let what = format!("`driftwood {}`", args.join(" "));
         // Files, because a pipe would have to be drained and could be held open by a node.
         let (stdout, stderr) = (tempfile::tempfile()?, tempfile::tempfile()?);
-        let mut command = self.command();
+        let mut command = if args.contains(&"up") { self.command() } else { self.plain_command() };
         command.args(args).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
         let mut child =
             command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;

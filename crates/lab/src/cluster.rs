@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 
+use crate::certificate::CERTIFICATE;
 use crate::client::{Client, Settings};
 use crate::cpus::Cpus;
 use crate::revocations::{Damage, Revocation, Revocations};
@@ -58,7 +59,7 @@ pub struct Node {
     /// What all its processes have logged. It is not on that disk.
     log: PathBuf,
     /// On loopback, its main one first.
-    pub(crate) ports: Vec<u16>,
+    pub ports: Vec<u16>,
 }
 
 /// What a node does.
@@ -86,6 +87,7 @@ pub struct ClusterBuilder {
     shape: Shape,
     replicated: bool,
     tls: bool,
+    outside_tls: bool,
     cpus: Option<Cpus>,
     settings: Settings,
 }
@@ -111,6 +113,12 @@ impl ClusterBuilder {
         Self { tls, ..self }
     }
 
+    /// Has anchors show users the lab's [certificate](CERTIFICATE), and trust servers that show it.
+    /// It is in the cluster's directory, as `outside.pem`.
+    pub fn outside_tls(self, outside_tls: bool) -> Self {
+        Self { outside_tls, ..self }
+    }
+
     /// Confines every node to these cores.
     pub fn cpus(self, cpus: Option<Cpus>) -> Self {
         Self { cpus, ..self }
@@ -133,10 +141,16 @@ impl ClusterBuilder {
 
     /// Returns once the cluster serves.
     pub fn up(self) -> Result<Cluster> {
-        let Self { binary, shape, replicated, tls, cpus, settings } = self;
+        let Self { binary, shape, replicated, tls, outside_tls, cpus, mut settings } = self;
         let Shape { executors, racks, anchors } = shape;
         let mut dir = TempDir::with_prefix_in("cluster-", guest::scratch()?)?;
         dir.disable_cleanup(std::env::var_os("DRIFTWOOD_LAB_KEEP").is_some());
+        if outside_tls {
+            let file = dir.path().join("outside.pem");
+            std::fs::write(&file, &CERTIFICATE.pem)?;
+            let variables = ["DRIFTWOOD_USER_CERT", "DRIFTWOOD_USER_KEY", "DRIFTWOOD_UPSTREAM_CA"];
+            settings.extend(variables.map(|variable| (variable, file.clone().into())));
+        }
         let client = Client::local(binary, dir.path(), cpus, settings);
         let (revocations, damaging) = Default::default();
         let cluster = Cluster { client, dir, replicated, show_logs: true, revocations, damaging };
@@ -157,6 +171,7 @@ impl Cluster {
             shape,
             replicated: false,
             tls: false,
+            outside_tls: false,
             cpus: None,
             settings: Vec::new(),
         }
@@ -257,11 +272,11 @@ impl Cluster {
         disk::limit(self.node(name)?.pid, Some(0))
     }
 
-    /// Undoes [`fill_disk`](Self::fill_disk). BookKeeper and ZooKeeper shut down when they cannot
+    /// Undoes [`fill_disk`](Self::fill_disk). Journal and metadata nodes shut down when they cannot
     /// write, and may still be doing so, so those are restarted.
     pub fn free_disk(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
-        if matches!(node.role, Role::Journal | Role::Metadata | Role::Store) {
+        if matches!(node.role, Role::Journal | Role::Metadata) {
             _ = node.signal(Signal::KILL);
             wait::until(&format!("{name} to end"), || Ok(!node.is_alive()))?;
             return self.restart(name);

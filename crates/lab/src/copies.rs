@@ -20,6 +20,7 @@ use crate::{disk, wait};
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 /// Asking store nodes costs much more than looking for a file.
 const ROUNDS_PER_READ: u64 = 10;
+const OBJECTS_AT_ONCE: usize = 8;
 
 /// An object, and the executors' intact files of it.
 struct Copies {
@@ -30,10 +31,10 @@ struct Copies {
 
 impl Copies {
     /// Of the executors' `files` of `key`, the intact ones, if there are any and the store has it.
-    fn find(store: &Objects, key: String, mut files: Vec<PathBuf>) -> Option<Self> {
-        let sound = store.read(&key)?;
-        files.retain(|file| fs::read(file).is_ok_and(|cached| is_intact(&key, &cached)));
-        (!files.is_empty()).then_some(Self { key, cached: files, sound })
+    fn find(store: &Objects, key: &str, files: &[PathBuf]) -> Option<Self> {
+        let (sound, mut cached) = (store.read(key)?, files.to_vec());
+        cached.retain(|file| fs::read(file).is_ok_and(|bytes| is_intact(key, &bytes)));
+        (!cached.is_empty()).then(|| Self { key: key.to_owned(), cached, sound })
     }
 
     /// Waits until the cluster has restored the object, which is `damaged` or else deleted, and then
@@ -64,36 +65,39 @@ impl Cluster {
     /// survives damage in between. So an object is put back if its last copy goes, and at `until`
     /// if the cluster has not done so. Returns how many the cluster restored.
     pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<usize> {
-        let Some(_alone) = self.damaging.try_lock() else { return Ok(0) };
+        let _alone = self.damaging.lock();
         self.expect_damage(Damage::Store);
-        let store = &Objects::of(self)?;
+        let (store, cached) = (&Objects::of(self)?, self.cached_files()?);
         // Store nodes take seconds over all objects, so each is watched from the moment of its damage.
         thread::scope(|scope| {
-            let mut watchers = Vec::new();
-            for copies in self.copies(store)?.take_while(|_| Instant::now() < until) {
+            let damage = |(key, files): &(String, Vec<PathBuf>)| {
+                let Some(copies) = Copies::find(store, key, files) else { return Ok(None) };
                 let damaged = (!is_lost).then(|| corrupted(&copies.sound));
                 match &damaged {
-                    None => store.delete(&copies.key)?,
-                    Some(damaged) => store.write(&copies.key, damaged)?,
+                    None => store.delete(key)?,
+                    Some(damaged) => store.write(key, damaged)?,
                 }
-                watchers.push(scope.spawn(move || copies.watch(store, damaged.as_deref(), until)));
-            }
-            watchers.into_iter().map(|it| it.join().expect("no panic").map(usize::from)).sum()
+                Ok(Some(scope.spawn(move || copies.watch(store, damaged.as_deref(), until))))
+            };
+            let watchers = wait::for_all(&cached, OBJECTS_AT_ONCE, damage)?.into_iter().flatten();
+            watchers.map(|it| it.join().expect("no panic").map(usize::from)).sum()
         })
     }
 
     /// Corrupts, under a running executor, each of its files that the store has a copy of.
     /// Returns how many.
     pub fn damage_cache(&self, executor: &str) -> Result<usize> {
-        let Some(_alone) = self.damaging.try_lock() else { return Ok(0) };
+        let _alone = self.damaging.lock();
         self.expect_damage(Damage::DiskOf(executor.to_owned()));
         let (dir, store) = (self.node(executor)?.dir, Objects::of(self)?);
-        let files = self.copies(&store)?.flat_map(|copies| copies.cached);
+        let cached = self.cached_files()?;
+        let copies = cached.iter().filter_map(|(key, files)| Copies::find(&store, key, files));
+        let files = copies.flat_map(|copies| copies.cached);
         Ok(files.filter(|file| file.starts_with(&dir)).flat_map(|file| disk::corrupt(&file)).sum())
     }
 
-    /// Each object's copies are looked for only when its turn comes, since they come and go.
-    fn copies(&self, store: &Objects) -> Result<impl Iterator<Item = Copies>> {
+    /// The executors' files of each key. They come and go, so each is checked when its turn comes.
+    fn cached_files(&self) -> Result<Vec<(String, Vec<PathBuf>)>> {
         let mut files = BTreeMap::<_, Vec<_>>::new();
         for node in self.nodes()? {
             for file in fs::read_dir(node.dir.join("cache")).into_iter().flatten().flatten() {
@@ -101,7 +105,7 @@ impl Cluster {
                 files.entry(key).or_default().push(file.path());
             }
         }
-        Ok(files.into_iter().filter_map(|(key, files)| Copies::find(store, key, files)))
+        Ok(files.into_iter().collect())
     }
 }
 

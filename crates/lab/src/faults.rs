@@ -6,14 +6,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, RwLock};
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rustix::process::Signal;
 
+use crate::changes::Changes;
 use crate::client::{Client, Program};
 use crate::cluster::{Cluster, Role};
 use crate::load::Load;
 use crate::record::Entry;
+use crate::replacement::Progress;
 use crate::report::FaultReport;
 use crate::wait;
+use crate::workers::Worker;
 use crate::workload::{Action, Fault, Victim};
 
 /// Victims are chosen this far ahead, so that asking the cluster does not make the fault late.
@@ -23,6 +27,8 @@ const PS_LIMIT: Duration = Duration::from_secs(1);
 const BRIEF_PAUSE_S: f64 = 15.0;
 /// How long a woken anchor is given to find out that it was declared dead.
 const EVICTION_NOTICED_WITHIN: Duration = Duration::from_secs(3);
+/// How long the lab waits before it asks whose worker it has hit, if the fault is never undone.
+const WORKER_REPLACED_WITHIN: Duration = Duration::from_secs(2);
 /// How much of its work a rewound node forgets.
 const REWOUND: Duration = Duration::from_secs(2);
 /// Without root a disk cannot be slowed down, so its server is: stopped for long, run for short.
@@ -40,6 +46,7 @@ pub struct Nemesis<'a> {
     last_placement: Mutex<Vec<Program>>,
     /// Shared by faults that harm executors' files, and held alone by one that harms the store's.
     good_copies: RwLock<()>,
+    changes: Changes,
 }
 
 /// A fault that has been played, whose harm is not known until the run ends.
@@ -72,15 +79,18 @@ impl<'a> Nemesis<'a> {
         load: &'a Load,
         began: Instant,
     ) -> Self {
-        let (harmed, last_placement, good_copies) = Default::default();
-        Self { client, cluster, load, began, harmed, last_placement, good_copies }
+        let (harmed, last_placement, good_copies, changes) = Default::default();
+        Self { client, cluster, load, began, harmed, last_placement, good_copies, changes }
     }
 
     pub fn can_play(&self, fault: &Fault) -> bool {
         let Some(cluster) = self.cluster else {
             return fault.role == Victim::Node(Role::Executor)
-                && matches!(fault.action, Action::Drain | Action::Migrate);
+                && (fault.action == Action::Drain || fault.action.is_on_programs());
         };
+        if fault.role == Victim::Worker {
+            return Worker::all(cluster).is_ok_and(|workers| !workers.is_empty());
+        }
         // Embedded stores are files, not nodes.
         let stores = [Role::Journal, Role::Metadata, Role::Store].map(Victim::Node);
         cluster.is_replicated() || !stores.contains(&fault.role)
@@ -90,6 +100,12 @@ impl<'a> Nemesis<'a> {
     pub fn play(&self, fault: &Fault) -> Result<Option<Played>> {
         let at = self.began + Duration::from_secs_f64(fault.at_s);
         wait::sleep_until(at - LEAD)?;
+        if fault.role == Victim::Worker {
+            return self.play_on_workers(fault, at).map(Some);
+        }
+        if fault.action == Action::Fork {
+            return self.play_fork(fault, at).map(Some);
+        }
         let hits = |role| fault.role == Victim::Node(role);
         let harms_files =
             matches!(fault.action, Action::Wipe | Action::Corrupt | Action::CorruptCopies);
@@ -109,8 +125,10 @@ impl<'a> Nemesis<'a> {
         self.load.observer.record.add(None, entry);
         let mut outcome = self.inject(fault, &targets);
         let took = injected_at.elapsed();
-        let is_move = matches!(fault.action, Action::Migrate | Action::Drain);
-        let mut is_fatal = outcome.is_err() && !(is_move && fault.is_random);
+        // These need a controller, which another fault may have taken away.
+        let is_command = fault.action.is_on_programs()
+            || matches!(fault.action, Action::Drain | Action::Replace);
+        let mut is_fatal = outcome.is_err() && !(is_command && fault.is_random);
         if let Some(for_s) = fault.for_s {
             wait::sleep_until(injected_at + Duration::from_secs_f64(for_s))?;
             let undone = wait::for_all(&targets, usize::MAX, |target| self.undo(fault, target));
@@ -119,6 +137,59 @@ impl<'a> Nemesis<'a> {
         }
         meter.lock().handle_fault_over(index, Instant::now());
         Ok(Some(Played { index, action: fault.action, targets, took, outcome, is_fatal }))
+    }
+
+    fn play_fork(&self, fault: &Fault, at: Instant) -> Result<Played> {
+        wait::sleep_until(at)?;
+        let meter = &self.load.observer.meter;
+        let index = meter.lock().handle_fault(BTreeSet::new(), at);
+        let (outcome, is_fatal) = match self.changes.fork(self.client, self.load) {
+            Ok(Ok(())) => (Ok(()), false),
+            Ok(broken) => (broken, true),
+            Err(hindered) => (Err(hindered), !fault.is_random),
+        };
+        meter.lock().handle_fault_over(index, Instant::now());
+        let (action, took) = (fault.action, at.elapsed());
+        Ok(Played { index, action, targets: Vec::new(), took, outcome, is_fatal })
+    }
+
+    /// Nothing outside says which program a worker runs. So all its executor's programs are victims
+    /// at first, and then only those that turn out to have a new epoch.
+    fn play_on_workers(&self, fault: &Fault, at: Instant) -> Result<Played> {
+        let before = self.placement();
+        let mut workers = Worker::all(self.local()?)?;
+        workers.truncate(fault.count);
+        let targets: Vec<_> = workers.iter().map(|worker| worker.executor.clone()).collect();
+        wait::sleep_until(at)?;
+
+        let meter = &self.load.observer.meter;
+        let index = meter.lock().handle_fault(self.victims(fault, &targets, &before), at);
+        let entry = Entry::Fault { action: fault.action, targets: &targets };
+        self.load.observer.record.add(None, entry);
+        let signal = if fault.action == Action::Kill { Signal::KILL } else { Signal::STOP };
+        let outcome = workers.iter().try_for_each(|worker| worker.signal(signal));
+        let took = at.elapsed();
+        wait::sleep_until(
+            at + fault.for_s.map_or(WORKER_REPLACED_WITHIN, Duration::from_secs_f64),
+        )?;
+        if fault.for_s.is_some() {
+            // Its executor has most likely killed it.
+            workers.iter().for_each(|worker| _ = worker.signal(Signal::CONT));
+        }
+
+        let epochs: BTreeMap<_, _> =
+            self.placement().into_iter().map(|it| (it.name, it.epoch)).collect();
+        let replaced = before
+            .iter()
+            .filter(|it| is_on(it, &targets) && epochs.get(&it.name) > Some(&it.epoch));
+        let replaced: Vec<_> = replaced.map(|program| program.name.clone()).collect();
+        if !replaced.is_empty() {
+            meter.lock().handle_victims(index, self.victims(fault, &replaced, &[]));
+        }
+        meter.lock().handle_fault_over(index, Instant::now());
+        let targets = targets.iter().map(|executor| format!("a worker of {executor}")).collect();
+        let is_fatal = outcome.is_err();
+        Ok(Played { index, action: fault.action, targets, took, outcome, is_fatal })
     }
 
     /// A fault must not wait for a harmed controller to recover, so it uses the last known
@@ -146,7 +217,7 @@ impl<'a> Nemesis<'a> {
         });
         let (wanted, found) = (fault.count, groups.len());
         ensure!(
-            wanted <= found || fault.action == Action::Migrate,
+            wanted <= found || fault.action.is_on_programs(),
             "the fault at {} s needs {wanted} unharmed victims, but there are {found}",
             fault.at_s
         );
@@ -159,7 +230,7 @@ impl<'a> Nemesis<'a> {
     fn candidates(&self, fault: &Fault, programs: &[Program]) -> Result<Vec<Vec<String>>> {
         let singly = |names: Vec<String>| names.into_iter().map(|name| vec![name]).collect();
         Ok(match (fault.role, self.cluster) {
-            _ if fault.action == Action::Migrate => singly(self.load.programs()),
+            _ if fault.action.is_on_programs() => singly(self.load.programs()),
             (Victim::Node(role), Some(cluster)) => singly(cluster.names(role)?),
             (Victim::Rack, Some(cluster)) => {
                 let mut racks = BTreeMap::<_, Vec<_>>::new();
@@ -168,7 +239,7 @@ impl<'a> Nemesis<'a> {
                 }
                 racks.into_values().collect()
             }
-            (_, None) => {
+            (Victim::Worker, _) | (_, None) => {
                 let owners = programs.iter().filter_map(|program| program.executor.clone());
                 singly(owners.collect::<BTreeSet<_>>().into_iter().collect())
             }
@@ -219,7 +290,18 @@ impl<'a> Nemesis<'a> {
             Action::Pause => each(&|node| self.local()?.pause(node)),
             Action::Drain => each(&|node| self.client.drain(node)),
             Action::Migrate => each(&|program| self.client.migrate(program, None)),
+            Action::Replace => each(&|anchor| self.replace(anchor, fault)),
+            Action::Upgrade => self.changes.upgrade(self.client, self.load, targets),
+            Action::Fork => unreachable!("it has no targets"),
         }
+    }
+
+    fn replace(&self, anchor: &str, fault: &Fault) -> Result<()> {
+        let rng = &mut self.load.observer.workload.rng(format_args!("replace {}", fault.at_s));
+        if let Some(last) = Progress::ALL.choose(rng).filter(|_| fault.is_random) {
+            self.local()?.abandon_replacement(anchor, *last)?;
+        }
+        self.local()?.replace(anchor)
     }
 
     fn slow_down(&self, node: &str, until: Instant) -> Result<()> {
@@ -250,7 +332,8 @@ impl<'a> Nemesis<'a> {
             Action::Pause => self.local()?.resume(target)?,
             // Another fault may have taken the controller away.
             Action::Drain => wait::until("`undrain`", || Ok(self.client.undrain(target).is_ok()))?,
-            Action::Migrate | Action::CorruptCopies | Action::DeleteObjects | Action::Slow => {}
+            Action::Migrate | Action::Upgrade | Action::Fork => {}
+            Action::CorruptCopies | Action::DeleteObjects | Action::Slow | Action::Replace => {}
         }
         if fault.action == Action::Drain && may_end_anchor(fault) {
             // This replaces the long time that the drain was allowed.
@@ -272,13 +355,13 @@ impl<'a> Nemesis<'a> {
 }
 
 fn hits_anchor(fault: &Fault) -> bool {
-    fault.role == Victim::Node(Role::Anchor) && fault.action != Action::Migrate
+    fault.role == Victim::Node(Role::Anchor) && !fault.action.is_on_programs()
 }
 
 fn may_end_anchor(fault: &Fault) -> bool {
     let is_brief = fault.for_s.is_some_and(|for_s| for_s < BRIEF_PAUSE_S);
     hits_anchor(fault)
-        && fault.action != Action::Fill
+        && !matches!(fault.action, Action::Fill | Action::Replace)
         && !(fault.action == Action::Pause && is_brief)
 }
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use crate::client::Client;
 use crate::cpus::Cpus;
 use crate::guest::Language;
-use crate::load::Options;
+use crate::load::{HEAP_LIMIT, Options};
 use crate::workload::Workload;
 use crate::{guest, wait};
 
@@ -41,8 +41,8 @@ pub fn program_name(app: &str, harness: usize) -> String {
 }
 
 impl Launch<'_> {
+    /// Starts them from an app that has been deployed.
     pub fn on_cluster(&self, client: &Client, options: &Options) -> Result<Vec<Urls>> {
-        client.deploy(&self.manifest(client, options)?)?;
         let harnesses: Vec<_> = (0..self.workload.programs).collect();
         wait::for_all(&harnesses, STARTS_AT_ONCE, |&harness| {
             let name = program_name(&options.app, harness);
@@ -52,7 +52,7 @@ impl Launch<'_> {
                 outcome => outcome.map(Some),
             };
             let what = "an executor that is not overloaded";
-            let mut urls = wait::for_value(what, wait::TIMEOUT, start)?.urls;
+            let mut urls = wait::for_value(what, HEAP_LIMIT, start)?.urls;
             if let Some(only) = &options.anchor {
                 urls.retain(|anchor, _| anchor == only);
                 anyhow::ensure!(!urls.is_empty(), "the cluster has no anchor named {only}");
@@ -78,18 +78,18 @@ impl Launch<'_> {
     }
 
     fn env(&self, harness: usize) -> Vec<(&'static str, String)> {
-        let mut rng = self.workload.rng(format_args!("heap {harness}"));
-        let heap_kb = u64::from(self.workload.heap_mb.draw(&mut rng)) * 1024;
-        vec![
+        let mut env = vec![
             ("HARNESS", harness.to_string()),
-            ("HEAP_KB", heap_kb.to_string()),
+            ("HEAP_KB", self.workload.heap_kb(harness).to_string()),
             ("CHURN_KB", self.workload.churn_kb_per_turn.to_string()),
             ("MODEL_URL", self.model_url.clone()),
             ("TOOL_URL", self.tool_url.clone()),
-        ]
+        ];
+        env.extend(self.workload.garbage_percent.map(|percent| ("GOGC", percent.to_string())));
+        env
     }
 
-    fn manifest(&self, client: &Client, options: &Options) -> Result<String> {
+    pub fn manifest(&self, client: &Client, options: &Options) -> Result<String> {
         let Self { model_url, tool_url, .. } = self;
         let app = &options.app;
         let module = match (&options.module, options.lang) {

@@ -25,9 +25,12 @@
 //! ```
 
 mod answer;
+pub mod certificate;
+mod changes;
 mod chaos;
 mod check;
 mod client;
+mod clock;
 mod cluster;
 mod copies;
 mod cpus;
@@ -43,20 +46,24 @@ mod meter;
 mod objects;
 mod observer;
 mod record;
+pub mod replacement;
 mod report;
 mod revocations;
 mod run;
 mod server;
+mod settling;
 pub mod tree;
 mod usage;
 mod user;
 pub mod wait;
 mod wire;
+mod workers;
 mod workload;
 
 pub use chaos::add_chaos;
 pub use check::{Breach, Counts, Violation};
 pub use client::{Client, Program};
+pub use clock::stop_clock_on_signal;
 pub use cluster::{Cluster, ClusterBuilder, Node, Role};
 pub use cpus::Cpus;
 pub use demo::demo;

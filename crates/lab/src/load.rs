@@ -17,13 +17,14 @@ use crate::harnesses::{Launch, Process, Urls, program_name};
 use crate::meter::Meter;
 use crate::observer::Observer;
 use crate::record::Record;
+use crate::server::timer::Timer;
 use crate::server::{self, model, tool};
 use crate::user::User;
 use crate::wait;
 use crate::workload::Workload;
 
 /// Building or auditing tens of gigabytes of heap takes minutes on a small machine.
-const HEAP_LIMIT: Duration = Duration::from_secs(600);
+pub const HEAP_LIMIT: Duration = Duration::from_secs(600);
 /// A user may still reach an anchor for this long after the lab has decided to kill it.
 const SIGNAL_DELAY: Duration = Duration::from_millis(250);
 /// One thread moves about this many events a second without falling behind.
@@ -68,6 +69,15 @@ pub struct Options {
     /// Connect users through this anchor only, such as one on the lab's own machine
     #[arg(long, value_name = "NAME")]
     pub anchor: Option<String>,
+    /// Pace the model by a timer that ticks once a millisecond. It saves the lab CPU, and adds up to 1 ms of delay
+    #[arg(long, conflicts_with = "native")]
+    pub coarse_timer: bool,
+    /// Have users speak wss://, and the model and tool servers https://
+    #[arg(long, conflicts_with_all = ["native", "api", "hostile"])]
+    pub outside_tls: bool,
+    /// Leave the programs on the cluster afterwards
+    #[arg(long, requires = "api")]
+    pub keep_programs: bool,
 }
 
 impl Default for Options {
@@ -85,6 +95,9 @@ impl Default for Options {
             bind: Ipv4Addr::LOCALHOST.into(),
             advertise: None,
             anchor: None,
+            coarse_timer: false,
+            outside_tls: false,
+            keep_programs: false,
         }
     }
 }
@@ -97,7 +110,9 @@ pub struct Load {
     runtime: Runtime,
     pub(crate) observer: Arc<Observer>,
     pub(crate) processes: Vec<Process>,
-    app: String,
+    pub(crate) app: String,
+    /// As it was first deployed.
+    pub(crate) manifest: String,
 }
 
 impl Load {
@@ -110,8 +125,12 @@ impl Load {
     pub fn start_with(client: &Client, workload: Workload, options: &Options) -> Result<Self> {
         let Options { never_retry_tools: at_most_once, anchors_may_die, .. } = *options;
         let rules = Rules { at_most_once, anchors_may_die, ..Rules::default() };
-        let load = Self::new(workload, rules, options)?;
-        let urls = load.serve(options)?.on_cluster(client, options)?;
+        let mut load = Self::new(workload, rules, options)?;
+        let launch = load.serve(options)?;
+        let manifest = launch.manifest(client, options)?;
+        client.deploy(&manifest)?;
+        let urls = launch.on_cluster(client, options)?;
+        load.manifest = manifest;
         load.begin(urls)
     }
 
@@ -139,7 +158,13 @@ impl Load {
             .build()?;
         let record = Record::create(options.record.as_deref())?;
         let observer = Arc::new(Observer::new(workload, rules, record));
-        Ok(Self { runtime, observer, processes: Vec::new(), app: options.app.clone() })
+        Ok(Self {
+            runtime,
+            observer,
+            processes: Vec::new(),
+            app: options.app.clone(),
+            manifest: String::new(),
+        })
     }
 
     fn serve(&self, options: &Options) -> Result<Launch<'_>> {
@@ -147,16 +172,21 @@ impl Load {
         let listen = || {
             let listener = server::listen((options.bind, 0).into())?;
             let address = listener.local_addr()?;
+            let scheme = if options.outside_tls { "https" } else { "http" };
             let url = match &options.advertise {
-                Some(host) => format!("http://{host}:{}", address.port()),
-                None => format!("http://{address}"),
+                Some(host) => format!("{scheme}://{host}:{}", address.port()),
+                None => format!("{scheme}://{address}"),
             };
             anyhow::Ok((listener, url, self.observer.clone()))
         };
         let (listener, model_url, observer) = listen()?;
-        tokio::spawn(server::serve(listener, move |request| model::handle(&observer, &request)));
+        let new_timer = if options.coarse_timer { Timer::coarse } else { Timer::precise };
+        let answer = move |request| model::handle(&observer, &request, new_timer()?);
+        tokio::spawn(server::serve_with(listener, options.outside_tls, answer));
         let (listener, tool_url, observer) = listen()?;
-        tokio::spawn(server::serve(listener, move |request| tool::handle(&observer, &request)));
+        tokio::spawn(server::serve_with(listener, options.outside_tls, move |request| {
+            tool::handle(&observer, &request)
+        }));
         Ok(Launch { workload: &self.observer.workload, model_url, tool_url })
     }
 

@@ -64,6 +64,9 @@ struct Overrides {
     /// Faults after the end are left out
     #[arg(long, value_name = "SECONDS")]
     duration: Option<f64>,
+    /// Go on for at least this long after the last fault
+    #[arg(long, value_name = "SECONDS")]
+    follow: Option<f64>,
     /// The number of harnesses
     #[arg(long, value_name = "N")]
     programs: Option<usize>,
@@ -95,6 +98,10 @@ impl Overrides {
         workload.events_per_s = self.events_per_s.unwrap_or(workload.events_per_s);
         workload.seed = self.seed.unwrap_or(workload.seed);
         workload.faults.retain(|_| !self.no_faults);
+        let last_fault_s = workload.faults.iter().map(|fault| fault.at_s).reduce(f64::max);
+        if let Some((at_s, follow_s)) = last_fault_s.zip(self.follow) {
+            workload.duration_s = workload.duration_s.max(at_s + follow_s);
+        }
         let shape = &mut workload.cluster;
         shape.executors = self.executors.unwrap_or(shape.executors);
         shape.racks = shape.racks.min(shape.executors);
@@ -121,6 +128,7 @@ fn main() -> ExitCode {
 }
 
 fn run(args: RunArgs, chaos_gap_ms: Option<NonZeroU32>) -> Result<ExitCode> {
+    driftwood_lab::stop_clock_on_signal()?;
     let mut workload = Workload::read(&args.workload)?;
     args.overrides.apply(&mut workload);
     if let Some(gap_ms) = chaos_gap_ms {

@@ -11,10 +11,14 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, sleep_until, timeout};
+use tokio_rustls::client::TlsStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+use tokio_util::either::Either;
 
+use crate::certificate::CERTIFICATE;
 use crate::check::Breach;
 use crate::observer::{Harness, Observer};
 use crate::record::Entry;
@@ -40,8 +44,10 @@ pub struct User {
     vanish_at: Option<Instant>,
 }
 
+pub type Socket = WebSocketStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+
 struct Connection {
-    socket: WebSocketStream<MaybeTlsStream<TcpStream>>,
+    socket: Socket,
     sent: u64,
     greeted: bool,
     asked_for_audit: bool,
@@ -78,17 +84,14 @@ impl User {
     pub async fn run(mut self, urls: BTreeMap<String, String>) {
         let mut urls = urls.iter().cycle().skip(self.harness).peekable();
         while let Some(&(anchor, url)) = urls.peek() {
-            // The default buffer of 128 KiB would be zeroed before every read.
-            let config = WebSocketConfig::default().read_buffer_size(4096);
-            let connecting = connect_async_with_config(url, Some(config), true);
-            let connected = timeout(CONNECT_TIMEOUT, connecting).await;
+            let connected = timeout(CONNECT_TIMEOUT, connect(url)).await;
             if let Ok(Err(tungstenite::Error::Http(refusal))) = &connected {
                 let text = String::from_utf8_lossy(refusal.body().as_deref().unwrap_or_default());
                 self.observer.judge(self.harness, |history| {
                     history.handle_refusal(anchor, refusal.status().as_u16(), &text, Instant::now())
                 });
             }
-            if let Ok(Ok((socket, _))) = connected {
+            if let Ok(Ok(socket)) = connected {
                 self.observed().history().handle_connect(anchor, Instant::now());
                 self.record(Entry::Connected { anchor });
                 let mut connection =
@@ -294,8 +297,28 @@ impl User {
 
 impl Connection {
     fn reset(self) {
-        if let MaybeTlsStream::Plain(socket) = self.socket.get_ref() {
-            _ = rustix::net::sockopt::set_socket_linger(socket, Some(Duration::ZERO));
-        }
+        let socket = match self.socket.get_ref() {
+            Either::Left(plain) => plain,
+            Either::Right(tls) => tls.get_ref().0,
+        };
+        _ = rustix::net::sockopt::set_socket_linger(socket, Some(Duration::ZERO));
     }
+}
+
+pub async fn connect(url: impl IntoClientRequest) -> tungstenite::Result<Socket> {
+    let request = url.into_client_request()?;
+    let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+    let has_tls = request.uri().scheme_str() == Some("wss");
+    let port = request.uri().port_u16().unwrap_or(if has_tls { 443 } else { 80 });
+    let stream = TcpStream::connect((&*host, port)).await?;
+    stream.set_nodelay(true)?;
+    let stream = if has_tls {
+        let name = host.try_into().map_err(std::io::Error::other)?;
+        Either::Right(Box::new(CERTIFICATE.connector().connect(name, stream).await?))
+    } else {
+        Either::Left(stream)
+    };
+    // The default buffer of 128 KiB would be zeroed before every read.
+    let config = WebSocketConfig::default().read_buffer_size(4096);
+    Ok(client_async_with_config(request, stream, Some(config)).await?.0)
 }

@@ -67,6 +67,8 @@ pub struct Workload {
     /// The chance that a user drops their connection during a turn, and makes a new one.
     #[serde(default)]
     pub vanish_share: f64,
+    /// The harness's `GOGC`: how far garbage may grow its heap, in percent. Go's default is 100.
+    pub garbage_percent: Option<u32>,
     /// The cluster to start, unless one is running already.
     pub cluster: Shape,
     /// What goes wrong, and when.
@@ -118,12 +120,27 @@ pub enum Action {
     Slow,
     Drain,
     Migrate,
+    /// Replace an anchor's process in place. Under chaos, a first attempt dies at a random step.
+    Replace,
+    /// Give programs new code. Only the Go harness can hand over its state.
+    Upgrade,
+    /// Fork a program that is kept for this, and remove the parent.
+    Fork,
+}
+
+impl Action {
+    /// Whether it is done to programs, whatever the fault's `role`, and harms no node.
+    pub(crate) fn is_on_programs(self) -> bool {
+        matches!(self, Self::Migrate | Self::Upgrade | Self::Fork)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Victim {
     Rack,
+    /// The process of one program, which can be killed or paused while its executor goes on.
+    Worker,
     #[serde(untagged)]
     Node(Role),
 }
@@ -161,6 +178,7 @@ impl Workload {
             slow_reader_pause_ms: 0,
             model_cut_share: 0.0,
             vanish_share: 0.0,
+            garbage_percent: None,
             cluster: Shape { executors: 2, racks: 2, anchors: 2 },
             faults: Vec::new(),
         }
@@ -198,6 +216,15 @@ impl Workload {
                 is_time(fault.at_s) && fault.for_s.is_none_or(is_time),
                 "a fault's `at_s` and `for_s` must be between 0 and 10,000,000"
             );
+            ensure!(
+                fault.role != Victim::Worker
+                    || matches!(fault.action, Action::Kill | Action::Pause),
+                "a worker can only be killed or paused"
+            );
+            ensure!(
+                fault.action != Action::Replace || fault.role == Victim::Node(Role::Anchor),
+                "only an anchor can be replaced"
+            );
         }
         Ok(())
     }
@@ -205,6 +232,10 @@ impl Workload {
     /// One stream of draws for each purpose, so that timing cannot change who draws what.
     pub(crate) fn rng(&self, purpose: std::fmt::Arguments) -> SmallRng {
         SmallRng::seed_from_u64(xxh3_64_with_seed(purpose.to_string().as_bytes(), self.seed))
+    }
+
+    pub(crate) fn heap_kb(&self, harness: usize) -> u64 {
+        u64::from(self.heap_mb.draw(&mut self.rng(format_args!("heap {harness}")))) * 1024
     }
 
     /// How long the user of `harness` takes over a pause that the busiest spends `ms` on.

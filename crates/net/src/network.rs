@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -24,6 +25,11 @@ pub trait Network: Send + Sync + 'static {
 
     /// Listens on `host:port`.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Makes a listener of plain TCP into one of this network.
+    fn protect(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
+        listener
+    }
 
     /// Sends to `address`, which is not looked up. Datagrams get none of a connection's protection.
     fn datagram_sender(&self, _address: &str) -> io::Result<Box<dyn DatagramSender>> {
@@ -64,6 +70,8 @@ pub struct Socket {
     pub send_queue: Option<Arc<dyn SendQueue>>,
     /// Which of a name's addresses was dialled, on networks that look names up.
     pub peer: Option<SocketAddr>,
+    /// Open for as long as all the parts are, on networks whose sockets another process can be given.
+    pub descriptor: Option<RawFd>,
 }
 
 impl Socket {
@@ -76,6 +84,7 @@ impl Socket {
             roles: Roles::ALL,
             send_queue: None,
             peer: None,
+            descriptor: None,
         }
     }
 
@@ -89,6 +98,7 @@ impl Socket {
             roles: Roles::ALL,
             send_queue: None,
             peer,
+            descriptor: None,
         })
     }
 }

@@ -53,13 +53,16 @@ impl Network for SharedKey {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let listener = Tcp.listen(address).await?;
+        Ok(self.protect(Tcp.listen(address).await?))
+    }
+
+    fn protect(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
         let (key, port) = (self.clone(), listener.port());
         let authenticate = move |socket| {
             let key = key.clone();
             async move { key.admit(socket, port).await.ok() }
         };
-        Ok(Box::new(PreAuthQueue::new(listener, authenticate)))
+        Box::new(PreAuthQueue::new(listener, authenticate))
     }
 
     fn datagram_sender(&self, address: &str) -> io::Result<Box<dyn DatagramSender>> {

@@ -25,9 +25,13 @@ impl Network for MutualTls {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        Ok(self.protect(Tcp.listen(address).await?))
+    }
+
+    fn protect(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
         let acceptor = self.0.for_members().clone();
         let authenticate = move |socket| accept_tls(acceptor.clone(), buffered(socket));
-        Ok(Box::new(PreAuthQueue::new(Tcp.listen(address).await?, authenticate)))
+        Box::new(PreAuthQueue::new(listener, authenticate))
     }
 
     fn datagram_sender(&self, address: &str) -> io::Result<Box<dyn DatagramSender>> {

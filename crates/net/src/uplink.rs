@@ -8,7 +8,8 @@ use std::time::Duration;
 use driftwood_protocol::control::{Down, Greeting, Hello, Secret, Up};
 use driftwood_protocol::heartbeat::{HeartbeatPath, LogProgress};
 use driftwood_protocol::timeouts::{
-    CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, HEARTBEAT_EVERY, LEADER_SILENCE_MAX, VITALS_EVERY,
+    ANCHOR_VITALS_EVERY, CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, HEARTBEAT_EVERY, LEADER_SILENCE_MAX,
+    VITALS_EVERY,
 };
 use driftwood_protocol::{Term, UnsupportedFormat};
 use futures::FutureExt;
@@ -188,6 +189,7 @@ impl Uplink {
                         Down::Heartbeats(HeartbeatPath { key, are_arriving }) => {
                             node.recipient.send_replace(self.recipient(address, key));
                             ticks = aligned_ticks(node.started_at, self.vitals_period(are_arriving));
+                            outbound.push(&Up::Message((node.vitals)()));
                         }
                     }
                 }
@@ -202,10 +204,10 @@ impl Uplink {
 
     /// Vitals take the place of heartbeats that do not arrive, as on a network that drops all UDP.
     fn vitals_period(&self, heartbeats_arrive: bool) -> Duration {
-        if self.log_progress.is_none() || heartbeats_arrive {
-            VITALS_EVERY
-        } else {
-            HEARTBEAT_EVERY
+        match self.log_progress {
+            None => ANCHOR_VITALS_EVERY,
+            Some(_) if heartbeats_arrive => VITALS_EVERY,
+            Some(_) => HEARTBEAT_EVERY,
         }
     }
 

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Layer, ModuleHash, ProgramId};
 
-/// Something in the store that cannot be made again. Machine code can, so it is not audited.
+/// Something in the store that cannot be made again. Machine code can, though slowly, so whoever
+/// audits a module also puts back its own kind of code.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Object {
     /// A layer of a program's checkpoint.

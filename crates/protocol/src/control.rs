@@ -16,10 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Condition, Object, Subject};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
+use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::link::Retirement;
-pub use crate::secret::{CodeKey, Secret, UrlKey};
+pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
+use crate::upgrade::{NotUpgraded, Successor};
 use crate::{
     Boot, Checkpoint, ClockShift, Epoch, FormatLevel, FormatRange, History, KeyProgress, KeyRing,
     Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
@@ -46,7 +48,8 @@ pub fn micros(duration: Duration) -> u64 {
 pub enum Greeting {
     /// From an executor or an anchor.
     Node(Hello),
-    /// From a controller that waits for its turn, with its name. It answers every heartbeat.
+    /// From a controller that waits for its turn, with its name. It answers every `Leading`, and the
+    /// leader answers that with an empty message if its commits are going through.
     Follower(String, FormatRange),
     /// From the controller that has taken over.
     Successor(Term),
@@ -125,6 +128,20 @@ pub enum Order {
     Saved(Incarnation, History),
     /// Stop at a record boundary and report `Released`.
     Release(Incarnation),
+    /// Hand the program over to new code, and report `Upgraded` or `NotUpgraded`. It is ignored while
+    /// another upgrade of the incarnation is under way.
+    Upgrade {
+        /// The old code.
+        incarnation: Incarnation,
+        /// The new.
+        spec: Arc<Spec>,
+        /// How long to wait for the program to be between turns.
+        wait_ms: u64,
+    },
+    /// Answer with `Located`, and with this number.
+    Locate(u64),
+    /// Find where a fork of this failed program could go on. Answer with `Rescued`, and with this number.
+    Rescue(u64, Assignment),
     /// End the program and report `Ended`.
     Stop(Incarnation),
     /// Its span is closed in the metadata store, so it need not be remembered.
@@ -236,7 +253,7 @@ pub struct AnchorContact {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
     /// Sent every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY), or with every
-    /// [heartbeat](crate::heartbeat) while those do not arrive.
+    /// [heartbeat](crate::heartbeat) while those do not arrive, and when a link to an anchor changes.
     Vitals(Vitals),
     /// Sent when it changes.
     Status(Incarnation, Status),
@@ -261,6 +278,13 @@ pub enum Report {
     Adopted(Incarnation, ClockShift),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
+    /// The upgrade to the spec with this `uid` is off, and the old code goes on.
+    NotUpgraded(Incarnation, String, NotUpgraded),
+    /// The answer to `Locate`: whatever any peer has seen by now was caused by entries of its log
+    /// before this durable position.
+    Located(u64, Position),
+    /// The answer to `Rescue`, with the checkpoint of the lineage that it is in.
+    Rescued(u64, Result<(Checkpoint, Rescue), String>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
     Diverged(Incarnation, String),
     /// Whether it has the layers of a program that it is the standby of. Sent after the first `Warm`,
@@ -310,16 +334,26 @@ pub struct Vitals {
     /// How long its log has been waiting for `durable` to rise. An idle log is not waiting until its
     /// next entry is due.
     pub stalled_ms: u64,
+    /// How much of that time has passed since it could last connect to the journal.
+    pub unreached_ms: u64,
     /// Anchors that it has no working link to, and for how many milliseconds.
     pub unreachable: BTreeMap<Boot, u64>,
     /// Whether it is repeating a call that the checkpoint store has failed.
     pub store_down: bool,
+    /// Whether the metadata store has stopped answering it. It can then read no log.
+    pub metadata_down: bool,
     /// Which of the cluster's keys it has, and which it writes with.
     pub keys: KeyProgress,
     /// How many controllers it was given. The leader may not have met them all.
     pub controllers: usize,
     /// Whether it is too busy or too full for new programs. Failovers may still come.
     pub overloaded: bool,
+    /// How late its own tasks and its workers have lately got their turns on a core, on average.
+    pub lag_us: u64,
+    /// How much of its cores' time the hypervisor has lately given to others.
+    pub steal_percent: u64,
+    /// The few programs with the most linear memory, largest first, if its own is over half full.
+    pub largest: Vec<(ProgramId, u64)>,
     /// The linear memory of its programs that are awake.
     pub memory_bytes: u64,
     /// All that it and its workers take, and may.
@@ -341,7 +375,17 @@ pub struct Vitals {
 impl Vitals {
     /// The part that heartbeats carry too.
     pub fn log_progress(&self) -> LogProgress {
-        LogProgress { durable: self.durable, stalled_ms: self.stalled_ms }
+        let Self { durable, stalled_ms, unreached_ms, .. } = *self;
+        LogProgress { durable, stalled_ms, unreached_ms }
+    }
+
+    /// Replaces that part.
+    pub fn set_log_progress(&mut self, progress: LogProgress) {
+        LogProgress {
+            durable: self.durable,
+            stalled_ms: self.stalled_ms,
+            unreached_ms: self.unreached_ms,
+        } = progress;
     }
 }
 
@@ -355,6 +399,14 @@ pub struct Memory {
 }
 
 impl Memory {
+    /// How full it would be with `more_bytes`. Memory of unknown size is never full.
+    pub fn percent_with(self, more_bytes: u64) -> u64 {
+        self.used_bytes
+            .saturating_add(more_bytes)
+            .checked_div(self.capacity_bytes / 100)
+            .unwrap_or(0)
+    }
+
     /// The most that one guest's memory and tables may take. A guest that has rewritten them all is
     /// there four times while it is checkpointed: as itself, as a copy, as a layer, and as the layer
     /// before that, which is still being stored.
@@ -376,6 +428,9 @@ pub enum Status {
     Sleeping,
     /// It will never run here again, and all its records lie before this durable position.
     Released(Position),
+    /// Like `Released`, because new code has taken over, whose records lie before that position too.
+    /// The next epoch is used up, whether or not the upgrade is then committed.
+    Upgraded(Position, Successor),
     /// Like `Released`, because this machine could not run it: its worker died, a disk failed, or the
     /// module did not load. The text says which. It is no evidence against the program.
     GivenUp(Position, String),
@@ -437,8 +492,12 @@ pub enum Outcome {
 pub enum AnchorOrder {
     /// Sent first, and whenever they change.
     Settings(AnchorSettings),
+    /// For each program that has any: all before the first `Settings`, and then those that change.
+    Access(Vec<(ProgramId, Access)>),
     /// These have ended. One that was removed, or never existed, comes with the highest epoch.
     Retire(Vec<Retirement>),
+    /// The answer to the [`ChildRequest`] with this id.
+    Child(u64, ChildAnswer),
     /// It was declared dead, so it must reset its peers and exit.
     Evicted,
 }
@@ -458,10 +517,19 @@ pub struct AnchorSettings {
     pub reserved: Vec<String>,
 }
 
+/// What an anchor needs to know about one program, if it is not the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// How often its URL has been rotated. Earlier ones open nothing.
+    pub url_generation: u32,
+    /// Values for `${secret.NAME}` that only it may use. They go before the cluster's.
+    pub secrets: BTreeMap<String, BoundSecret>,
+}
+
 /// From an anchor to the controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AnchorReport {
-    /// Sent every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY).
+    /// Sent every [`ANCHOR_VITALS_EVERY`](crate::timeouts::ANCHOR_VITALS_EVERY).
     Vitals {
         /// How many users' connections, raw connections and effects it holds.
         connections: u64,
@@ -471,4 +539,48 @@ pub enum AnchorReport {
     /// Have any of these ended? Asked about programs that users wait for, and after connecting
     /// about all that it knows. Answered by `Retire` for those that have.
     Inquire(Vec<ProgramId>),
+    /// Repeated until it is answered.
+    Child(ChildRequest),
+}
+
+/// What a program wants of a program of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChildRequest {
+    /// Chosen by the anchor.
+    pub id: u64,
+    /// Who asks.
+    pub parent: ProgramId,
+    /// The child's app, as the parent's egress rule names it.
+    pub app: String,
+    /// What the parent calls the child.
+    pub name: String,
+    /// What is to be done.
+    pub action: ChildAction,
+}
+
+/// See [`ChildRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChildAction {
+    /// Say which program it is.
+    Find,
+    /// The same, having started it with these variables if there is none.
+    Start(BTreeMap<String, String>),
+    /// Stop it and remove it, if there is one.
+    Remove,
+}
+
+/// See [`ChildRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChildAnswer {
+    /// It is this program, which is in the metadata store.
+    Is(ProgramId),
+    /// There is none any more.
+    Removed,
+    /// Nothing was done.
+    Refused {
+        /// For the parent's HTTP answer.
+        status: u16,
+        /// Why.
+        message: String,
+    },
 }

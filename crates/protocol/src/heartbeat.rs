@@ -4,10 +4,11 @@
 //! as our timeout. A lost datagram delays no other.
 //!
 //! ```text
-//! ┌─────────┬──────┬────────┬─────────┬────────────┬──────────────────────┐
-//! │ version │ boot │ serial │ durable │ stalled_ms │ HMAC-SHA256 of those │   big-endian
-//! │ u8      │ u64  │ u64    │ u64     │ u64        │ its first 16 bytes   │
-//! └─────────┴──────┴────────┴─────────┴────────────┴──────────────────────┘
+//! ┌─────────┬──────┬────────┬─────────┬────────────┬──────────────┬──────────────────────┐
+//! │ version │ boot │ serial │ durable │ stalled_ms │ unreached_ms │ HMAC-SHA256 of those │
+//! │ u8      │ u64  │ u64    │ u64     │ u64        │ u64          │ its first 16 bytes   │
+//! └─────────┴──────┴────────┴─────────┴────────────┴──────────────┴──────────────────────┘
+//!   all big-endian
 //! ```
 //!
 //! Each leader makes a key for each boot, and sends it over the control connection, so a heartbeat is
@@ -21,7 +22,7 @@ use crate::control::Secret;
 use crate::{Boot, Position};
 
 const VERSION: u8 = 1;
-const BODY_BYTES: usize = 1 + 4 * size_of::<u64>();
+const BODY_BYTES: usize = 1 + 5 * size_of::<u64>();
 const TAG_BYTES: usize = 16;
 
 /// What the leader tells an executor about its heartbeats.
@@ -40,6 +41,8 @@ pub struct LogProgress {
     pub durable: Position,
     /// How long it has been waiting for `durable` to rise.
     pub stalled_ms: u64,
+    /// How much of that time has passed since it could last connect to the journal.
+    pub unreached_ms: u64,
 }
 
 /// A heartbeat as it travels. Anybody may have sent it.
@@ -54,7 +57,8 @@ impl Heartbeat {
     pub fn sign(key: &Secret, boot: Boot, serial: u64, progress: LogProgress) -> Self {
         let mut bytes = [VERSION; Self::BYTES];
         let (body, tag) = bytes.split_at_mut(BODY_BYTES);
-        let fields = [boot.0, serial, progress.durable.0, progress.stalled_ms];
+        let LogProgress { durable, stalled_ms, unreached_ms } = progress;
+        let fields = [boot.0, serial, durable.0, stalled_ms, unreached_ms];
         body[1..].copy_from_slice(fields.map(u64::to_be_bytes).as_flattened());
         tag.copy_from_slice(&key.mac(body).finalize().into_bytes()[..TAG_BYTES]);
         Self(bytes)
@@ -105,7 +109,8 @@ impl HeartbeatVerifier {
             return None;
         }
         self.last_serial = serial;
-        Some(LogProgress { durable: Position(heartbeat.field(2)), stalled_ms: heartbeat.field(3) })
+        let [durable, stalled_ms, unreached_ms] = [2, 3, 4].map(|index| heartbeat.field(index));
+        Some(LogProgress { durable: Position(durable), stalled_ms, unreached_ms })
     }
 }
 
@@ -113,7 +118,8 @@ impl HeartbeatVerifier {
 mod tests {
     use super::*;
 
-    const PROGRESS: LogProgress = LogProgress { durable: Position(3), stalled_ms: 4 };
+    const PROGRESS: LogProgress =
+        LogProgress { durable: Position(3), stalled_ms: 4, unreached_ms: 5 };
 
     fn key(text: &str) -> Secret {
         Secret(text.into())
@@ -148,7 +154,7 @@ mod tests {
         let bytes = hex::decode(
             concat!(
                 "01 0000000000000001 0000000000000002 0000000000000003 0000000000000004 ",
-                "ebb2fb97c1a4219845507237d039b69e"
+                "0000000000000005 5f5ed4773681fe8f5338d1864fcc0682"
             )
             .replace(' ', ""),
         )

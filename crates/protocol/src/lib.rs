@@ -7,9 +7,11 @@ pub mod audit;
 mod binding;
 pub mod control;
 pub mod drafts;
+pub mod egress;
 pub mod envelope;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+pub mod fork;
 mod format_level;
 pub mod heartbeat;
 mod id;
@@ -22,6 +24,7 @@ mod secret;
 mod spec;
 pub mod stream;
 pub mod timeouts;
+pub mod upgrade;
 
 pub use format_level::*;
 pub use id::*;

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::fork::Parent;
 use crate::{Boot, Epoch, Position, ProgramId};
 
 impl ProgramId {
@@ -83,6 +84,8 @@ pub struct Lineage {
     pub spans: Vec<Span>,
     /// Set if an incarnation has taken the program over without running it.
     pub clock_shift: Option<ClockShift>,
+    /// Set in a fork, until it has a checkpoint.
+    pub parent: Option<Box<Parent>>,
 }
 
 /// How far an incarnation's uptime is from that of the last one that ran the program.
@@ -174,9 +177,15 @@ impl History {
         self.lineages().flat_map(|lineage| &lineage.checkpoint.layers)
     }
 
-    /// Every span that must be kept.
+    /// The other program whose layers must be kept for this one.
+    pub fn parent(&self) -> Option<&Parent> {
+        self.lineages().find_map(|lineage| lineage.parent.as_deref())
+    }
+
+    /// Every span that must be kept, a parent's included.
     pub fn spans(&self) -> impl Iterator<Item = &Span> {
-        self.lineages().flat_map(|lineage| &lineage.spans)
+        let inherited = self.parent().into_iter().flat_map(|parent| &parent.spans);
+        inherited.chain(self.lineages().flat_map(|lineage| &lineage.spans))
     }
 
     /// Begins an incarnation on `log`, which is known to have reached `from`.
@@ -231,7 +240,8 @@ impl History {
         if checkpoint.layers.iter().max() <= self.latest.checkpoint.layers.iter().max() {
             return false;
         }
-        let latest = Lineage { checkpoint, spans: vec![Span { from, ..span }], clock_shift: None };
+        let latest =
+            Lineage { checkpoint, spans: vec![Span { from, ..span }], ..Lineage::default() };
         self.fallback = Some(std::mem::replace(&mut self.latest, latest));
         true
     }

@@ -75,6 +75,9 @@ pub enum FromAnchor {
     },
     /// A frame of one of an attached program's streams.
     Frame(ProgramId, Serial, Frame),
+    /// The same, from the middle of an answer. What it causes may wait for up to
+    /// [`EXECUTOR_GATHERS`](crate::timeouts::EXECUTOR_GATHERS) more.
+    Gathered(ProgramId, Serial, Frame),
     /// The answer to `Ping`.
     Pong,
 }

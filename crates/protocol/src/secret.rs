@@ -23,6 +23,22 @@ impl std::fmt::Debug for Secret {
     }
 }
 
+/// One of the URLs that a program has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UrlId {
+    /// The program.
+    pub program: ProgramId,
+    /// How often its URL had been rotated.
+    pub generation: u32,
+}
+
+/// The URL that it starts with.
+impl From<ProgramId> for UrlId {
+    fn from(program: ProgramId) -> Self {
+        Self { program, generation: 0 }
+    }
+}
+
 /// The cluster's key for the credentials in programs' URLs, which any anchor can check by itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -32,19 +48,25 @@ impl UrlKey {
     const TAG_BYTES: usize = 16;
 
     /// The first path segment of the program's URLs: its id, and a tag that only this key makes.
-    pub fn credential(&self, program: ProgramId) -> String {
-        let tag = hmac::Mac::finalize(self.mac(program)).into_bytes();
-        format!("{program}-{}", hex::encode(&tag[..Self::TAG_BYTES]))
+    pub fn credential(&self, url: impl Into<UrlId>) -> String {
+        let url = url.into();
+        let tag =
+            hex::encode(&hmac::Mac::finalize(self.url_mac(url)).into_bytes()[..Self::TAG_BYTES]);
+        match url {
+            UrlId { program, generation: 0 } => format!("{program}-{tag}"),
+            UrlId { program, generation } => format!("{program}.{generation}-{tag}"),
+        }
     }
 
     /// The program's URL at an anchor whose own start with `base`. A `*` there stands for its
     /// [label](Self::label).
-    pub fn url(&self, base: &str, program: ProgramId) -> String {
+    pub fn url(&self, base: &str, url: impl Into<UrlId>) -> String {
+        let url = url.into();
         let base = match base.split_once('*') {
-            Some((scheme, domain)) => format!("{scheme}{}{domain}", self.label(program)),
+            Some((scheme, domain)) => format!("{scheme}{}{domain}", self.label(url.program)),
             None => base.to_owned(),
         };
-        format!("{base}/{}/", self.credential(program))
+        format!("{base}/{}/", self.credential(url))
     }
 
     /// The program's own name under a wildcard domain. It opens nothing, because DNS and TLS show
@@ -58,15 +80,26 @@ impl UrlKey {
         self.sign("cookie", program, cookie)
     }
 
-    /// The program that `credential` opens, if it is genuine.
-    pub fn verify(&self, credential: &str) -> Option<ProgramId> {
-        let (program, tag) = credential.split_once('-')?;
-        let program = ProgramId(program.parse().ok()?);
+    /// What `credential` stands for, if it is genuine. It may have been rotated since.
+    pub fn verify(&self, credential: &str) -> Option<UrlId> {
+        let (url, tag) = credential.split_once('-')?;
+        let (program, generation) = url.split_once('.').unwrap_or((url, "0"));
+        let url = UrlId {
+            program: ProgramId(program.parse().ok()?),
+            generation: generation.parse().ok()?,
+        };
         let tag = hex::decode(tag).ok().filter(|tag| tag.len() == Self::TAG_BYTES)?;
-        hmac::Mac::verify_truncated_left(self.mac(program), &tag).ok().map(|()| program)
+        hmac::Mac::verify_truncated_left(self.url_mac(url), &tag).ok().map(|()| url)
     }
 
-    /// What it signs is longer than a bare id, so no tag from here is ever a credential's.
+    fn url_mac(&self, UrlId { program, generation }: UrlId) -> hmac::Hmac<sha2::Sha256> {
+        match generation {
+            0 => self.mac(program),
+            _ => hmac::Mac::chain_update(self.mac(program), format!("generation {generation}")),
+        }
+    }
+
+    /// What it signs is neither a bare id nor a generation, so no tag from here is ever a credential's.
     fn sign(&self, purpose: &str, program: ProgramId, text: &[u8]) -> String {
         let mac = hmac::Mac::chain_update(self.mac(program), [purpose.as_bytes(), text].concat());
         hex::encode(&hmac::Mac::finalize(mac).into_bytes()[..Self::TAG_BYTES])
@@ -105,9 +138,18 @@ mod tests {
     fn a_credential_opens_its_own_program_only() {
         let key = UrlKey(Secret("one".into()));
         let credential = key.credential(ProgramId(7));
-        assert_eq!(key.verify(&credential), Some(ProgramId(7)));
+        assert_eq!(key.verify(&credential), Some(ProgramId(7).into()));
         assert_eq!(key.verify(&credential.replacen('7', "8", 1)), None);
         assert_eq!(key.verify(&credential[..4]), None);
         assert_eq!(UrlKey(Secret("two".into())).verify(&credential), None);
+    }
+
+    #[test]
+    fn no_credential_can_be_made_from_one_of_another_generation() {
+        let key = UrlKey(Secret("one".into()));
+        let [first, second] = [0, 1].map(|generation| UrlId { program: ProgramId(7), generation });
+        assert_eq!(key.verify(&key.credential(second)), Some(second));
+        assert_eq!(key.verify(&key.credential(first).replace('-', ".1-")), None);
+        assert_eq!(key.verify(&key.credential(second).replace(".1-", ".2-")), None);
     }
 }

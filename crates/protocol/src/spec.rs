@@ -1,19 +1,21 @@
-//! What a program is and what it may do, fixed when it starts.
+//! What a program is and what it may do, fixed until it is upgraded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ProgramId;
 
-/// What a program was started with. Redeploying its app changes none of it.
+/// What a program was started with, or last upgraded to. Redeploying its app changes none of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
     /// Its number in this cluster.
     pub id: ProgramId,
-    /// Random and unique across clusters, so that effect keys made from it are too.
+    /// Random and unique across clusters, so that effect keys made from it are too. New code gets a
+    /// new one.
     pub uid: String,
     /// What people call it.
     pub name: String,
@@ -25,6 +27,11 @@ pub struct Spec {
     pub args: Vec<String>,
     /// Its environment.
     pub env: BTreeMap<String, String>,
+    /// The variables that it was given when it was started, which an upgrade leaves as they are.
+    pub own_env: BTreeSet<String>,
+    /// By path, what it sees in place of some of its module's files: Zstandard frames, each with the
+    /// module's own file as its dictionary.
+    pub edits: BTreeMap<String, Bytes>,
     /// The most that its linear memory may grow to. A retry can raise this.
     pub memory_bytes: u64,
     /// Whether inputs wait for the journal.
@@ -36,10 +43,15 @@ pub struct Spec {
 }
 
 impl Spec {
-    /// The rule that lets the program reach `host:port`, if any does.
-    pub fn egress_to(&self, host: &str, port: u16) -> Option<&EgressRule> {
-        let mut rules = self.egress.iter();
-        rules.find(|rule| rule.to.port == port && rule.to.host.eq_ignore_ascii_case(host))
+    /// The environment variable that tells a program its name.
+    pub const NAME_VARIABLE: &str = "DRIFTWOOD_PROGRAM";
+
+    /// The same for another program, which is its fork or its parent.
+    #[must_use]
+    pub fn for_program(&self, id: ProgramId, uid: String, name: String) -> Self {
+        let mut env = self.env.clone();
+        env.insert(Self::NAME_VARIABLE.into(), name.clone());
+        Self { id, uid, name, env, ..self.clone() }
     }
 }
 
@@ -82,7 +94,7 @@ pub enum JournalMode {
     Strict,
 }
 
-/// Permission to reach one address.
+/// Permission to reach one address, or all that a wildcard stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EgressRule {
@@ -94,6 +106,13 @@ pub struct EgressRule {
     /// Headers that the anchor adds. Values may name secrets, as `${secret.NAME}`.
     #[serde(default)]
     pub headers: BTreeMap<String, String>,
+    /// The only requests that may be made, as [patterns](crate::egress::RequestPattern). With none,
+    /// any may be.
+    #[serde(default)]
+    pub allow: Vec<String>,
+    /// Whether private addresses are refused, as they always are for a wildcard.
+    #[serde(default)]
+    pub public_only: bool,
 }
 
 /// What to do with an effect that may or may not have reached its server.
@@ -123,7 +142,7 @@ impl Retry {
 pub struct Target {
     /// What the anchor speaks to it.
     pub scheme: Scheme,
-    /// A lower-case name or an IP address, without brackets.
+    /// A lower-case name, an IP address without brackets, or in a manifest a wildcard.
     pub host: String,
     /// The TCP port.
     pub port: u16,

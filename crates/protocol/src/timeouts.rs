@@ -24,9 +24,9 @@ const FAILOVER_BUDGET: Duration = ms(200);
 
 /// How often an executor sends a heartbeat.
 pub const HEARTBEAT_EVERY: Duration = ms(25);
-/// How often each end of a control connection says something on it: a node its vitals, and the
+/// How often each end of a control connection says something on it: an executor its vitals, and the
 /// leader its term.
-pub const VITALS_EVERY: Duration = ms(100);
+pub const VITALS_EVERY: Duration = ms(250);
 /// How often the leader looks at its nodes. It counts silence in these ticks.
 pub const TICK: Duration = ms(50);
 /// An executor that has been silent for longer gets no new programs, and its standbys begin to
@@ -50,18 +50,22 @@ pub const LEADER_PAUSE: Duration = ms(700);
 
 /// How often an idle log gets an entry. It dates a failure, and is how a zombie learns of its seal.
 pub const LOG_REFRESH: Duration = ms(500);
-/// How often an idle executor checks whether that entry is due.
-pub const LOG_POLL: Duration = ms(50);
-/// A log that has waited longer for a commit is slow. If most are, the journal is to blame.
+/// How often a log that is waiting for a commit checks that it can still connect to the journal.
+pub const LOG_PROBE_EVERY: Duration = ms(150);
+/// A log that has waited longer, for a commit or for such a connection, is late with it.
 pub const LOG_SLOW_AFTER: Duration = ms(250);
-/// Like [`SUSPECT_AFTER`], for a log that waits while others do not.
+/// Like [`SUSPECT_AFTER`], for a log that gets neither, while most others get one or the other.
 pub const LOG_SUSPECT_AFTER: Duration = ms(850);
 /// Like [`EVICT_AFTER`], for the same.
 pub const LOG_EVICT_AFTER: Duration = ms(1_000);
-/// How far apart executors may be in getting over trouble that they shared. For this long after most
-/// logs were slow, it takes the place of [`LOG_EVICT_AFTER`]. It is also how long one executor may
-/// lack an anchor or the checkpoint store before its programs are moved.
+/// How long one executor may lack what others have: a commit, an anchor, or a store. This is how far
+/// apart they may be in getting over trouble that they shared.
 pub const LAG_MAX: Duration = ms(5_000);
+
+// An executor's load.
+
+/// It is overloaded if its own tasks and its workers get their turns this late on average.
+pub const OVERLOADED_LAG: Duration = ms(40);
 
 // Control connections.
 
@@ -79,27 +83,41 @@ pub const SESSION_SILENCE_MAX: Duration = ms(60_000);
 
 // Anchors.
 
+/// An executor's share of a program's `max_delay`. In this time all its anchors' gathered events arrive
+/// and are answered, so that one log entry serves them all.
+pub const EXECUTOR_GATHERS: Duration = Duration::from_micros(1_500);
+/// What anchors leave of `max_delay` for that.
+pub const ANCHOR_LEAVES: Duration = ms(3);
 /// How often an executor pings an anchor.
 pub const KEEPALIVE: Duration = ms(1_000);
 /// Either end hangs up on a link that has been silent for longer.
 pub const LINK_SILENCE_MAX: Duration = ms(3_000);
 /// An executor that has then had no link for this long takes repeatable effects to another anchor.
 pub const AWAY_AFTER: Duration = ms(17_000);
+/// How often an anchor sends its vitals, having no heartbeats.
+pub const ANCHOR_VITALS_EVERY: Duration = ms(100);
 /// The reports of an anchor that has been silent for longer are not relied on.
 pub const ANCHOR_SUSPECT_AFTER: Duration = ms(300);
 /// An anchor that nobody reaches is declared dead after this long. That resets its connections, so
 /// a pause is waited out for most of the allowed stall.
 pub const ANCHOR_SILENCE_MAX: Duration = ms(20_000);
+/// How long an anchor stands still for the process that is to replace it, before it goes on itself.
+pub const HANDOVER_MAX: Duration = ms(2_000);
 /// How long the end of a program is repeated to an anchor that the leader does not hear.
 pub const RETIREMENT_RELAYED_FOR: Duration = ms(30_000);
 
 // The leader's lease.
 
-/// How often the leader renews it.
+/// While the leader and another controller have heard each other within this time, the lease is
+/// neither renewed nor read for that one's sake. Each of those is a quorum write.
+pub const FOLLOWER_CONTACT_MAX: Duration = ms(500);
+/// How often the leader renews it even so, to learn that it has been deposed or cut off.
+pub const LEASE_CONFIRM_EVERY: Duration = ms(5_000);
+/// How often it does otherwise.
 pub const LEASE_RENEW_EVERY: Duration = ms(250);
-/// How often the other controllers read it.
+/// How often a controller that is not in contact reads it.
 pub const LEASE_POLL_EVERY: Duration = ms(250);
-/// They claim it once they have seen it unchanged for this long.
+/// It claims the lease once the leader has shown no sign of life, in either way, for this long.
 pub const LEASE_EXPIRES_AFTER: Duration = ms(1_500);
 /// A leader that can do no good for this long makes way for another.
 pub const RESIGN_AFTER: Duration = ms(5_000);
@@ -118,13 +136,17 @@ const fn fits(terms: &[Duration], limit: Duration, why: &str) {
 const _: () = {
     fits(&[HEARTBEAT_EVERY; 4], SUSPECT_AFTER, "two lost heartbeats must raise no suspicion");
     fits(&[HEARTBEAT_EVERY; 8], EVICT_AFTER_MIN, "six lost heartbeats must evict nobody");
-    fits(&[VITALS_EVERY, TICK, TICK], EVICT_AFTER_MIN, "vitals alone must keep an executor alive");
+    fits(
+        &[TICK, TICK],
+        SUSPECT_AFTER,
+        "vitals must be asked for before a lack of UDP makes a suspect",
+    );
     fits(&[SUSPECT_AFTER, TICK, TICK], EVICT_AFTER_MIN, "a shared silence must be seen in time");
     fits(&[EVICT_AFTER_MIN], EVICT_AFTER, "the default must be a valid setting");
     fits(&[EVICT_AFTER, TICK, FAILOVER_BUDGET], FROZEN_STALL_GOAL, "the goal would be missed");
 
     fits(
-        &[LEADER_PAUSE, VITALS_EVERY, VITALS_EVERY],
+        &[LEADER_PAUSE, VITALS_EVERY, TICK],
         LEADER_SILENCE_MAX,
         "the leader must notice every pause that makes a node hang up",
     );
@@ -141,10 +163,11 @@ const _: () = {
     fits(&[RESIGN_AFTER, DOUBT_LASTS], EVICT_IN_DOUBT_AFTER, "a cut-off leader must resign first");
 
     fits(
-        &[LOG_REFRESH, LOG_POLL, LOG_SLOW_AFTER, HEARTBEAT_EVERY],
+        &[LOG_REFRESH, LOG_SLOW_AFTER, HEARTBEAT_EVERY],
         LOG_SUSPECT_AFTER,
-        "idle executors must report a slow journal before a busy one is blamed for it",
+        "idle executors must report an outage before a busy one is blamed for it",
     );
+    fits(&[LOG_PROBE_EVERY, TICK, TICK], LOG_SLOW_AFTER, "a journal within reach must look so");
     fits(&[LOG_SUSPECT_AFTER, TICK, TICK], LOG_EVICT_AFTER, "standbys need a head start");
     fits(
         &[LOG_EVICT_AFTER, HEARTBEAT_EVERY, TICK, TICK, FAILOVER_BUDGET],
@@ -152,8 +175,14 @@ const _: () = {
         "the goal would be missed",
     );
 
+    fits(&[EXECUTOR_GATHERS, ms(1)], ANCHOR_LEAVES, "timers round up to a millisecond");
     fits(&[KEEPALIVE; 3], LINK_SILENCE_MAX, "one late ping must not break a link");
-    fits(&[VITALS_EVERY; 3], ANCHOR_SUSPECT_AFTER, "one late report must not make a suspect");
+    fits(
+        &[ANCHOR_VITALS_EVERY; 3],
+        ANCHOR_SUSPECT_AFTER,
+        "one late report must not make a suspect",
+    );
+    fits(&[HANDOVER_MAX, KEEPALIVE], LAG_MAX, "a failed handover must move no program");
     fits(&[LAG_MAX; 3], AWAY_AFTER, "programs must first be moved to an executor with a link");
     fits(
         &[ANCHOR_SILENCE_MAX],
@@ -172,14 +201,25 @@ const _: () = {
     );
     fits(&[ANCHOR_SILENCE_MAX], SESSION_SILENCE_MAX, "the verdict must come before the hang-up");
 
-    fits(&[LEASE_RENEW_EVERY; 4], LEASE_EXPIRES_AFTER, "a slow commit must not cost the lease");
+    fits(&[VITALS_EVERY; 2], FOLLOWER_CONTACT_MAX, "one late message must not end the contact");
     fits(
-        &[LEADER_SILENCE_MAX],
+        &[FOLLOWER_CONTACT_MAX, LEASE_RENEW_EVERY.saturating_mul(4)],
+        LEASE_EXPIRES_AFTER,
+        "a slow commit must not cost the lease",
+    );
+    fits(
+        &[LEADER_SILENCE_MAX, VITALS_EVERY],
         LEASE_EXPIRES_AFTER,
         "nodes must be looking for a paused leader's successor by the time that there is one",
     );
     fits(
-        &[RESIGN_AFTER, LEASE_EXPIRES_AFTER, DOUBT_LASTS, EVICT_IN_DOUBT_AFTER],
+        &[
+            LEASE_CONFIRM_EVERY,
+            RESIGN_AFTER,
+            LEASE_EXPIRES_AFTER,
+            DOUBT_LASTS,
+            EVICT_IN_DOUBT_AFTER,
+        ],
         STALL_MAX,
         "a change of leader and an eviction in doubt must fit in one stall",
     );

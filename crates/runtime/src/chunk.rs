@@ -92,6 +92,23 @@ impl Writer {
     }
 }
 
+/// Whether something came from outside just before the guest ran through `chunk`. If it did, the guest
+/// was most likely waiting for that.
+pub fn begins_with_input(chunk: &[u8]) -> bool {
+    let body = chunk.get(1..).unwrap_or_default();
+    let Ok((_, mut rest)) = postcard::take_from_bytes::<stored::Summary>(body) else {
+        return false;
+    };
+    rest = &rest[..rest.len().saturating_sub(size_of::<u32>())];
+    while let Ok(((0, record), after)) = postcard::take_from_bytes::<(u64, stored::Record)>(rest) {
+        if !matches!(record, stored::Record::Ack { .. }) {
+            return true;
+        }
+        rest = after;
+    }
+    false
+}
+
 fn append(buffer: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, buffer).expect("a vector takes any bytes");
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use driftwood_continuation::NATIVE_STACK_BYTES;
 use driftwood_image::Mode;
-use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::{CodeKey, Secret};
+use driftwood_protocol::{ModuleHash, Spec};
 use memmap2::Mmap;
 use wasmtime::{Config, InstancePre, Linker, Module};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::artifact::{self, Artifact, ModuleMetadata};
 use crate::guest::Context;
 use crate::host::Bundle;
-use crate::{LoadError, module, preview1, preview2};
+use crate::{Fault, LoadError, edits, module, preview1, preview2};
 
 /// The address space of each memory: all that a 32-bit guest could grow to, so it never moves.
 pub(crate) const RESERVED_BYTES: usize = 1 << 32;
@@ -202,7 +202,7 @@ impl Code {
         &self.module
     }
 
-    /// The same code, whose programs stop with [`Fault::NoRoom`](crate::Fault::NoRoom) before their
+    /// The same code, whose programs stop with [`Fault::NoRoom`] before their
     /// memory grows past `room_bytes`, counting their tables.
     #[must_use]
     pub fn with_room(self, room_bytes: u64) -> Self {
@@ -217,8 +217,8 @@ impl Code {
         &self.linked
     }
 
-    pub(crate) fn bundle(&self) -> Arc<Bundle> {
-        self.bundle.clone()
+    pub(crate) fn bundle(&self, spec: &Spec) -> Result<Arc<Bundle>, Fault> {
+        edits::apply(self.bundle.clone(), &spec.edits)
     }
 
     pub(crate) fn tracking(&self) -> Mode {

@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 
 use driftwood_component::LoweredResult;
 use driftwood_continuation::{self as continuation, Continuation, Stack, StackOverflow};
-use driftwood_image::{Image, Precopy, Prefetch, Snapshot, Tracker};
+use driftwood_image::{Image, Snapshot, Tracker};
 use parking_lot::Mutex;
 use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrace};
 
@@ -163,16 +163,17 @@ impl Guest {
         }
     }
 
-    pub fn prefetch(&self) -> Option<Prefetch> {
-        self.tracker.prefetch()
+    pub fn tracker(&mut self) -> &mut Tracker {
+        &mut self.tracker
     }
 
-    pub fn precopy(&self, memory_bytes: usize) -> Option<Precopy> {
-        self.tracker.precopy(memory_bytes)
+    pub fn is_evicting(&self) -> bool {
+        self.tracker.is_evicting()
     }
 
-    pub fn rebase(&mut self) {
-        self.tracker.rebase();
+    pub fn evict(&mut self) {
+        // SAFETY: the memory is written only within `run`.
+        unsafe { self.tracker.evict() };
     }
 
     /// Whether it has no native stack, and so can be saved.
@@ -241,7 +242,9 @@ impl Vm {
             } else if let Some(function) = function {
                 function.call_async(&mut *store, &[], &mut []).await?;
             }
-            if store.data().stack.is_suspended() {
+            if store.data().stack.is_switching() {
+                continue;
+            } else if store.data().stack.is_suspended() {
                 return Ok(());
             }
             *stage = next;

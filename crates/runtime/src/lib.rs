@@ -14,6 +14,7 @@
 mod artifact;
 mod checkpoint;
 mod chunk;
+mod edits;
 mod engine;
 mod fault;
 mod format;
@@ -30,11 +31,13 @@ mod sleeper;
 mod world;
 
 pub use artifact::Artifact;
+pub use chunk::begins_with_input;
+pub use edits::edits_between;
 pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};
 pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, Files};
-pub use module::{attach_files, module_hash, prepare};
-pub use program::{Program, Step};
+pub use module::{attach_files, detach_files, module_hash, prepare};
+pub use program::{Handover, Program, Step, Takeover};
 pub use sleeper::Sleeper;
 pub use world::{Input, World};

@@ -59,6 +59,22 @@ pub fn attach_files(wasm: &mut Vec<u8>, files: &Files) {
     wasm_encoder::CustomSection { name: ATTACHMENT.into(), data }.append_to(wasm);
 }
 
+/// Undoes [`attach_files`]. Wasm that has no files at its end is given back whole.
+pub fn detach_files(wasm: &[u8]) -> Result<(&[u8], Files), LoadError> {
+    let mut end = 0;
+    for payload in Parser::new(0).parse_all(wasm) {
+        match payload.map_err(invalid)? {
+            Payload::CustomSection(it)
+                if it.name() == ATTACHMENT && it.range().end == wasm.len() =>
+            {
+                return Ok((&wasm[..end], decode_files(Some(it.data()))?));
+            }
+            other => end = other.as_section().map_or(end, |(_, range)| range.end.max(end)),
+        }
+    }
+    Ok((wasm, Files::default()))
+}
+
 fn attached_files(wasm: &[u8]) -> Result<Files, LoadError> {
     decode_files(last_section(wasm, ATTACHMENT)?)
 }

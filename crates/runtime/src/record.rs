@@ -41,6 +41,10 @@ pub(crate) enum Record<'a> {
     MemoryLimit {
         bytes: u64,
     },
+    /// The egress rules from now on, encoded. A program's first incarnation makes one, too.
+    Egress(&'a [u8]),
+    /// What new code keeps of the old apart from its streams, encoded.
+    Predecessor(&'a [u8]),
 }
 
 /// Arrivals are stored as records in their own right, which saves a byte on every event.
@@ -58,6 +62,11 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 }
                 Arrival::Route(anchor) => Stored::Route { anchor: anchor.store() },
                 Arrival::AnchorLost(Boot(anchor)) => Stored::AnchorLost { anchor },
+                Arrival::Call => Stored::Call,
+                Arrival::HangUp(Key(stream)) => Stored::HangUp { stream },
+                Arrival::Inherit { call, carried } => {
+                    Stored::Inherit { call: call.store(), carried }
+                }
             },
             Self::Elapsed { us } => Stored::Elapsed { us },
             Self::Waiting { after_us } => Stored::Waiting { after_us },
@@ -67,6 +76,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             }
             Self::Stdin { bytes, more } => Stored::Stdin { bytes, more },
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
+            Self::Egress(rules) => Stored::Egress(rules),
+            Self::Predecessor(bytes) => Stored::Predecessor(bytes),
         }
     }
 
@@ -84,6 +95,11 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             }
             Stored::Route { anchor } => Arrival::Route(anchor.map(Boot)),
             Stored::AnchorLost { anchor } => Arrival::AnchorLost(Boot(anchor)),
+            Stored::Call => Arrival::Call,
+            Stored::HangUp { stream } => Arrival::HangUp(Key(stream)),
+            Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
+            Stored::Egress(rules) => return Ok(Self::Egress(rules)),
+            Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),
             Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),
             Stored::Waiting { after_us } => return Ok(Self::Waiting { after_us }),
             Stored::WallJump { ns } => return Ok(Self::WallJump { ns }),

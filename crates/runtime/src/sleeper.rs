@@ -9,7 +9,7 @@ use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
 
 use crate::Fault;
 use crate::checkpoint::{self, Owner};
-use crate::host::{Console, RestingStreams};
+use crate::host::{RestingConsole, RestingStreams};
 
 /// A program that was blocked at its checkpoint, without its guest.
 ///
@@ -20,7 +20,7 @@ pub struct Sleeper {
     uptime: Duration,
     timer: Option<Duration>,
     streams: RestingStreams,
-    console: Console,
+    console: RestingConsole,
 }
 
 impl Sleeper {
@@ -33,7 +33,7 @@ impl Sleeper {
             uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),
             timer: idle.timer_ns.map(Duration::from_nanos),
             streams: host.net.streams.into_resting(),
-            console: host.console,
+            console: host.console.into_resting(),
         }))
     }
 

@@ -18,6 +18,7 @@ use rustix::net::{
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::descriptor::{self, Files};
@@ -25,6 +26,8 @@ use crate::descriptor::{self, Files};
 const LENGTH_BYTES: usize = 4;
 /// What each buffer shrinks back to. Most messages are a few hundred bytes.
 const BUFFER_BYTES: usize = 16 << 10;
+/// A read this short shows that a burst of long messages is over.
+const SHORT_READ_BYTES: usize = 1 << 10;
 /// A peer that sends files which no message claims must not use up our descriptors.
 const UNCLAIMED_FILES_MAX: usize = 4;
 
@@ -227,59 +230,80 @@ impl Inbox {
 
     /// The buffer grows with the bytes that arrive, and not with the length that they claim.
     fn make_room(&mut self) {
+        let is_quiet = self.start == self.end && self.end < SHORT_READ_BYTES;
+        let was_filled = self.end == self.buffer.len();
         if self.start > 0 {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        if self.end == 0 || self.end == self.buffer.len() {
-            self.buffer.resize(BUFFER_BYTES.max(2 * self.end), 0);
+        if is_quiet || was_filled && 2 * self.end > self.buffer.len() {
+            self.buffer.resize(BUFFER_BYTES.max(4 * self.end), 0);
             self.buffer.shrink_to_fit();
         }
     }
 }
 
 /// A [`Channel`] for a Tokio task.
-pub struct AsyncChannel(AsyncFd<Channel>);
+pub struct AsyncChannel {
+    channel: AsyncFd<Channel>,
+    /// The same socket, while it is full. Watching for room all the time would wake the runtime
+    /// whenever the peer read anything.
+    full: Option<AsyncFd<OwnedFd>>,
+}
 
 impl AsyncChannel {
     /// Registers `channel` with the current runtime.
     pub fn new(channel: Channel) -> io::Result<Self> {
         // SAFETY: a channel owns its socket, and nothing here replaces either.
-        Ok(Self(unsafe { AsyncFd::register(channel) }?))
+        let channel = unsafe { AsyncFd::register_with_interest(channel, Interest::READABLE) }?;
+        Ok(Self { channel, full: None })
     }
 
     /// Queues a message. It is written while the channel is [polled](Self::poll_recv).
     pub fn push(&mut self, message: &impl Serialize) {
-        self.0.get_mut().push(message);
+        self.channel.get_mut().push(message);
     }
 
     /// Writes what is queued, and waits for the next message.
     pub fn poll_recv<M: DeserializeOwned>(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<M>> {
-        if let Some(message) = self.0.get_mut().pop()? {
+        if let Some(message) = self.channel.get_mut().pop()? {
             return Poll::Ready(Ok(message));
         }
-        // A peer that has gone may have had something to say first, so only reading reports that.
-        _ = self.poll_flush(cx);
+        self.flush(cx)?;
         loop {
-            let mut ready = ready!(self.0.poll_read_ready_mut(cx))?;
+            let mut ready = ready!(self.channel.poll_read_ready_mut(cx))?;
             // Believing a short read saves the system call that would only say so.
             if let Ok(is_emptied) = ready.try_io(|channel| channel.get_mut().read(Wait::No))
                 && is_emptied?
             {
                 ready.clear_ready();
             }
-            if let Some(message) = self.0.get_mut().pop()? {
+            if let Some(message) = self.channel.get_mut().pop()? {
                 return Poll::Ready(Ok(message));
             }
         }
     }
 
-    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while !self.0.get_ref().is_flushed() {
-            let mut ready = ready!(self.0.poll_write_ready_mut(cx))?;
-            ready.try_io(|channel| channel.get_mut().flush(Wait::No)).unwrap_or(Ok(()))?;
+    /// Writes what the socket has room for, and has the task woken once there is room for the rest.
+    fn flush(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        // A peer that has gone may have had something to say first, so only reading reports that.
+        let is_full = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
+        while self.channel.get_mut().flush(Wait::No).is_err_and(is_full) {
+            let full = match &mut self.full {
+                Some(full) => full,
+                none => {
+                    let socket = self.channel.as_fd().try_clone_to_owned()?;
+                    // SAFETY: it owns the descriptor.
+                    none.insert(unsafe {
+                        AsyncFd::register_with_interest(socket, Interest::WRITABLE)
+                    }?)
+                }
+            };
+            let Poll::Ready(mut ready) = full.poll_write_ready(cx)? else { return Ok(()) };
+            ready.clear_ready();
         }
-        Poll::Ready(Ok(()))
+        self.full = None;
+        Ok(())
     }
 }
 

@@ -43,6 +43,7 @@ const HARMLESS: &[libc::c_long] = &[
     libc::SYS_memfd_create,
     libc::SYS_ppoll,
     libc::SYS_pread64,
+    libc::SYS_pwrite64,
     libc::SYS_read,
     libc::SYS_recvmsg,
     libc::SYS_sendmsg,
@@ -83,6 +84,8 @@ pub fn confine(limits: Limits) -> io::Result<()> {
         (Resource::Fsize, limits.memory_bytes, 0),
         (Resource::Nofile, limits.files, 0),
         (Resource::Core, 0, 0),
+        // It may go back to a niceness of zero, if we could, and no further.
+        (Resource::Nice, 20, 0),
     ];
     for (resource, limit, grace) in always.into_iter().chain(cpu) {
         // Whoever started us may have set a lower limit, which cannot be raised.

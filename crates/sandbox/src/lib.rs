@@ -23,5 +23,5 @@ mod zygote;
 pub use call::{CallError, answer_call, call};
 pub use channel::{AsyncChannel, Channel, Wait};
 pub use confine::{Limits, confine};
-pub use process::{Process, Sample};
+pub use process::{Process, Sample, be_nice};
 pub use zygote::{Child, Zygote, fork_on_request, parent_channel};

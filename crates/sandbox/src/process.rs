@@ -63,3 +63,8 @@ impl Drop for Process {
         self.kill();
     }
 }
+
+/// Sets the calling thread's niceness. Lowering it needs a privilege, and without that does nothing.
+pub fn be_nice(niceness: i32) {
+    _ = rustix::process::setpriority_process(None, niceness);
+}

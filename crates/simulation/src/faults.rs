@@ -23,6 +23,8 @@ pub enum Fault {
     CutFromExecutors,
     /// An executor is cut off from the object store, and from nothing else.
     CutFromStore,
+    /// An executor is cut off from the metadata store, and from nothing else.
+    CutFromMetadata,
     /// An executor is cut off from the journal, runs ahead of it for a moment, and is killed.
     CutFromJournal,
     /// What an executor sends to an anchor is delayed, too briefly for either to hang up.
@@ -123,6 +125,7 @@ impl Fault {
             CutFromControllers => "fault: executor without the controllers",
             CutFromExecutors => "fault: anchor without the executors",
             CutFromStore => "fault: executor without the store",
+            CutFromMetadata => "fault: executor without the metadata store",
             CutFromJournal => "fault: executor ahead of its journal",
             DelayLink => "fault: link held up",
             Slow => "fault: slow network",

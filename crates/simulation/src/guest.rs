@@ -36,7 +36,7 @@ pub enum Command {
 /// Why the guest wrote a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The payload is what it read from the user.
+    /// The payload is what it read from the user, and the detail is its version.
     Echo,
     /// The body of a request.
     Request,

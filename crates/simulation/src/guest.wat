@@ -4,6 +4,9 @@
 ;;
 ;; Its writes block, unless it is given an environment. Then what a user's connection has no room for
 ;; waits in that slot's backlog, and the slot does nothing else until that is empty.
+;;
+;; In an upgrade its hash and its count of records go on in the new code. Its version is the size of its
+;; arguments. With three arguments it traps when it is given a state, and with four it refuses.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
@@ -13,6 +16,7 @@
   (import "wasi_snapshot_preview1" "fd_close" (func $fd_close (param i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_fdstat_set_flags" (func $set_flags (param i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "environ_sizes_get" (func $environ (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "args_sizes_get" (func $args (param i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "clock_time_get" (func $clock (param i32 i64 i32) (result i32)))
   (import "wasi_snapshot_preview1" "random_get" (func $random (param i32 i32) (result i32)))
@@ -20,13 +24,18 @@
 
   ;;     0  an iovec          1024  16 slots: user fd, upstream fd, deadline
   ;;     8  a call's result   2048  subscriptions       8188  a frame header, a record, its payload
+  ;;    16  how many arguments
   ;;    64  text              4608  events             65536  16 backlogs of 20 KiB: length, bytes
   ;;                                                  393216  cells, one every 2 KiB
   (memory (export "memory") 7 9)
   (data (i32.const 64) "HTTP/1.1 101 Switching Protocols\r\n\r\n")
   (data (i32.const 128) "POST / HTTP/1.1\r\nconnection: close\r\ncontent-length: 72\r\n\r\n")
   (data (i32.const 256) "outside:81outside:82outside:83")
+  (data (i32.const 320) "HTTP/1.1 200 OK\r\nDriftwood-State: 1\r\n\r\n")
+  (data (i32.const 384) "HTTP/1.1 503 No\r\nDriftwood-State: 1\r\n\r\n")
 
+  (global $first_identity (mut i64) (i64.const 0))
+  (global $version (mut i64) (i64.const 0))
   (global $identity (mut i64) (i64.const 0))
   (global $hash (mut i64) (i64.const 0))
   (global $last_stamp (mut i64) (i64.const 0))
@@ -194,13 +203,22 @@
         (then (call $exit (i32.const 7))))
       (drop (i32.div_u (i32.const 1) (i32.const 0)))))
 
+  (func $begins_with (param $six_bytes i64) (result i32)
+    (i64.eq (i64.and (i64.load (i32.const 8264)) (i64.const 0xffff_ffff_ffff)) (local.get $six_bytes)))
+
+  ;; A fork cannot tell that it is one. Its users do, with a path of "/~" and eight bytes of their own.
+  (func $echo (param $slot i32) (param $count i32)
+    (if (call $begins_with (i64.const 0x7e2f_2054_4547))
+      (then (global.set $identity (i64.xor (global.get $first_identity) (i64.load (i32.const 8270))))))
+    (call $tell (local.get $slot) (i32.const 0) (global.get $version) (local.get $count)))
+
   (func $read_user (param $slot i32) (local $count i32) (local $at i32) (local $byte i32)
     (local.set $count (call $read (i32.load (local.get $slot))))
     (if (i32.eqz (local.get $count))
       (then (global.set $clean_ends (i64.add (global.get $clean_ends) (i64.const 1)))))
     (if (i32.le_s (local.get $count) (i32.const 0))
       (then (return (call $hang_up (local.get $slot)))))
-    (call $tell (local.get $slot) (i32.const 0) (i64.const 0) (local.get $count))
+    (call $echo (local.get $slot) (local.get $count))
     (loop $next
       (local.set $byte (i32.load8_u offset=8264 (local.get $at)))
       (if (i32.ge_u (local.get $byte) (i32.const 0xf0))
@@ -220,13 +238,57 @@
     (i64.store offset=8 (local.get $slot) (i64.const 0))
     (call $tell (local.get $slot) (i32.const 5) (i64.const 0) (i32.const 0)))
 
-  (func $welcome (param $slot i32) (param $listener i32)
+  (func $is_busy (result i32) (local $slot i32) (local $is_busy i32)
+    (local.set $slot (i32.const 1024))
+    (loop $next
+      (if (i32.load (local.get $slot)) (then (local.set $is_busy (i32.or
+        (i32.or (local.get $is_busy) (i64.ne (i64.load offset=8 (local.get $slot)) (i64.const 0)))
+        (i32.or (i32.load offset=4 (local.get $slot)) (i32.load (call $backlog (local.get $slot))))))))
+      (local.set $slot (i32.add (local.get $slot) (i32.const 16)))
+      (br_if $next (i32.lt_u (local.get $slot) (i32.const 1280))))
+    (local.get $is_busy))
+
+  (func $save (param $fd i32)
+    (if (call $is_busy) (then (return (call $write_all (local.get $fd) (i32.const 384) (i32.const 39)))))
+    (call $write_all (local.get $fd) (i32.const 320) (i32.const 39))
+    (i64.store (i32.const 8264) (global.get $first_identity))
+    (i64.store (i32.const 8272) (global.get $identity))
+    (i64.store (i32.const 8280) (global.get $last_stamp))
+    (i64.store (i32.const 8288) (global.get $serial))
+    (i64.store (i32.const 8296) (global.get $clean_ends))
+    (call $write_all (local.get $fd) (i32.const 8264) (i32.const 40)))
+
+  ;; The state is the last 40 bytes of the request.
+  (func $restore (param $fd i32) (param $count i32)
+    (if (i32.eq (i32.load (i32.const 16)) (i32.const 3)) (then unreachable))
+    (if (i32.eq (i32.load (i32.const 16)) (i32.const 4))
+      (then (return (call $write_all (local.get $fd) (i32.const 384) (i32.const 39)))))
+    (global.set $first_identity (i64.load offset=8224 (local.get $count)))
+    (global.set $identity (i64.load offset=8232 (local.get $count)))
+    (global.set $last_stamp (i64.load offset=8240 (local.get $count)))
+    (global.set $serial (i64.load offset=8248 (local.get $count)))
+    (global.set $clean_ends (i64.load offset=8256 (local.get $count)))
+    (call $write_all (local.get $fd) (i32.const 320) (i32.const 39)))
+
+  ;; The host's own requests are there as soon as their connections are. A user's may not be.
+  (func $welcome (param $slot i32) (param $listener i32) (local $fd i32) (local $count i32)
     (if (call $accept (local.get $listener) (i32.const 0) (local.get $slot)) (then unreachable))
+    (drop (call $set_flags (local.tee $fd (i32.load (local.get $slot))) (i32.const 4)))
+    (i64.store (i32.const 8264) (i64.const 0))
+    (i32.store (call $backlog (local.get $slot)) (i32.const 0))
+    (local.set $count (call $read (local.get $fd)))
+    (if (call $begins_with (i64.const 0x2e2f_2054_4547))
+      (then (call $save (local.get $fd)) (return (call $hang_up (local.get $slot)))))
+    (if (call $begins_with (i64.const 0x2e2f_2054_5550))
+      (then (call $restore (local.get $fd) (local.get $count)) (return (call $hang_up (local.get $slot)))))
     (call $write_all (i32.const 1) (i32.const 64) (i32.const 34))
-    (call $write_all (i32.load (local.get $slot)) (i32.const 64) (i32.const 36))
+    (call $write_all (local.get $fd) (i32.const 64) (i32.const 36))
     (drop (call $environ (i32.const 8) (i32.const 12)))
-    (if (i32.load (i32.const 8))
-      (then (drop (call $set_flags (i32.load (local.get $slot)) (i32.const 4))))))
+    (if (i32.eqz (i32.load (i32.const 8))) (then (drop (call $set_flags (local.get $fd) (i32.const 0)))))
+    (if (i32.le_s (local.get $count) (i32.const 0)) (then (return)))
+    ;; A repeated handshake ends in "Driftwood-Resumed: 1", and its user has had the echo.
+    (if (i64.ne (i64.load offset=8256 (local.get $count)) (i64.const 0x0a0d_0a0d_3120_3a64))
+      (then (call $echo (local.get $slot) (local.get $count)))))
 
   ;; Waits for a clock to reach the deadline (0), or a descriptor to be readable (1) or writable (2).
   (func $subscribe (param $tag i32) (param $kind i32) (param $source i32) (param $deadline i64)
@@ -271,6 +333,9 @@
 
   (func (export "_start") (local $listener i32) (local $due i32) (local $slot i32) (local $rounds i64)
     (global.set $identity (call $entropy))
+    (global.set $first_identity (global.get $identity))
+    (drop (call $args (i32.const 16) (i32.const 8)))
+    (global.set $version (i64.load32_u (i32.const 8)))
     (if (call $listen (i32.const 8)) (then unreachable))
     (local.set $listener (i32.load (i32.const 8)))
     (loop $round

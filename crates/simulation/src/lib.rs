@@ -14,6 +14,7 @@
 //! crate must not know how that code works: it judges only what a user, a server or an operator
 //! could see.
 
+mod changes;
 mod cluster;
 mod faults;
 mod guest;

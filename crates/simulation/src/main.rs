@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use driftwood_simulation::{Timeline, simulate};
+use driftwood_simulation::{Scenario, Timeline, simulate, simulate_scenario};
 use tracing_subscriber::EnvFilter;
 
 /// Runs a Driftwood cluster through faults, deterministically. For more cores, start more of these.
@@ -16,10 +16,13 @@ struct Arguments {
     /// How many seeds to play. With one, the nodes' logs are shown, as `RUST_LOG` filters them.
     #[arg(default_value_t = 1)]
     count: u64,
+    /// Play upgrades and forks, with faults at their steps.
+    #[arg(long)]
+    changes: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count } = Arguments::parse();
+    let Arguments { seed, count, changes } = Arguments::parse();
     if count == 1 {
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
         let log =
@@ -29,7 +32,8 @@ fn main() -> ExitCode {
     let (began, mut elapsed, mut failures) = (Instant::now(), Duration::ZERO, 0);
     let mut tally = BTreeMap::<_, u64>::new();
     for seed in seed..seed.saturating_add(count) {
-        let report = simulate(seed);
+        let report =
+            if changes { simulate_scenario(Scenario::Changes, seed) } else { simulate(seed) };
         elapsed += report.elapsed;
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         if let Some(violation) = report.violation {

@@ -16,11 +16,17 @@ pub struct Nemesis {
     healed_at: Duration,
     /// Two lost disks could hold the only copies of an entry.
     has_lost_disk: bool,
+    /// What half of the random faults wait for.
+    moments: &'static [Moment],
 }
 
 impl Nemesis {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, healed_at: now(), has_lost_disk: false }
+        Self { cluster, healed_at: now(), has_lost_disk: false, moments: &Moment::OF_STORES }
+    }
+
+    pub fn aiming_at(self, moments: &'static [Moment]) -> Self {
+        Self { moments, ..self }
     }
 
     /// Overlapping faults until `end`. Each call draws on a few kinds only, which then meet far
@@ -35,7 +41,7 @@ impl Nemesis {
         while now() < end {
             let gap = chance::millis(0..gap_ms);
             let targeted = match chance::one_in(2) {
-                true => timeout(2 * gap, moments::next(chance::pick(&Moment::ALL))).await.flatten(),
+                true => timeout(2 * gap, moments::next(chance::pick(self.moments))).await.flatten(),
                 false => None,
             };
             sleep(if targeted.is_some() { chance::millis(0..6) } else { gap }).await;
@@ -99,6 +105,9 @@ impl Nemesis {
                 self.partition(self.any(Host::Anchor), cluster.all(Host::Executor), length)
             }
             CutFromStore => self.partition(self.any(Host::Executor), vec![Host::Store], length),
+            CutFromMetadata => {
+                self.partition(self.any(Host::Executor), vec![Host::Metadata], length);
+            }
             CutFromJournal => self.cut_from_journal(length.min(Duration::from_secs(2))),
             DelayLink => self.delay_link(length.min(Duration::from_millis(2_500))),
             Slow => self.slow_down(host, length),

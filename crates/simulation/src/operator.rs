@@ -20,7 +20,7 @@ use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
 /// Longer than a controller keeps a command waiting.
 const ANSWER_WITHIN: Duration = Duration::from_secs(21);
-const APPS: [&str; 2] = ["pipelined", "strict"];
+pub const APPS: [&str; 2] = ["pipelined", "strict"];
 
 #[derive(Clone)]
 pub struct Operator {
@@ -30,7 +30,7 @@ pub struct Operator {
     /// Users, and commands under way.
     pub tasks: TaskTracker,
     /// Whether guests' writes may block, and so have one user wait for another.
-    may_block: bool,
+    pub may_block: bool,
     /// The programs that were started and are not being removed, each with a user of its own.
     programs: Arc<Mutex<Vec<(String, User)>>>,
 }
@@ -48,8 +48,14 @@ impl Operator {
     pub async fn deploy(&self) {
         self.execute(Command::Reserve(BUILD.hash.clone())).await;
         self.cluster.store_build().await;
+        self.deploy_with("").await;
+    }
+
+    /// Deploys both apps, with `more` in their manifests.
+    pub async fn deploy_with(&self, more: &str) {
         for app in APPS {
-            let manifest = format!("name = '{app}'\nmodule = ''\njournal = '{app}'\n{EGRESS}");
+            let manifest =
+                format!("name = '{app}'\nmodule = ''\njournal = '{app}'\n{more}\n{EGRESS}");
             let manifest = manifest.parse().expect("the manifest is valid");
             self.execute(Command::Deploy(App { manifest, module: BUILD.hash.clone() })).await;
         }
@@ -62,6 +68,11 @@ impl Operator {
         let mut start = Start { app, name: name.clone(), request, ..Start::default() };
         start.env.extend((!self.may_block).then(|| ("NONBLOCKING".into(), "1".into())));
         self.execute(Command::Start(start)).await;
+        self.send_users(name, "").await;
+    }
+
+    /// Sends a new program its users, who ask for this `path`.
+    pub async fn send_users(&self, name: String, path: &str) {
         let (program, url) = self
             .retry("find a program's URL", async |leader| {
                 let ProgramView { id, mut urls, .. } = leader.inspect(&name).await?.program;
@@ -72,7 +83,7 @@ impl Operator {
                 Ok((id, urls.pop_first().ok_or(RefusalKind::Pending.because("it has none"))?.1))
             })
             .await;
-        let credential = url.split('/').nth(3).expect("a URL has a credential").to_owned();
+        let credential = url.split('/').nth(3).expect("a URL has a credential").to_owned() + path;
         let user =
             User { cluster: self.cluster.clone(), program, credential, may_block: self.may_block };
         for _ in 0..chance::pick(&[1, 1, 2, 3]) {
@@ -113,7 +124,7 @@ impl Operator {
         self.start(name).await;
     }
 
-    fn any_program(&self) -> Option<(String, User)> {
+    pub fn any_program(&self) -> Option<(String, User)> {
         let programs = self.programs();
         (!programs.is_empty()).then(|| chance::pick(&programs))
     }
@@ -180,7 +191,7 @@ impl Operator {
         self.cluster.history().handle_undrained(number);
     }
 
-    async fn attempt(&self, command: Command) {
+    pub async fn attempt(&self, command: Command) {
         let leaders = self.cluster.leaders();
         if !leaders.is_empty() {
             tracing::info!("{command:?}");

@@ -6,6 +6,7 @@ use driftwood_controller::Handle;
 use driftwood_controller::view::{NodeRole, NodeState, RefusalKind};
 use futures::future::{join, join_all};
 
+use crate::changes;
 use crate::cluster::Cluster;
 use crate::faults::{self, Fault};
 use crate::guest::BUILD;
@@ -37,11 +38,15 @@ pub enum Scenario {
     /// Overlapping faults of one kind, among busy programs that move often. A race that this fault
     /// opens then comes up far sooner.
     RandomOf(Fault),
+    /// Overlapping faults of several kinds, while anchors are replaced in place again and again.
+    Replacements,
     /// One fault that lasts longer than any stall may.
     Sustained(Fault),
     /// Random faults that end while a sustained fault lasts, so that the cluster must recover
     /// without waiting for every machine to return.
     RandomDuringSustained(Fault),
+    /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
+    Changes,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -64,6 +69,7 @@ pub async fn play(scenario: Option<Scenario>) {
     let scenario = scenario.unwrap_or_else(Scenario::draw);
     let tempo_ms = match scenario {
         Scenario::RandomOf(_) => 20,
+        Scenario::Changes => chance::pick(&[20, 50, 100]),
         _ => chance::pick(&[50, 100, 150, 150]),
     };
     // These can keep a living anchor out of reach for longer than a stall may last. A guest that
@@ -73,17 +79,38 @@ pub async fn play(scenario: Option<Scenario>) {
         Scenario::Sustained(Fault::CutFromExecutors | Fault::Partition)
             | Scenario::RandomDuringSustained(_)
     );
+    let may_block = may_block && (scenario != Scenario::Changes || chance::one_in(3));
     let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
-    if matches!(scenario, Scenario::Sustained(_) | Scenario::Trial(_)) || !chance::one_in(10) {
+    if matches!(scenario, Scenario::Sustained(_) | Scenario::Changes | Scenario::Trial(_))
+        || !chance::one_in(10)
+    {
         opening.await.expect("it does not panic");
     }
     let has_lost_disk = match scenario {
         Scenario::Random => random_faults(&operator, None).await,
+        Scenario::Replacements => {
+            let (cluster, faults) = (&operator.cluster, random_faults(&operator, None));
+            let replacements = async {
+                loop {
+                    sleep(chance::millis(0..400)).await;
+                    cluster.replace_anchor(chance::pick(&cluster.all(Host::Anchor)));
+                }
+            };
+            tokio::select! {
+                biased;
+                has_lost_disk = faults => has_lost_disk,
+                never = replacements => never,
+            }
+        }
         Scenario::RandomOf(fault) => random_faults(&operator, Some(fault)).await,
         Scenario::Sustained(fault) => {
             sustained_fault(&operator, fault).await;
+            false
+        }
+        Scenario::Changes => {
+            changes::play(&operator).await;
             false
         }
         Scenario::Trial(trial) => {

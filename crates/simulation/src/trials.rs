@@ -32,8 +32,10 @@ pub enum Trial {
     UdpBlocked,
     /// The leader is paused, too briefly to be deposed.
     PausedLeader,
-    /// Every bookie's disk takes from 0.4 to 3 s for each request.
+    /// Every bookie's disk is slow, each to a degree of its own.
     SlowJournal,
+    /// Every bookie's disk takes from 0.4 to 3 s for each request.
+    CrawlingJournal,
     /// Every bookie is paused.
     PausedJournal,
     /// One executor is paused.
@@ -89,10 +91,13 @@ impl Trial {
             Self::PausedLeader => {
                 nemesis.inject(Fault::Pause, cluster.leaders()[0].0, chance::millis(200..1_200));
             }
-            Self::SlowJournal => {
+            Self::SlowJournal | Self::CrawlingJournal => {
                 for bookie in bookies {
                     cluster.history().impairments.add(bookie, Impairment::Unreliable, until);
-                    cluster.disk(bookie).slowness.begin_with(400..3_000, until);
+                    match self {
+                        Self::SlowJournal => cluster.disk(bookie).slowness.begin(until),
+                        _ => cluster.disk(bookie).slowness.begin_with(400..3_000, until),
+                    }
                 }
             }
             Self::PausedJournal => {

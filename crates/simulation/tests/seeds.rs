@@ -64,6 +64,22 @@ fn no_seed_breaks_a_promise() {
     }
 }
 
+#[test]
+fn anchors_are_replaced_in_place_among_other_faults_and_nobody_notices() {
+    let play_one = |seed| simulate_scenario(Scenario::Replacements, seed);
+    let reports = play(0..40, play_one, |report| report.violation.is_some());
+    for (seed, report) in &reports {
+        assert_eq!(report.violation, None, "in seed {seed}");
+    }
+    for step in [
+        "anchors replaced",
+        "anchors that went on after a successor failed",
+        "users sent on to a successor",
+    ] {
+        assert!(reports.values().any(|report| report.tally.contains_key(step)), "no {step}");
+    }
+}
+
 fn assert_survived(scenario: Scenario, seeds: Range<u64>) {
     let play_one = |seed| simulate_scenario(scenario, seed);
     for (seed, report) in play(seeds, play_one, |report| report.violation.is_some()) {
@@ -99,6 +115,11 @@ fn programs_leave_an_executor_that_reaches_all_but_the_store() {
 }
 
 #[test]
+fn programs_that_fail_over_to_an_executor_without_the_metadata_store_go_on_elsewhere() {
+    assert_survived(Scenario::RandomDuringSustained(Fault::CutFromMetadata), 0..60);
+}
+
+#[test]
 fn programs_outlive_a_store_that_corrupts_and_loses_what_they_write() {
     for fault in [Fault::BadWrites, Fault::EarlyCorruption] {
         assert_survived(Scenario::Sustained(fault), 0..20);
@@ -109,6 +130,22 @@ fn programs_outlive_a_store_that_corrupts_and_loses_what_they_write() {
 fn no_program_is_lost_while_a_good_copy_of_it_is_left() {
     for fault in [Fault::ObjectCorruption, Fault::StoreLoss, Fault::CacheCorruption] {
         assert_survived(Scenario::RandomOf(fault), 0..20);
+    }
+}
+
+#[test]
+fn upgrades_are_all_or_nothing_and_forks_share_only_the_past_whatever_dies_meanwhile() {
+    let play_one = |seed| simulate_scenario(Scenario::Changes, seed);
+    let reports = play(0..120, play_one, |report| report.violation.is_some());
+    for (seed, report) in &reports {
+        assert_eq!(
+            report.violation, None,
+            "see: cargo run -p driftwood-simulation -- --changes {seed}"
+        );
+    }
+    for what in ["upgrades seen by users", "forks", "forks of failed programs", "storage reclaimed"]
+    {
+        assert!(reports.values().any(|it| it.tally.contains_key(what)), "no seed got to {what}");
     }
 }
 
@@ -136,10 +173,19 @@ fn half_an_hour_of_packet_loss_evicts_nobody_thanks_to_datagrams() {
 
 #[test]
 fn trouble_that_all_executors_share_evicts_none_of_them() {
-    for trial in [Trial::UdpBlocked, Trial::PausedLeader, Trial::SlowJournal, Trial::PausedJournal]
-    {
+    for trial in [Trial::UdpBlocked, Trial::PausedLeader, Trial::PausedJournal] {
         assert_eq!(evictions(trial, 0..20).0, [0; 20], "{trial:?}");
     }
+}
+
+#[test]
+fn a_journal_that_is_slow_for_all_but_unevenly_evicts_nobody() {
+    assert_eq!(evictions(Trial::SlowJournal, 0..130).0, [0; 130]);
+}
+
+#[test]
+fn a_journal_that_is_very_slow_for_all_evicts_nobody() {
+    assert_eq!(evictions(Trial::CrawlingJournal, 0..130).0, [0; 130]);
 }
 
 #[test]

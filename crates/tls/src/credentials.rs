@@ -42,6 +42,16 @@ impl Credentials {
         })
     }
 
+    /// Reads the files again, for the future connections of every clone. If they cannot be used,
+    /// nothing changes.
+    pub fn reload(&self) -> Result<(), Error> {
+        let newer = Self::load(&self.dir)?;
+        self.connector.replace_with(&newer.connector);
+        self.members.replace_with(&newer.members);
+        self.anyone.replace_with(&newer.anyone);
+        Ok(())
+    }
+
     /// What this machine may act as.
     pub fn roles(&self) -> Roles {
         self.roles

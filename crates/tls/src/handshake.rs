@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -18,7 +19,7 @@ use crate::{AUTHORITY_FILE, Error, Roles, file_error};
 
 /// The end that dials. The default trusts nobody.
 #[derive(Clone, Debug)]
-pub struct Connector(Arc<ClientConfig>);
+pub struct Connector(Arc<RwLock<Arc<ClientConfig>>>);
 
 impl Default for Connector {
     fn default() -> Self {
@@ -37,10 +38,20 @@ impl Connector {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("ring supports TLS 1.3")
             .with_root_certificates(roots);
-        Self(Arc::new(match identity {
+        Self::of(match identity {
             Some(identity) => config.with_client_cert_resolver(identity.0.clone()),
             None => config.with_no_client_auth(),
-        }))
+        })
+    }
+
+    /// Dials as `config` says.
+    pub fn of(config: ClientConfig) -> Self {
+        Self(Arc::new(RwLock::new(config.into())))
+    }
+
+    /// Has this, and all its clones, make future connections as `newer` does.
+    pub fn replace_with(&self, newer: &Self) {
+        *self.0.write() = newer.config();
     }
 
     /// Starts TLS, and checks that the other end is the host in `address`, a `host:port`.
@@ -53,15 +64,15 @@ impl Connector {
         TlsConnector::from(self.config()).connect(name.map_err(io::Error::other)?, stream).await
     }
 
-    /// For an HTTP client that makes its own handshakes.
+    /// For an HTTP client that makes its own handshakes. It is another once it has been replaced.
     pub fn config(&self) -> Arc<ClientConfig> {
-        self.0.clone()
+        self.0.read().clone()
     }
 }
 
 /// The end that is dialled.
 #[derive(Clone, Debug)]
-pub struct Acceptor(Arc<ServerConfig>);
+pub struct Acceptor(Arc<RwLock<Arc<ServerConfig>>>);
 
 impl Acceptor {
     /// Admits anybody, showing a chain of certificates from any authority. Both files are PEM.
@@ -75,7 +86,17 @@ impl Acceptor {
             .expect("ring supports the default versions")
             .with_client_cert_verifier(clients)
             .with_cert_resolver(identity.0.clone());
-        Self(Arc::new(config))
+        Self(Arc::new(RwLock::new(config.into())))
+    }
+
+    /// Has this, and all its clones, answer future handshakes as `newer` does.
+    pub fn replace_with(&self, newer: &Self) {
+        *self.0.write() = newer.config();
+    }
+
+    /// For [`Records::accept`](crate::Records::accept).
+    pub fn config(&self) -> Arc<ServerConfig> {
+        self.0.read().clone()
     }
 
     /// Answers a client's handshake, and says which roles it has proved.
@@ -83,7 +104,7 @@ impl Acceptor {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let stream = TlsAcceptor::from(self.0.clone()).accept(stream).await?;
+        let stream = TlsAcceptor::from(self.config()).accept(stream).await?;
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let roles = shown.map_or(Roles::NONE, Roles::of);
         Ok((stream, roles))

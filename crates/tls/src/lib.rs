@@ -14,6 +14,7 @@ mod authority;
 mod credentials;
 mod handshake;
 mod members;
+mod portable;
 mod role;
 
 use std::path::{Path, PathBuf};
@@ -21,7 +22,9 @@ use std::path::{Path, PathBuf};
 pub use authority::{Authority, MEMBER_ROLE};
 pub use credentials::Credentials;
 pub use handshake::{Acceptor, Connector};
+pub use portable::Records;
 pub use role::{Role, Roles};
+pub use rustls::ClientConfig;
 
 const AUTHORITY_FILE: &str = "ca.pem";
 const IDENTITY_FILE: &str = "node.pem";

@@ -5,33 +5,46 @@
 //!             Started  Replayed   Agreed     Live      Chunk, Frame, Status, Captured, …
 //! ```
 //!
+//! New code is first run on trial, and then is where a replay of that would be:
+//!
+//! ```text
+//!   Start ─▶ Try ─────────────▶ TakeOver ─────────▶ Anchors ─▶ …
+//!            Chunk*, Listening  Chunk*, TookOver
+//! ```
+//!
 //! Both are the same executable, so nothing here is versioned.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image::Source;
+use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::link::{Holdings, Seen};
 use driftwood_protocol::stream::Summary;
+use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spec, StreamId};
 use driftwood_runtime::Fault;
-use driftwood_sandbox::descriptor;
 use serde::{Deserialize, Serialize};
 
 /// From an executor to a worker. Times are the machine's uptime, which the two share.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// The next layer of the image to start from, base first. Its bytes have been verified before.
-    Layer(#[serde(with = "SourceMessage")] Source),
+    /// The next layer of an image, base first. Its bytes have been verified before.
+    Layer(#[serde(with = "source")] Source),
     /// Restore the program from those layers, or start it afresh if there were none.
     Start(Arc<Spec>),
     /// Replay these chunks, each with its place in its log.
     Replay(Vec<(Position, Bytes)>),
-    /// Load the pages that the guest has not touched yet.
-    Prefetch,
+    /// Fetch the pages that are missing from the guest's memory.
+    Prefetch(Depth),
+    /// Load missing pages from the layers since the last `Start` or `Back`, which are of one of this
+    /// worker's own captures.
+    Back {
+        /// Whether to drop the cold pages among those that they have.
+        evict: bool,
+    },
     /// The living anchors. The program attaches on each link that is new.
     Anchors(Anchors),
     /// An anchor has answered that.
@@ -58,6 +71,36 @@ pub enum Command {
     ReadConsole(Offset),
     /// Answer with the program's connections and effects.
     ListStreams,
+    /// Answer with the guest's clock.
+    ReadClock,
+    /// Get the guest's state once it is between turns, if that is before this time, and freeze it.
+    HandOver(Duration),
+    /// The upgrade is off.
+    GoOn,
+    /// Run the program with no anchors. A new one's clock goes on from this reading.
+    Try(Option<ClockReading>),
+    /// Give it the pieces of what old code has handed over.
+    TakeOver(Vec<Bytes>),
+    /// The program that has been replayed so far becomes this fork of it.
+    Fork(Arc<Spec>),
+    /// Answer with the effects since this was last asked, or else with those that await an answer.
+    ListEffects,
+}
+
+/// What a guest's monotonic clock read at some uptime.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub(crate) guest: Duration,
+    pub(crate) uptime: Duration,
+}
+
+/// How near to the guest a prefetch brings its pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Depth {
+    /// Into the page cache, compressed.
+    Cache,
+    /// Into its memory. The worker then needs its layers no more.
+    Memory,
 }
 
 /// From a worker to its executor.
@@ -100,11 +143,23 @@ pub enum Event {
         pause: Duration,
     },
     /// That capture, compressed.
-    Layer(#[serde(with = "SourceMessage")] Source),
+    Layer(#[serde(with = "source")] Source),
     /// The answer to `ReadConsole`, with the offset that it starts at.
     Console(Offset, Bytes),
     /// The answer to `ListStreams`.
     Streams(Vec<Summary>),
+    /// The answer to `ReadClock`.
+    Clock(ClockReading),
+    /// A piece of what the guest hands over.
+    Legacy(Bytes),
+    /// The answer to `HandOver`, after all the pieces.
+    HandedOver(Result<(), NotUpgraded>),
+    /// The program on trial waits for users.
+    Listening,
+    /// The answer to `TakeOver`, after all the chunks. A refusal comes as `Failed`.
+    TookOver,
+    /// The answer to `ListEffects`: the first few, and how many more there are.
+    Effects(Vec<SentEffect>, u64),
     /// The program cannot go on here. Only its console can still be read.
     Failed(Failure),
     /// It has panicked, with this message, and will exit.
@@ -218,13 +273,35 @@ pub struct Anchor {
 /// Every living anchor. One that is missing is dead for good.
 pub type Anchors = Arc<BTreeMap<Boot, Anchor>>;
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Source")]
-enum SourceMessage {
-    Memory(Bytes),
-    File {
-        #[serde(with = "descriptor")]
-        file: Arc<File>,
-        bytes: usize,
-    },
+/// Sends a layer as a file if it has one.
+mod source {
+    use std::fs::File;
+
+    use driftwood_sandbox::descriptor;
+    use serde::{Deserializer, Serializer};
+
+    use super::{Arc, Bytes, Deserialize, Serialize, Source};
+
+    #[derive(Serialize, Deserialize)]
+    enum Sent {
+        Bytes(Bytes),
+        File(#[serde(with = "descriptor")] Arc<File>, usize),
+    }
+
+    pub fn serialize<S: Serializer>(source: &Source, serializer: S) -> Result<S::Ok, S::Error> {
+        let sent = match source {
+            Source::Memory(bytes) => Sent::Bytes(bytes.clone()),
+            Source::Shared { file, .. } | Source::File { file, .. } => {
+                Sent::File(file.clone(), source.size())
+            }
+        };
+        sent.serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Source, D::Error> {
+        Ok(match Sent::deserialize(deserializer)? {
+            Sent::Bytes(bytes) => Source::Memory(bytes),
+            Sent::File(file, bytes) => Source::File { file, bytes },
+        })
+    }
 }

@@ -4,10 +4,17 @@
 //! session is replaced rather than resumed: the client library would try the servers one by one,
 //! wait out a frozen one, and back off for seconds.
 //!
+//! A frozen server is found when it is needed, and not by frequent pings, which would be most of an
+//! idle ensemble's work: a slow request makes us ask our server for a sign of life, and then the
+//! others for a session. Whichever answers first is used.
+//!
 //! This crate must not know what is stored there.
 
 mod tunnel;
 
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use driftwood_tls::Connector;
@@ -15,24 +22,58 @@ use futures::future::select_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
-use zookeeper_client::{Client, Error, SessionState};
+use zookeeper_client::{Client, Error, SessionId, SessionState};
 
-/// A server that answers nothing for this long, not even a ping, is given up.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request that takes longer is a reason to check on its server.
+const SLOW_AFTER: Duration = Duration::from_millis(50);
+/// How long that server may then answer nothing before the others are tried. Answers come in order,
+/// so a session whose requests can be large needs more.
+const HEAD_START: Duration = Duration::from_millis(200);
+const BULK_HEAD_START: Duration = Duration::from_secs(1);
+/// The end of a slow write reaches the servers at nearly the same moment, and ours must not lose by that.
+const SERVER_SKEW: Duration = Duration::from_millis(50);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The client library gives up on a silent server after this long. It pings an idle one at three
+/// eighths of that, and wakes at each eighth.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(7);
 /// A server that answers pings but not requests is given up after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const SESSION_TIMEOUT: Duration = Duration::from_secs(6);
+const SESSION_TIMEOUT: Duration = Duration::from_secs(12);
 /// Redial often while the outage may be an election, and seldom once it is plainly more.
 const ELECTION: Duration = Duration::from_secs(3);
 const FAST_REDIAL: Duration = Duration::from_millis(30);
 const SLOW_REDIAL: Duration = Duration::from_millis(300);
+
+/// When each server was last found to be silent, by any session of this process. A seal uses two
+/// sessions in turn, and must not wait for each to find that out.
+static FOUND_SILENT: parking_lot::Mutex<BTreeMap<String, Instant>> =
+    parking_lot::Mutex::new(BTreeMap::new());
+
+#[derive(Debug)]
+struct Connection {
+    client: Client,
+    server: String,
+    since: Instant,
+}
+
+impl Connection {
+    fn is_usable(&self) -> bool {
+        is_connected(&self.client) && FOUND_SILENT.lock().get(&self.server) < Some(&self.since)
+    }
+}
 
 /// A way to reach an ensemble. It connects when first used, and again whenever it must.
 #[derive(Debug)]
 pub struct Session {
     servers: Vec<String>,
     tls: Option<Connector>,
-    client: Mutex<Option<Client>>,
+    current: Mutex<Option<Connection>>,
+    head_start: Duration,
+    /// How many requests and checks have been answered.
+    answers: AtomicU64,
+    /// Held during a check, so that a thousand slow requests make one. It holds the last session
+    /// that a check gave up.
+    checking: Mutex<Option<SessionId>>,
 }
 
 impl Session {
@@ -42,7 +83,14 @@ impl Session {
             server.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };
         let is_list = !servers.is_empty() && servers.iter().all(is_address);
-        is_list.then(|| Self { servers, tls: None, client: Mutex::default() })
+        let (tls, current, answers, checking) = Default::default();
+        is_list.then_some(Self { servers, tls, current, head_start: HEAD_START, answers, checking })
+    }
+
+    /// For large requests that few users wait for. It is slower to leave a silent server.
+    #[must_use]
+    pub fn for_bulk(self) -> Self {
+        Self { head_start: BULK_HEAD_START, ..self }
     }
 
     /// Speaks TLS, if given a connector.
@@ -58,16 +106,19 @@ impl Session {
 
     /// A connected client. Waits for ever.
     pub async fn client(&self) -> Client {
-        let mut current = self.client.lock().await;
-        if let Some(client) = current.take().filter(is_connected) {
-            return current.insert(client).clone();
+        let mut current = self.current.lock().await;
+        if let Some(connection) = current.take().filter(Connection::is_usable) {
+            return current.insert(connection).client.clone();
         }
-        let dials = self.servers.iter().map(|at| Box::pin(dial(at, self.tls.as_ref())));
-        let (client, ..) = select_all(dials).await;
-        current.insert(client).clone()
+        current.insert(self.dial_all().await).client.clone()
     }
 
-    /// Awaits `request`, made through `client`, until it times out or the client is disconnected.
+    async fn dial_all(&self) -> Connection {
+        select_all(self.servers.iter().map(|at| Box::pin(dial(at, self.tls.as_ref())))).await.0
+    }
+
+    /// Awaits `request`, made through `client`, until it times out, or the client is disconnected or
+    /// replaced.
     pub async fn supervise<T>(
         &self,
         client: &Client,
@@ -83,14 +134,50 @@ impl Session {
             biased;
             outcome = timeout(REQUEST_TIMEOUT, request) => outcome.unwrap_or(Err(Error::Timeout)),
             () = disconnected => Err(Error::ConnectionLoss),
+            () = self.replace_if_silent(client) => Err(Error::ConnectionLoss),
         };
+        self.answers.fetch_add(outcome.is_ok().into(), Relaxed);
         // The lock is held for long only by one who is replacing the client anyway.
         if outcome.is_err()
-            && let Ok(mut current) = self.client.try_lock()
+            && let Ok(mut current) = self.current.try_lock()
         {
-            current.take_if(|current| current.session_id() == client.session_id());
+            current.take_if(|current| current.client.session_id() == client.session_id());
         }
         outcome
+    }
+
+    /// Returns once `client`'s server is silent, and another has taken its place.
+    async fn replace_if_silent(&self, client: &Client) {
+        loop {
+            let answers = self.answers.load(Relaxed);
+            sleep(SLOW_AFTER).await;
+            let mut abandoned = self.checking.lock().await;
+            if *abandoned == Some(client.session_id()) {
+                return;
+            }
+            let is_silent = || self.answers.load(Relaxed) == answers;
+            if !is_silent() {
+                continue;
+            }
+            let asked_at = Instant::now();
+            let rival = async {
+                sleep(self.head_start).await;
+                let rival = self.dial_all().await;
+                sleep(SERVER_SKEW).await;
+                rival
+            };
+            tokio::select! {
+                biased;
+                Ok(_) = client.check_stat("/") => drop(self.answers.fetch_add(1, Relaxed)),
+                rival = rival => if is_silent() {
+                    let old = self.current.lock().await.replace(rival);
+                    let old = old.filter(|it| it.client.session_id() == client.session_id());
+                    FOUND_SILENT.lock().extend(old.map(|it| (it.server, asked_at)));
+                    *abandoned = Some(client.session_id());
+                    return;
+                },
+            }
+        }
     }
 }
 
@@ -99,7 +186,7 @@ fn is_connected(client: &Client) -> bool {
 }
 
 /// A server grants a session only through a quorum, so the first to do so is a good one.
-async fn dial(server: &str, tls: Option<&Connector>) -> Client {
+async fn dial(server: &str, tls: Option<&Connector>) -> Connection {
     let began = Instant::now();
     loop {
         let connector = Client::connector()
@@ -111,9 +198,9 @@ async fn dial(server: &str, tls: Option<&Connector>) -> Client {
             None => Ok(server.to_owned()),
         };
         if let Ok(address) = address.inspect_err(|error| debug!(server, %error, "cannot connect"))
-            && let Ok(client) = connector.connect(&address).await
+            && let Ok(Ok(client)) = timeout(DIAL_TIMEOUT, connector.connect(&address)).await
         {
-            return client;
+            return Connection { client, server: server.to_owned(), since: Instant::now() };
         }
         sleep(if began.elapsed() < ELECTION { FAST_REDIAL } else { SLOW_REDIAL }).await;
     }

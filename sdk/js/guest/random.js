@@ -4,16 +4,12 @@ Math.random = () => {
   throw new Error("a random number drawn during the build would be the same in every program");
 };
 
+/** Each number is drawn from the host. With a generator in memory, a fork would repeat its parent's. */
 export function seedRandom() {
-  let [a, b, c, d] = crypto.getRandomValues(new Int32Array(4));
-  // Marsaglia's xorshift128.
-  const next = () => {
-    const t = a ^ (a << 11);
-    a = b;
-    b = c;
-    c = d;
-    d ^= (d >>> 19) ^ t ^ (t >>> 8);
-    return d >>> 0;
+  const words = new Uint32Array(2);
+  const draw = crypto.getRandomValues.bind(crypto, words);
+  Math.random = () => {
+    draw();
+    return ((words[0] >>> 5) * 2 ** 26 + (words[1] >>> 6)) / 2 ** 53;
   };
-  Math.random = () => ((next() >>> 5) * 2 ** 26 + (next() >>> 6)) / 2 ** 53;
 }

@@ -5,6 +5,7 @@ import { acceptUpgrade } from "./handshake.js";
 import { LAST_CHUNK, readBody, readRequestHead, whenEnded, writeChunk, writeHead } from "./http.js";
 import { keepAliveForever } from "./lifetime.js";
 import { callBack, report } from "./report.js";
+import { answerAboutState, isAboutState } from "./state.js";
 import { ACCEPTED, WebSocket } from "./websocket.js";
 
 const MAX_BODY_BYTES = 64 << 20;
@@ -34,6 +35,7 @@ export function acceptForever(handleConnection) {
 async function handle(connection, handlers) {
   const departure = new AbortController();
   const request = await readRequest(connection, departure.signal);
+  if (isAboutState(request, handlers)) return answerAboutState(connection, request, handlers);
   const key = request.headers.get("sec-websocket-key");
   if (key && handlers.websocket) {
     await acceptUpgrade(connection, key);

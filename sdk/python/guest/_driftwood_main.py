@@ -9,10 +9,15 @@ import sys
 
 sys.dont_write_bytecode = True
 
+# Other modules keep what they find in the ones that these two change.
+import _driftwood.threads
+import _driftwood.blocking
+
 import atexit
 import os
 import runpy
 import shutil
+import threading
 import traceback
 
 from wit_world import exports
@@ -21,8 +26,8 @@ from wit_world.imports.exit import exit_with_code
 import _driftwood.absent
 import _driftwood.adapt
 import _driftwood.extensions
-import _driftwood.libraries
-from _driftwood import entropy, preload, share, threads
+import _driftwood.pairs
+from _driftwood import draws, entropy, preload, scheduler, share, upgrade
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
@@ -31,11 +36,14 @@ PROJECT, LIBRARY_COPY = "/2", "/3"
 class Run(exports.Run):
     def run(self):
         entropy.renew()
+        draws.from_host()
+        upgrade.answer_in_front()
+        scheduler.is_building = False
         os.chdir("/app")
         os.environ.setdefault("HOME", "/tmp")
         sys.stdout.reconfigure(line_buffering=True)
         status = run_main()
-        threads.run_all()
+        threading._shutdown()
         atexit._run_exitfuncs()
         sys.stdout.flush()
         sys.stderr.flush()

@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -75,7 +76,24 @@ func talk(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// With this, `driftwood upgrade` hands the conversation to new code, and users stay connected.
+func state(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Driftwood-State", "1")
+	if !oneAtATime.TryLock() {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	defer oneAtATime.Unlock()
+	if r.Method == http.MethodGet {
+		json.NewEncoder(w).Encode(conversation)
+	} else if err := json.NewDecoder(r.Body).Decode(&conversation); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+}
+
 func main() {
+	http.HandleFunc("/", talk)
+	http.HandleFunc("/.driftwood/state", state)
 	// On Driftwood, this gets the connections made to the program's URLs, whatever the address.
-	log.Fatal(http.ListenAndServe("localhost:8080", http.HandlerFunc(talk)))
+	log.Fatal(http.ListenAndServe("localhost:8080", nil))
 }

@@ -1,7 +1,7 @@
 """An agent with one conversation. Each WebSocket message is a question, and the answer streams back.
 
-This is an ordinary script, with nothing in it about Driftwood. When its machine dies, its
-variables, its sockets and the model's half-finished answer carry on somewhere else.
+This is an ordinary script, with no recovery code. When its machine dies, its variables, its
+sockets and the model's half-finished answer carry on somewhere else.
 """
 
 import asyncio
@@ -41,6 +41,15 @@ async def talk(socket):
             except OpenAIError as error:
                 await say("error", str(error))
             await say("done")
+
+
+def driftwood_save():
+    """With this and the next, `driftwood upgrade` hands the conversation to new code, and users stay connected."""
+    return None if one_at_a_time.locked() else json.dumps(conversation)
+
+
+def driftwood_restore(state):
+    conversation.extend(json.loads(state))
 
 
 async def main():

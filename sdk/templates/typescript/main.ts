@@ -15,6 +15,7 @@ const model = process.env.MODEL ?? "gpt-4o-mini";
 const client = new OpenAI({ apiKey: process.env.OPENAI_API_KEY ?? "unused", maxRetries: 0 });
 const conversation: OpenAI.ChatCompletionMessageParam[] = [];
 let lastTurn = Promise.resolve();
+let openTurns = 0;
 
 async function answer(question: string, say: Say) {
   conversation.push({ role: "user", content: question });
@@ -35,10 +36,17 @@ serve({
   websocket(socket) {
     const say: Say = (kind, text = "") => socket.send(JSON.stringify({ kind, text }));
     socket.addEventListener("message", ({ data }) => {
+      openTurns++;
       lastTurn = lastTurn
         .then(() => answer(data, say))
         .catch((error) => say("error", String(error)))
-        .then(() => say("done"));
+        .then(() => say("done"))
+        .finally(() => openTurns--);
     });
+  },
+  // With these two, `driftwood upgrade` hands the conversation to new code, and users stay connected.
+  saveState: () => (openTurns > 0 ? null : JSON.stringify(conversation)),
+  restoreState(state) {
+    conversation.push(...JSON.parse(new TextDecoder().decode(state)));
   },
 });

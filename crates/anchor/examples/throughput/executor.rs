@@ -9,7 +9,7 @@ use driftwood_net::{Encoding, Network, Outbound, Tcp, handshake};
 use driftwood_protocol::link::{FromAnchor, Holdings, ToAnchor};
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
 use driftwood_protocol::timeouts::KEEPALIVE;
-use driftwood_protocol::{Boot, EgressRule, Epoch, FormatRange, Frame, ProgramId, Retry, Serial};
+use driftwood_protocol::{Boot, EgressRule, Epoch, FormatRange, Frame, ProgramId, Serial};
 use tokio::time::interval;
 
 use crate::peers::{
@@ -47,7 +47,7 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
         });
     }
     let to = format!("http://{model}").parse()?;
-    let rule = EgressRule { to, retry: Retry::Idempotent, headers: BTreeMap::new() };
+    let rule = EgressRule::new(to);
     let mut executor = Executor { link, rule, streams: BTreeMap::new(), gated: Vec::new() };
 
     let body = "x".repeat(PROMPT_BYTES - 1);
@@ -67,7 +67,7 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
             first = inbound.recv() => {
                 let mut next = Some(first?);
                 while let Some(message) = next {
-                    if let FromAnchor::Frame(program, serial, frame) = message {
+                    if let FromAnchor::Frame(program, serial, frame) | FromAnchor::Gathered(program, serial, frame) = message {
                         executor.handle((program, serial), frame, args.rate > 0)?;
                     }
                     next = inbound.try_recv()?;

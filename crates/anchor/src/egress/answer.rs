@@ -3,9 +3,10 @@
 //! The guest's connection is local and kept alive, so closing it cannot mark the end of a body.
 
 use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response};
+use serde::{Deserialize, Serialize};
 
 /// What must be known of a request to read its answer.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RequestInfo {
     /// The method is `HEAD`, so the answer has no body, whatever its headers say.
     pub for_head: bool,
@@ -14,7 +15,7 @@ pub struct RequestInfo {
     pub in_isolation: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     body: Body,
     reusable: bool,

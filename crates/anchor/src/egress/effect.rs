@@ -7,28 +7,31 @@
 //! program opens another. So attempts are counted in its journal, where no anchor's death loses them,
 //! and each stream says which attempt it is.
 
-use std::convert::Infallible;
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use driftwood_http::{Malformed, Notice, Outcome, StatusCode};
-use driftwood_net::Socket;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{EgressRule, ProgramId, Retry};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use driftwood_protocol::{EgressRule, Retry};
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::answer::{Answer, RequestInfo};
-use super::request::Outgoing;
+use super::children::{self, Handled};
+use super::request::{Grant, Outgoing};
 use super::secrets::Secrets;
-use super::upstreams;
+use super::upload::{SLICE_BYTES, Upload};
+use super::{log_failed_dial, log_refusal, upstreams};
+use crate::handover::Task;
 use crate::hub::Port;
 use crate::outside;
 use crate::scheduler::yield_turn;
 use crate::switchboard::{Demand, Output, Stream};
+use crate::wire::Wire;
 
 /// A dial that fails reaches no server, so the anchor repeats it without telling the program.
 const DIALS_MAX: u8 = 8;
@@ -38,101 +41,71 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
 const ABANDONED_GRACE: Duration = Duration::from_secs(1);
-/// How much of a prompt is copied or written before other tasks get a turn.
-const SLICE_BYTES: usize = 64 << 10;
 const READS_PER_TURN: usize = 4;
 
-type Reader = dyn AsyncRead + Send + Unpin;
-type Writer = dyn AsyncWrite + Send + Unpin;
+/// All that outlasts a wait is kept here, so that the task can be stopped at any one and go on in
+/// another process.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Effect {
+    rule: EgressRule,
+    attempt: u8,
+    stage: Stage,
+}
 
-pub async fn perform(port: Port, rule: EgressRule, key: String, attempt: u8) {
-    let settings = port.hub.settings().await;
-    let secrets = Secrets { all: &settings.secrets, app: port.app() };
-    let mut outgoing = Outgoing::new(&rule, &key, secrets);
-    if receive(&port, &mut outgoing).await != Ending::Clean {
-        return port.with(|stream| stream.cut(Failure::Aborted));
+#[derive(Clone, Serialize, Deserialize)]
+enum Stage {
+    /// Nothing is sent before the request is whole: a server must not act on half of one.
+    Receiving {
+        key: String,
+        outgoing: Box<Outgoing>,
+    },
+    Dialling {
+        request: Bytes,
+        info: RequestInfo,
+        failures: u8,
+    },
+    Asking(Question),
+    Answering {
+        upload: Upload,
+        answer: Answer,
+    },
+    /// The attempt has failed, and the program is to make another after a pause.
+    BackingOff,
+}
+
+/// A request whose answer has not begun.
+#[derive(Clone, Serialize, Deserialize)]
+struct Question {
+    upload: Upload,
+    info: RequestInfo,
+    received: Vec<u8>,
+}
+
+impl Effect {
+    pub fn new(rule: EgressRule, key: String, attempt: u8) -> Self {
+        Self { rule, attempt, stage: Stage::Receiving { key, outgoing: Box::default() } }
     }
-    let (asks_for_head, request) = (outgoing.asks_for_head(), outgoing.finish());
-    drop(settings);
 
-    let effect = Effect {
-        port: &port,
-        program: port.with(|stream| stream.program()),
-        rule: &rule,
-        attempt,
-        read_ahead_bytes: port.read_ahead_bytes(),
-    };
-    let start = async {
-        let (request, info) = request.map_err(NoAnswer::Unsent)?;
-        effect.start(request, info).await
-    };
-    let started = tokio::select! {
-        biased;
-        () = port.until(|stream| stream.is_cut().then_some(())) => return,
-        started = start => started,
-    };
-    let (notice, outcome) = match started {
-        Ok(exchange) => return effect.finish(exchange).await,
-        Err(NoAnswer::Retryable) => return port.with(|stream| stream.cut(Failure::Unknown)),
-        Err(NoAnswer::Unsent(notice)) => (notice, effect.earlier_attempts()),
-        Err(NoAnswer::InDoubt(notice)) => (notice, Outcome::Unknown),
-    };
-    port.with(|stream| {
-        stream.write(&notice.to_guest(outcome, !asks_for_head));
-        stream.end(Ending::Clean);
+    pub fn needs_socket(&self) -> bool {
+        matches!(self.stage, Stage::Asking(_) | Stage::Answering { .. })
+    }
+}
+
+/// Carries the effect on from its present stage.
+pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
+    port.hub.clone().scheduler.spawn(async move {
+        let Effect { rule, attempt, stage } = &mut effect;
+        let attempt = Attempt { port: &port, rule, number: *attempt };
+        if port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire))).await.is_none() {
+            port.park(wire, Task::Effect(Box::new(effect)));
+        }
     });
 }
 
-/// Nothing is sent before the request is whole: a server must not act on half of one.
-async fn receive(port: &Port, outgoing: &mut Outgoing<'_>) -> Ending {
-    loop {
-        let step = port.until(|stream| match stream.output() {
-            Output::Pending => None,
-            Output::Ended(ending) => Some(Some(ending)),
-            Output::Bytes(bytes) => {
-                let count = bytes.len().min(SLICE_BYTES);
-                outgoing.push(&bytes[..count]);
-                stream.consume(count);
-                Some(None)
-            }
-        });
-        if let Some(ending) = step.await {
-            return ending;
-        }
-        // Refuse rather than wait for memory: if half-received requests held all of it, none could
-        // finish.
-        if !port.charge(outgoing.held_bytes()) {
-            let message = "the anchor holds too many large requests";
-            outgoing.refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
-        }
-        yield_turn().await;
-    }
-}
-
-struct Effect<'a> {
+struct Attempt<'a> {
     port: &'a Port,
-    program: ProgramId,
     rule: &'a EgressRule,
-    attempt: u8,
-    read_ahead_bytes: usize,
-}
-
-/// An attempt whose answer has begun.
-struct Exchange {
-    socket: Socket,
-    upload: Upload,
-    answer: Answer,
-    head: Vec<u8>,
-    after_head: Vec<u8>,
-}
-
-enum NoAnswer {
-    /// The program should send the effect again.
-    Retryable,
-    /// This attempt reached no server. Earlier attempts may have.
-    Unsent(Notice),
-    /// It may have reached the server, and is not to be sent again.
-    InDoubt(Notice),
+    number: u8,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -142,147 +115,223 @@ enum AttemptError {
     Unreadable(Malformed),
 }
 
-impl Effect<'_> {
-    /// The outcome to assume for earlier attempts, which may have gone through other anchors.
-    fn earlier_attempts(&self) -> Outcome {
-        if self.attempt > 1 { Outcome::Unknown } else { Outcome::NotSent }
+/// Each step returns the next stage, or nothing once the effect is over. All are cancel safe.
+impl Attempt<'_> {
+    async fn run(&self, stage: &mut Stage, wire: &mut Option<Wire>) -> Option<()> {
+        loop {
+            *stage = match stage {
+                Stage::Receiving { key, outgoing } => self.receive(key, outgoing).await?,
+                Stage::Dialling { request, info, failures } => {
+                    *wire = Some(match self.rule.to.app() {
+                        // Boxed, or every effect's task would carry the room for it.
+                        Some(app) => {
+                            self.unless_cut(Box::pin(self.call(app, request, info))).await?
+                        }
+                        None => self.unless_cut(self.dial(*info, failures)).await?,
+                    });
+                    let upload = Upload::new(std::mem::take(request));
+                    Stage::Asking(Question { upload, info: *info, received: Vec::new() })
+                }
+                Stage::Asking(question) => self.unless_cut(self.ask(question, wire)).await?,
+                Stage::Answering { upload, answer } => self.finish(upload, answer, wire).await?,
+                Stage::BackingOff => self.unless_cut(self.ask_for_another()).await?,
+            };
+        }
     }
 
-    /// A server may close an idle connection just as we write. Only a request that can be repeated
-    /// takes that risk, and only once.
-    fn idle_connection(&self, info: RequestInfo) -> Option<Socket> {
-        let may_risk = self.rule.retry == Retry::Idempotent && self.attempt == 1;
-        let reuse = || self.port.hub.upstreams.reuse(self.program, &self.rule.to);
-        (may_risk && !info.in_isolation).then(reuse).flatten()
+    async fn unless_cut<T>(&self, step: impl Future<Output = Option<T>>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.port.until(|stream| stream.is_cut().then_some(())) => None,
+            next = step => next,
+        }
     }
 
-    async fn start(&self, request: Bytes, info: RequestInfo) -> Result<Exchange, NoAnswer> {
-        let (to, attempt) = (&self.rule.to, self.attempt);
-        let notice = |message| Notice::new(StatusCode::BAD_GATEWAY, message);
-        let socket = match self.idle_connection(info) {
-            Some(socket) => socket,
-            None => self.dial().await.map_err(|error| {
-                NoAnswer::Unsent(notice(format!("cannot connect to {to}: {error}")))
-            })?,
-        };
-        let error = match self.send(socket, request, info).await {
-            Ok(exchange) => return Ok(exchange),
-            Err(AttemptError::Lost(error)) => error,
-            Err(AttemptError::Unreadable(problem)) => {
+    async fn receive(&self, key: &str, outgoing: &mut Outgoing) -> Option<Stage> {
+        // No executor is let in before there are settings.
+        let settings = self.port.hub.current_settings().unwrap_or_default();
+        let access = self.port.access().unwrap_or_default();
+        let secrets =
+            Secrets { all: &settings.secrets, own: &access.secrets, app: self.port.app() };
+        let grant = Grant { rule: self.rule, key, secrets };
+        loop {
+            let step = self.port.until(|stream| match stream.output() {
+                Output::Pending => None,
+                Output::Ended(ending) => Some(Some(ending)),
+                Output::Bytes(bytes) => {
+                    let count = bytes.len().min(SLICE_BYTES);
+                    outgoing.push(&bytes[..count], &grant);
+                    stream.consume(count);
+                    Some(None)
+                }
+            });
+            match step.await {
+                None => {}
+                Some(Ending::Clean) => break,
+                Some(Ending::Broken(_)) => return self.cut(Failure::Aborted),
+            }
+            // Refuse rather than wait for memory: if half-received requests held all of it, none
+            // could finish.
+            if !self.port.charge(outgoing.held_bytes()) {
+                let message = "the anchor holds too many large requests";
+                outgoing.refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
+            }
+            yield_turn().await;
+        }
+        let for_head = outgoing.asks_for_head();
+        match std::mem::take(outgoing).finish() {
+            Ok((request, info)) => Some(Stage::Dialling { request, info, failures: 0 }),
+            Err(notice) => self.refuse(&notice, for_head),
+        }
+    }
+
+    async fn call(&self, app: &str, request: &mut Bytes, info: &mut RequestInfo) -> Option<Wire> {
+        match children::handle(self.port, app, request).await {
+            Ok(Handled::Call(wire, rewritten)) => {
+                (*request, info.in_isolation) = (rewritten, true);
+                Some(wire)
+            }
+            Ok(Handled::Done(answer)) => self.answer(answer),
+            Err(notice) => self.refuse(&notice, info.for_head),
+        }
+    }
+
+    async fn dial(&self, info: RequestInfo, failures: &mut u8) -> Option<Wire> {
+        let (upstreams, to) = (&self.port.hub.upstreams, &self.rule.to);
+        // A server may close an idle connection just as we write. Only a request that can be
+        // repeated takes that risk, and only once.
+        let may_risk = self.rule.retry == Retry::Idempotent && self.number == 1;
+        if may_risk
+            && !info.in_isolation
+            && let Some(idle) =
+                upstreams.reuse(self.port.with(|stream| stream.program()), self.rule)
+        {
+            return Some(idle);
+        }
+        loop {
+            let error = match upstreams.dial(self.rule).await {
+                Ok(wire) => return Some(wire),
+                Err(error) => error,
+            };
+            *failures += 1;
+            log_failed_dial(self.port, self.rule, &error);
+            if *failures >= DIALS_MAX || error.kind() == io::ErrorKind::PermissionDenied {
+                let notice = bad_gateway(format!("cannot connect to {to}: {error}"));
+                return self.explain(&notice, self.earlier_attempts(), info.for_head);
+            }
+            back_off(*failures).await;
+        }
+    }
+
+    async fn ask(&self, question: &mut Question, wire: &mut Option<Wire>) -> Option<Stage> {
+        let (to, attempt, for_head) = (&self.rule.to, self.number, question.info.for_head);
+        let error = match self.await_head(question, wire.as_mut()?).await {
+            Some(Ok((mut answer, head))) => {
+                let after_head = Some(&question.received[..]);
+                let begun = self.port.with(|stream| {
+                    stream.write(&head);
+                    pass_on(&mut answer, after_head, stream)
+                });
+                let upload = std::mem::take(&mut question.upload);
+                return begun.is_ok().then_some(Stage::Answering { upload, answer });
+            }
+            Some(Err(AttemptError::Unreadable(problem))) => {
                 let message = format!("{to} gave an answer that cannot be passed on: {problem}");
-                return Err(NoAnswer::InDoubt(notice(message)));
+                return self.explain(&bad_gateway(message), Outcome::Unknown, for_head);
+            }
+            Some(Err(AttemptError::Lost(error))) => error,
+            None => {
+                wire.take_if(|_| question.upload.is_done()).into_iter().for_each(upstreams::close);
+                io::Error::other("the program has closed the connection")
             }
         };
+        *wire = None;
         tracing::debug!(%to, attempt, %error, "an attempt failed");
         // The program would give up by itself, but could not say what went wrong.
         let is_last = attempt >= self.rule.retry.attempts_max();
         if is_last || self.port.with(|stream| stream.is_closed_by_program()) {
             let message = format!("{to} gave no answer to attempt {attempt}: {error}");
-            return Err(NoAnswer::InDoubt(notice(message)));
+            return self.explain(&bad_gateway(message), Outcome::Unknown, for_head);
         }
-        back_off(attempt).await;
-        Err(NoAnswer::Retryable)
+        Some(Stage::BackingOff)
     }
 
-    async fn dial(&self) -> io::Result<Socket> {
-        let mut dials = 1;
-        loop {
-            match self.port.hub.upstreams.dial(&self.rule.to).await {
-                Err(error) if dials < DIALS_MAX => {
-                    tracing::debug!(to = %self.rule.to, dials, %error, "cannot connect");
-                }
-                dialled => return dialled,
-            }
-            back_off(dials).await;
-            dials += 1;
-        }
-    }
-
-    /// Reads while it writes, because a server may refuse a long request without reading it all.
+    /// Returns nothing if the guest has given up, and the server has not answered soon after.
     ///
     /// It waits for as long as the guest does: a tool may work for hours before it responds, and
     /// giving up would run it again. TCP keepalive ends the wait if the server's machine is gone.
-    async fn send(
-        &self,
-        mut socket: Socket,
-        request: Bytes,
-        info: RequestInfo,
-    ) -> Result<Exchange, AttemptError> {
-        let mut upload = Upload { unsent: request, done: false };
-        let mut received = Vec::new();
-        let abandoned = async {
-            tokio::select! {
-                biased;
-                never = upload.run_and_wait(&mut socket.writer, self.port) => match never {},
-                () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
-            }
-            _ = timeout(ABANDONED_UPLOAD_TIMEOUT, upload.run(&mut socket.writer, self.port)).await;
-            sleep(ABANDONED_GRACE).await;
-        };
-        let begun = tokio::select! {
+    async fn await_head(&self, question: &mut Question, wire: &mut Wire) -> Option<Head> {
+        tokio::select! {
             biased;
-            () = abandoned => None,
-            begun = self.read_head(&mut socket.reader, &mut received, info) => Some(begun?),
-        };
-        let Some((answer, head)) = begun else {
-            if upload.done {
-                upstreams::close(socket);
-            }
-            return Err(AttemptError::Lost(io::Error::other(
-                "the program has closed the connection",
-            )));
-        };
-        Ok(Exchange { socket, upload, answer, head, after_head: received })
-    }
-
-    async fn read_head(
-        &self,
-        reader: &mut Reader,
-        received: &mut Vec<u8>,
-        info: RequestInfo,
-    ) -> Result<(Answer, Vec<u8>), AttemptError> {
-        loop {
-            outside::read_more(reader, received).await.map_err(AttemptError::Lost)?;
-            let begun = Answer::begin(received, info, self.earlier_attempts());
-            if let Some(begun) = begun.map_err(AttemptError::Unreadable)? {
-                return Ok(begun);
-            }
-            yield_turn().await;
+            head = poll_fn(|cx| self.poll_head(question, wire, cx)) => return Some(head),
+            () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
         }
-    }
-
-    async fn finish(&self, exchange: Exchange) {
-        let Exchange { mut socket, mut upload, mut answer, head, after_head } = exchange;
-        let start = self.port.with(|stream| {
-            stream.write(&head);
-            self.pass_on(&mut answer, Some(&after_head), stream)
+        let uploading = poll_fn(|cx| match self.poll_head(question, wire, cx) {
+            Poll::Pending if question.upload.is_over() => Poll::Ready(None),
+            head => head.map(Some),
         });
-        drop((head, after_head));
-        if start.is_ok() {
-            tokio::select! {
-                biased;
-                never = upload.run_and_wait(&mut socket.writer, self.port) => match never {},
-                _ = poll_fn(|cx| self.poll_body(&mut answer, &mut socket.reader, cx)) => {}
-            }
+        if let Ok(Some(head)) = timeout(ABANDONED_UPLOAD_TIMEOUT, uploading).await {
+            return Some(head);
         }
+        timeout(ABANDONED_GRACE, poll_fn(|cx| self.poll_head(question, wire, cx))).await.ok()
+    }
+
+    /// Reads while it writes, because a server may refuse a long request without reading it all.
+    fn poll_head(
+        &self,
+        Question { upload, info, received }: &mut Question,
+        wire: &mut Wire,
+        cx: &mut Context<'_>,
+    ) -> Poll<Head> {
+        upload.advance(wire, self.port, cx);
+        let read = outside::poll_read(wire, cx, |bytes| {
+            received.extend_from_slice(bytes);
+            bytes.len()
+        });
+        if ready!(read).map_err(AttemptError::Lost)? == 0 {
+            return Poll::Ready(Err(AttemptError::Lost(outside::closed())));
+        }
+        let begun = Answer::begin(received, *info, self.earlier_attempts());
+        if let Some(begun) = begun.map_err(AttemptError::Unreadable)? {
+            return Poll::Ready(Ok(begun));
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    async fn finish(
+        &self,
+        upload: &mut Upload,
+        answer: &mut Answer,
+        wire: &mut Option<Wire>,
+    ) -> Option<Stage> {
+        let (open, read_ahead_bytes) = (wire.as_mut()?, self.port.read_ahead_bytes());
+        _ = poll_fn(|cx| {
+            upload.advance(open, self.port, cx);
+            self.poll_body(answer, open, read_ahead_bytes, cx)
+        })
+        .await;
         // If the answer is incomplete, dropping the port ends its stream with an error.
-        let repeatable = self.rule.retry == Retry::Idempotent;
-        if answer.leaves_connection_reusable() && upload.done && repeatable {
-            self.port.hub.upstreams.keep(self.program, &self.rule.to, socket);
+        let (wire, repeatable) = (wire.take()?, self.rule.retry == Retry::Idempotent);
+        if answer.leaves_connection_reusable() && upload.is_done() && repeatable {
+            let program = self.port.with(|stream| stream.program());
+            self.port.hub.upstreams.keep(program, self.rule, wire);
         } else if answer.is_complete() {
-            upstreams::close(socket);
+            upstreams::close(wire);
         }
+        None
     }
 
     fn poll_body(
         &self,
         answer: &mut Answer,
-        reader: &mut Reader,
+        wire: &mut Wire,
+        read_ahead_bytes: usize,
         cx: &mut Context<'_>,
     ) -> Poll<io::Result<()>> {
         let mut demand = self.port.with(|stream| {
             stream.watch(cx.waker());
-            stream.demand(self.read_ahead_bytes)
+            stream.demand(read_ahead_bytes)
         });
         for _ in 0..READS_PER_TURN {
             match demand {
@@ -290,9 +339,11 @@ impl Effect<'_> {
                 Demand::Full => return Poll::Pending,
                 Demand::Gone => return Poll::Ready(Ok(())),
             }
-            let read = outside::poll_read(reader, cx, |bytes| {
+            let read = outside::poll_read(wire, cx, |bytes| {
                 let bytes = Some(bytes).filter(|bytes| !bytes.is_empty());
-                self.port.with(|stream| self.pass_on(answer, bytes, stream))
+                self.port.with(|stream| {
+                    pass_on(answer, bytes, stream).map(|()| stream.demand(read_ahead_bytes))
+                })
             });
             demand = ready!(read)?.map_err(invalid)?;
         }
@@ -300,52 +351,61 @@ impl Effect<'_> {
         Poll::Pending
     }
 
-    /// Hands the program the next bytes of the body, or `None` once the server has closed.
-    fn pass_on(
-        &self,
-        answer: &mut Answer,
-        bytes: Option<&[u8]>,
-        stream: &mut Stream,
-    ) -> Result<Demand, Malformed> {
-        match bytes {
-            Some(bytes) => answer.push(bytes, |bytes| stream.write(bytes))?,
-            None => answer.handle_close(|bytes| stream.write(bytes))?,
-        }
-        if answer.is_complete() {
+    async fn ask_for_another(&self) -> Option<Stage> {
+        back_off(self.number).await;
+        self.cut(Failure::Unknown)
+    }
+
+    /// The outcome to assume for earlier attempts, which may have gone through other anchors.
+    fn earlier_attempts(&self) -> Outcome {
+        if self.number > 1 { Outcome::Unknown } else { Outcome::NotSent }
+    }
+
+    fn refuse<T>(&self, notice: &Notice, for_head: bool) -> Option<T> {
+        log_refusal(self.port, self.rule, &notice.message);
+        self.explain(notice, self.earlier_attempts(), for_head)
+    }
+
+    fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
+        self.answer(&notice.to_guest(outcome, !for_head))
+    }
+
+    /// Ends the effect with an answer of the anchor's own.
+    fn answer<T>(&self, answer: &[u8]) -> Option<T> {
+        self.port.with(|stream| {
+            stream.write(answer);
             stream.end(Ending::Clean);
-        }
-        Ok(stream.demand(self.read_ahead_bytes))
+        });
+        None
+    }
+
+    fn cut(&self, failure: Failure) -> Option<Stage> {
+        self.port.with(|stream| stream.cut(failure));
+        None
     }
 }
 
-struct Upload {
-    unsent: Bytes,
-    done: bool,
+/// The start of an answer, and its head as the guest sees it.
+type Head = Result<(Answer, Vec<u8>), AttemptError>;
+
+/// Hands the program the next bytes of the body, or `None` once the server has closed.
+fn pass_on(
+    answer: &mut Answer,
+    bytes: Option<&[u8]>,
+    stream: &mut Stream,
+) -> Result<(), Malformed> {
+    match bytes {
+        Some(bytes) => answer.push(bytes, |bytes| stream.write(bytes))?,
+        None => answer.handle_close(|bytes| stream.write(bytes))?,
+    }
+    if answer.is_complete() {
+        stream.end(Ending::Clean);
+    }
+    Ok(())
 }
 
-impl Upload {
-    /// Cancel safe. A failure is left for the reader to find, as an answer may come before it.
-    async fn run(&mut self, writer: &mut Writer, port: &Port) {
-        while !self.unsent.is_empty() {
-            let slice = &self.unsent[..self.unsent.len().min(SLICE_BYTES)];
-            let Ok(count @ 1..) = writer.write(slice).await else { return };
-            self.unsent.advance(count);
-            if !self.unsent.is_empty() {
-                yield_turn().await;
-            }
-        }
-        // An empty view would keep the whole prompt alive for as long as the answer streams.
-        self.unsent = Bytes::new();
-        port.charge(0);
-        self.done = writer.flush().await.is_ok();
-    }
-
-    /// Uploads and then never returns, so that the other branch of a `select!` decides when to
-    /// stop.
-    async fn run_and_wait(&mut self, writer: &mut Writer, port: &Port) -> Infallible {
-        self.run(writer, port).await;
-        pending().await
-    }
+fn bad_gateway(message: String) -> Notice {
+    Notice::new(StatusCode::BAD_GATEWAY, message)
 }
 
 async fn back_off(failures: u8) {

@@ -1,48 +1,77 @@
 //! Makes outbound connections for programs, to the targets that their rules name and nowhere else.
 
 mod answer;
+mod children;
 mod effect;
 mod pool;
+mod public;
 mod request;
 mod secrets;
 mod smuggling;
+mod upload;
 mod upstreams;
 
-use driftwood_protocol::Target;
+use std::fmt::Display;
+use std::io;
+use std::pin::pin;
+
+pub use children::Children;
+use driftwood_protocol::EgressRule;
 use driftwood_protocol::stream::{Failure, Opening};
+pub use effect::{Effect, resume};
 pub use upstreams::Upstreams;
 
+use crate::handover::Task;
 use crate::hub::Port;
 use crate::relay;
 use crate::session::Session;
+use crate::wire::Wire;
 
 /// Finds a socket for a stream that a program has opened.
 pub fn open(port: Port, opening: Opening) {
-    let hub = port.hub.clone();
     match opening {
-        Opening::Raw(rule) if !rule.to.scheme.carries_effects() => {
-            hub.scheduler.spawn(raw(port, rule.to))
-        }
+        Opening::Raw(rule) if !rule.to.scheme.carries_effects() => dial(port, rule),
         Opening::Effect { rule, key, attempt } if rule.to.scheme.carries_effects() => {
-            hub.scheduler.spawn(effect::perform(port, rule, key, attempt));
+            resume(port, None, Effect::new(rule, key, attempt));
         }
         _ => port.with(|stream| stream.cut(Failure::Unreachable)),
     }
 }
 
-async fn raw(port: Port, to: Target) {
-    let dialled = tokio::select! {
+/// Connects a raw stream.
+pub fn dial(port: Port, rule: EgressRule) {
+    port.hub.clone().scheduler.spawn(async move {
+        let dialled = port.hub.gate.unless_frozen(pin!(connect(&port, &rule))).await;
+        match dialled {
+            None => port.park(None, Task::Dial(Box::new(rule))),
+            Some(Some(wire)) => relay::start(port, wire, Session::raw()),
+            Some(None) => port.with(|stream| stream.cut(Failure::Unreachable)),
+        }
+    });
+}
+
+async fn connect(port: &Port, rule: &EgressRule) -> Option<Wire> {
+    tokio::select! {
         biased;
-        () = port.until(|stream| stream.is_cut().then_some(())) => return,
-        dialled = port.hub.upstreams.dial(&to) => dialled,
-    };
-    match dialled {
-        Ok(socket) => relay::run(port, socket, Session::raw()).await,
-        Err(error) => {
-            tracing::debug!(%to, %error, "cannot connect");
-            port.with(|stream| stream.cut(Failure::Unreachable));
+        () = port.until(|stream| stream.is_cut().then_some(())) => None,
+        dialled = port.hub.upstreams.dial(rule) => {
+            dialled.inspect_err(|error| log_failed_dial(port, rule, error)).ok()
         }
     }
+}
+
+fn log_failed_dial(port: &Port, rule: &EgressRule, error: &io::Error) {
+    if error.kind() == io::ErrorKind::PermissionDenied {
+        log_refusal(port, rule, error);
+    } else {
+        tracing::debug!(to = %rule.to, %error, "cannot connect");
+    }
+}
+
+/// The program is told too, but may not pass it on.
+fn log_refusal(port: &Port, rule: &EgressRule, why: &dyn Display) {
+    let (program, app) = (port.with(|stream| stream.program()), port.app());
+    tracing::warn!(%program, app, to = %rule.to, "refused: {why}");
 }
 
 #[cfg(test)]

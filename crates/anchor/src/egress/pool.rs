@@ -52,6 +52,10 @@ impl<C> Pool<C> {
         self.remove(sequence)
     }
 
+    pub fn into_connections(self) -> impl Iterator<Item = C> {
+        self.idle.into_values().map(|(_, connection)| connection)
+    }
+
     fn of(&self, program: ProgramId) -> impl DoubleEndedIterator<Item = (Sequence, &Target)> {
         let own = self.idle.range((program, 0)..=(program, Sequence::MAX));
         own.map(|((_, sequence), (to, _))| (*sequence, to))

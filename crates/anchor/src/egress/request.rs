@@ -4,6 +4,7 @@ use bytes::Bytes;
 use driftwood_http::{Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Request, StatusCode};
 use driftwood_protocol::EgressRule;
 use http::{HeaderName, HeaderValue};
+use serde::{Deserialize, Serialize};
 
 use super::answer::RequestInfo;
 use super::secrets::Secrets;
@@ -12,20 +13,25 @@ use super::smuggling::{self, BodyScan};
 /// A rule's headers cannot change where a request goes or where it ends.
 const RESERVED: [&str; 3] = ["host", "content-length", "transfer-encoding"];
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 enum Stage {
+    #[default]
     Head,
     Body(Request, Body),
     /// The rest is dropped as it arrives, because a guest reads only once it has written.
     Refused(Notice),
 }
 
+/// What a request's head is rewritten with.
+pub struct Grant<'a> {
+    pub rule: &'a EgressRule,
+    pub key: &'a str,
+    pub secrets: Secrets<'a>,
+}
+
 /// A request that is still arriving.
-#[derive(Debug)]
-pub struct Outgoing<'a> {
-    rule: &'a EgressRule,
-    key: &'a str,
-    secrets: Secrets<'a>,
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outgoing {
     /// The head until it is whole, and then the body without its chunk framing.
     bytes: Vec<u8>,
     received_bytes: usize,
@@ -34,15 +40,10 @@ pub struct Outgoing<'a> {
     asks_for_head: bool,
 }
 
-impl<'a> Outgoing<'a> {
-    pub fn new(rule: &'a EgressRule, key: &'a str, secrets: Secrets<'a>) -> Self {
-        let (bytes, received_bytes, scan, asks_for_head) = Default::default();
-        Self { rule, key, secrets, bytes, received_bytes, scan, stage: Stage::Head, asks_for_head }
-    }
-
-    pub fn push(&mut self, bytes: &[u8]) {
+impl Outgoing {
+    pub fn push(&mut self, bytes: &[u8], grant: &Grant<'_>) {
         self.received_bytes += bytes.len();
-        if let Err(notice) = self.try_push(bytes) {
+        if let Err(notice) = self.try_push(bytes, grant) {
             self.refuse(notice);
         }
     }
@@ -85,7 +86,7 @@ impl<'a> Outgoing<'a> {
         Ok((bytes.into(), info))
     }
 
-    fn try_push(&mut self, bytes: &[u8]) -> Result<(), Notice> {
+    fn try_push(&mut self, bytes: &[u8], grant: &Grant<'_>) -> Result<(), Notice> {
         match &mut self.stage {
             Stage::Refused(_) => {}
             Stage::Head => {
@@ -94,8 +95,8 @@ impl<'a> Outgoing<'a> {
                     let rest = std::mem::take(&mut self.bytes).split_off(length);
                     self.asks_for_head = request.method == "HEAD";
                     let body = request.body()?;
-                    self.stage = Stage::Body(self.rewrite(request)?, body);
-                    self.try_push(&rest)?;
+                    self.stage = Stage::Body(grant.rewrite(request)?, body);
+                    self.try_push(&rest, grant)?;
                 }
             }
             Stage::Body(..) if self.received_bytes > REQUEST_BYTES_MAX => {
@@ -112,7 +113,9 @@ impl<'a> Outgoing<'a> {
         }
         Ok(())
     }
+}
 
+impl Grant<'_> {
     fn rewrite(&self, mut request: Request) -> Result<Request, Notice> {
         if let Some(method) = smuggling::forbidden_method(&request) {
             let message = format!("{method} cannot be an effect");
@@ -120,6 +123,15 @@ impl<'a> Outgoing<'a> {
         }
         request.target = request.path_and_query()?;
         request.minor_version = 1;
+        let is_in_doubt = !self.rule.allow.is_empty() && smuggling::has_override(&request);
+        if is_in_doubt || !self.rule.allows(&request.method, &request.target) {
+            let path = request.target.split('?').next().unwrap_or_default();
+            let (to, method) = (&self.rule.to, &request.method);
+            let detail = if is_in_doubt { ", with a method or path that overrides it" } else { "" };
+            let message =
+                format!("the egress rule for {to} does not allow {method:.20} {path:.200}{detail}");
+            return Err(Notice::new(StatusCode::FORBIDDEN, message));
+        }
 
         let (headers, to) = (&mut request.headers, &self.rule.to);
         headers.remove_hop_by_hop();

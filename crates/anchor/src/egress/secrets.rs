@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use driftwood_protocol::Target;
 use driftwood_protocol::control::BoundSecret;
 
-/// The cluster's secrets, as one app's programs see them.
+/// The cluster's secrets, as one program sees them.
 #[derive(Debug)]
 pub struct Secrets<'a> {
     pub all: &'a BTreeMap<String, BoundSecret>,
+    pub own: &'a BTreeMap<String, BoundSecret>,
     pub app: String,
 }
 
@@ -30,7 +31,7 @@ impl Secrets<'_> {
 
     fn get(&self, name: &str, to: &Target) -> Result<&str, String> {
         let app = &self.app;
-        match self.all.get(name) {
+        match self.own.get(name).or_else(|| self.all.get(name)) {
             Some(secret) if secret.binding.allows(app, to) => Ok(&secret.value.0),
             Some(_) => Err(format!(
                 "needs the secret {name}, which app `{app}` may not send there: see \

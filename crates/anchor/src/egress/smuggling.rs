@@ -4,12 +4,14 @@
 //! the `Host`, or to make the server echo the credentials.
 
 use driftwood_http::{Headers, Request};
+use serde::{Deserialize, Serialize};
 
 /// The first would tunnel past the rule, and the others would echo the credentials into the heap.
 const FORBIDDEN_METHODS: [&str; 3] = ["CONNECT", "TRACE", "TRACK"];
 /// Web frameworks believe these rather than the request line.
 const METHOD_OVERRIDES: [&str; 3] =
     ["x-http-method-override", "x-http-method", "x-method-override"];
+const PATH_OVERRIDES: [&str; 2] = ["x-original-url", "x-rewrite-url"];
 /// A server behind a proxy believes these rather than `Host`.
 const HOST_OVERRIDES: [&str; 6] = [
     "forwarded",
@@ -28,6 +30,16 @@ pub fn forbidden_method(request: &Request) -> Option<&'static str> {
     named.map(<[u8]>::trim_ascii).chain([request.method.as_bytes()]).find_map(|method| {
         FORBIDDEN_METHODS.into_iter().find(|known| method.eq_ignore_ascii_case(known.as_bytes()))
     })
+}
+
+/// Whether a server could take the request for one with another method or path than it shows.
+pub fn has_override(request: &Request) -> bool {
+    let query = request.target.split_once('?').map_or("", |(_, query)| query);
+    // PHP reads a dot or a space in a name as an underscore, and skips spaces before it.
+    let is_override = |name: &str| name.trim_start().replace(['.', ' '], "_") == "_method";
+    let mut names = request.headers.iter().map(|(name, _)| name);
+    names.any(|name| is_among(name, METHOD_OVERRIDES.into_iter().chain(PATH_OVERRIDES)))
+        || url::form_urlencoded::parse(query.as_bytes()).any(|(name, _)| is_override(&name))
 }
 
 /// Removes the headers that could stand in for `Host`, or be mistaken for one of `ours`.
@@ -50,7 +62,7 @@ fn is_among<'a>(name: &str, names: impl IntoIterator<Item = &'a str>) -> bool {
 /// next request. That one has a `Host` of the guest's choosing, and its body can swallow the real
 /// next request, credentials included. Nothing shows how much a server has read, so any part of the
 /// body may be where it starts.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BodyScan {
     scanned: usize,
     line_start: usize,

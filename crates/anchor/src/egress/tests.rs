@@ -8,7 +8,7 @@ use driftwood_protocol::{EgressRule, Retry};
 use proptest::prelude::*;
 
 use super::answer::{Answer, RequestInfo};
-use super::request::Outgoing;
+use super::request::{Grant, Outgoing};
 use super::secrets::Secrets;
 
 fn prepare<'a>(
@@ -16,13 +16,22 @@ fn prepare<'a>(
     pieces: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<String, Notice> {
     let headers = BTreeMap::from([(header.0.into(), header.1.into())]);
-    let rule = EgressRule { to: "https://api.test".parse().unwrap(), retry: Retry::Never, headers };
+    let rule = EgressRule {
+        retry: Retry::Never,
+        headers,
+        ..EgressRule::new("https://api.test".parse().unwrap())
+    };
     let secrets = [("KEY", "k-${secret.KEY}"), ("EVIL", "a\r\nb: c")];
     let binding = Binding { apps: ["app".into()].into(), hosts: [(&rule.to).into()].into() };
     let bind = |value: &str| BoundSecret { value: Secret(value.into()), binding: binding.clone() };
     let all = &secrets.map(|(name, value)| (name.into(), bind(value))).into();
-    let mut outgoing = Outgoing::new(&rule, "key-1", Secrets { all, app: "app".into() });
-    pieces.into_iter().for_each(|piece| outgoing.push(piece));
+    let grant = Grant {
+        rule: &rule,
+        key: "key-1",
+        secrets: Secrets { all, own: &[].into(), app: "app".into() },
+    };
+    let mut outgoing = Outgoing::default();
+    pieces.into_iter().for_each(|piece| outgoing.push(piece, &grant));
     Ok(String::from_utf8_lossy(&outgoing.finish()?.0).into())
 }
 

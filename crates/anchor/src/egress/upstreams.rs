@@ -1,16 +1,20 @@
 //! New connections to upstream servers, and idle ones that are used again.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
 use driftwood_net::{Network, Socket};
-use driftwood_protocol::{ProgramId, Target};
+use driftwood_protocol::{EgressRule, ProgramId};
 use parking_lot::Mutex;
+use tokio::io::AsyncWrite;
 use tokio::time::{Instant, timeout};
 
 use super::pool::Pool;
+use super::public;
+use crate::wire::Wire;
 use crate::{Trust, outside};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -18,7 +22,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Upstreams {
     network: Arc<dyn Network>,
     trust: Trust,
-    idle: Mutex<Pool<Socket>>,
+    idle: Mutex<Pool<Idle>>,
+}
+
+struct Idle {
+    wire: Wire,
+    /// Whether it was dialled under a rule that leads only to public addresses.
+    is_public: bool,
 }
 
 impl Upstreams {
@@ -26,48 +36,115 @@ impl Upstreams {
         Self { network, trust, idle: Mutex::new(Pool::new()) }
     }
 
-    pub async fn dial(&self, to: &Target) -> io::Result<Socket> {
+    pub async fn dial(&self, rule: &EgressRule) -> io::Result<Wire> {
+        let (to, authority) = (&rule.to, rule.to.authority());
         let dial = async {
-            let socket = self.network.connect(&to.authority()).await?;
+            let mut wire = Wire::plain(match rule.public_only {
+                true => self.connect_in_public(&authority).await?,
+                false => self.network.connect(&authority).await?,
+            });
             if to.scheme.is_encrypted() {
-                self.trust.secure(&to.host, socket).await
-            } else {
-                Ok(socket)
+                self.trust.secure(&to.host, &mut wire).await?;
             }
+            Ok(wire)
         };
         timeout(CONNECT_TIMEOUT, dial).await?
     }
 
+    async fn connect_in_public(&self, authority: &str) -> io::Result<Socket> {
+        let mut outcome = Err(io::ErrorKind::NotFound.into());
+        for address in public::resolve(authority).await? {
+            outcome = self.network.connect(&address.to_string()).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
     /// An idle connection of this program's, on which the server has neither sent anything nor
     /// closed.
-    pub fn reuse(&self, program: ProgramId, to: &Target) -> Option<Socket> {
+    pub fn reuse(&self, program: ProgramId, rule: &EgressRule) -> Option<Wire> {
         loop {
-            let mut socket = self.idle.lock().take(program, to)?;
-            if is_quiet(&mut socket) {
-                return Some(socket);
+            let Idle { mut wire, is_public } = self.idle.lock().take(program, &rule.to)?;
+            // An upgrade may have put a wildcard in the place of a private host's own rule.
+            if (is_public || !rule.public_only) && is_quiet(&mut wire) {
+                return Some(wire);
             }
         }
     }
 
     /// Takes back a connection on which both request and answer are complete.
-    pub fn keep(&self, program: ProgramId, to: &Target, socket: Socket) {
-        let displaced = self.idle.lock().keep(program, to.clone(), socket, Instant::now());
-        displaced.into_iter().for_each(close);
+    pub fn keep(&self, program: ProgramId, rule: &EgressRule, wire: Wire) {
+        let idle = Idle { wire, is_public: rule.public_only };
+        let displaced = self.idle.lock().keep(program, rule.to.clone(), idle, Instant::now());
+        displaced.into_iter().for_each(|it| close(it.wire));
     }
 
     pub fn close_idle(&self) {
         let now = Instant::now();
-        std::iter::from_fn(|| self.idle.lock().poll_expired(now)).for_each(close);
+        std::iter::from_fn(|| self.idle.lock().poll_expired(now)).for_each(|it| close(it.wire));
+    }
+
+    pub fn close_all_idle(&self) {
+        let idle = std::mem::replace(&mut *self.idle.lock(), Pool::new());
+        idle.into_connections().for_each(|it| close(it.wire));
     }
 }
 
 /// Closes cleanly if that needs no waiting, to spare the server's log a reset.
-pub fn close(mut socket: Socket) {
-    let writer = std::pin::Pin::new(&mut *socket.writer);
-    _ = writer.poll_shutdown(&mut Context::from_waker(Waker::noop()));
+pub fn close(mut wire: Wire) {
+    _ = Pin::new(&mut wire).poll_shutdown(&mut Context::from_waker(Waker::noop()));
 }
 
-fn is_quiet(socket: &mut Socket) -> bool {
+fn is_quiet(wire: &mut Wire) -> bool {
     let mut cx = Context::from_waker(Waker::noop());
-    outside::poll_read(&mut socket.reader, &mut cx, |_| ()).is_pending()
+    outside::poll_read(wire, &mut cx, |_| ()).is_pending()
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use driftwood_net::Listener;
+
+    use super::*;
+
+    /// Connects to anything, and notes where.
+    #[derive(Default)]
+    struct Everywhere(Mutex<Vec<String>>);
+
+    #[async_trait]
+    impl Network for Everywhere {
+        async fn connect(&self, address: &str) -> io::Result<Socket> {
+            self.0.lock().push(address.into());
+            Ok(Socket::new(tokio::io::duplex(1).0))
+        }
+
+        async fn listen(&self, _: &str) -> io::Result<Box<dyn Listener>> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_wildcard_dials_the_public_address_that_it_checked_and_only_a_name_a_private_one() {
+        let network = Arc::new(Everywhere::default());
+        let upstreams = Upstreams::new(network.clone(), Trust::nobody());
+        let rules = ["http://*", "http://10.0.0.2"].map(|to| EgressRule::new(to.parse().unwrap()));
+        for host in ["0x1010101", "10.0.0.1", "10.0.0.2"] {
+            _ = upstreams.dial(&EgressRule::select(&rules, host, 80).next().unwrap()).await;
+        }
+        assert_eq!(*network.0.lock(), ["1.1.1.1:80", "10.0.0.2:80"]);
+    }
+
+    #[tokio::test]
+    async fn a_wildcard_is_not_given_an_idle_connection_to_a_private_address() {
+        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody());
+        let named = EgressRule::new("http://10.0.0.2".parse().unwrap());
+        let wildcard = EgressRule { public_only: true, ..named.clone() };
+        for (rule, is_given) in [(&named, true), (&wildcard, false)] {
+            let (near, _far) = tokio::io::duplex(1);
+            upstreams.keep(ProgramId(1), &named, Wire::plain(Socket::new(near)));
+            assert_eq!(upstreams.reuse(ProgramId(1), rule).is_some(), is_given);
+        }
+    }
 }

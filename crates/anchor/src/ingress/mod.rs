@@ -1,5 +1,7 @@
 //! Accepts users' connections and routes each to its program.
 
+mod forwarded;
+mod host_paths;
 mod route;
 
 use std::io;
@@ -8,48 +10,95 @@ use std::time::Duration;
 
 use driftwood_http::{Notice, Request, StatusCode};
 use driftwood_net::{Listener, Socket, pre_auth};
+use driftwood_protocol::control::AnchorSettings;
+use driftwood_tls::{Acceptor, Records};
+pub use forwarded::{Front, Proxies, PublicUrl};
+pub use host_paths::refuse as refuse_host_paths;
 use route::Route;
 use tokio::io::AsyncWriteExt;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
 use crate::session::Session;
-use crate::switchboard::Refusal;
+use crate::switchboard::{Phase, Refusal};
+use crate::wire::Wire;
 use crate::{outside, relay};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Shorter than the pre-auth queue's timeout, which would end in a reset with no explanation.
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a connection is kept for another request. Load balancers give up theirs after a minute,
+/// and must be the first to, or a request could cross our close.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
-pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
+/// A connection whose request has not been routed yet.
+pub struct Visitor {
+    pub wire: Wire,
+    pub received: Vec<u8>,
+}
+
+pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>, tls: Option<Acceptor>) {
     pre_auth::serve(listener, |socket| {
-        let hub = hub.clone();
-        async move { _ = handle_connection(hub, socket).await }
+        let (hub, tls, exit) = (hub.clone(), tls.clone(), hub.gate.exit());
+        async move {
+            if let Some(wire) = secure(socket, tls).await {
+                _ = attend(&hub, Visitor { wire, received: Vec::new() }, exit).await;
+            }
+        }
     })
     .await;
 }
 
-async fn handle_connection(hub: Arc<Hub>, mut socket: Socket) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    let head = loop {
-        outside::read_more(&mut socket.reader, &mut bytes).await?;
-        if let Some(head) = Request::parse(&bytes).transpose() {
-            break head;
-        }
-    };
-    let answer = match head {
-        Ok((request, length)) => match admit(&hub, request, &bytes[length..]).await {
-            Ok(Admission::Admitted(port, session)) => {
-                hub.scheduler.spawn(relay::run(port, socket, *session));
+/// Serves a visitor who has been here before, or at the process that this one has replaced.
+pub fn await_request(hub: Arc<Hub>, visitor: Visitor, exit: Option<Exit>) {
+    hub.clone().scheduler.spawn(async move {
+        _ = match hub.idle_users.try_acquire() {
+            Ok(_permit) => attend(&hub, visitor, exit).await,
+            Err(_) => close(visitor.wire).await,
+        };
+    });
+}
+
+async fn secure(socket: Socket, tls: Option<Acceptor>) -> Option<Wire> {
+    let mut wire = Wire::plain(socket);
+    if let Some(acceptor) = tls {
+        let accepted = Records::accept(&acceptor.config(), &mut wire.bare()).await;
+        // Not a warning, or unauthenticated clients could fill the disk with them.
+        let accepted = accepted.inspect_err(|error| tracing::debug!(%error, "a handshake failed"));
+        wire.tls = Some(Box::new(accepted.ok()?));
+    }
+    Some(wire)
+}
+
+async fn attend(hub: &Arc<Hub>, mut visitor: Visitor, exit: Option<Exit>) -> io::Result<()> {
+    let admission = tokio::select! {
+            biased;
+            () = hub.gate.until(Stage::HandedOver) => {
+                if let Some(exit) = exit {
+    _ = exit.send(visitor);
+    }
                 return Ok(());
             }
-            Ok(Admission::Answered(answer)) => answer,
-            Err(notice) => notice.to_user(),
-        },
-        Err(problem) => Notice::from(problem).to_user(),
+            admission = receive(hub, &mut visitor) => admission.ok(),
+        () = sleep(IDLE_TIMEOUT) => None,
+        };
+    let mut wire = visitor.wire;
+    let Some(admission) = admission else { return close(wire).await };
+    let answer = match admission {
+        Ok(Admission::Admitted(port, session)) => {
+            relay::start(port, wire, *session);
+            return Ok(());
+        }
+        Ok(Admission::Answered(answer)) => answer,
+        Err(notice) => notice.to_user(),
     };
-    socket.writer.write_all(&answer).await?;
-    timeout(CLOSE_TIMEOUT, outside::close_gracefully(socket)).await?
+    wire.write_all(&answer).await?;
+    close(wire).await
+}
+
+async fn close(wire: Wire) -> io::Result<()> {
+    timeout(CLOSE_TIMEOUT, outside::close_gracefully(wire)).await?
 }
 
 enum Admission {
@@ -58,19 +107,57 @@ enum Admission {
     Answered(Vec<u8>),
 }
 
-async fn admit(hub: &Arc<Hub>, request: Request, rest: &[u8]) -> Result<Admission, Notice> {
-    let settings = timeout(SETTINGS_TIMEOUT, hub.settings()).await.map_err(|_| {
+/// Cancel safe: all that it has read is still in `visitor`.
+async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Result<Admission, Notice>> {
+    let (mut request, length) = loop {
+        match Request::parse(&visitor.received) {
+            Ok(None) => outside::read_more(&mut visitor.wire, &mut visitor.received).await?,
+            Ok(Some(head)) => break head,
+            Err(problem) => return Ok(Err(problem.into())),
+        }
+    };
+    if request.target == "/healthz" {
+        return Ok(Ok(Admission::Answered(health(hub).to_user_with(request.method != "HEAD"))));
+    }
+    hub.front.vouch(&mut request.headers, visitor.wire.socket.peer.map(|peer| peer.ip()));
+    let Ok(settings) = timeout(SETTINGS_TIMEOUT, hub.settings()).await else {
         let message = "this anchor has not reached a controller yet; use another of the URLs";
-        Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)
-    })?;
-    let Route { program, site, request, body, wants_websocket } =
+        return Ok(Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)));
+    };
+    Ok(admit(hub, &settings, request, &visitor.received[length..]).await)
+}
+
+/// For a load balancer, which knows only the users' port.
+fn health(hub: &Hub) -> Notice {
+    let unavailable = |message| Notice::new(StatusCode::SERVICE_UNAVAILABLE, message);
+    match hub.switchboard().phase() {
+        _ if !hub.has_settings() => unavailable("it has not heard from a controller yet"),
+        Phase::Draining | Phase::Closed => unavailable("it is draining"),
+        Phase::Serving => Notice::new(StatusCode::OK, "ok"),
+    }
+}
+
+async fn admit(
+    hub: &Arc<Hub>,
+    settings: &AnchorSettings,
+    request: Request,
+    rest: &[u8],
+) -> Result<Admission, Notice> {
+    let Route { url, site, request, body, wants_websocket, wants_reuse } =
         Route::of(request, &settings.url_key, hub.domain.as_ref())?;
     if let Some(answer) = site.preflight(&request) {
         return Ok(Admission::Answered(answer));
     }
-    let slot = hub.switchboard().admit(program).map_err(explain)?;
+    let slot = loop {
+        hub.gate.until(Stage::Open).await;
+        let mut switchboard = hub.switchboard();
+        // Under the lock, so that a freeze either counts this stream or prevents it.
+        if hub.gate.is_open() {
+            break switchboard.admit(url).map_err(explain)?;
+        }
+    };
     let port = Port::new(hub.clone(), slot);
-    let mut session = Session::user(site, &request, body, wants_websocket);
+    let mut session = Session::user(site, &request, body, wants_websocket, wants_reuse);
     let head = request.encode();
     port.with(|stream| {
         stream.write(&head);
@@ -79,13 +166,14 @@ async fn admit(hub: &Arc<Hub>, request: Request, rest: &[u8]) -> Result<Admissio
     Ok(Admission::Admitted(port, Box::new(session)))
 }
 
-fn explain(refusal: Refusal) -> Notice {
+pub fn explain(refusal: Refusal) -> Notice {
     let unavailable = |message| Notice::new(StatusCode::SERVICE_UNAVAILABLE, message);
     match refusal {
         Refusal::Draining => unavailable("this anchor is restarting; use another of the URLs"),
         Refusal::TooManyConnections => {
             unavailable("the program has too many connections; try again later")
         }
+        Refusal::UrlRotated => route::unknown_url(),
         Refusal::Ended => Notice::new(StatusCode::GONE, "the program has ended"),
     }
 }

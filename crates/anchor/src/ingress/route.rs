@@ -1,19 +1,21 @@
 //! Turns a request for `/<credential>/<rest>` into one for `/<rest>`, and finds whom it is for.
 
-use driftwood_http::{Body, Notice, Request, StatusCode};
-use driftwood_protocol::ProgramId;
-use driftwood_protocol::control::UrlKey;
+use driftwood_http::{Body, Notice, Request, StatusCode, websocket};
+use driftwood_protocol::control::{UrlId, UrlKey};
 
+use super::host_paths;
 use crate::site::{Domain, Site};
 
 #[derive(Debug)]
 pub struct Route {
-    pub program: ProgramId,
+    pub url: UrlId,
     pub site: Site,
     /// The request's head as the program sees it.
     pub request: Request,
     pub body: Body,
     pub wants_websocket: bool,
+    /// Whether the user would send another request on this connection.
+    pub wants_reuse: bool,
 }
 
 impl Route {
@@ -21,27 +23,33 @@ impl Route {
         let target = request.path_and_query()?;
         let path = &target[1..];
         let (credential, rest) = path.split_at(path.find(['/', '?']).unwrap_or(path.len()));
-        let program = key.verify(credential).ok_or_else(|| {
-            Notice::new(StatusCode::NOT_FOUND, "no program has this URL; see `driftwood ps`")
-        })?;
+        let url = key.verify(credential).ok_or_else(unknown_url)?;
         let body = request.body()?;
         request.target = format!("/{}", rest.strip_prefix('/').unwrap_or(rest));
+        host_paths::refuse(&request)?;
 
-        let site = Site::of(&request, program, key, domain)?;
+        let site = Site::of(&request, url, key, domain)?;
         let headers = &mut request.headers;
         site.sanitize_request(headers);
+        headers.remove(websocket::RESUMED);
         let wants_websocket = headers.lists("upgrade", "websocket") && body.is_complete();
+        let wants_reuse = request.minor_version > 0 && !headers.lists("connection", "close");
         if !wants_websocket {
-            // A second request would need a route of its own, so it needs a connection of its own.
+            // A second request has a route of its own, so to the program it is another connection.
             headers.remove_hop_by_hop();
             headers.add("Connection", "close");
         }
-        Ok(Self { program, site, request, body, wants_websocket })
+        Ok(Self { url, site, request, body, wants_websocket, wants_reuse })
     }
+}
+
+pub fn unknown_url() -> Notice {
+    Notice::new(StatusCode::NOT_FOUND, "no program has this URL; see `driftwood ps`")
 }
 
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::ProgramId;
     use driftwood_protocol::control::Secret;
     use proptest::prelude::*;
 
@@ -59,10 +67,10 @@ mod tests {
             let shown: String = credential.chars().take(kept).collect();
             let text = format!("GET {before}{shown}{after} HTTP/1.1\r\n\r\n");
             if let Ok(Some((request, _))) = Request::parse(text.as_bytes())
-                && let Ok(Route { program, request, .. }) = Route::of(request, &key, None)
+                && let Ok(Route { url, request, .. }) = Route::of(request, &key, None)
             {
                 let head = String::from_utf8(request.encode()).unwrap();
-                prop_assert!(program == ProgramId(1) && text.to_lowercase().contains(&credential));
+                prop_assert!(url.program == ProgramId(1) && text.to_lowercase().contains(&credential));
                 prop_assert!(head.starts_with("GET /") && !head.contains(&credential));
             }
         }

@@ -1,12 +1,14 @@
 //! Forwards a program's WebSocket frames whole, so that the anchor can insert a Pong or a Close
 //! between them.
 
+use serde::{Deserialize, Serialize};
+
 use super::frame::{self, CLOSE, HEADER_BYTES_MAX, Header, PONG};
 
 /// A longer frame goes out in pieces, and the anchor can insert nothing until its end.
 pub const WHOLE_FRAME_BYTES_MAX: usize = 4 << 20;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Framer {
     /// The start of a frame, of which the client has seen nothing.
     partial: Vec<u8>,

@@ -9,14 +9,16 @@
 //! Clients accept malformed HTTP, each in its own way. So a user is sent only heads that were
 //! parsed, [sanitized](Site) and written anew, and nothing beyond the one answer's body.
 
-mod frame;
 mod framer;
 mod pings;
+mod reuse;
 
+use driftwood_http::websocket::{self, frame};
 use driftwood_http::{Body, Malformed, Notice, Request, Response, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use framer::Framer;
 use pings::{Piece, PingFilter};
+use serde::{Deserialize, Serialize};
 
 use crate::site::Site;
 use crate::switchboard::{Demand, Output, Stream};
@@ -30,19 +32,22 @@ const IDLE_OUTBOX_BYTES_MAX: usize = 512;
 
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
+const POLICY_VIOLATION: u16 = 1008;
 const INTERNAL_ERROR: u16 = 1011;
 const SERVICE_RESTART: u16 = 1012;
 
 /// How the peer is to learn that no more is coming, once the outbox is empty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Shutdown {
     /// All output was sent, or the outbox ends with an explicit error.
     Close,
     /// Only a reset can tell it that something is missing.
     Reset,
+    /// The answer's own framing tells it, and the connection can carry another request.
+    Reuse,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Stage {
     Raw,
     Asking {
@@ -52,15 +57,20 @@ enum Stage {
         /// What the client sent after asking for a WebSocket, if it did ask.
         early_frames: Option<Vec<u8>>,
         answer: Vec<u8>,
+        next: Next,
     },
     Answering {
         request: Body,
         answer: Body,
+        next: Next,
     },
     WebSocket(PingFilter, Framer),
 }
 
-#[derive(Debug)]
+/// What the user has sent after its request, for as long as the connection may be used again.
+type Next = Option<Vec<u8>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Session {
     stage: Stage,
     outbox: Vec<u8>,
@@ -75,10 +85,17 @@ impl Session {
     }
 
     /// A user whose request's head has been passed on.
-    pub fn user(site: Site, head: &Request, request: Body, wants_websocket: bool) -> Self {
+    pub fn user(
+        site: Site,
+        head: &Request,
+        request: Body,
+        wants_websocket: bool,
+        wants_reuse: bool,
+    ) -> Self {
+        let next = (wants_reuse && !wants_websocket).then(Vec::new);
         let early_frames = wants_websocket.then(Vec::new);
         let (site, asks_for_head, answer) = (Box::new(site), head.method == "HEAD", Vec::new());
-        let stage = Stage::Asking { site, request, asks_for_head, early_frames, answer };
+        let stage = Stage::Asking { site, request, asks_for_head, early_frames, answer, next };
         Self { stage, ..Self::raw() }
     }
 
@@ -86,6 +103,9 @@ impl Session {
     pub fn wants_input(&self, stream: &Stream) -> bool {
         let unasked_bytes = match &self.stage {
             Stage::Asking { early_frames: Some(frames), .. } => frames.len(),
+            Stage::Asking { next: Some(next), .. } | Stage::Answering { next: Some(next), .. } => {
+                next.len()
+            }
             _ => self.pong_bytes,
         };
         unasked_bytes < UNASKED_BYTES_MAX && stream.demand(INPUT_BYTES_MAX) != Demand::Full
@@ -95,10 +115,13 @@ impl Session {
         match &mut self.stage {
             Stage::Raw => stream.write(bytes),
             Stage::Asking { early_frames: Some(frames), .. } => frames.extend_from_slice(bytes),
-            // Whatever follows the one request has not been routed, so it is dropped.
-            Stage::Asking { request, .. } | Stage::Answering { request, .. } => {
+            // Whatever follows the one request has not been routed, so the program never sees it.
+            Stage::Asking { request, next, .. } | Stage::Answering { request, next, .. } => {
                 match request.advance(bytes) {
-                    Ok(count) => stream.write(&bytes[..count]),
+                    Ok(count) => {
+                        stream.write(&bytes[..count]);
+                        next.iter_mut().for_each(|next| next.extend_from_slice(&bytes[count..]));
+                    }
                     Err(_) => stream.end(Ending::Broken(Failure::PeerLost)),
                 }
             }
@@ -123,6 +146,13 @@ impl Session {
     /// Fills an empty outbox from the stream. Returns whether the stream may hold more.
     pub fn pull(&mut self, stream: &mut Stream) -> bool {
         while self.shutdown.is_none() {
+            if let Stage::Answering { answer, next: Some(_), .. } = &self.stage
+                && answer.is_complete()
+            {
+                stream.end(Ending::Clean);
+                self.shutdown = Some(Shutdown::Reuse);
+                break;
+            }
             match stream.output() {
                 Output::Pending => return false,
                 Output::Ended(ending) => self.shutdown = Some(self.finish(ending, stream)),
@@ -163,6 +193,14 @@ impl Session {
         self.shutdown
     }
 
+    /// What has come of the request that follows a [`Shutdown::Reuse`].
+    pub fn next_request(&self) -> &[u8] {
+        match &self.stage {
+            Stage::Answering { next: Some(next), .. } => next,
+            _ => &[],
+        }
+    }
+
     /// Returns the frames that the client sent early, once this output has accepted its upgrade.
     fn handle_output(&mut self, bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
         match &mut self.stage {
@@ -180,7 +218,7 @@ impl Session {
     }
 
     fn read_answer(&mut self) -> Result<Vec<u8>, Malformed> {
-        while let Stage::Asking { site, request, asks_for_head, early_frames, answer } =
+        while let Stage::Asking { site, request, asks_for_head, early_frames, answer, next } =
             &mut self.stage
             && let Some((mut head, length)) = Response::parse(answer)?
         {
@@ -196,13 +234,21 @@ impl Session {
                     let early_frames =
                         early_frames.take().ok_or(Malformed("nobody asked to switch protocols"))?;
                     site.sanitize_upgrade(&mut head.headers);
+                    websocket::forbid_client_context(&mut head.headers);
                     let filter = PingFilter::new(head.headers.contains("sec-websocket-extensions"));
                     (Stage::WebSocket(filter, Framer::default()), early_frames)
                 }
                 200.. => {
                     let body = head.body(*asks_for_head)?;
                     site.sanitize_answer(&mut head);
-                    (Stage::Answering { request: *request, answer: body }, Vec::new())
+                    let may_reuse =
+                        request.is_complete() && reuse::is_unambiguous(&head, body, *asks_for_head);
+                    let next = next.take().filter(|_| may_reuse);
+                    match next {
+                        Some(_) => head.minor_version = 1,
+                        None => head.headers.add("Connection", "close"),
+                    }
+                    (Stage::Answering { request: *request, answer: body, next }, Vec::new())
                 }
                 _ => return Err(Malformed("its status is below 100")),
             };
@@ -236,6 +282,9 @@ impl Session {
             return Shutdown::Close;
         };
         let (code, status, reason) = match failure {
+            _ if stream.is_url_revoked() => {
+                (POLICY_VIOLATION, StatusCode::NOT_FOUND, "this URL has been replaced")
+            }
             Failure::AnchorLost => {
                 (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, "this anchor is restarting")
             }

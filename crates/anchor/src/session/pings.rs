@@ -1,5 +1,7 @@
 //! Takes the pings out of what a WebSocket client sends.
 
+use serde::{Deserialize, Serialize};
+
 use super::frame::{
     BINARY, CLOSE, CONTINUATION, CONTROL_PAYLOAD_MAX, HEADER_BYTES_MAX, Header, PING, PONG, TEXT,
 };
@@ -18,7 +20,7 @@ pub enum Piece<'a> {
 ///
 /// After a Close, or a frame for which the program must fail the connection, it passes on
 /// everything: a server of its own would answer no ping from then on.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PingFilter {
     /// Whether an extension may have given the reserved bits of data frames a meaning.
     extended: bool,

@@ -14,8 +14,8 @@ mod location;
 
 pub use domain::Domain;
 use driftwood_http::{Headers, Notice, Request, Response, StatusCode};
-use driftwood_protocol::ProgramId;
-use driftwood_protocol::control::UrlKey;
+use driftwood_protocol::control::{UrlId, UrlKey};
+use serde::{Deserialize, Serialize};
 use url::Url;
 
 /// All that an ordinary page may do, except `allow-same-origin`. A browser enforces every policy
@@ -41,7 +41,7 @@ const HOST_WIDE: [&str; 13] = [
     "use-as-dictionary",
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Origin {
     Opaque {
         /// Whether the request comes from a page with an opaque origin, as the program's own have.
@@ -51,12 +51,13 @@ enum Origin {
 }
 
 /// One program, as one request has reached it.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Site {
     key: UrlKey,
-    program: ProgramId,
+    id: UrlId,
     origin: Origin,
     /// What the program takes to have been asked for.
+    #[serde(rename = "requested")]
     url: Url,
 }
 
@@ -64,14 +65,14 @@ impl Site {
     /// `request` has had the credential taken out of its target.
     pub fn of(
         request: &Request,
-        program: ProgramId,
+        id: UrlId,
         key: &UrlKey,
         domain: Option<&Domain>,
     ) -> Result<Self, Notice> {
         let (headers, url) = (&request.headers, location::requested(request));
         let origin = match domain.zip(url.host_str()).and_then(|(it, host)| it.label_of(host)) {
             None => Origin::Opaque { is_from_page: headers.lists("origin", "null") },
-            Some(label) if label == key.label(program) => Origin::Own,
+            Some(label) if label == key.label(id.program) => Origin::Own,
             Some(_) => {
                 let message = "this host name is not the program's; see `driftwood ps`";
                 return Err(Notice::new(StatusCode::MISDIRECTED_REQUEST, message));
@@ -81,7 +82,7 @@ impl Site {
             let message = "a service worker needs an origin of its own: give the anchor --domain";
             return Err(Notice::new(StatusCode::FORBIDDEN, message));
         }
-        Ok(Self { key: key.clone(), program, origin, url })
+        Ok(Self { key: key.clone(), id, origin, url })
     }
 
     /// The answer to a page that asks whether it may call its own program. To the browser that is
@@ -99,6 +100,7 @@ impl Site {
         let reason = "No Content".into();
         let mut head = Response { minor_version: 1, status: 204, reason, headers };
         self.sanitize_answer(&mut head);
+        head.headers.add("Connection", "close");
         Some(head.encode())
     }
 
@@ -107,12 +109,12 @@ impl Site {
         // It may hold this program's URL, or that of another whose page links here.
         headers.remove("referer");
         // Proxies repeat the path, under many names.
-        let credential = self.key.credential(self.program);
+        let credential = self.key.credential(self.id);
         let tag = credential.rsplit('-').next().unwrap_or_default();
         headers.retain(|_, value| !String::from_utf8_lossy(value).to_lowercase().contains(tag));
 
         match self.origin {
-            Origin::Own => cookies::sanitize_request(headers, &self.key, self.program),
+            Origin::Own => cookies::sanitize_request(headers, &self.key, self.id),
             Origin::Opaque { is_from_page } => {
                 headers.remove("cookie");
                 // Servers refuse other origins because the browser adds its cookies to their
@@ -129,7 +131,7 @@ impl Site {
     pub fn sanitize_upgrade(&self, headers: &mut Headers) {
         HOST_WIDE.into_iter().for_each(|name| headers.remove(name));
         match self.origin {
-            Origin::Own => cookies::sanitize_answer(headers, &self.key, self.program),
+            Origin::Own => cookies::sanitize_answer(headers, &self.key, self.id),
             Origin::Opaque { .. } => {
                 headers.remove("set-cookie");
                 // A browser repeats a password to whoever at that origin names the same realm.
@@ -143,7 +145,7 @@ impl Site {
     /// For any other final answer.
     pub fn sanitize_answer(&self, Response { headers, .. }: &mut Response) {
         self.sanitize_upgrade(headers);
-        location::rewrite(headers, &self.url, &self.key, self.program);
+        location::rewrite(headers, &self.url, &self.key, self.id);
         match self.origin {
             Origin::Own => {
                 // With `no-referrer`, its forms would be posted with `Origin: null`.
@@ -162,9 +164,7 @@ impl Site {
                 }
             }
         }
-        // Even if the program forgets to, the client must be told not to ask again here.
         headers.remove_hop_by_hop();
-        headers.add("Connection", "close");
     }
 }
 

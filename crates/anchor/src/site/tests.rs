@@ -1,3 +1,4 @@
+use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::Secret;
 use proptest::prelude::*;
 
@@ -16,7 +17,7 @@ fn request(host: &str, headers: &str) -> Request {
 }
 
 fn site(program: ProgramId, host: &str, headers: &str) -> Result<Site, Notice> {
-    Site::of(&request(host, headers), program, &key(), Some(&"Apps.test".parse().unwrap()))
+    Site::of(&request(host, headers), program.into(), &key(), Some(&"Apps.test".parse().unwrap()))
 }
 
 fn own_host(program: ProgramId) -> String {

@@ -46,10 +46,17 @@ impl Budget {
             return false;
         }
         let app = app.to_owned();
-        self.held_bytes += bytes;
-        self.apps.insert(app.clone(), of_app + bytes);
-        self.programs.insert(program, Holder { app, bytes: of_program + bytes });
+        self.hold(program, &app, bytes);
         true
+    }
+
+    /// Counts `bytes` more for `program`, whatever its share is.
+    pub fn hold(&mut self, program: ProgramId, app: &str, bytes: usize) {
+        let holder = self.programs.entry(program);
+        let holder = holder.or_insert_with(|| Holder { app: app.to_owned(), bytes: 0 });
+        holder.bytes += bytes;
+        self.held_bytes += bytes;
+        *self.apps.entry(holder.app.clone()).or_default() += bytes;
     }
 
     /// `bytes` must have been [taken](Self::take).

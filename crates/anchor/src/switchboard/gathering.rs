@@ -6,13 +6,15 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// An answer begins with its head, and then with a few events that hold no text.
 const PROMPT_WRITES: u32 = 4;
 /// This much is worth a wake-up by itself, and a download must not be paced by the ticks.
 const GATHERED_BYTES_MAX: usize = 8 << 10;
 
 /// Follows one stream's input.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gathering {
     period: Duration,
     /// How many there have been since the program last said anything on the stream.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::FromAnchor;
+use serde::{Deserialize, Serialize};
 
 use super::Slot;
 
@@ -15,8 +16,21 @@ const SEALED_MAX: usize = 1_024;
 
 /// Numbers links in the order in which they were accepted. Never reused, so a stale id is harmless
 /// and need not be cleared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LinkId(pub u64);
+
+impl LinkId {
+    /// Stands for any link of the process that this one has replaced.
+    pub const PREDECESSORS: Self = Self(0);
+}
+
+/// Which executors may connect. The fields are those of [`Links`].
+#[derive(Serialize, Deserialize)]
+pub struct Admission {
+    executors: Vec<Boot>,
+    listed: Option<BTreeSet<Boot>>,
+    sealed: VecDeque<Boot>,
+}
 
 #[derive(Debug, Default)]
 pub struct Link {
@@ -105,6 +119,22 @@ impl Links {
         if let Some(mut link) = self.open.remove(&link) {
             link.wake();
         }
+    }
+
+    pub fn close_all(&mut self) {
+        std::mem::take(&mut self.open).values_mut().for_each(Link::wake);
+    }
+
+    pub fn admission(&self) -> Admission {
+        let executors = self.executors.keys().copied().collect();
+        Admission { executors, listed: self.listed.clone(), sealed: self.sealed.clone() }
+    }
+
+    /// For a process that has not reached the controller yet.
+    pub fn set_admission(&mut self, Admission { executors, listed, sealed }: Admission) {
+        self.executors = executors.into_iter().map(|boot| (boot, None)).collect();
+        (self.listed, self.sealed) = (listed, sealed);
+        self.allow_unlisted();
     }
 
     pub fn is_open(&self, link: LinkId) -> bool {

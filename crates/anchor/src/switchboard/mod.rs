@@ -3,23 +3,29 @@
 //! No sockets and no clock: links and peers are tasks elsewhere, which are woken when there is
 //! something for them.
 
+mod access;
 mod attach;
 mod budget;
 mod gathering;
+mod handover;
 mod links;
 mod stream;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
 use budget::Budget;
 pub use budget::REQUEST_BYTES_DEFAULT;
+use driftwood_protocol::control::{Access, UrlId};
 use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
 use driftwood_protocol::{Boot, Epoch, Frame, ProgramId, Serial};
+pub use handover::SavedSwitchboard;
 pub use links::LinkId;
 use links::Links;
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 pub use stream::{Demand, Output, Stream};
 
@@ -29,7 +35,7 @@ const STREAMS_PER_PROGRAM_MAX: usize = 4096;
 const READ_AHEAD_BYTES_MAX: usize = 8 << 20;
 
 /// The index of a socket's stream, valid until it [hangs up](Switchboard::hang_up).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot(usize);
 
 /// A stream that the program has opened, and that needs a socket.
@@ -40,7 +46,7 @@ pub struct Dial {
 }
 
 /// How far the anchor is from being safe to kill.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     #[default]
     Serving,
@@ -55,11 +61,12 @@ pub enum Phase {
 pub enum Refusal {
     Draining,
     Ended,
+    UrlRotated,
     TooManyConnections,
 }
 
 /// What outlives a program's streams. It is never forgotten, because it is the fence.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Program {
     epoch: Epoch,
     /// From its latest `Attach`.
@@ -67,12 +74,19 @@ struct Program {
     /// How long an answer's events may gather, from the same.
     period: Duration,
     retired: bool,
+    #[serde(skip)]
     link: Option<LinkId>,
+    /// The newest that the controller has named, or that a user has shown.
+    url_generation: u32,
+    access: Option<Arc<Access>>,
     last_ingress: u64,
     /// The highest egress serial opened here. None at or below it is ever dialled again.
     egress_watermark: u64,
+    #[serde(skip)]
     streams: BTreeMap<Serial, Slot>,
+    #[serde(skip)]
     users: usize,
+    #[serde(skip)]
     dials: usize,
 }
 
@@ -121,6 +135,7 @@ impl Switchboard {
             return;
         }
         (program.epoch, program.retired, program.link) = (epoch, true, None);
+        program.access.take_if(|_| epoch == Epoch(u64::MAX));
         for slot in std::mem::take(&mut program.streams).into_values() {
             self.streams[slot.0].orphan();
             self.after_change(slot);
@@ -155,9 +170,11 @@ impl Switchboard {
         self.streams.iter().filter(|(_, stream)| !stream.delivered && !stream.hung_up).count()
     }
 
-    /// The programs that are not known to have ended, and whether peers wait for each to attach.
+    /// The programs that have not ended or have left secrets, and whether peers wait for each to attach.
     pub fn known_programs(&self) -> impl Iterator<Item = (ProgramId, bool)> {
-        let known_programs = self.programs.iter().filter(|(_, program)| !program.retired);
+        // One that has ended keeps its secrets until it is removed, since it may be retried.
+        let known_programs =
+            self.programs.iter().filter(|(_, it)| !it.retired || it.access.is_some());
         known_programs.map(|(id, program)| {
             let is_attached = program.link.is_some_and(|link| self.links.is_open(link));
             (*id, !is_attached && !program.streams.is_empty())
@@ -238,11 +255,13 @@ impl Switchboard {
             let Some(stream) = stream.filter(|s| s.link == Some(id) && !s.orphaned) else {
                 continue;
             };
+            let message =
+                if stream.may_wait().is_some() { FromAnchor::Gathered } else { FromAnchor::Frame };
             let frame = stream.poll_frame();
             stream.queued = frame.is_some();
             if let Some(frame) = frame {
                 link.turns.push_back(slot);
-                return Some(FromAnchor::Frame(stream.program, stream.serial, frame));
+                return Some(message(stream.program, stream.serial, frame));
             }
         }
         None
@@ -314,7 +333,20 @@ impl Switchboard {
 /// The sockets' side.
 impl Switchboard {
     /// Gives a user a stream, which opens as soon as the program is attached.
-    pub fn admit(&mut self, id: ProgramId) -> Result<Slot, Refusal> {
+    pub fn admit(&mut self, url: impl Into<UrlId>) -> Result<Slot, Refusal> {
+        let UrlId { program: id, generation } = url.into();
+        // Only the controller makes a URL, so a newer one works before its order has come.
+        self.revoke_urls_before(id, generation);
+        if generation < self.programs[&id].url_generation {
+            return Err(Refusal::UrlRotated);
+        }
+        let slot = self.connect(id)?;
+        self.streams[slot.0].came_by_url = true;
+        Ok(slot)
+    }
+
+    /// The same for anybody, with or without a URL.
+    pub fn connect(&mut self, id: ProgramId) -> Result<Slot, Refusal> {
         if self.phase != Phase::Serving {
             return Err(Refusal::Draining);
         }

@@ -10,6 +10,7 @@ use driftwood_protocol::stream::{
     ACK_BYTES, Ending, Failure, Progress, Receiver, Sender, Violation, WINDOW_BYTES,
 };
 use driftwood_protocol::{Frame, ProgramId, Serial};
+use serde::{Deserialize, Serialize};
 
 use super::LinkId;
 use super::gathering::Gathering;
@@ -32,15 +33,17 @@ pub enum Demand {
     Gone,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stream {
     pub(super) program: ProgramId,
     pub(super) serial: Serial,
     /// The link on which it was last announced or resumed.
     pub(super) link: Option<LinkId>,
     /// Whether it stands in that link's queue.
+    #[serde(skip)]
     pub(super) queued: bool,
     /// Whether it is listed for that link's next tick.
+    #[serde(skip)]
     pub(super) awaits_tick: bool,
     /// Its share of the budget for buffered requests.
     pub(super) charged_bytes: usize,
@@ -51,10 +54,13 @@ pub struct Stream {
     /// The latest `Ack` or `Stop`, which makes earlier ones pointless.
     receipt: Option<Frame>,
     cut: Option<Failure>,
+    pub(super) came_by_url: bool,
+    is_url_revoked: bool,
     pub(super) orphaned: bool,
     pub(super) hung_up: bool,
     /// Whether the peer has acknowledged all the output that there will ever be.
     pub(super) delivered: bool,
+    #[serde(skip)]
     waker: Option<Waker>,
 }
 
@@ -129,6 +135,10 @@ impl Stream {
         self.cut.is_some()
     }
 
+    pub fn is_url_revoked(&self) -> bool {
+        self.is_url_revoked
+    }
+
     /// Whether the program has closed both directions, or is gone.
     pub fn is_closed_by_program(&self) -> bool {
         let output_ended = self.output.ending().is_some() || self.output.is_stopped();
@@ -159,6 +169,8 @@ impl Stream {
             output: Receiver::default(),
             receipt: None,
             cut: None,
+            came_by_url: false,
+            is_url_revoked: false,
             orphaned: false,
             hung_up: false,
             delivered: false,
@@ -241,6 +253,14 @@ impl Stream {
     pub(super) fn wake(&self) {
         if let Some(waker) = &self.waker {
             waker.wake_by_ref();
+        }
+    }
+
+    pub(super) fn revoke_url(&mut self) {
+        if self.came_by_url {
+            self.is_url_revoked = true;
+            self.cut(Failure::PeerLost);
+            self.wake();
         }
     }
 

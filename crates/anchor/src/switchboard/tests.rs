@@ -110,7 +110,7 @@ fn the_middle_of_an_answer_waits_for_the_tick_and_a_user_never_does() {
     }
     assert_eq!(board.period(A), Some(Duration::from_millis(12)));
     board.handle_tick(A);
-    assert_eq!(received(&mut board, A), [on(MODEL, data(4, b"ab"))]);
+    assert_eq!(received(&mut board, A), [FromAnchor::Gathered(PROGRAM, MODEL, data(4, b"ab"))]);
     assert_eq!(board.period(A), None);
 
     board.with(model, |stream| stream.write(b"c"));
@@ -143,7 +143,7 @@ fn what_gathered_for_one_executor_goes_to_its_successor_at_once_and_gathers_ther
     board.handle_tick(A);
     assert_eq!((received(&mut board, A), received(&mut board, B)), (vec![], vec![]));
     board.handle_tick(B);
-    assert_eq!(received(&mut board, B), [on(MODEL, data(5, b"b"))]);
+    assert_eq!(received(&mut board, B), [FromAnchor::Gathered(PROGRAM, MODEL, data(5, b"b"))]);
 }
 
 #[test]

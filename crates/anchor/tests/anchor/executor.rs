@@ -202,7 +202,11 @@ impl Executor {
         loop {
             match self.link.as_mut().unwrap().from_anchor.recv().await.expect("the link closed") {
                 FromAnchor::Pong => {}
-                FromAnchor::Frame(program, ..) if program != self.program => {}
+                FromAnchor::Frame(program, ..) | FromAnchor::Gathered(program, ..)
+                    if program != self.program => {}
+                FromAnchor::Gathered(program, serial, frame) => {
+                    return FromAnchor::Frame(program, serial, frame);
+                }
                 message => return message,
             }
         }

@@ -12,7 +12,7 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::timeouts::VITALS_EVERY;
-use driftwood_protocol::{Boot, EgressRule, FormatRange, Retry, Serial, Term};
+use driftwood_protocol::{Boot, EgressRule, FormatRange, Serial, Term};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -23,6 +23,9 @@ use crate::executor::{APP, Executor, Link, PROGRAM};
 pub const ANCHOR: Boot = Boot(100);
 pub const EXECUTOR: Boot = Boot(1);
 pub const SWITCHING: &str = "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n";
+
+/// What is added to the request of a user on a real socket.
+pub const FORWARDED: &str = "X-Forwarded-For: 127.0.0.1\r\nX-Forwarded-Proto: http\r\n";
 
 pub fn settings() -> AnchorSettings {
     let hosts = ["localhost", "127.0.0.1"].map(|host| host.parse().unwrap()).into();
@@ -150,10 +153,8 @@ impl Rig {
     pub async fn websocket(&self, executor: &mut Executor) -> (Peer, Serial) {
         let mut user = self.user("GET /CREDENTIAL HTTP/1.1\r\nUpgrade: websocket\r\n\r\n").await;
         let serial = executor.accept().await;
-        assert_eq!(
-            executor.read_head(serial).await,
-            "GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n"
-        );
+        let head = executor.read_head(serial).await.replace(FORWARDED, "");
+        assert_eq!(head, "GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
         executor.write(serial, SWITCHING);
         assert_eq!(user.read_head().await, SWITCHING);
         (user, serial)
@@ -163,7 +164,7 @@ impl Rig {
     pub async fn server(&self, origin: &str) -> (Server, EgressRule) {
         let listener = self.network.listen("127.0.0.1:0").await.unwrap();
         let to = format!("{origin}:{}", listener.port()).parse().unwrap();
-        (Server(listener), EgressRule { to, retry: Retry::Idempotent, headers: [].into() })
+        (Server(listener), EgressRule::new(to))
     }
 }
 

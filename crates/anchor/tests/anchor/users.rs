@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 
 use driftwood_protocol::stream::{Ending, WINDOW_BYTES};
 
-use crate::rig::{Rig, SWITCHING};
+use crate::rig::{FORWARDED, Rig, SWITCHING};
 
 const PING: &[u8] = b"\x89\x81\0\0\0\0?";
 const PONG: &[u8] = b"\x8a\x01?";
@@ -19,7 +19,7 @@ fn frame(from_client: bool, length: usize) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn a_program_sees_one_ordinary_request_and_no_credential() {
+async fn a_program_sees_each_request_on_a_connection_of_its_own_and_no_credential() {
     let rig = Rig::on_sockets().await;
     let mut executor = rig.executor().await;
     let first = "POST /CREDENTIAL/a/b?c=d HTTP/1.1\r\nReferer: http://h/CREDENTIAL/\r\n\
@@ -27,14 +27,41 @@ async fn a_program_sees_one_ordinary_request_and_no_credential() {
     let mut user = rig.user(&format!("{first}GET /CREDENTIAL/second HTTP/1.1\r\n\r\n")).await;
 
     let serial = executor.accept().await;
-    executor.write(serial, "HTTP/1.1 204 No Content\r\n\r\n");
+    executor.write(serial, "HTTP/1.1 204 No Content\r\n\r\nHTTP/1.1 666 Smuggled\r\n\r\n");
     let head = user.read_head().await;
-    assert!(head.starts_with("HTTP/1.1 204 No Content\r\n"), "{head}");
-    assert!(head.ends_with("\r\nConnection: close\r\n\r\n"), "{head}");
+    assert!(head.starts_with("HTTP/1.1 204 ") && !head.contains("Connection"), "{head}");
+    let seen = format!(
+        "POST /a/b?c=d HTTP/1.1\r\nContent-Length: 2\r\n{FORWARDED}Connection: close\r\n\r\nhi"
+    );
+    assert_eq!(executor.read_to_end(serial).await, (seen, Ending::Clean));
+
+    let serial = executor.accept().await;
+    assert!(executor.read_head(serial).await.starts_with("GET /second "));
+    executor.write(serial, "HTTP/1.0 200 OK\r\nContent-Length: 3\r\n\r\ntwo");
+    assert!(user.read_head().await.starts_with("HTTP/1.1 200 "));
+    assert_eq!(user.read(3).await, b"two");
+
+    // An earlier request's credential opens nothing for this one.
     user.write("GET /third HTTP/1.1\r\n\r\n").await;
-    drop(user);
-    let seen = "POST /a/b?c=d HTTP/1.1\r\nContent-Length: 2\r\nConnection: close\r\n\r\nhi";
-    assert_eq!(executor.read_to_end(serial).await, (seen.into(), Ending::Clean));
+    assert!(user.read_to_end().await.unwrap().starts_with(b"HTTP/1.1 404 "));
+}
+
+#[tokio::test]
+async fn a_connection_is_closed_if_its_user_asks_or_the_end_of_either_message_is_in_doubt() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    for (request, answer) in [
+        ("HTTP/1.1\r\nConnection: close", "Content-Length: 0"),
+        ("HTTP/1.0", "Content-Length: 0"),
+        ("HTTP/1.1\r\nContent-Length: 9", "Content-Length: 0"),
+        ("HTTP/1.1", "Content-Length: 0, 0"),
+    ] {
+        let mut user = rig.user(&format!("GET /CREDENTIAL {request}\r\n\r\n")).await;
+        let serial = executor.accept().await;
+        executor.write(serial, format!("HTTP/1.1 200 OK\r\n{answer}\r\n\r\n"));
+        executor.close(serial);
+        assert!(user.read_to_end().await.unwrap().ends_with(b"\r\nConnection: close\r\n\r\n"));
+    }
 }
 
 #[tokio::test]
@@ -47,7 +74,7 @@ async fn a_refused_upgrade_is_no_tunnel() {
     executor.write(serial, "HTTP/1.1 403 Forbidden\r\n\r\n");
     user.read_head().await;
     drop(user);
-    let seen = "GET /?a HTTP/1.1\r\nUpgrade: websocket\r\n\r\n";
+    let seen = format!("GET /?a HTTP/1.1\r\nUpgrade: websocket\r\n{FORWARDED}\r\n");
     assert_eq!(executor.read_to_end(serial).await.0, seen);
 }
 
@@ -67,7 +94,8 @@ async fn however_a_program_frames_its_page_a_user_gets_it_sandboxed_or_not_at_al
         ("HTTP/1.1 101 Switching Protocols\r\n\r\n", "502"),
         ("HTTP/1.1 200 OK\r\nContent-Length: 0, 8\r\n\r\n", "502"),
     ] {
-        let (mut user, serial) = (rig.get().await, executor.accept().await);
+        let mut user = rig.user("GET /CREDENTIAL HTTP/1.1\r\nConnection: close\r\n\r\n").await;
+        let serial = executor.accept().await;
         executor.write(serial, format!("{before}<script>"));
         executor.close(serial);
         let got = String::from_utf8(user.read_to_end().await.unwrap()).unwrap();

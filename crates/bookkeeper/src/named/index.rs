@@ -3,35 +3,37 @@
 //! ```text
 //!   /named/ids/<id % 256>/W<id>        ephemeral: the ledger is being written
 //!                         L<id>        the closed ledger's metadata, labelled with its name
-//!         /names/<hash>/<name>         id: u64 │ whether it is lost: u8
+//!         /names/<hash>/<name>         id: u64 │ marks: u8, of which 1 is lost and 2 is crowded
 //!                       <name>%lost    present while it is lost, so that a listing can tell
+//!         /crowded/<id>                present while it is crowded, so that it can be found
 //!         /progress/<address>          see `progress.rs`
 //! ```
 //!
-//! A bookie deletes the ledgers that `ids` has neither node for. So a writer that dies leaves
+//! A store node deletes the ledgers that `ids` has neither node for. So a writer that dies leaves
 //! nothing behind, and one whose session has ended can no longer publish what it wrote.
 //!
 //! Names that share their first two segments share a hash, and can be listed with one request.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Buf, Bytes};
-use futures::future::try_join_all;
 use futures::try_join;
 use xxhash_rust::xxh3::xxh3_64;
 use zookeeper_client::{
-    Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiReadResult, MultiWriteError,
-    MultiWriter,
+    Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiWriteError, MultiWriter, Stat,
 };
 
+use super::Listed;
 use super::progress::PROGRESS;
 use crate::proto::ledger::Ledger;
-use crate::zookeeper::{AVAILABLE, PERSISTENT, applied, boot_path, if_exists};
-use crate::{Bookie, Error, LedgerId, ZooKeeper};
+use crate::zookeeper::{
+    AVAILABLE, INSTANCE, PERSISTENT, applied, boot_path, if_exists, read_children, read_data,
+};
+use crate::{Bookie, Error, LedgerId, Version, ZooKeeper};
 
 const IDS: &str = "/ids";
 const NAMES: &str = "/names";
-/// `deps/bookie/LedgerCollector.java` has the same number.
+const CROWDED: &str = "/crowded";
 pub const ID_BUCKETS: u64 = 256;
 /// With 400,000 names, a listing of one prefix returns about a hundred.
 const NAME_BUCKETS: u64 = 4096;
@@ -39,12 +41,23 @@ const LOST_SUFFIX: &str = "%lost";
 const EPHEMERAL: CreateOptions<'static> = CreateMode::Ephemeral.with_acls(Acls::anyone_all());
 /// How many nodes one request reads or deletes, so that it holds up no other for long.
 const NODES_PER_REQUEST: usize = 64;
+/// With 400,000 ledgers, this many buckets are 600 kB.
+const ID_BUCKETS_PER_REQUEST: usize = 16;
+
+/// What is wrong with a named ledger.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Marks {
+    /// No copy can be had. It is not deleted, since a disk that has one may yet come back.
+    pub is_lost: bool,
+    /// Its copies are in fewer racks than they could be.
+    pub is_crowded: bool,
+}
 
 /// What a name means.
 #[derive(Clone, Copy)]
 struct Binding {
     id: LedgerId,
-    is_lost: bool,
+    marks: Marks,
     version: i32,
 }
 
@@ -67,45 +80,52 @@ impl ZooKeeper {
         self.repeat(|zk| async move { if_exists(zk.delete(path, None).await).map(drop) }).await
     }
 
-    /// Makes `name` mean the reserved ledger `id`, and deletes the ledger that it meant before.
+    /// Makes the label of the reserved ledger `id` mean it, deletes the ledger that the name meant
+    /// before, and reserves `next`, which saves the next write a transaction.
     ///
     /// Returns `false` if the reservation has lapsed, or one of `members` has restarted or is no
     /// longer registered. A ledger thus starts out with no copy in doubt, and repair has to look
-    /// for work only when a bookie changes.
+    /// for those only when a bookie changes.
     pub(super) async fn publish(
         &self,
-        name: &str,
         id: LedgerId,
-        metadata: &[u8],
+        ledger: &Ledger,
         members: &[&Bookie],
+        marks: Marks,
+        next: LedgerId,
     ) -> Result<bool, Error> {
+        let (name, metadata) = (ledger.label().unwrap_or_default(), &ledger.encode());
         self.repeat(|zk| async move {
+            // Nearly every name is new, so it is looked up only after a failure.
+            let mut before = None;
             loop {
-                let before = binding(&zk, name).await?;
-                if before.is_some_and(|before| before.id == id) {
-                    return Ok(true);
-                }
                 let mut multi = zk.new_multi_writer();
                 for member in members {
                     multi.add_check_version(&boot_path(&member.address), member.boot.0)?;
                     multi.add_check_version(&format!("{AVAILABLE}/{}", member.address), -1)?;
                 }
                 multi.add_delete(&reservation_path(id), None)?;
-                let conditions = 2 * members.len() + 1;
+                multi.add_create(&reservation_path(next), &[], &EPHEMERAL)?;
+                let conditions = 2 * members.len() + 2;
                 if let Some(before) = before {
                     unbind(&mut multi, name, before)?;
                 }
                 multi.add_create(&ledger_path(id), metadata, &PERSISTENT)?;
-                multi.add_create(&name_path(name), &encode(id, false), &PERSISTENT)?;
-                match multi.commit().await {
-                    Err(MultiWriteError::OperationFailed { index, .. }) if index < conditions => {
-                        return Ok(false);
-                    }
-                    outcome => {
-                        if applied(outcome)? {
-                            return Ok(true);
-                        }
-                    }
+                multi.add_create(&name_path(name), &encode(id, marks), &PERSISTENT)?;
+                change_marks(&mut multi, name, id, Marks::default(), marks)?;
+                let outcome = multi.commit().await;
+                let is_refused = matches!(
+                    outcome,
+                    Err(MultiWriteError::OperationFailed { index, .. }) if index < conditions
+                );
+                if applied(outcome)? {
+                    return Ok(true);
+                }
+                before = binding(&zk, name).await?;
+                // An earlier attempt may have been applied, and its answer lost.
+                let is_published = before.is_some_and(|before| before.id == id);
+                if is_published || is_refused {
+                    return Ok(is_published);
                 }
             }
         })
@@ -132,12 +152,13 @@ impl ZooKeeper {
         for names in names.chunks(NODES_PER_REQUEST) {
             self.repeat(|zk| async move {
                 loop {
-                    let synced = zk.sync(NAMES);
-                    let bindings = try_join_all(names.iter().map(|name| binding(&zk, name)));
-                    let ((), bindings) = try_join!(synced, bindings)?;
+                    let nodes = read_data(&zk, names.iter().map(|name| name_path(name)));
+                    let ((), nodes) = try_join!(zk.sync(NAMES), nodes)?;
                     let mut multi = zk.new_multi_writer();
-                    for (name, found) in names.iter().zip(bindings) {
-                        found.map_or(Ok(()), |found| unbind(&mut multi, name, found))?;
+                    for (name, node) in names.iter().zip(nodes) {
+                        if let Some(node) = node {
+                            unbind(&mut multi, name, decode(name, node)?)?;
+                        }
                     }
                     if applied(multi.commit().await)? {
                         return Ok(());
@@ -149,59 +170,101 @@ impl ZooKeeper {
         Ok(())
     }
 
-    /// Hides `name` from listings, or shows it again, provided that it still means `id`.
-    ///
-    /// The ledger is not deleted, since a disk that has it may yet come back.
-    pub(super) async fn set_lost(
+    /// Replaces a ledger's metadata and its marks together. Returns `false` if the metadata is no
+    /// longer at `version`, or if `checked`, whose copy it vouches for, has restarted.
+    pub(super) async fn update(
         &self,
-        name: &str,
         id: LedgerId,
-        is_lost: bool,
-    ) -> Result<(), Error> {
+        (before, version): &(Ledger, Version),
+        after: &Ledger,
+        checked: Option<&Bookie>,
+        marks: Marks,
+    ) -> Result<bool, Error> {
+        let name = before.label().unwrap_or_default();
         self.repeat(|zk| async move {
-            let differs = |found: &Binding| found.id == id && found.is_lost != is_lost;
-            while let Some(found) = binding(&zk, name).await?.filter(differs) {
-                let mut multi = zk.new_multi_writer();
-                multi.add_check_version(&ledger_path(id), -1)?;
-                multi.add_set_data(&name_path(name), &encode(id, is_lost), Some(found.version))?;
-                match is_lost {
-                    true => multi.add_create(&lost_path(name), &[], &PERSISTENT)?,
-                    false => multi.add_delete(&lost_path(name), None)?,
-                }
-                applied(multi.commit().await)?;
+            let found = binding(&zk, name).await?.filter(|found| found.id == id);
+            let Some(found) = found else { return Ok(false) };
+            if before == after && found.marks == marks {
+                return Ok(true);
             }
-            Ok(())
+            let mut multi = zk.new_multi_writer();
+            if let Some(bookie) = checked {
+                multi.add_check_version(&boot_path(&bookie.address), bookie.boot.0)?;
+            }
+            multi.add_set_data(&ledger_path(id), &after.encode(), Some(version.0))?;
+            multi.add_set_data(&name_path(name), &encode(id, marks), Some(found.version))?;
+            change_marks(&mut multi, name, id, found.marks, marks)?;
+            applied(multi.commit().await)
         })
         .await
     }
 
-    pub(super) async fn names(&self, prefix: &str) -> Result<Vec<String>, Error> {
+    pub(super) async fn crowded(&self) -> Result<Vec<LedgerId>, Error> {
+        let nodes = self.repeat(|zk| async move { if_exists(zk.list_children(CROWDED).await) });
+        Ok(nodes.await?.iter().flatten().filter_map(|node| parse_id(node)).collect())
+    }
+
+    /// How many named ledgers have their copies in fewer racks than they could.
+    pub async fn crowded_count(&self) -> Result<u32, Error> {
+        self.repeat(|zk| async move {
+            let ((), stat) = try_join!(zk.sync(IDS), zk.check_stat(CROWDED))?;
+            Ok(stat.map_or(0, |stat| stat.num_children.unsigned_abs()))
+        })
+        .await
+    }
+
+    /// Those of `on_disk`, which a bookie of `cluster` had files of before this call, that nobody
+    /// will ever want.
+    ///
+    /// An id is listed before its first entry is sent, and is never listed again once it is not.
+    pub async fn garbage(
+        &self,
+        cluster: &str,
+        on_disk: &[LedgerId],
+    ) -> Result<Vec<LedgerId>, Error> {
+        let buckets = BTreeSet::from_iter(on_disk.iter().map(|id| id.bits() % ID_BUCKETS));
+        let buckets = &Vec::from_iter(buckets.iter().map(|bucket| format!("{IDS}/{bucket}")));
+        let garbage = self.repeat(|zk| async move {
+            // A write goes through a quorum, so no later read in this session is older than the files.
+            zk.set_data(IDS, &[], None).await?;
+            if zk.get_data(INSTANCE).await?.0 != cluster.as_bytes() {
+                return Ok(None);
+            }
+            let mut garbage = BTreeSet::from_iter(on_disk.iter().copied());
+            for buckets in buckets.chunks(ID_BUCKETS_PER_REQUEST) {
+                for nodes in read_children(&zk, buckets).await? {
+                    for node in nodes.ok_or(ZkError::NoNode)? {
+                        let id = node.strip_prefix(['L', 'W']).and_then(parse_id);
+                        id.map(|id| garbage.remove(&id));
+                    }
+                }
+            }
+            Ok(Some(Vec::from_iter(garbage)))
+        });
+        let foreign = || Error::Unavailable("the metadata nodes are another cluster's".into());
+        garbage.await?.ok_or_else(foreign)
+    }
+
+    pub(super) async fn names(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
         let buckets: Vec<u64> = match group(prefix) {
             Some(_) => vec![name_bucket(prefix)],
             None => (0..NAME_BUCKETS).collect(),
         };
-        let (prefix, mut names) = (escape(prefix), Vec::new());
+        let (prefix, mut names) = (escape(prefix), BTreeMap::new());
         for buckets in buckets.chunks(NODES_PER_REQUEST) {
             let listing = self.repeat(|zk| async move {
-                let mut multi = zk.new_multi_reader();
-                for bucket in buckets {
-                    multi.add_get_children(&format!("{NAMES}/{bucket}"))?;
-                }
-                Ok(try_join!(zk.sync(NAMES), multi.commit())?.1)
+                let paths = buckets.iter().map(|bucket| format!("{NAMES}/{bucket}"));
+                Ok(try_join!(zk.sync(NAMES), read_children(&zk, paths))?.1)
             });
-            for bucket in listing.await? {
-                let MultiReadResult::Children { children } = bucket else {
-                    return Err(Error::Unavailable("no bookie has been started yet".into()));
-                };
-                let nodes: BTreeSet<_> =
-                    children.into_iter().filter(|node| node.starts_with(&prefix)).collect();
-                let is_shown = |node: &&String| {
-                    !node.ends_with(LOST_SUFFIX) && !nodes.contains(&format!("{node}{LOST_SUFFIX}"))
-                };
-                names.extend(nodes.iter().filter(is_shown).map(|node| unescape(node)));
+            for nodes in listing.await? {
+                let unborn = || Error::Unavailable("no bookie has been started yet".into());
+                for node in nodes.ok_or_else(unborn)?.iter().filter(|it| it.starts_with(&prefix)) {
+                    let lost = node.strip_suffix(LOST_SUFFIX);
+                    *names.entry(unescape(lost.unwrap_or(node))).or_default() |= lost.is_some();
+                }
             }
         }
-        Ok(names)
+        Ok(names.into_iter().map(|(name, is_lost)| Listed { name, is_lost }).collect())
     }
 
     /// The ledgers in one of the [`ID_BUCKETS`]. Those with unusable metadata are left out.
@@ -209,16 +272,14 @@ impl ZooKeeper {
         self.repeat(|zk| async move {
             let dir = format!("{IDS}/{bucket}");
             let ((), nodes) = try_join!(zk.sync(IDS), zk.list_children(&dir))?;
-            let id = |node: &String| node.strip_prefix('L')?.parse().ok().map(LedgerId::new);
-            let (ids, mut ledgers): (Vec<_>, _) = (nodes.iter().filter_map(id).collect(), vec![]);
+            let ids = nodes.iter().filter_map(|node| parse_id(node.strip_prefix('L')?));
+            let (ids, mut ledgers) = (Vec::from_iter(ids), Vec::new());
             for ids in ids.chunks(NODES_PER_REQUEST) {
-                let mut multi = zk.new_multi_reader();
-                ids.iter().try_for_each(|&id| multi.add_get_data(&ledger_path(id)))?;
-                for (&id, node) in ids.iter().zip(multi.commit().await?) {
-                    if let MultiReadResult::Data { data, .. } = node {
-                        ledgers.extend(Ledger::decode(&data).ok().map(|ledger| (id, ledger)));
-                    }
-                }
+                let nodes = read_data(&zk, ids.iter().map(|&id| ledger_path(id))).await?;
+                let decode = |(&id, node): (_, Option<(Vec<u8>, _)>)| {
+                    Some((id, Ledger::decode(&node?.0).ok()?))
+                };
+                ledgers.extend(ids.iter().zip(nodes).filter_map(decode));
             }
             Ok(ledgers)
         })
@@ -230,7 +291,7 @@ impl ZooKeeper {
 pub fn directories() -> impl Iterator<Item = String> {
     let ids = (0..ID_BUCKETS).map(|bucket| format!("{IDS}/{bucket}"));
     let names = (0..NAME_BUCKETS).map(|bucket| format!("{NAMES}/{bucket}"));
-    [IDS, NAMES, PROGRESS].map(String::from).into_iter().chain(ids).chain(names)
+    [IDS, NAMES, CROWDED, PROGRESS].map(String::from).into_iter().chain(ids).chain(names)
 }
 
 pub fn ledger_path(id: LedgerId) -> String {
@@ -245,8 +306,8 @@ fn name_path(name: &str) -> String {
     format!("{NAMES}/{}/{}", name_bucket(name), escape(name))
 }
 
-fn lost_path(name: &str) -> String {
-    name_path(name) + LOST_SUFFIX
+fn parse_id(text: &str) -> Option<LedgerId> {
+    text.parse().ok().map(LedgerId::new)
 }
 
 fn name_bucket(name: &str) -> u64 {
@@ -266,26 +327,49 @@ fn unescape(node: &str) -> String {
     node.replace("%2F", "/").replace("%25", "%")
 }
 
-fn encode(id: LedgerId, is_lost: bool) -> Vec<u8> {
-    [&id.bits().to_be_bytes()[..], &[u8::from(is_lost)]].concat()
+fn encode(id: LedgerId, Marks { is_lost, is_crowded }: Marks) -> Vec<u8> {
+    [&id.bits().to_be_bytes()[..], &[u8::from(is_lost) | u8::from(is_crowded) << 1]].concat()
+}
+
+fn decode(name: &str, (data, stat): (Vec<u8>, Stat)) -> Result<Binding, ZkError> {
+    let mut data = &data[..];
+    let (Ok(id), Ok(marks)) = (data.try_get_u64(), data.try_get_u8()) else {
+        return Err(ZkError::UnexpectedError(format!("the node of `{name}` is damaged")));
+    };
+    let marks = Marks { is_lost: marks & 1 != 0, is_crowded: marks & 2 != 0 };
+    Ok(Binding { id: LedgerId::new(id), marks, version: stat.version })
 }
 
 async fn binding(zk: &Client, name: &str) -> Result<Option<Binding>, ZkError> {
-    let Some((data, stat)) = if_exists(zk.get_data(&name_path(name)).await)? else {
-        return Ok(None);
-    };
-    let mut data = &data[..];
-    let (Ok(id), Ok(is_lost)) = (data.try_get_u64(), data.try_get_u8()) else {
-        return Err(ZkError::UnexpectedError(format!("the node of `{name}` is damaged")));
-    };
-    Ok(Some(Binding { id: LedgerId::new(id), is_lost: is_lost != 0, version: stat.version }))
+    if_exists(zk.get_data(&name_path(name)).await)?.map(|node| decode(name, node)).transpose()
 }
 
 /// Deleting the ledger also makes the transaction fail if the name has been given to another.
 fn unbind(multi: &mut MultiWriter<'_>, name: &str, binding: Binding) -> Result<(), ZkError> {
     multi.add_delete(&ledger_path(binding.id), None)?;
     multi.add_delete(&name_path(name), Some(binding.version))?;
-    if binding.is_lost { multi.add_delete(&lost_path(name), None) } else { Ok(()) }
+    change_marks(multi, name, binding.id, binding.marks, Marks::default())
+}
+
+/// Creates and deletes the nodes that mirror the marks.
+fn change_marks(
+    multi: &mut MultiWriter<'_>,
+    name: &str,
+    id: LedgerId,
+    before: Marks,
+    after: Marks,
+) -> Result<(), ZkError> {
+    for (path, change) in [
+        (name_path(name) + LOST_SUFFIX, (before.is_lost, after.is_lost)),
+        (format!("{CROWDED}/{id}"), (before.is_crowded, after.is_crowded)),
+    ] {
+        match change {
+            (false, true) => multi.add_create(&path, &[], &PERSISTENT)?,
+            (true, false) => multi.add_delete(&path, None)?,
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

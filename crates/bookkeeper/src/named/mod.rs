@@ -9,19 +9,23 @@
 //! twice. So a bookie with an old or empty disk can only fail to have an entry, and the reader then
 //! asks another. Nothing is fenced or recovered, since nobody sees a ledger before it is closed.
 
+mod duties;
 pub(crate) mod index;
 mod progress;
 mod read;
 mod repair;
+mod repairer;
 mod write;
 
 use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 pub use self::progress::Backlog;
 pub use self::read::NamedLedger;
 use self::write::InFlight;
 use crate::proto::ACKS;
-use crate::{Client, Error, Transport, ZooKeeper};
+use crate::{Client, Error, LedgerId, Transport, ZooKeeper};
 
 /// The payload of every entry but a ledger's last. `deps/bookie/FilePerLedger.java` relies on it.
 const ENTRY_BYTES: usize = 2 << 20;
@@ -33,6 +37,17 @@ pub struct NamedLedgers {
     catalog: Arc<ZooKeeper>,
     copies: usize,
     in_flight: Arc<InFlight>,
+    /// Reserved by earlier writes for later ones. There are no more than have ever run at once.
+    spare_ids: Arc<Mutex<Vec<LedgerId>>>,
+}
+
+/// A name that exists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// The name.
+    pub name: String,
+    /// Whether no copy of it can be had, unless a disk comes back.
+    pub is_lost: bool,
 }
 
 impl NamedLedgers {
@@ -43,7 +58,8 @@ impl NamedLedgers {
     pub fn new(catalog: ZooKeeper, transport: Arc<dyn Transport>) -> Self {
         let catalog = Arc::new(catalog.for_named_ledgers());
         let client = Client::new(catalog.clone(), transport);
-        Self { client, catalog, copies: Self::MIN_COPIES, in_flight: Arc::default() }
+        let (in_flight, spare_ids) = Default::default();
+        Self { client, catalog, copies: Self::MIN_COPIES, in_flight, spare_ids }
     }
 
     /// Gives new ledgers this many copies; or `None` if that is too few.
@@ -61,10 +77,10 @@ impl NamedLedgers {
         self.copies
     }
 
-    /// The names that start with `prefix`, in no order, but for those whose every copy is lost.
+    /// The names that start with `prefix`, in order.
     ///
     /// It costs one request if `prefix` has two slashes, and otherwise a listing of all names.
-    pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
         self.catalog.names(prefix).await
     }
 

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::Xxh3;
 use zookeeper_client::Client;
 
 use crate::zookeeper::{PERSISTENT, if_exists};
-use crate::{Bookie, BookieState, Catalog, Error, ZooKeeper};
+use crate::{Bookie, Catalog, Error, ZooKeeper};
 
 pub const PROGRESS: &str = "/progress";
 
@@ -66,8 +66,8 @@ impl ZooKeeper {
 /// Changes with all that can put a copy in doubt.
 pub fn fingerprint(bookie_list: &[Bookie]) -> u64 {
     let mut hash = Xxh3::new();
-    for Bookie { address, boot, state, .. } in bookie_list {
-        let is_registered = *state != BookieState::Unregistered;
+    for bookie @ Bookie { address, boot, .. } in bookie_list {
+        let is_registered = bookie.is_registered();
         hash.update(format!("{address} {} {is_registered}\n", boot.0).as_bytes());
     }
     hash.digest()

@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
 
 use super::{ENTRY_BYTES, NamedLedgers};
+use crate::proto::entry::Entry;
 use crate::proto::ledger::Ledger;
 use crate::proto::recovery::ReadOutcome;
 use crate::proto::wire::Priority;
-use crate::{Error, LedgerId};
+use crate::{Bookie, Catalog, Error, LedgerId};
 
 /// What a name meant when it was looked up.
 #[derive(Clone)]
@@ -29,26 +30,39 @@ impl NamedLedgers {
         Ok(Some(NamedLedger { owner: self.clone(), id, ledger }))
     }
 
-    /// One entry's payload. It is [`Error::Lost`] only if every member answers that it lacks it.
+    /// One entry, from a member or else from any bookie that has kept a copy since it was one.
     pub(super) async fn read_entry(
         &self,
         id: LedgerId,
         ledger: &Ledger,
         entry: u64,
-    ) -> Result<Bytes, Error> {
+    ) -> Result<Entry, Error> {
         let (client, wanted) = (&self.client, || entry..entry + 1);
         let failure = match client.read_batch_as(Priority::Bulk, id, ledger, wanted()).await {
-            Ok(mut found) => return found.pop().map(|it| it.payload).ok_or(Error::NoLedger(id)),
+            Ok(mut found) => return found.pop().ok_or(Error::NoLedger(id)),
             Err(failure) => failure,
         };
-        let members = ledger.last_ensemble().1.iter();
-        let answers = members.map(|it| client.bookies.read(it, id, wanted(), Priority::Bulk));
-        let lacks = |answer| matches!(answer, Ok(ReadOutcome::Missing | ReadOutcome::Damaged));
-        // Bookies are right to lack a ledger that has been deleted, and repair may have moved it.
-        if join_all(answers).await.into_iter().all(lacks) && client.ledger(id).await?.0 == *ledger {
-            return Err(Error::Lost(id));
+        let bookie_list = self.catalog.bookies().await?;
+        let is_member = |bookie: &Bookie| ledger.last_ensemble().1.contains(&bookie.address);
+        let ask = async |bookie: &Bookie| {
+            let answer = client.bookies.read(&bookie.address, id, wanted(), Priority::Bulk).await;
+            (bookie.is_registered(), answer)
+        };
+        let mut answers = FuturesUnordered::new();
+        for bookie in bookie_list.iter().filter(|it| it.is_registered() || is_member(it)) {
+            answers.push(ask(bookie));
         }
-        Err(failure)
+        let (mut verdict, mut is_certain) = (Error::Lost(id), true);
+        while let Some((is_registered, answer)) = answers.next().await {
+            match answer {
+                Ok(ReadOutcome::Found(mut found)) => return found.pop().ok_or(failure),
+                Ok(ReadOutcome::Missing | ReadOutcome::Damaged) => {}
+                Err(_) if is_registered => is_certain = false,
+                Err(_) => verdict = Error::Stranded(id),
+            }
+        }
+        // Bookies are right to lack a ledger that has been deleted, and repair may have moved it.
+        Err(if is_certain && client.ledger(id).await?.0 == *ledger { verdict } else { failure })
     }
 }
 
@@ -70,7 +84,7 @@ impl NamedLedger {
         stream::iter(start / stride..end.div_ceil(stride)).then(move |entry| {
             let Self { owner, id, ledger } = self.clone();
             async move {
-                let payload = owner.read_entry(id, &ledger, entry).await?;
+                let payload = owner.read_entry(id, &ledger, entry).await?.payload;
                 let within = |offset: u64| {
                     let offset = usize::try_from(offset.saturating_sub(entry * stride));
                     offset.map_or(payload.len(), |offset| offset.min(payload.len()))

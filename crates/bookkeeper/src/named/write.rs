@@ -1,9 +1,9 @@
 //! Writing a named ledger: all its entries to each of its bookies, and then its name.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered};
@@ -11,6 +11,8 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use super::duties::crowded_member;
+use super::index::Marks;
 use super::{ENTRY_BYTES, NamedLedgers};
 use crate::proto::entry::Entry;
 use crate::proto::ledger::{CopyState, Ledger};
@@ -24,24 +26,28 @@ const ENTRIES_IN_FLIGHT: usize = 2;
 
 impl NamedLedgers {
     /// Makes `name` mean `contents`. On success every copy is synced, each on a bookie of its own,
-    /// and in a rack of its own unless too few racks take writes.
+    /// and in a rack of its own unless too few racks take writes, in which case it is moved later.
     pub async fn write(&self, name: &str, contents: Bytes) -> Result<(), Error> {
-        let entries = split(contents);
-        match self.try_write(name, &entries, BOOKIE_LIST_TTL).await {
-            Ok(()) => Ok(()),
-            Err(_) => self.try_write(name, &entries, Duration::ZERO).await,
+        let (entries, spare_id) = (split(contents), self.spare_ids.lock().pop());
+        let spare = spare_id.map(|id| self.reservation(id));
+        if self.try_write(name, &entries, spare, BOOKIE_LIST_TTL).await.is_ok() {
+            return Ok(());
         }
+        // Spare ids lapse together, with the session.
+        let spare_ids = mem::take(&mut *self.spare_ids.lock());
+        spare_ids.into_iter().for_each(|id| drop(self.reservation(id)));
+        self.try_write(name, &entries, None, Duration::ZERO).await
     }
 
     async fn try_write(
         &self,
         name: &str,
         entries: &[Entry],
+        spare: Option<Reservation>,
         list_age: Duration,
     ) -> Result<(), Error> {
         let bookie_list = self.client.bookie_list_within(list_age).await?;
-        let writable = bookie_list.iter().filter(|bookie| bookie.state == BookieState::Writable);
-        let writable: Vec<_> = writable.collect();
+        let writable: Vec<_> = bookie_list.iter().filter(|it| it.is_writable()).collect();
         if writable.len() < self.copies {
             let full = bookie_list.iter().filter(|it| it.state == BookieState::ReadOnly).count();
             return Err(
@@ -49,21 +55,35 @@ impl NamedLedgers {
             );
         }
 
-        let id = LedgerId::new(rand::random());
-        let mut reservation = Reservation { catalog: Some(self.catalog.clone()), id };
-        self.catalog.reserve(id).await?;
-        let members = self.write_copies(id, entries, writable).await?;
+        let reservation = match spare {
+            Some(spare) => spare,
+            None => self.reserve().await?,
+        };
+        let members = self.write_copies(reservation.id, entries, writable).await?;
 
         let addresses = members.iter().map(|member| member.address.clone()).collect();
         let states: Vec<_> = members.iter().map(|it| CopyState::IntactDuring(it.boot)).collect();
         let mut ledger = Ledger::new(name, addresses, &states);
         ledger.close(entries.len() as u64, entries.last().map_or(0, |last| last.length), |_| true);
-        if !self.catalog.publish(name, id, &ledger.encode(), &members).await? {
+        let is_crowded = crowded_member(&ledger, &bookie_list).is_some();
+        let marks = Marks { is_crowded, ..Marks::default() };
+        let next = self.reservation(LedgerId::new(rand::random()));
+        if !self.catalog.publish(reservation.id, &ledger, &members, marks, next.id).await? {
             let why = "a bookie restarted, or a ZooKeeper session ended, during the write";
             return Err(Error::Unavailable(why.into()));
         }
-        reservation.catalog = None;
+        reservation.keep();
+        self.spare_ids.lock().push(next.keep());
         Ok(())
+    }
+
+    async fn reserve(&self) -> Result<Reservation, Error> {
+        let reservation = self.reservation(LedgerId::new(rand::random()));
+        self.catalog.reserve(reservation.id).await.map(|()| reservation)
+    }
+
+    fn reservation(&self, id: LedgerId) -> Reservation {
+        Reservation { catalog: Some(self.catalog.clone()), id }
     }
 
     /// Returns the bookies that have synced every entry. Each that fails is replaced by another.
@@ -154,9 +174,16 @@ impl InFlight {
 
 /// Lets bookies collect what a write left behind when it failed or was dropped.
 struct Reservation {
-    /// `None` once the ledger is published.
     catalog: Option<Arc<ZooKeeper>>,
     id: LedgerId,
+}
+
+impl Reservation {
+    /// Leaves the id as it is in the catalog.
+    fn keep(mut self) -> LedgerId {
+        self.catalog = None;
+        self.id
+    }
 }
 
 impl Drop for Reservation {

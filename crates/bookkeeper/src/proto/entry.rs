@@ -7,6 +7,7 @@
 //! All big-endian. The checksum covers the rest, and is checked here, never by the bookie.
 
 use bytes::{Buf, BufMut, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
 
 use super::LedgerId;
 
@@ -24,13 +25,13 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn encode(&self, ledger: LedgerId, out: &mut Vec<u8>) {
+    /// Writes what comes before the payload.
+    pub fn encode_header(&self, ledger: LedgerId, out: &mut Vec<u8>) {
         let start = out.len();
         for field in [ledger.0, self.id, self.confirmed.wrapping_sub(1), self.length] {
             out.put_u64(field);
         }
         out.put_u32(checksum(&out[start..], &self.payload));
-        out.put_slice(&self.payload);
     }
 
     /// `None` unless `stored` is an intact entry of `ledger`.
@@ -45,7 +46,10 @@ impl Entry {
 }
 
 fn checksum(fields: &[u8], payload: &[u8]) -> u32 {
-    crc32c::crc32c_append(crc32c::crc32c(fields), payload)
+    let mut crc32c = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    crc32c.update(fields);
+    crc32c.update(payload);
+    u32::try_from(crc32c.finalize()).expect("it has 32 bits")
 }
 
 #[cfg(test)]
@@ -63,7 +67,8 @@ mod tests {
             let ledger = LedgerId::new(7);
             let entry = Entry { id: 2, confirmed, length: 99, payload: payload.into() };
             let mut stored = Vec::new();
-            entry.encode(ledger, &mut stored);
+            entry.encode_header(ledger, &mut stored);
+            stored.put_slice(&entry.payload);
             let place = place.index(stored.len());
             prop_assert_eq!(Entry::decode(ledger, stored.clone().into()), Some(entry));
             prop_assert_eq!(Entry::decode(LedgerId::new(8), stored.clone().into()), None);

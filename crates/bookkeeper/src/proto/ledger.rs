@@ -155,6 +155,15 @@ impl Ledger {
         self.0.segments[0].members[member] = bookie;
     }
 
+    /// Puts every copy of one of our closed ledgers in doubt, until each has been checked again.
+    pub fn doubt_all_copies(&mut self) {
+        self.set_copy_states(&vec![CopyState::Absent; self.last_ensemble().1.len()]);
+    }
+
+    pub fn has_no_known_copy(&self) -> bool {
+        self.copy_states().is_some_and(|states| states.iter().all(|it| *it == CopyState::Absent))
+    }
+
     fn set_copy_states(&mut self, copy_states: &[CopyState]) {
         let show = |copy_state: &CopyState| match copy_state {
             CopyState::IntactDuring(boot) => boot.0.to_string(),

@@ -22,6 +22,8 @@ pub const MAX_PAYLOAD_BYTES: usize = MAX_FRAME_BYTES - 1024;
 const MAX_FRAME_BYTES: usize = 5 << 20;
 /// A batch stops at this size, though it always has one entry.
 const BATCH_BYTES: u64 = 2 << 20;
+/// A payload up to this size is copied behind its header.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 
 pub const VERSION: u8 = 2;
 pub const ADD: u8 = 1;
@@ -61,22 +63,30 @@ pub enum Priority {
     High,
 }
 
+/// A request's bytes in two parts, so that a large payload is sent from where it lies.
+pub type Frame = [Bytes; 2];
+
 impl Request<'_> {
-    pub fn encode(self, ledger: LedgerId) -> Bytes {
-        let (op, flags, payload_bytes) = match self {
-            Self::Add(entry) => (ADD, 0, entry.payload.len()),
-            Self::Restore(entry) => (ADD, FLAG_DESPITE_FENCE, entry.payload.len()),
-            Self::Fence => (READ_ONE, FLAG_FENCE, 0),
-            Self::Read { priority: Priority::Bulk, .. } => (READ_BATCH, 0, 0),
-            Self::Read { priority: Priority::High, .. } => (READ_BATCH, FLAG_HIGH_PRIORITY, 0),
+    pub fn encode(self, ledger: LedgerId) -> Frame {
+        let (op, flags, mut payload) = match self {
+            Self::Add(entry) => (ADD, 0, entry.payload.clone()),
+            Self::Restore(entry) => (ADD, FLAG_DESPITE_FENCE, entry.payload.clone()),
+            Self::Fence => (READ_ONE, FLAG_FENCE, Bytes::new()),
+            Self::Read { priority: Priority::Bulk, .. } => (READ_BATCH, 0, Bytes::new()),
+            Self::Read { priority: Priority::High, .. } => {
+                (READ_BATCH, FLAG_HIGH_PRIORITY, Bytes::new())
+            }
         };
-        let mut frame = Vec::with_capacity(8 + KEY.len() + entry::HEADER_BYTES + payload_bytes);
+        let copied =
+            payload.split_to(if payload.len() <= MAX_COPIED_BYTES { payload.len() } else { 0 });
+        let mut frame = Vec::with_capacity(8 + KEY.len() + entry::HEADER_BYTES + copied.len());
         frame.put_slice(&[0, 0, 0, 0, VERSION, op]);
         frame.put_u16(flags);
         match self {
             Self::Add(entry) | Self::Restore(entry) => {
                 frame.put_slice(&KEY);
-                entry.encode(ledger, &mut frame);
+                entry.encode_header(ledger, &mut frame);
+                frame.put_slice(&copied);
             }
             Self::Fence => {
                 frame.put_u64(ledger.0);
@@ -91,9 +101,10 @@ impl Request<'_> {
                 frame.put_u64(BATCH_BYTES);
             }
         }
-        let size = u32::try_from(frame.len() - 4).expect("payloads are a few mebibytes at most");
+        let size = u32::try_from(frame.len() - 4 + payload.len())
+            .expect("payloads are a few mebibytes at most");
         frame[..4].copy_from_slice(&size.to_be_bytes());
-        frame.into()
+        [frame.into(), payload]
     }
 }
 

@@ -26,6 +26,7 @@ pub(super) struct Sections {
     pub functions: encoder::FunctionSection,
     tables: encoder::TableSection,
     memories: encoder::MemorySection,
+    tags: encoder::TagSection,
     globals: encoder::GlobalSection,
     elements: encoder::ElementSection,
     pub code: encoder::CodeSection,
@@ -78,8 +79,12 @@ impl Sections {
 
         let mut module = encoder::Module::new();
         module.section(&self.types).section(&self.imports).section(&self.functions);
-        module.section(&self.tables).section(&self.memories).section(&self.globals);
-        module.section(&exports).section(&self.elements);
+        module.section(&self.tables).section(&self.memories);
+        // Even an empty section of tags would count as a use of exceptions.
+        if !self.tags.is_empty() {
+            module.section(&self.tags);
+        }
+        module.section(&self.globals).section(&exports).section(&self.elements);
         module.section(&encoder::DataCountSection { count: self.data.len() });
         module.section(&self.code).section(&self.data).section(&names);
         module.finish()
@@ -116,6 +121,7 @@ impl Renumbering<'_> {
             Payload::MemorySection(all) => {
                 self.parse_memory_section(&mut out.memories, all.clone())?;
             }
+            Payload::TagSection(all) => self.parse_tag_section(&mut out.tags, all.clone())?,
             Payload::GlobalSection(all) => {
                 for global in all.clone() {
                     let global = global?;
@@ -222,6 +228,10 @@ impl Reencode for Renumbering<'_> {
 
     fn global_index(&mut self, global: u32) -> Reencoded<u32> {
         Ok(self.spaces.globals[global as usize])
+    }
+
+    fn tag_index(&mut self, tag: u32) -> Reencoded<u32> {
+        Ok(self.spaces.tags[tag as usize])
     }
 
     fn element_index(&mut self, element: u32) -> Reencoded<u32> {

@@ -3,7 +3,7 @@
 //! ```text
 //! source      parse the tree of components and modules
 //! wiring      follow instantiations and aliases, to find what each core import stands for
-//! spaces      give each function, table, memory and global its number in the merged module
+//! spaces      give each function, table, memory, global and tag its number in the merged module
 //! signature   copy the WIT types of the functions that are left for the host
 //! merge       renumber each instance into one set of index spaces
 //! glue        the entry point, and the loops that allocate for results
@@ -25,7 +25,9 @@ type Result<T> = std::result::Result<T, FlattenError>;
 /// WASI 0.2's component model, over the core features whose state can be saved.
 const FEATURES: WasmFeatures = WasmFeatures::WASM2
     .union(WasmFeatures::COMPONENT_MODEL)
+    .union(WasmFeatures::EXCEPTIONS)
     .union(WasmFeatures::EXTENDED_CONST)
+    .union(WasmFeatures::LEGACY_EXCEPTIONS)
     .union(WasmFeatures::RELAXED_SIMD)
     .union(WasmFeatures::TAIL_CALL);
 

@@ -20,6 +20,7 @@ pub(super) enum Extern {
     Table(u32),
     Memory(u32),
     Global(u32),
+    Tag(u32),
 }
 
 /// How many of each all instances so far have defined.
@@ -29,6 +30,7 @@ pub(super) struct Totals {
     pub tables: u32,
     pub memories: u32,
     pub globals: u32,
+    pub tags: u32,
 }
 
 #[derive(Default)]
@@ -37,6 +39,7 @@ pub(super) struct Spaces {
     pub tables: Vec<u32>,
     pub memories: Vec<u32>,
     pub globals: Vec<u32>,
+    pub tags: Vec<u32>,
 }
 
 impl Spaces {
@@ -68,6 +71,9 @@ impl Spaces {
                 Payload::GlobalSection(all) => {
                     spaces.globals.extend(fresh(&mut totals.globals, all.count()));
                 }
+                Payload::TagSection(all) => {
+                    spaces.tags.extend(fresh(&mut totals.tags, all.count()))
+                }
                 Payload::ExportSection(all) => {
                     for export in all.clone() {
                         let export = export?;
@@ -86,6 +92,7 @@ impl Spaces {
             Extern::Table(table) => self.tables.push(table),
             Extern::Memory(memory) => self.memories.push(memory),
             Extern::Global(global) => self.globals.push(global),
+            Extern::Tag(tag) => self.tags.push(tag),
         }
     }
 
@@ -96,7 +103,7 @@ impl Spaces {
             ExternalKind::Table => Extern::Table(self.tables[index]),
             ExternalKind::Memory => Extern::Memory(self.memories[index]),
             ExternalKind::Global => Extern::Global(self.globals[index]),
-            ExternalKind::Tag => unreachable!("validation refuses exceptions"),
+            ExternalKind::Tag => Extern::Tag(self.tags[index]),
         }
     }
 }

@@ -1,9 +1,12 @@
 //! Everything about an instance except its linear memory, as plain data.
 
+use std::collections::BTreeMap;
+
 use wasmtime::{Global, Instance, Ref, Result, Store, Table, Val, ensure, format_err};
 
 use super::numbered;
 use super::stack::{Frame, Stack};
+use super::switch::{Dormant, Switcher};
 use super::value::{Catalogue, Value};
 use crate::abi::Export;
 
@@ -13,6 +16,8 @@ use crate::abi::Export;
 pub struct Continuation {
     /// Innermost first.
     pub frames: Vec<Frame<Value>>,
+    /// The stacks that it has [switched](crate::switch) away from, by number.
+    pub dormant: BTreeMap<u32, Dormant<Value>>,
     /// In the order of the module's exports.
     pub globals: Vec<Value>,
     /// Likewise.
@@ -30,11 +35,16 @@ impl Continuation {
 /// it was, ready for [`resume`](crate::resume).
 pub fn capture<T: AsMut<Stack>>(store: &mut Store<T>, instance: Instance) -> Result<Continuation> {
     let mut catalogue = Catalogue::of(&mut *store, instance);
-    let frames = store.data_mut().as_mut().frames().to_vec();
+    let stack = store.data_mut().as_mut();
+    ensure!(!stack.is_switching(), "the guest is switching stacks");
+    let (frames, dormant) = (stack.frames.clone(), stack.switcher.dormant.clone());
     let frames = (frames.iter())
         .map(|frame| frame.try_map(|value| catalogue.save(&mut *store, value)))
         .collect::<Result<_>>()?;
-    let mut saved = Continuation { frames, globals: Vec::new(), tables: Vec::new() };
+    let dormant = (dormant.iter())
+        .map(|(&n, stack)| Ok((n, stack.try_map(|value| catalogue.save(&mut *store, value))?)))
+        .collect::<Result<_>>()?;
+    let mut saved = Continuation { frames, dormant, globals: Vec::new(), tables: Vec::new() };
     for global in globals(store, instance) {
         let value = global.get(&mut *store);
         saved.globals.push(catalogue.save(&mut *store, &value)?);
@@ -75,13 +85,16 @@ pub fn restore<T: AsMut<Stack>>(
     let frames = (saved.frames.iter())
         .map(|frame| frame.try_map(|value| catalogue.load(&mut *store, value)))
         .collect::<Result<_>>()?;
-    *store.data_mut().as_mut() = Stack::from_frames(frames)?;
+    let dormant = (saved.dormant.iter())
+        .map(|(&n, stack)| Ok((n, stack.try_map(|value| catalogue.load(&mut *store, value))?)))
+        .collect::<Result<_>>()?;
+    *store.data_mut().as_mut() = Stack::new(frames, Switcher { dormant, ..Switcher::default() })?;
     Ok(())
 }
 
 /// Lets an instance be entered again after a trap, which leaves its frames counted as in use.
 pub fn forget_frames<T>(store: &mut Store<T>, instance: Instance) -> Result<()> {
-    let depth = globals(store, instance).pop();
+    let depth = instance.get_global(&mut *store, &Export::Depth.to_string());
     depth.ok_or_else(|| format_err!("the module was not transformed"))?.set(store, Val::I32(0))
 }
 

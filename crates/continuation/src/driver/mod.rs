@@ -2,6 +2,7 @@
 
 mod continuation;
 mod stack;
+mod switch;
 mod value;
 
 use wasmtime::{AsContextMut, Extern, Func, Instance, Memory};
@@ -10,6 +11,7 @@ pub use self::continuation::{Continuation, capture, forget_frames, restore};
 pub use self::stack::{
     Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, add_to_linker, resume, unwind,
 };
+pub use self::switch::{Dormant, switch};
 pub use self::value::Value;
 use crate::abi::Export;
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use wasmtime::{Caller, Global, Instance, Linker, Result, Store, Val, bail, ensure, format_err};
 
 use super::numbered;
+use super::switch::{self, Phase, Switcher};
 use super::value::{kind_of, zero};
 use crate::abi::{self, Export, Kind, PerKind};
 
@@ -25,12 +26,13 @@ pub const NATIVE_STACK_BYTES: usize = 64 * abi::MAX_DEPTH as usize;
 #[error("call stack exhausted: its frames would hold more than {} values", abi::MAX_DEPTH)]
 pub struct StackOverflow;
 
-/// The frames of a suspended guest. It belongs in the store's data, and holds no memory while the
-/// guest runs.
+/// The frames that are not on the native stack: those of a suspended guest, and those that it has
+/// [switched](crate::switch) away from. It belongs in the store's data.
 #[derive(Default)]
 pub struct Stack {
     /// Innermost first.
-    frames: Vec<Frame<Val>>,
+    pub(super) frames: Vec<Frame<Val>>,
+    pub(super) switcher: Switcher,
     /// Looked up afresh for each unwinding and rewinding, so they never outlive their store.
     slots: Option<Box<Slots>>,
 }
@@ -60,15 +62,28 @@ impl Stack {
         !self.frames.is_empty()
     }
 
-    pub(super) fn frames(&self) -> &[Frame<Val>] {
-        &self.frames
+    /// Whether it is suspended only in order to [switch](crate::switch) stacks. It cannot be captured
+    /// then, and [`resume`] should follow at once.
+    pub fn is_switching(&self) -> bool {
+        self.switcher.phase != Phase::Settled
     }
 
-    pub(super) fn from_frames(frames: Vec<Frame<Val>>) -> Result<Self> {
-        let import_is_innermost = (frames.iter().enumerate())
-            .all(|(depth, frame)| (depth == 0) == (frame.site == abi::INNERMOST));
-        ensure!(import_is_innermost, "the saved stack does not end in one call to an import");
-        Ok(Self { frames, ..Self::default() })
+    pub(super) fn new(frames: Vec<Frame<Val>>, switcher: Switcher) -> Result<Self> {
+        let ends_in_import = |frames: &[Frame<Val>]| {
+            (frames.iter().enumerate())
+                .all(|(depth, frame)| (depth == 0) == (frame.site == abi::INNERMOST))
+        };
+        let mut stacks =
+            switcher.dormant.values().map(|it| &it.frames).chain(std::iter::once(&frames));
+        ensure!(
+            stacks.all(|it| ends_in_import(it)),
+            "a saved stack does not end in one call to an import"
+        );
+        Ok(Self { frames, switcher, slots: None })
+    }
+
+    fn load(&mut self, frames: Vec<Frame<Val>>, slots: Option<Box<Slots>>) {
+        (self.frames, self.slots) = (frames, slots);
     }
 }
 
@@ -123,7 +138,7 @@ pub fn unwind<T: AsMut<Stack>>(caller: &mut Caller<'_, T>) -> Result<()> {
         slot.set(&mut *caller, zero(kind))?;
     }
     slots.flag.set(&mut *caller, Val::I32(1))?;
-    *caller.data_mut().as_mut() = Stack { frames: Vec::new(), slots: Some(slots) };
+    caller.data_mut().as_mut().load(Vec::new(), Some(slots));
     Ok(())
 }
 
@@ -135,6 +150,7 @@ pub async fn resume<T: AsMut<Stack> + Send>(
     store: &mut Store<T>,
     instance: Instance,
 ) -> Result<Vec<Val>> {
+    switch::exchange(store, instance)?;
     let mut waiting = VecDeque::from(std::mem::take(&mut store.data_mut().as_mut().frames));
     loop {
         let frames: Vec<_> = waiting.drain(..waiting.len().min(FRAMES_AT_ONCE)).collect();
@@ -159,7 +175,7 @@ async fn rewind<T: AsMut<Stack> + Send>(
     shape: u32,
 ) -> Result<Vec<Val>> {
     let slots = Some(Slots::find(|name| instance.get_global(&mut *store, name))?);
-    *store.data_mut().as_mut() = Stack { frames, slots };
+    store.data_mut().as_mut().load(frames, slots);
     let entry = (instance.get_func(&mut *store, &Export::Resume(shape).to_string()))
         .ok_or_else(|| format_err!("no function of this module has saved shape {shape}"))?;
     let mut results = vec![Val::I32(0); entry.ty(&*store).results().len()];
@@ -209,7 +225,7 @@ fn pop<T: AsMut<Stack>>(mut caller: Caller<'_, T>, shape: u32) -> Result<u32> {
     if stack.is_suspended() {
         stack.slots = Some(slots);
     } else {
-        *stack = Stack::default();
+        stack.load(Vec::new(), None);
     }
     Ok(frame.function)
 }

@@ -40,7 +40,7 @@ impl Analysis {
         let mut analysis = Self {
             suspends: Vec::new(),
             suspends_indirectly: Vec::new(),
-            referenced: referenced_outside_code(source)?,
+            referenced: referenced_outside_code(&source.sections)?,
             changed_tables: BTreeSet::new(),
             dropped_segments: BTreeSet::new(),
         };
@@ -77,7 +77,7 @@ impl Analysis {
 }
 
 /// Which nodes can be reached from `frontier`, itself included.
-pub(super) fn reach(edges: &[Vec<usize>], mut frontier: Vec<usize>) -> Vec<bool> {
+pub(crate) fn reach(edges: &[Vec<usize>], mut frontier: Vec<usize>) -> Vec<bool> {
     let mut reached = vec![false; edges.len()];
     while let Some(node) = frontier.pop() {
         if !std::mem::replace(&mut reached[node], true) {
@@ -122,9 +122,9 @@ fn fact(operator: &Operator) -> Option<Fact> {
     })
 }
 
-fn referenced_outside_code(source: &Source) -> Result<BTreeSet<u32>> {
+pub(crate) fn referenced_outside_code(sections: &[Payload]) -> Result<BTreeSet<u32>> {
     let mut referenced = BTreeSet::new();
-    for section in &source.sections {
+    for section in sections {
         match section {
             Payload::GlobalSection(globals) => {
                 for global in globals.clone() {

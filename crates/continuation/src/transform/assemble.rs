@@ -124,6 +124,7 @@ impl Sections {
     fn add_globals(&mut self, layout: &Layout) {
         [layout.flag(), layout.depth()].iter().for_each(|_| self.add_global(Kind::I32));
         self.export(Export::Flag, ExportKind::Global, layout.flag());
+        self.export(Export::Depth, ExportKind::Global, layout.depth());
         layout.dropped.iter().for_each(|_| self.add_global(Kind::I32));
         for kind in Kind::ALL {
             for n in 0..layout.slots_used[kind as usize] {

@@ -89,7 +89,7 @@ impl Code {
     }
 }
 
-pub(super) fn zero(kind: Kind) -> Instruction<'static> {
+pub(crate) fn zero(kind: Kind) -> Instruction<'static> {
     match kind {
         Kind::I32 => Instruction::I32Const(0),
         Kind::I64 => Instruction::I64Const(0),

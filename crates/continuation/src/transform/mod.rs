@@ -39,12 +39,14 @@ mod source;
 use rayon::prelude::*;
 
 use self::analysis::Analysis;
+pub(crate) use self::analysis::{reach, referenced_outside_code};
 use self::budget::ModuleBudget;
 use self::code::Body;
+pub(crate) use self::code::zero;
 use self::layout::Layout;
 use self::plan::Plan;
 use self::source::Source;
-use crate::{TransformError, features};
+use crate::{TransformError, lower_exceptions};
 
 type Result<T> = std::result::Result<T, TransformError>;
 
@@ -52,17 +54,21 @@ type Result<T> = std::result::Result<T, TransformError>;
 /// It also limits recursion, with a [`StackOverflow`](crate::StackOverflow). Equal input gives equal
 /// output.
 ///
-/// The result keeps the original's imports and exports. It needs
+/// The result keeps the original's imports and exports, apart from exported tags. It needs
 /// [`add_to_linker`](crate::add_to_linker), and its start function waits for
 /// [`start_function`](crate::start_function). Function names are kept for backtraces; other debug
 /// information is dropped, since code moves.
 pub fn transform(wasm: &[u8], suspends: impl Fn(&str, &str) -> bool) -> Result<Vec<u8>> {
-    let explain = |error| match error {
-        TransformError::Invalid(_) => features::diagnose(wasm).unwrap_or(error),
-        _ => error,
-    };
-    let source = Source::parse(wasm).map_err(explain)?;
-    let analysis = Analysis::of(&source, suspends).map_err(explain)?;
+    match make_resumable(wasm, &suspends) {
+        // Few modules have exceptions, so the others are not searched for them.
+        Err(TransformError::Invalid(_)) => make_resumable(&lower_exceptions(wasm)?, &suspends),
+        outcome => outcome,
+    }
+}
+
+fn make_resumable(wasm: &[u8], suspends: impl Fn(&str, &str) -> bool) -> Result<Vec<u8>> {
+    let source = Source::parse(wasm)?;
+    let analysis = Analysis::of(&source, suspends)?;
     let module_budget = ModuleBudget::of(wasm);
     let plans: Vec<Plan> = (source.functions.par_iter())
         .map(|function| planner::plan(&source, &analysis, function, &module_budget))
@@ -81,11 +87,11 @@ pub fn transform(wasm: &[u8], suspends: impl Fn(&str, &str) -> bool) -> Result<V
 }
 
 /// Converts a count of things that validation has already bounded.
-fn count(n: usize) -> u32 {
+pub(crate) fn count(n: usize) -> u32 {
     u32::try_from(n).expect("a valid module has fewer than 2^32 of anything")
 }
 
 /// Hands out the next number.
-fn take(next: &mut u32) -> u32 {
+pub(crate) fn take(next: &mut u32) -> u32 {
     std::mem::replace(next, *next + 1)
 }

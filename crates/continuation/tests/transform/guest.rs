@@ -60,6 +60,7 @@ impl Guest {
         let imports = module.imports().map(|import| {
             Ok(match (linker.get_by_import(&mut store, &import), import.ty()) {
                 (Some(added), _) => added,
+                (None, _) if import.name() == "switch" => Func::wrap(&mut store, switch).into(),
                 (None, ExternType::Func(ty)) => {
                     let (name, suspends) =
                         (import.name().to_owned(), import.module() != NON_SUSPENDING);
@@ -101,7 +102,9 @@ impl Guest {
     ) -> Result<Vec<Val>> {
         let mut results = self.enter(function, arguments)?;
         while self.is_suspended() {
-            meanwhile(self);
+            if !self.store.data().stack.is_switching() {
+                meanwhile(self);
+            }
             results = self.resume()?;
         }
         Ok(results)
@@ -132,6 +135,10 @@ impl Guest {
         fresh.store.data_mut().suspended_in = self.store.data_mut().suspended_in.take();
         *self = fresh;
     }
+}
+
+fn switch(mut caller: Caller<Host>, from: u32, to: u32) -> Result<()> {
+    continuation::switch(&mut caller, (from != 0).then_some(from), to)
 }
 
 /// Its results count the calls so far, so a call that is lost or repeated changes what follows.

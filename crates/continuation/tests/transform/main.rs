@@ -1,6 +1,7 @@
 //! The transform against three oracles: hand-written expectations, the specification's own tests,
 //! and the untransformed module.
 
+mod exceptions;
 mod fuzz;
 mod go;
 mod guest;
@@ -9,3 +10,4 @@ mod probes;
 mod refusals;
 mod resuming;
 mod spec;
+mod switching;

@@ -18,8 +18,7 @@ fn a_refused_feature_is_named_with_its_remedy() {
     for (wat, feature, remedy) in [
         ("(module (memory 1 1 shared))", "threads", "wasm32-wasip1"),
         ("(module (func atomic.fence))", "threads", "-matomics"),
-        ("(module (tag $e) (func (throw $e)))", "exception handling", "-fno-exceptions"),
-        ("(module (func try catch_all end))", "exception handling", "setjmp"),
+        ("(module (tag (param i64)))", "exception handling", "one i32"),
         ("(module (type (struct)))", "GC types", "linear memory"),
         ("(module (type $f (func)) (func (param (ref $f))))", "function references", "wasm-opt"),
         ("(module (memory 1 (pagesize 1)))", "newer than", "default target features"),

@@ -25,7 +25,7 @@ use crate::view::{
     AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProgramView,
     SecretView,
 };
-use crate::view::{Refusal, Retry, Start, StatusView, StreamView};
+use crate::view::{Fork, Forked, Refusal, Retry, Start, StatusView, StreamView, Upgrade};
 
 /// How long to retry when no controller listens, when none leads, and when a command is pending.
 const ABSENT_FOR_MAX: Duration = Duration::from_secs(3);
@@ -80,6 +80,11 @@ impl Client {
     /// Every node.
     pub async fn nodes(&self) -> Result<Vec<NodeView>, Refusal> {
         self.get("/v1/nodes").await
+    }
+
+    /// Every app.
+    pub async fn apps(&self) -> Result<Vec<AppView>, Refusal> {
+        self.get("/v1/apps").await
     }
 
     /// Every program.
@@ -159,6 +164,17 @@ impl Client {
         parse(&self.call(Method::POST, &program_path(name, "/migrate")?, body).await?)
     }
 
+    /// Returns once the program is live with its app's latest deployment.
+    pub async fn upgrade(&self, name: &str, upgrade: &Upgrade) -> Result<ProgramView, Refusal> {
+        parse(&self.call(Method::POST, &program_path(name, "/upgrade")?, to_json(upgrade)).await?)
+    }
+
+    /// Returns once a fork of the program, called `child`, is live or has ended.
+    pub async fn fork(&self, name: &str, child: String) -> Result<Forked, Refusal> {
+        let fork = Fork { name: child, request: Some(format!("{:032x}", rand::random::<u128>())) };
+        parse(&self.call(Method::POST, &program_path(name, "/fork")?, to_json(&fork)).await?)
+    }
+
     /// Returns once the program has ended.
     pub async fn stop(&self, name: &str) -> Result<ProgramView, Refusal> {
         parse(&self.call(Method::POST, &program_path(name, "/stop")?, Bytes::new()).await?)
@@ -168,6 +184,11 @@ impl Client {
     pub async fn retry(&self, name: &str) -> Result<ProgramView, Refusal> {
         let body = to_json(&Retry { from_epoch: Some(self.inspect(name).await?.program.epoch) });
         parse(&self.call(Method::POST, &program_path(name, "/retry")?, body).await?)
+    }
+
+    /// Gives a program a new URL. The old one opens nothing any more, and its connections are closed.
+    pub async fn rotate_url(&self, name: &str) -> Result<ProgramView, Refusal> {
+        parse(&self.call(Method::POST, &program_path(name, "/rotate-url")?, Bytes::new()).await?)
     }
 
     /// Removes a program that has ended.
@@ -215,11 +236,23 @@ impl Client {
         value: String,
         binding: &Binding,
     ) -> Result<(), Refusal> {
+        self.set_secret_of(None, name, value, binding).await
+    }
+
+    /// The same, for one program alone if one is named.
+    pub async fn set_secret_of(
+        &self,
+        program: Option<&str>,
+        name: &str,
+        value: String,
+        binding: &Binding,
+    ) -> Result<(), Refusal> {
         check_name("a secret", name)?;
         let apps = binding.apps.iter().map(|app| ("app", app.clone()));
         let hosts = binding.hosts.iter().map(|host| ("host", host.to_string()));
         let query = url::form_urlencoded::Serializer::new(String::new())
             .extend_pairs(apps.chain(hosts))
+            .extend_pairs(program.map(|program| ("program", program)))
             .finish();
         self.call(Method::PUT, &format!("/v1/secrets/{name}?{query}"), value.into()).await.map(drop)
     }
@@ -228,6 +261,13 @@ impl Client {
     pub async fn remove_secret(&self, name: &str) -> Result<(), Refusal> {
         check_name("a secret", name)?;
         self.call(Method::DELETE, &format!("/v1/secrets/{name}"), Bytes::new()).await.map(drop)
+    }
+
+    /// Deletes one program's secret.
+    pub async fn remove_secret_of(&self, program: &str, name: &str) -> Result<(), Refusal> {
+        check_name("a secret", name).and(check_name("a program", program))?;
+        let path = format!("/v1/secrets/{name}?program={program}");
+        self.call(Method::DELETE, &path, Bytes::new()).await.map(drop)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Refusal> {

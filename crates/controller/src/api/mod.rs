@@ -9,6 +9,7 @@
 //!   POST   /v1/programs                    Start
 //!   GET    /v1/programs/NAME               DELETE removes it
 //!   POST   /v1/programs/NAME/migrate       Migrate; also /stop, and /retry with Retry
+//!   POST   /v1/programs/NAME/upgrade       Upgrade; also /fork with Fork
 //!   GET    /v1/programs/NAME/logs?from=N   bytes, placed by the headers named below
 //!   GET    /v1/programs/NAME/streams       its connections and effects
 //!   GET    /v1/programs/NAME/past          names /v1/objects/KEY and /v1/journal/LOG?from=N&to=N
@@ -39,7 +40,6 @@ use axum::{Json, Router, middleware};
 use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
 use driftwood_tls::Connector;
-use http::StatusCode;
 
 pub use self::access::Access;
 pub use self::client::{Client, Console};
@@ -96,8 +96,11 @@ pub fn router(
         .route("/v1/programs", get(routes::programs).post(routes::start))
         .route("/v1/programs/{name}", get(routes::inspect).delete(routes::remove))
         .route("/v1/programs/{name}/migrate", post(routes::migrate))
+        .route("/v1/programs/{name}/upgrade", post(routes::upgrade))
+        .route("/v1/programs/{name}/fork", post(routes::fork))
         .route("/v1/programs/{name}/stop", post(routes::stop))
         .route("/v1/programs/{name}/retry", post(routes::retry))
+        .route("/v1/programs/{name}/rotate-url", post(routes::rotate_url))
         .route("/v1/programs/{name}/logs", get(routes::logs))
         .route("/v1/programs/{name}/streams", get(routes::streams))
         .route("/v1/programs/{name}/past", get(replay::past))
@@ -124,14 +127,6 @@ pub fn router(
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let status = match self.kind {
-            RefusalKind::Invalid => StatusCode::BAD_REQUEST,
-            RefusalKind::Unauthorized => StatusCode::UNAUTHORIZED,
-            RefusalKind::NotFound => StatusCode::NOT_FOUND,
-            RefusalKind::Conflict => StatusCode::CONFLICT,
-            RefusalKind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            RefusalKind::Pending | RefusalKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        (status, Json(self)).into_response()
+        (self.kind.status(), Json(self)).into_response()
     }
 }

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use super::replay::store_refusal;
 use super::{Api, ENDED_HEADER, OFFSET_HEADER};
 use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
-use crate::view::{Refusal, RefusalKind, SecretView, Start, StatusView, StreamView};
+use crate::view::{Fork, Forked, Refusal, RefusalKind, SecretView, Start, StatusView, StreamView};
 use crate::{Answer, Command, Leadership};
 
 type Reply<T> = Result<Json<T>, Refusal>;
@@ -95,8 +95,30 @@ pub async fn migrate(
     api.carry_out_on(&name, Command::Migrate(name.clone(), parse(&body)?)).await
 }
 
+pub async fn upgrade(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Reply<ProgramView> {
+    api.carry_out_on(&name, Command::Upgrade(name.clone(), parse(&body)?)).await
+}
+
+pub async fn fork(State(api): State<Api>, Path(name): Path<String>, body: Bytes) -> Reply<Forked> {
+    let fork: Fork = parse(&body)?;
+    api.handle.command(Command::Fork(name, fork.clone())).await?;
+    let Inspection { program, history, .. } = api.handle.inspect(&fork.name).await?;
+    let rescue = history.parent().and_then(|parent| parent.rescue.clone());
+    let (effects, unlisted_effects) =
+        rescue.map(|it| (it.effects, it.unlisted_effects)).unwrap_or_default();
+    Ok(Json(Forked { program, effects, unlisted_effects }))
+}
+
 pub async fn stop(State(api): State<Api>, Path(name): Path<String>) -> Reply<ProgramView> {
     api.carry_out_on(&name, Command::Stop(name.clone())).await
+}
+
+pub async fn rotate_url(State(api): State<Api>, Path(name): Path<String>) -> Reply<ProgramView> {
+    api.carry_out_on(&name, Command::RotateUrl(name.clone())).await
 }
 
 pub async fn retry(
@@ -192,19 +214,39 @@ pub async fn set_secret(
     value: String,
 ) -> Done {
     let invalid = |error| RefusalKind::Invalid.because(error);
-    let mut binding = Binding::default();
+    let (mut binding, mut program) = (Binding::default(), None);
     for (key, text) in query {
         match key.as_str() {
             "app" => binding.apps.insert(text),
             "host" => binding.hosts.insert(text.parse().map_err(invalid)?),
+            "program" => program.replace(text).is_none(),
             _ => {
-                return Err(invalid(format!("a secret is bound by `app` and `host`, not `{key}`")));
+                let known = "`app`, `program` and `host`";
+                return Err(invalid(format!("a secret is bound by {known}, not `{key}`")));
             }
         };
     }
-    api.carry_out(Command::SetSecret(name, Secret(value), binding)).await
+    let command = match program {
+        Some(program) => Command::SetProgramSecret(program, name, Secret(value), binding),
+        None => Command::SetSecret(name, Secret(value), binding),
+    };
+    api.carry_out(command).await
 }
 
-pub async fn remove_secret(State(api): State<Api>, Path(name): Path<String>) -> Done {
-    api.carry_out(Command::RemoveSecret(name)).await
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SecretOwner {
+    program: Option<String>,
+}
+
+pub async fn remove_secret(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(SecretOwner { program }): Query<SecretOwner>,
+) -> Done {
+    let command = match program {
+        Some(program) => Command::RemoveProgramSecret(program, name),
+        None => Command::RemoveSecret(name),
+    };
+    api.carry_out(command).await
 }

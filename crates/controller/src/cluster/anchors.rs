@@ -53,6 +53,7 @@ impl Cluster {
     pub(super) fn handle_anchor_report(&mut self, session: SessionId, report: AnchorReport) {
         let boot = self.admitted_boot(session).or_else(|| {
             let boot = self.admit(session, true)?;
+            self.send_accesses(session);
             let settings = self.anchor_settings(&self.anchors[&boot]);
             self.outputs.push_back(Output::AnchorOrder(session, AnchorOrder::Settings(settings)));
             Some(boot)
@@ -66,6 +67,7 @@ impl Cluster {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);
             }
             AnchorReport::Inquire(programs) => self.handle_inquiry(session, &programs),
+            AnchorReport::Child(request) => self.handle_child_request(session, request),
         }
     }
 

@@ -1,14 +1,14 @@
 //! What operators ask for. Each command changes what is wanted, then waits for a goal.
 //!
-//! All are safe to repeat, because a caller whose leader died cannot know how far it got.
+//! All are safe to repeat, because a caller whose leader died cannot know how far it got. At worst a
+//! URL is rotated twice.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
-use driftwood_protocol::{Epoch, History, ModuleHash, Offset, ProgramId, Spec};
-use rand::Rng;
+use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
 use super::executors::Executor;
 use super::goals::Goal;
@@ -17,10 +17,12 @@ use super::{Cluster, Output, RequestId, millis};
 use crate::manifest::{check_env, check_name};
 use crate::records::{App, Key, ProgramRecord, to_json};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending, Unavailable};
-use crate::view::{Drain, Migrate, NodeRole, NodeState, Refusal, Retry, Start, StreamView};
+use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
+use crate::view::{StreamView, Upgrade};
 
 const SPEC_BYTES_MAX: usize = 128 << 10;
 const REQUEST_BYTES_MAX: usize = 100;
+const UPGRADE_WAIT: Duration = Duration::from_secs(120);
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
 
 /// A request to change the cluster. Programs and nodes are named as people name them.
@@ -34,6 +36,10 @@ pub enum Command {
     Start(Start),
     /// Done once the program is live on another executor.
     Migrate(String, Migrate),
+    /// Done once the program is live with its app's latest deployment.
+    Upgrade(String, Upgrade),
+    /// Done once the new program is live or has ended.
+    Fork(String, Fork),
     /// Done once the program has ended.
     Stop(String),
     /// Forget a program that has ended, and delete its data.
@@ -58,6 +64,12 @@ pub enum Command {
     SetSecret(String, Secret, Binding),
     /// Delete a secret, and its binding.
     RemoveSecret(String),
+    /// Set a secret for one program: its name, and then as for the cluster's.
+    SetProgramSecret(String, String, Secret, Binding),
+    /// Delete one program's secret.
+    RemoveProgramSecret(String, String),
+    /// Give a program a new URL, and close the connections that were made with any other.
+    RotateUrl(String),
     /// Read the program's stdout and stderr from an offset on.
     ReadConsole(String, Offset),
     /// List the program's connections and effects.
@@ -105,6 +117,11 @@ impl Cluster {
                 let from_epoch = from_epoch.unwrap_or(self.programs[&id].record.epoch);
                 Ok(Goal::Moved { id, from_epoch, to })
             }
+            Command::Upgrade(name, Upgrade { wait_ms }) => {
+                let wait_ms = wait_ms.unwrap_or(millis(UPGRADE_WAIT));
+                Ok(Goal::Upgraded { id: self.program_named(&name)?, wait_ms })
+            }
+            Command::Fork(name, fork) => self.fork(&name, fork),
             Command::Stop(name) => self.stop(&name).map(Goal::Ended),
             Command::Remove(name) => self.remove(&name).map(Goal::Gone),
             Command::Retry(name, retry) => self.retry(&name, retry.from_epoch).map(Goal::Live),
@@ -128,6 +145,13 @@ impl Cluster {
             Command::RetireKeys => self.retire_keys().map(|()| Goal::Saved(Key::DataKeys)),
             Command::SetSecret(name, value, binding) => self.set_secret(name, value, binding),
             Command::RemoveSecret(name) => self.remove_secret(&name),
+            Command::SetProgramSecret(program, name, value, binding) => {
+                self.set_program_secret(&program, name, value, binding)
+            }
+            Command::RemoveProgramSecret(program, name) => {
+                self.remove_program_secret(&program, &name)
+            }
+            Command::RotateUrl(name) => self.rotate_url(&name),
             Command::ReadConsole(name, from) => {
                 let order = |program| Order::ReadConsole { request: request.0, program, from };
                 self.ask_owner(&name, order).map(Goal::Console)
@@ -160,48 +184,83 @@ impl Cluster {
         Ok(Goal::Deployed(name))
     }
 
-    fn start(&mut self, start: Start) -> Result<ProgramId, Refusal> {
-        if let Some(id) = self.names.get(&start.name) {
-            if start.request.is_some() && self.programs[id].record.request == start.request {
-                return Ok(*id);
-            }
-            return Err(Conflict
-                .because(format!("there is already a program `{}`", start.name))
-                .help("choose another name, or free this one with `driftwood stop` and `rm`"));
+    pub(super) fn start(&mut self, mut start: Start) -> Result<ProgramId, Refusal> {
+        if let Some(id) = self.check_new_name(&start.name, start.request.as_ref())? {
+            return Ok(id);
         }
+        start.env.insert(Spec::NAME_VARIABLE.into(), start.name.clone());
+        check_env(&start.env)?;
         let spec = self.specify(&start)?;
-        let owner = self.best_executor(&spec.module, None, |_, it| it.accepts_new_programs());
-        let owner = owner.ok_or_else(|| self.why_no_room())?;
+        let owner = self.home_for(&spec.module)?;
+        let spec = Spec { id: self.next_id, uid: self.leader.random_uid(), ..spec };
+        let record = ProgramRecord { request: start.request, ..ProgramRecord::default() };
+        Ok(self.launch(spec, record, owner))
+    }
 
+    /// Refuses a name that is taken, unless by this very `request`, whose program it then returns.
+    pub(super) fn check_new_name(
+        &self,
+        name: &str,
+        request: Option<&String>,
+    ) -> Result<Option<ProgramId>, Refusal> {
+        check_name("a program", name)?;
+        if request.is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
+            return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
+        }
+        match self.names.get(name) {
+            Some(id)
+                if request.is_none() || self.programs[id].record.request.as_ref() != request =>
+            {
+                Err(Conflict
+                    .because(format!("there is already a program `{name}`"))
+                    .help("choose another name, or free this one with `driftwood stop` and `rm`"))
+            }
+            id => Ok(id.copied()),
+        }
+    }
+
+    pub(super) fn home_for(&self, module: &ModuleHash) -> Result<Boot, Refusal> {
+        let owner = self.best_executor(module, None, |_, it| it.accepts_new_programs());
+        owner.ok_or_else(|| self.why_no_room())
+    }
+
+    /// Adds a program, whose spec has the next id.
+    pub(super) fn launch(&mut self, spec: Spec, record: ProgramRecord, owner: Boot) -> ProgramId {
         let id = spec.id;
         self.next_id = id.next();
         self.unsaved.urgently(Key::NextId);
-        let (started_at_ms, request) = (self.now_ms(), start.request);
-        let record = ProgramRecord { started_at_ms, request, ..ProgramRecord::default() };
+        let record = ProgramRecord { started_at_ms: self.now_ms(), ..record };
         self.add_program(Program::new(spec, record));
         self.begin_incarnation(id, owner);
-        Ok(id)
+        id
     }
 
-    fn specify(&mut self, start: &Start) -> Result<Spec, Refusal> {
-        check_name("a program", &start.name)?;
-        check_env(&start.env)?;
-        if start.request.as_ref().is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
-            return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
-        }
+    /// What a program would be, had it been started from its app's latest deployment.
+    pub(super) fn respecify(&self, old: &Spec) -> Result<Spec, Refusal> {
+        let mut env = old.env.clone();
+        env.retain(|name, _| old.own_env.contains(name));
+        let (app, name) = (old.app.clone(), old.name.clone());
+        let new = self.specify(&Start { app, name, env, ..Start::default() })?;
+        Ok(Spec { id: old.id, uid: old.uid.clone(), ..new })
+    }
+
+    /// A spec that lacks only its ids.
+    fn specify(&self, start: &Start) -> Result<Spec, Refusal> {
         let App { manifest, module } = self.apps.get(&start.app).cloned().ok_or_else(|| {
             NotFound
                 .because(format!("there is no app `{}`", start.app))
                 .help("deploy it first, with `driftwood deploy PATH/driftwood.toml`")
         })?;
         let spec = Spec {
-            id: self.next_id,
-            uid: hex::encode(self.leader.rng.random::<[u8; 16]>()),
+            id: ProgramId::default(),
+            uid: String::new(),
             name: start.name.clone(),
             app: manifest.name,
             module,
             args: manifest.args,
+            own_env: start.env.keys().cloned().collect(),
             env: manifest.env.into_iter().chain(start.env.clone()).collect(),
+            edits: start.edits.clone(),
             memory_bytes: manifest.memory_bytes,
             journal: manifest.journal,
             max_delay_ms: manifest.max_delay_ms,
@@ -215,7 +274,7 @@ impl Cluster {
         Ok(spec)
     }
 
-    fn why_no_room(&self) -> Refusal {
+    pub(super) fn why_no_room(&self) -> Refusal {
         let mut staying = self.executors.values().filter(|it| !it.is_retiring());
         if self.executors.values().any(Executor::is_eligible) {
             Overloaded
@@ -228,7 +287,7 @@ impl Cluster {
         }
     }
 
-    fn stop(&mut self, name: &str) -> Result<ProgramId, Refusal> {
+    pub(super) fn stop(&mut self, name: &str) -> Result<ProgramId, Refusal> {
         let id = self.program_named(name)?;
         let program = self.program(id);
         if program.record.owner().is_some() {
@@ -241,7 +300,7 @@ impl Cluster {
         Ok(id)
     }
 
-    fn remove(&mut self, name: &str) -> Result<ProgramId, Refusal> {
+    pub(super) fn remove(&mut self, name: &str) -> Result<ProgramId, Refusal> {
         let id = self.program_named(name)?;
         let program = self.program(id);
         if program.record.outcome.is_none() {

@@ -13,7 +13,7 @@ use crate::view::Ending;
 
 const MOVES_PER_SOURCE_MAX: usize = 16;
 /// Each restore takes a core away from the destination's own programs.
-const MOVES_PER_DESTINATION_MAX: usize = 4;
+pub const MOVES_PER_DESTINATION_MAX: usize = 4;
 
 /// How long the set of executors must have been the same.
 const STABLE_FOR: Duration = Duration::from_secs(60);
@@ -88,7 +88,7 @@ impl Cluster {
         }
     }
 
-    fn may_move_now(&self, id: ProgramId) -> bool {
+    pub(super) fn may_move_now(&self, id: ProgramId) -> bool {
         let program = &self.programs[&id];
         program.is_movable()
             && !program.placement_failure.as_ref().is_some_and(|it| it.is_fresh(self.now))
@@ -133,7 +133,10 @@ impl Cluster {
             return;
         }
         self.rebalancer.next_at = self.now + REBALANCE_EVERY;
-        let eligible = self.executors.iter().filter(|(_, it)| it.is_eligible() && !it.is_cut_off);
+        let eligible = self.executors.iter().filter(|(_, it)| {
+            // One that has had to shed load has fewer programs than others for a reason.
+            it.is_eligible() && !it.is_cut_off && !it.strain.is_recent(self.now)
+        });
         let mut loads: Vec<_> = eligible.map(|(&boot, it)| (it.load(), boot)).collect();
         loads.sort_unstable();
         let mean = loads.iter().map(|(load, _)| load).sum::<usize>() / loads.len().max(1);

@@ -9,9 +9,11 @@ use driftwood_protocol::control::{
 use driftwood_protocol::timeouts::LOG_EVICT_AFTER;
 use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
+use super::cut_off::Reachability;
 use super::heartbeats::Heartbeats;
 use super::presence::Presence;
 use super::program::Deferred;
+use super::strain::{FULL_PERCENT, Strain};
 use super::{Answer, Cluster, Output, RequestId, SessionId};
 use crate::view::Cause;
 
@@ -28,12 +30,11 @@ pub struct Executor {
     pub is_suspect: bool,
     /// An operator wants it empty.
     pub is_drained: bool,
-    /// It cannot reach an anchor, or the checkpoint store, while others can.
+    /// It cannot reach an anchor or a store, while others can.
     pub is_cut_off: bool,
-    /// Since when it has been unable to reach the checkpoint store.
-    pub store_lost_at: Option<Duration>,
-    /// For how many ticks since then others have been known to write to it.
-    pub store_lag_ticks: u32,
+    pub store: Reachability,
+    pub metadata: Reachability,
+    pub strain: Strain,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Cause, u64)>,
@@ -48,6 +49,10 @@ pub struct Executor {
     pub replicas: BTreeSet<ProgramId>,
     /// Others' programs that it is the standby of.
     pub standing_by: BTreeSet<ProgramId>,
+    /// Those of them whose checkpoints it has yet to download, is late with, or has failed to get.
+    pub backlog: BTreeSet<ProgramId>,
+    /// When one of its backlog was last given to another standby.
+    pub relieved_at: Option<Duration>,
     /// How many of its programs each other executor is the standby of.
     pub standbys: BTreeMap<Boot, usize>,
 }
@@ -73,8 +78,9 @@ impl Executor {
             is_suspect: false,
             is_drained: false,
             is_cut_off: false,
-            store_lost_at: None,
-            store_lag_ticks: 0,
+            store: Reachability::default(),
+            metadata: Reachability::default(),
+            strain: Strain::default(),
             departure: Departure::Staying,
             eviction: None,
             owned: BTreeSet::new(),
@@ -82,6 +88,8 @@ impl Executor {
             departed: BTreeSet::new(),
             replicas: BTreeSet::new(),
             standing_by: BTreeSet::new(),
+            backlog: BTreeSet::new(),
+            relieved_at: None,
             standbys: BTreeMap::new(),
         }
     }
@@ -107,7 +115,16 @@ impl Executor {
 
     /// Whether a program that could also stay where it is may come here.
     pub fn accepts_new_programs(&self) -> bool {
-        self.is_eligible() && !self.is_cut_off && !self.vitals.overloaded
+        self.is_eligible() && self.can_restore() && !self.is_overloaded()
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.vitals.overloaded || self.memory_percent_with(0) >= FULL_PERCENT
+    }
+
+    /// One that lacks the metadata store is avoided at once, since it can read no log.
+    pub fn can_restore(&self) -> bool {
+        !self.is_cut_off && !self.vitals.metadata_down
     }
 
     /// Whether it can be the standby of others' programs.
@@ -120,13 +137,18 @@ impl Executor {
     }
 
     /// By how many tenths its memory is more than half full. Up to half, only the number of programs
-    /// matters. Those that it has been given since it measured are taken to be like the others.
+    /// matters.
     pub fn memory_pressure(&self) -> u64 {
+        (self.memory_percent_with(0) / 10).saturating_sub(5)
+    }
+
+    /// How full its memory is about to be, with `more_bytes`. Programs that it has been given since
+    /// it measured are taken to be like the others.
+    pub fn memory_percent_with(&self, more_bytes: u64) -> u64 {
         let Vitals { memory, programs, .. } = self.vitals;
         let each = memory.used_bytes / programs.max(1) as u64;
-        let expected =
-            memory.used_bytes + each * self.load().saturating_sub(programs.max(1)) as u64;
-        expected.checked_div(memory.capacity_bytes / 10).unwrap_or(0).saturating_sub(5)
+        let unmeasured = each.saturating_mul(self.load().saturating_sub(programs.max(1)) as u64);
+        memory.percent_with(unmeasured.saturating_add(more_bytes))
     }
 }
 
@@ -185,7 +207,13 @@ impl Cluster {
                 self.program(incarnation.program).record.history.split(at, watermarks);
                 self.save_history(incarnation.program, boot);
             }
+            Report::NotUpgraded(incarnation, uid, why) if self.is_current(boot, incarnation) => {
+                self.handle_not_upgraded(boot, incarnation, &uid, &why);
+            }
+            Report::Located(question, durable) => self.handle_located(boot, question, durable),
+            Report::Rescued(question, rescued) => self.handle_rescued(question, rescued),
             Report::Status(..)
+            | Report::NotUpgraded(..)
             | Report::Checkpointed { .. }
             | Report::Adopted(..)
             | Report::DropFallback(_)
@@ -244,6 +272,8 @@ impl Cluster {
                 orders.push(Order::Stop(saved.incarnation(*id)));
             } else if program.releasing.is_some() {
                 orders.push(Order::Release(saved.incarnation(*id)));
+            } else {
+                orders.extend(program.upgrade_order());
             }
         }
         self.order(boot, Order::ClusterInfo(self.cluster_info()));
@@ -252,6 +282,7 @@ impl Cluster {
             self.order(boot, Order::Sync(page));
         }
         orders.into_iter().for_each(|order| self.order(boot, order));
+        self.reviews.forget_candidate(boot);
         for id in self.executors[&boot].standing_by.clone() {
             self.warm(id);
         }

@@ -67,6 +67,7 @@ impl Cluster {
         for id in replicas {
             self.abandon_replica(id);
         }
+        self.reviews.forget_candidate(boot);
         for id in standing_by {
             self.set_standby(id, None);
             self.reviews.request(id);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use driftwood_protocol::{Epoch, KeyId, ModuleHash, ProgramId};
 
+use super::forks::PendingFork;
 use super::moves::Purpose;
 use super::program::Program;
 use super::{Answer, Cluster, Output, RequestId};
@@ -15,6 +16,8 @@ const WAITERS_MAX: usize = 1_024;
 /// How long a command waits before it is answered with `Pending`. Callers then ask again, so one
 /// that has disconnected does not hold its slot for long.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
+/// A rescue would begin again if its caller had to ask again.
+const RESCUE_TIMEOUT: Duration = Duration::from_secs(240);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Waiter {
@@ -31,6 +34,8 @@ pub enum Goal {
     Deployed(String),
     Live(ProgramId),
     Moved { id: ProgramId, from_epoch: Epoch, to: Option<String> },
+    Upgraded { id: ProgramId, wait_ms: u64 },
+    Fork(Box<PendingFork>),
     Ended(ProgramId),
     Gone(ProgramId),
     Drained(String),
@@ -44,6 +49,14 @@ pub enum Goal {
 impl Goal {
     fn is_reading(&self) -> bool {
         matches!(self, Self::Console(_) | Self::Streams(_))
+    }
+
+    fn timeout(&self) -> Duration {
+        match self {
+            Self::Fork(fork) if fork.is_rescue => RESCUE_TIMEOUT,
+            _ if self.is_reading() => READ_TIMEOUT,
+            _ => COMMAND_TIMEOUT,
+        }
     }
 }
 
@@ -71,13 +84,32 @@ impl Cluster {
         }
     }
 
+    /// Lets the fork that asked `question` go on, if its caller is still waiting.
+    pub(super) fn answer_fork(
+        &mut self,
+        question: u64,
+        make: impl FnOnce(&mut Self, &PendingFork) -> Result<ProgramId, Refusal>,
+    ) {
+        let asker = self.waiters.iter().find_map(|(request, waiter)| match &waiter.goal {
+            Goal::Fork(pending) if pending.question == question => {
+                Some((*request, pending.clone()))
+            }
+            _ => None,
+        });
+        let Some((request, pending)) = asker else { return };
+        self.waiters.remove(&request);
+        match make(self, &pending) {
+            Ok(child) => self.await_goal(request, Goal::Live(child)),
+            Err(refusal) => self.outputs.push_back(Output::Reply(request, Err(refusal))),
+        }
+    }
+
     pub(super) fn check_goals(&mut self) {
         let mut waiters = std::mem::take(&mut self.waiters);
         waiters.retain(|&request, waiter| {
-            let timeout = if waiter.goal.is_reading() { READ_TIMEOUT } else { COMMAND_TIMEOUT };
             let reply = self.check_goal(waiter);
             let is_pending = reply.as_ref().is_err_and(|refusal| refusal.kind == Pending);
-            let waits_on = is_pending && self.since(waiter.since) < timeout;
+            let waits_on = is_pending && self.since(waiter.since) < waiter.goal.timeout();
             if !waits_on {
                 self.outputs.push_back(Output::Reply(request, reply));
             }
@@ -105,6 +137,8 @@ impl Cluster {
             Goal::Moved { id, from_epoch, to } => {
                 self.advance_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
             }
+            &Goal::Upgraded { id, wait_ms } => self.advance_upgrade(id, wait_ms, waiter.since)?,
+            Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             &Goal::Ended(id) => self.check_ended(id)?,
             Goal::Gone(id) => require(!self.programs.contains_key(id), || "it is being removed")?,
             Goal::Drained(name) => self.check_drained(name)?,
@@ -125,11 +159,11 @@ impl Cluster {
         Ok(Answer::Done)
     }
 
-    fn surviving(&self, id: ProgramId) -> Result<&Program, Refusal> {
+    pub(super) fn surviving(&self, id: ProgramId) -> Result<&Program, Refusal> {
         self.programs.get(&id).ok_or_else(|| NotFound.because("the program was removed meanwhile"))
     }
 
-    fn describe(&self, program: &Program) -> String {
+    pub(super) fn describe(&self, program: &Program) -> String {
         let why = program.why_given_up().map(|why| format!("; {why}")).unwrap_or_default();
         format!("`{}` is still {}{why}", program.spec.name, self.state(program))
     }
@@ -139,7 +173,7 @@ impl Cluster {
         require(program.has_ended(), || self.describe(program))
     }
 
-    fn check_saved(&self, key: &Key) -> Result<(), Refusal> {
+    pub(super) fn check_saved(&self, key: &Key) -> Result<(), Refusal> {
         require(!self.unsaved.contains(key), || "the metadata store has not confirmed it")
     }
 

@@ -1,45 +1,38 @@
 //! Takes in an executor's heartbeats and vitals, and tells it when the heartbeats do not arrive.
 
-use std::time::Duration;
-
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{Secret, Vitals};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath, HeartbeatVerifier, LogProgress};
 
 use super::executors::Executor;
-use super::{Cluster, Output};
+use super::{Cluster, Output, consecutive_ticks};
 
-/// After this many ticks with vitals but no heartbeat, the fault is not a lost packet or two.
-const MISSED_TICKS_MAX: u32 = 2;
 /// Ten seconds' worth.
 const MISSED_TICKS_UNTIL_WARNING: u32 = 200;
 
 /// One executor's.
 pub struct Heartbeats {
     verifier: HeartbeatVerifier,
-    /// Whether vitals have come since the last tick, and a heartbeat.
-    has_vitals: bool,
+    /// Whether one has come since the last tick.
     has_heartbeat: bool,
-    /// How many ticks since the last heartbeat have had vitals.
+    /// How many ticks in a row have had none.
     missed_ticks: u32,
 }
 
 impl Heartbeats {
     pub fn new(key: [u8; 32]) -> Self {
         let verifier = HeartbeatVerifier::new(Secret(hex::encode(key)));
-        Self { verifier, has_vitals: false, has_heartbeat: false, missed_ticks: MISSED_TICKS_MAX }
+        Self { verifier, has_heartbeat: false, missed_ticks: 1 }
     }
 
+    /// Vitals are too rare to keep an executor alive, so more are asked for after one empty tick.
     fn are_arriving(&self) -> bool {
-        self.missed_ticks < MISSED_TICKS_MAX
+        self.missed_ticks == 0
     }
 
     fn handle_tick(&mut self) {
-        let has_vitals = std::mem::take(&mut self.has_vitals);
-        self.missed_ticks = match std::mem::take(&mut self.has_heartbeat) {
-            true => 0,
-            false => self.missed_ticks.saturating_add(has_vitals.into()),
-        };
+        let is_missed = !std::mem::take(&mut self.has_heartbeat);
+        self.missed_ticks = consecutive_ticks(self.missed_ticks, is_missed);
     }
 }
 
@@ -54,34 +47,31 @@ impl Cluster {
     }
 
     pub(super) fn handle_vitals(&mut self, boot: Boot, vitals: Vitals) {
-        self.note_use_of_store(boot, &vitals);
+        self.note_use_of_stores(boot, &vitals);
         self.note_room(vitals.memory.room_bytes());
         let executor = self.executor(boot);
         let known = std::mem::replace(&mut executor.vitals, vitals).log_progress();
-        executor.heartbeats.has_vitals = true;
         self.handle_log_progress(boot, known);
     }
 
     /// Heartbeats and vitals overtake each other, so the later of their two accounts is kept.
     fn handle_log_progress(&mut self, boot: Boot, progress: LogProgress) {
         let vitals = &mut self.executor(boot).vitals;
-        let LogProgress { durable, stalled_ms } = progress.max(vitals.log_progress());
-        (vitals.durable, vitals.stalled_ms) = (durable, stalled_ms);
-        self.detector.handle_heartbeat(boot, Duration::from_millis(stalled_ms));
+        let latest = progress.max(vitals.log_progress());
+        vitals.set_log_progress(latest);
+        self.detector.handle_heartbeat(boot, latest);
         self.handle_sign_of_life(boot);
     }
 
     /// This waits for a tick, when all datagrams have been read. A leader that is behind reads
-    /// vitals in bursts, and must not answer its own overload by asking for four times as many.
+    /// vitals in bursts, and must not answer its own overload by asking for ten times as many.
     pub(super) fn review_heartbeat_paths(&mut self) {
         let mut changed = Vec::new();
-        for (&boot, Executor { name, heartbeats, .. }) in &mut self.executors {
-            let (were_arriving, missed_ticks) =
-                (heartbeats.are_arriving(), heartbeats.missed_ticks);
+        for (&boot, Executor { name, heartbeats, presence, .. }) in &mut self.executors {
+            let were_arriving = heartbeats.are_arriving();
             heartbeats.handle_tick();
             changed.extend((heartbeats.are_arriving() != were_arriving).then_some(boot));
-            if missed_ticks == MISSED_TICKS_UNTIL_WARNING && heartbeats.missed_ticks > missed_ticks
-            {
+            if heartbeats.missed_ticks == MISSED_TICKS_UNTIL_WARNING && presence.is_responsive() {
                 tracing::warn!(
                     executor = name,
                     "no heartbeat arrives, so a lost TCP packet may get this executor evicted; \

@@ -4,16 +4,16 @@
 //! therefore rests on something *saved* that no later leader can undo: a boot's end, a watermark, a
 //! newer checkpoint, an id that is never used again.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use driftwood_protocol::control::Role;
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId};
 
 use super::jobs::{Finding, Job, Layers};
 use super::{Cluster, Output};
-use crate::records::{Key, ProgramRecord};
+use crate::records::{BootRecord, Key, ProgramRecord};
 
 /// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
 const ROUND_JOBS_AT_ONCE: usize = 16;
@@ -30,8 +30,10 @@ const ORPHAN_GRACE: Duration = Duration::from_secs(120);
 const COLLECT_DELAY: Duration = Duration::from_secs(5);
 const PURGE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const MODULE_GRACE: Duration = Duration::from_secs(900);
-/// How long after its end a boot is still cleaned up after.
-const ZOMBIES_LAST: Duration = Duration::from_secs(86_400);
+/// How long after its end an executor's boot is remembered, and cleaned up after. A later zombie is
+/// still fenced by the journal, and cleans up after itself.
+const ZOMBIES_LAST: Duration = Duration::from_secs(900);
+/// Only its record turns an anchor's zombie away, so those are kept for as long as there is room.
 const ENDED_BOOTS_MAX: usize = 2_000;
 
 pub struct Housekeeping {
@@ -40,6 +42,7 @@ pub struct Housekeeping {
     next_scan_at: Duration,
     next_store_trial_at: Duration,
     logs: BTreeMap<Boot, Log>,
+    has_listed_logs: bool,
     /// Programs that may have objects to delete, by when their cleanup is due.
     cleanups: BTreeSet<(Duration, ProgramId)>,
     /// The programs that are in `cleanups` because of superseded layers, so that each is queued
@@ -66,6 +69,7 @@ impl Housekeeping {
             next_scan_at: now,
             next_store_trial_at: now,
             logs: BTreeMap::new(),
+            has_listed_logs: false,
             cleanups: BTreeSet::new(),
             collecting: BTreeSet::new(),
             modules: BTreeMap::new(),
@@ -135,7 +139,6 @@ impl Cluster {
         self.launch_jobs();
     }
 
-    /// In a quiet cluster, no checkpoint would show that the store is up.
     pub(super) fn try_store(&mut self) {
         let housekeeping = &mut self.housekeeping;
         if self.now >= housekeeping.next_store_trial_at
@@ -168,12 +171,21 @@ impl Cluster {
             self.housekeeping.cleanups.first().filter(|(due, _)| *due <= self.now)?;
             let (_, id) = self.housekeeping.cleanups.pop_first()?;
             self.housekeeping.collecting.remove(&id);
-            let Some(program) = self.programs.get(&id) else { return Some(Job::Purge(id)) };
-            if program.has_ended() && !program.needs_module() {
+            // It is cleaned up again whenever a fork has stopped naming its layers.
+            let inherited = self.inherited_layers(id);
+            let program = match self.programs.get(&id) {
+                None if inherited.is_none() => return Some(Job::Purge(id)),
+                None => continue,
+                Some(program) => program,
+            };
+            if program.has_ended() && !program.needs_module() && inherited.is_none() {
                 return Some(Job::Collect(id, Layers::All));
             }
             if let Some(saved) = &program.saved {
-                let named = saved.history.layers().copied().collect();
+                let mut named: BTreeSet<_> = saved.history.layers().copied().collect();
+                // Newer ones are spared anyway, and naming one would condemn those in between.
+                let newest = named.last().copied();
+                named.extend(inherited.into_iter().flatten().filter(|it| Some(*it) < newest));
                 return Some(Job::Collect(id, Layers::Superseded(named)));
             }
         }
@@ -237,12 +249,16 @@ impl Cluster {
         if self.now < self.housekeeping.next_scan_at {
             return;
         }
-        let is_recent = |at_ms| self.now < Duration::from_millis(at_ms) + ZOMBIES_LAST;
         let ended = self.saved_boots.iter().filter(|(_, it)| {
-            let had_log = it.hello.as_ref().is_none_or(|hello| hello.role == Role::Executor);
-            had_log && it.ended_at_ms.is_some_and(is_recent)
+            it.ended_at_ms.is_some() && !it.is_anchor && !self.has_long_ended(it)
         });
-        self.housekeeping.queue.extend(ended.map(|(&boot, _)| Job::SweepLog(boot)));
+        let sweeps: Vec<_> = ended.map(|(&boot, _)| Job::SweepLog(boot)).collect();
+        self.housekeeping.queue.extend(sweeps);
+    }
+
+    fn has_long_ended(&self, boot: &BootRecord) -> bool {
+        boot.ended_at_ms
+            .is_some_and(|at_ms| self.since(Duration::from_millis(at_ms)) > ZOMBIES_LAST)
     }
 
     fn plan_listings(&mut self) {
@@ -270,19 +286,30 @@ impl Cluster {
         });
     }
 
+    /// Each name's latest boot stays, since it is what shows the node as down.
     fn forget_old_boots(&mut self) {
-        let gone = self.boots.iter().filter(|(boot, _)| {
-            !self.housekeeping.logs.contains_key(boot)
-                && !self.executors.contains_key(boot)
-                && !self.anchors.contains_key(boot)
-        });
-        let mut ended: Vec<_> =
-            gone.filter_map(|(&boot, it)| Some((it.ended_at_ms?, boot))).collect();
-        ended.sort_unstable();
-        for &(_, boot) in ended.iter().rev().skip(ENDED_BOOTS_MAX) {
-            self.boots.remove(&boot);
-            self.unsaved.routinely(Key::Boot(boot));
+        if !self.housekeeping.has_listed_logs {
+            return;
         }
+        let mut newest_first: Vec<_> = self.boots.iter().collect();
+        newest_first.sort_by_key(|(_, it)| Reverse(it.ended_at_ms.unwrap_or(u64::MAX)));
+        let (mut names, mut kept, mut old) = (BTreeSet::new(), 0, Vec::new());
+        for (boot, record) in newest_first {
+            let is_latest = record.hello.as_ref().is_some_and(|hello| names.insert(&hello.name));
+            let is_in_use = self.housekeeping.logs.contains_key(boot)
+                || self.executors.contains_key(boot)
+                || self.anchors.contains_key(boot);
+            if is_in_use || record.ended_at_ms.is_none() {
+                continue;
+            }
+            let has_expired = !is_latest && !record.is_anchor && self.has_long_ended(record);
+            if has_expired || kept == ENDED_BOOTS_MAX {
+                old.push(Job::ForgetLog(*boot));
+            } else {
+                kept += 1;
+            }
+        }
+        self.housekeeping.queue.extend(old);
     }
 
     pub(super) fn handle_job_done(&mut self, job: &Job, finding: Option<Finding>) {
@@ -291,6 +318,7 @@ impl Cluster {
         match (job, finding) {
             (_, Some(Finding::Logs(logs))) => {
                 let logs = BTreeSet::from_iter(logs);
+                housekeeping.has_listed_logs = true;
                 housekeeping
                     .logs
                     .retain(|boot, _| logs.contains(boot) || self.executors.contains_key(boot));
@@ -306,6 +334,10 @@ impl Cluster {
             }
             (Job::TryStore, Some(_)) => self.store_written_at = self.now,
             (Job::DeleteLog(boot), Some(_)) => _ = housekeeping.logs.remove(boot),
+            (Job::ForgetLog(boot), Some(_)) => {
+                self.boots.remove(boot);
+                self.unsaved.routinely(Key::Boot(*boot));
+            }
             (Job::ScanStore | Job::Collect(..) | Job::Purge(_), None) => {
                 // The next scan finds whatever was left undone, so no queue of retries grows during
                 // an outage.

@@ -17,6 +17,8 @@ pub enum Job {
     DeleteLog(Boot),
     /// Delete what a zombie has added to a deleted log.
     SweepLog(Boot),
+    /// Do that for the last time, and remove what the metadata store has of the log.
+    ForgetLog(Boot),
     /// List the whole checkpoint store.
     ScanStore,
     /// Write to the checkpoint store, to tell an outage of the store from one of an executor's link

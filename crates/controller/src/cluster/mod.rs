@@ -10,8 +10,10 @@
 //! commit either lands in the end, or the leader has been deposed and this state is thrown away.
 //! Whatever changes ownership is told to nodes from the *saved* copy of a record only.
 
+mod access;
 mod anchors;
 mod audit;
+mod children;
 mod commands;
 mod compatibility;
 mod cut_off;
@@ -19,6 +21,7 @@ mod evacuation;
 mod events;
 mod executors;
 mod failover;
+mod forks;
 mod format_level;
 mod give_ups;
 mod goals;
@@ -37,9 +40,12 @@ mod retirements;
 mod saving;
 mod secrets;
 mod sessions;
+mod shedding;
 mod standbys;
+mod strain;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 mod verdicts;
 mod views;
 
@@ -184,6 +190,10 @@ impl Leader {
         encrypt(self.format, record, &self.vault, self.rng.random())
     }
 
+    fn random_uid(&mut self) -> String {
+        hex::encode(self.rng.random::<[u8; 16]>())
+    }
+
     fn random_key(&mut self) -> Secret {
         Secret(hex::encode(self.rng.random::<[u8; 32]>()))
     }
@@ -200,6 +210,7 @@ pub struct Cluster {
     saved_format: FormatLevel,
     rotation: Rotation,
     secrets: Secrets,
+    accesses: access::Accesses,
     next_id: ProgramId,
     settings: Settings,
     boots: BTreeMap<Boot, BootRecord>,
@@ -223,6 +234,7 @@ pub struct Cluster {
 
     names: BTreeMap<String, ProgramId>,
     module_users: BTreeMap<ModuleHash, usize>,
+    forks: forks::Forks,
     rack_loads: BTreeMap<String, usize>,
     /// Programs that have no owner, and when to look for one.
     unassigned: BTreeMap<ProgramId, Duration>,
@@ -257,6 +269,7 @@ impl Cluster {
             boots,
             apps,
             programs,
+            accesses,
             damage,
             unreadable,
             under_old_key,
@@ -275,6 +288,7 @@ impl Cluster {
             elected_at: now,
             outputs: VecDeque::new(),
             secrets,
+            accesses: access::Accesses::new(accesses),
             next_id: next_id.unwrap_or(ProgramId(1)),
             settings,
             saved_boots: boots.clone(),
@@ -291,6 +305,7 @@ impl Cluster {
             ports_heard: BTreeMap::new(),
             names: BTreeMap::new(),
             module_users: BTreeMap::new(),
+            forks: forks::Forks::default(),
             rack_loads: BTreeMap::new(),
             unassigned: BTreeMap::new(),
             await_executors_until: now,
@@ -307,6 +322,7 @@ impl Cluster {
             events: Events::default(),
         };
         cluster.take_over(programs.into_iter().map(|(spec, saved)| Program::found(spec, saved)));
+        cluster.delete_orphaned_accesses();
         damage.into_iter().for_each(|objects| cluster.inherit_damage(objects));
         cluster
     }
@@ -387,12 +403,13 @@ impl Cluster {
         self.assign_waiting_programs();
         self.time_out_moves();
         self.evacuate();
+        self.shed_load();
         self.rebalance();
         self.review_standbys();
         self.run_housekeeping();
         self.audit_store();
         self.advance_rotation();
-        self.unsaved.tick();
+        self.unsaved.tick(self.now, self.lease_period());
         self.progressed = true;
     }
 

@@ -210,7 +210,7 @@ impl Cluster {
             self.best_executor(&program.spec.module, avoid, |boot, it| {
                 Some(boot) != owner
                     && it.is_eligible()
-                    && !it.is_cut_off
+                    && it.can_restore()
                     && !program.is_refused_by(boot)
             })
         })

@@ -7,6 +7,7 @@ use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::Cluster;
 use super::executors::{Departure, Executor};
+use super::strain::CRITICAL_PERCENT;
 
 impl Cluster {
     /// The best executor of those that are `eligible`: one that is in good order, then the one with the
@@ -19,8 +20,13 @@ impl Cluster {
     ) -> Option<Boot> {
         let rank = |boot: Boot, it: &Executor| {
             let lacks_module = !it.modules.contains(module);
-            let fullness = (it.vitals.overloaded, it.memory_pressure(), it.load());
-            (Some(boot) == avoid, it.is_cut_off, lacks_module, fullness)
+            let fullness = (
+                it.is_overloaded(),
+                it.strain.is_recent(self.now),
+                it.memory_pressure(),
+                it.load(),
+            );
+            (Some(boot) == avoid, !it.can_restore(), lacks_module, fullness)
         };
         let rack_load = |executor: &Executor| self.rack_loads.get(&executor.rack);
         let candidates = self.executors.iter().filter(|(boot, it)| eligible(**boot, it));
@@ -35,13 +41,16 @@ impl Cluster {
     pub(super) fn failover_target(&self, id: ProgramId, avoid: Option<Boot>) -> Option<Boot> {
         let program = &self.programs[&id];
         let module = &program.spec.module;
-        let is_able = |boot, it: &Executor| it.is_eligible() && !program.is_refused_by(boot);
+        let is_able = |boot, it: &Executor| {
+            it.is_eligible() && !program.is_refused_by(boot) && program.fits_after_shedding(it)
+        };
         let may_take = |boot, it: &Executor| is_able(boot, it) && !program.was_given_up_by(boot);
         let is_ready = |boot: &Boot| {
             let it = &self.executors[boot];
             Some(*boot) != avoid
                 && may_take(*boot, it)
-                && !it.is_cut_off
+                && it.can_restore()
+                && it.vitals.memory.percent_with(0) < CRITICAL_PERCENT
                 && it.modules.contains(module)
         };
         let replica = program.replica.as_ref().map(|replica| replica.host);
@@ -73,7 +82,10 @@ impl Cluster {
         let mut healthy = self.executors.iter().filter(|(_, it)| it.is_healthy());
         healthy
             .find(|(boot, it)| {
-                cannot_leave_yet(**boot, it) && !self.programs[&id].is_refused_by(**boot)
+                let program = &self.programs[&id];
+                cannot_leave_yet(**boot, it)
+                    && !program.is_refused_by(**boot)
+                    && program.fits_after_shedding(it)
             })
             .map(|(&boot, _)| boot)
     }

@@ -73,10 +73,15 @@ impl Cluster {
                 "unable to reach the checkpoint store: programs run on the journal",
             ),
             those(
+                |it| it.vitals.metadata_down,
+                "unable to reach the metadata store, and so to restore programs",
+            ),
+            those(
                 |it| it.is_cut_off,
                 "unable to reach an anchor or a store that others can: check the network",
             ),
-            those(|it| it.vitals.overloaded, "overloaded: add executors, or stop programs"),
+            those(Executor::is_overloaded, "overloaded: add executors, or stop programs"),
+            those(|it| it.strain.is_losing_cpu(), "losing CPU time to other guests of the host"),
             unreached.map(|names| format!("no executor can reach {names}: check the network")),
         ];
         sentences.into_iter().flatten().collect()
@@ -113,7 +118,7 @@ impl Cluster {
         }
         let unassigned = (!self.unassigned.is_empty()).then(|| {
             format!(
-                "{} for an executor: start or undrain one",
+                "{} for an executor with room: start or undrain one",
                 programs_wait(self.unassigned.len())
             )
         });
@@ -133,13 +138,12 @@ impl Cluster {
     }
 
     fn cold_standbys(&self) -> Option<String> {
-        let cold = self.programs.values().filter(|it| it.is_standby_cold);
-        let standbys: Vec<_> = cold.filter_map(|it| it.record.standby).collect();
-        let names: BTreeSet<_> = standbys.iter().map(|boot| &self.executors[boot].name).collect();
+        let behind = self.executors.values().filter(|it| !it.backlog.is_empty());
+        let names: BTreeSet<_> = behind.clone().map(|it| &it.name).collect();
         Some(format!(
             "{} for a standby to download the checkpoint: if that lasts, check the disk and \
              `--cache-gib` of {}",
-            programs_wait(standbys.len()),
+            programs_wait(behind.map(|it| it.backlog.len()).sum()),
             Names::from_iter(names).list()?
         ))
     }

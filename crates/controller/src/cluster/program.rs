@@ -11,6 +11,7 @@ use driftwood_protocol::{
 use super::compatibility::Refusals;
 use super::give_ups::GiveUps;
 use super::moves::{PlacementFailure, Replica};
+use super::upgrades::Upgrade;
 use super::{Cluster, count_down};
 use crate::records::{Key, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
@@ -34,14 +35,15 @@ pub struct Program {
     pub replica: Option<Replica>,
     /// Why `Release` was sent. It cannot be taken back.
     pub releasing: Option<Ending>,
+    pub upgrade: Option<Box<Upgrade>>,
     /// Changes to its history that wait while it has a replica, which a new checkpoint would make
     /// useless.
     pub deferred: Deferred,
     pub placement_failure: Option<PlacementFailure>,
     pub refusals: Option<Box<Refusals>>,
     pub give_ups: Option<Box<GiveUps>>,
-    /// Whether its standby has yet to download a checkpoint, or has failed to get the latest.
-    pub is_standby_cold: bool,
+    /// Its size, from when it is stopped to save its executor's memory until it has an owner again.
+    pub shed_bytes: Option<u64>,
     /// The event of the failover that it is recovering in.
     pub failover: Option<u64>,
 }
@@ -77,11 +79,12 @@ impl Program {
             slow_replay: None,
             replica: None,
             releasing: None,
+            upgrade: None,
             deferred: Deferred::default(),
             placement_failure: None,
             refusals: None,
             give_ups: None,
-            is_standby_cold: false,
+            shed_bytes: None,
             failover: None,
         }
     }
@@ -111,6 +114,11 @@ impl Program {
     pub fn wants_standby(&self) -> bool {
         let has_layers = !self.record.history.latest.checkpoint.layers.is_empty();
         self.is_movable() || (self.record.outcome.is_some() && has_layers)
+    }
+
+    pub fn is_checkpoint_saved(&self) -> bool {
+        let latest = &self.record.history.latest.checkpoint;
+        self.saved.as_ref().is_some_and(|saved| saved.history.latest.checkpoint == *latest)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -143,6 +151,7 @@ impl Cluster {
             self.use_module(&program.spec.module);
         }
         self.names.insert(program.spec.name.clone(), id);
+        self.forks.add(id, &program.record);
         let (owner, standby) = (program.record.owner(), program.record.standby.take());
         if owner.is_none() && program.record.outcome.is_none() {
             self.unassigned.insert(id, self.now);
@@ -170,6 +179,9 @@ impl Cluster {
         let record = &mut self.program(id).record;
         record.epoch = record.epoch.next();
         record.history.open(record.epoch, owner, from);
+        if let Some(bytes) = self.program(id).shed_bytes.take() {
+            self.expect_arrival(owner, bytes);
+        }
         self.unassigned.remove(&id);
         self.index_owner(id, owner);
         self.unsaved.urgently(Key::Program(id));
@@ -189,6 +201,7 @@ impl Cluster {
         let watermarks = executor.vitals.watermarks;
         count_down(&mut self.rack_loads, &rack);
         self.preparing.remove(&id);
+        self.settle_upgrade(id, owner);
 
         let program = self.program(id);
         program.activity = Activity::NotLive;
@@ -267,6 +280,7 @@ impl Cluster {
                 self.went_live(owner, id, Activity::Sleeping);
             }
             Status::Released(at) => self.handle_released(owner, id, at),
+            Status::Upgraded(at, successor) => self.handle_upgraded(owner, id, at, successor),
             Status::GivenUp(at, why) => self.handle_given_up(owner, id, at, &why),
             Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
             Status::NoRoom(at, bytes) => self.handle_no_room(owner, id, at, bytes),

@@ -36,9 +36,13 @@ impl Cluster {
         recent.drain(..recent.len().saturating_sub(RECENT_MAX));
     }
 
-    /// The last leader may have died before it could tell anybody.
+    /// The last leader may have died before it could tell anybody. A program that has been removed
+    /// leaves only a gap among the ids, so the newest gaps are passed on too.
     pub(super) fn inherit_retirements(&mut self) {
-        let ended: Vec<_> = self.programs.keys().filter_map(|&id| self.retirement(id)).collect();
+        let gaps =
+            (1..self.next_id.0).rev().map(ProgramId).filter(|id| !self.programs.contains_key(id));
+        let ids = gaps.take(RECENT_MAX / 2).chain(self.programs.keys().copied());
+        let ended: Vec<_> = ids.filter_map(|id| self.retirement(id)).collect();
         self.retire(&ended);
     }
 

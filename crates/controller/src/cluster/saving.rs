@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::audit::Subject;
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Access, Order};
 use driftwood_protocol::link::Retirement;
-use driftwood_protocol::timeouts::LEASE_RENEW_EVERY;
+use driftwood_protocol::timeouts::{FOLLOWER_CONTACT_MAX, LEASE_CONFIRM_EVERY, LEASE_RENEW_EVERY};
 use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
 
 use super::{Cluster, Output};
@@ -19,6 +19,8 @@ use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, s
 /// Leaves room for the last record, which may exceed this limit, and for the lease.
 const URGENT_BYTES: usize = MAX_COMMIT_BYTES / 2;
 const ROUTINE_BYTES: usize = 64 << 10;
+/// A commit costs the metadata nodes about the same whether it has one record or twenty.
+const ROUTINE_EVERY: Duration = Duration::from_millis(500);
 const WRITE_OVERHEAD_BYTES: usize = 400;
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 
@@ -27,10 +29,14 @@ pub struct Unsaved {
     routine: BTreeSet<Key>,
     /// The order of `routine`. It may also hold keys that were saved urgently since.
     routine_order: VecDeque<Key>,
-    /// Routine keys wait for a tick, so that they come in batches.
+    /// Routine keys wait their turn, so that they come in batches.
     routine_is_due: bool,
+    routine_turn_at: Duration,
+    lease_is_due: bool,
     in_flight: Option<Vec<(Key, Copy)>>,
     last_begun_at: Duration,
+    /// When the last commit that succeeded began.
+    pub committed_at: Duration,
     /// How many commits have begun, and how many a command is waiting for.
     begun: u64,
     awaited: u64,
@@ -42,6 +48,7 @@ enum Copy {
     Keys(KeyRing),
     Boot(Boot, Option<BootRecord>),
     Program(ProgramId, Option<ProgramRecord>),
+    Access(ProgramId, Option<Access>),
     Unneeded,
 }
 
@@ -52,8 +59,11 @@ impl Unsaved {
             routine: BTreeSet::new(),
             routine_order: VecDeque::new(),
             routine_is_due: false,
+            routine_turn_at: now,
+            lease_is_due: false,
             in_flight: None,
             last_begun_at: now,
+            committed_at: now,
             begun: 0,
             awaited: 0,
         }
@@ -70,8 +80,11 @@ impl Unsaved {
         }
     }
 
-    pub fn tick(&mut self) {
-        self.routine_is_due = !self.routine_order.is_empty();
+    pub fn tick(&mut self, now: Duration, renew_every: Duration) {
+        if now >= self.routine_turn_at && !self.routine_order.is_empty() {
+            (self.routine_is_due, self.routine_turn_at) = (true, now + ROUTINE_EVERY);
+        }
+        self.lease_is_due = now >= self.last_begun_at + renew_every;
     }
 
     pub fn contains(&self, key: &Key) -> bool {
@@ -107,6 +120,28 @@ impl Cluster {
         (self.unsaved.in_flight.is_some() && waited > UNAVAILABLE_AFTER).then_some(waited)
     }
 
+    /// Whether a follower may take our word that we lead well, and leave the lease alone.
+    pub fn may_reassure(&self, follower: &str) -> bool {
+        let is_stuck = self.unsaved.in_flight.is_some()
+            && self.since(self.unsaved.last_begun_at) > LEASE_RENEW_EVERY;
+        !is_stuck && self.is_in_contact(follower)
+    }
+
+    fn is_in_contact(&self, follower: &str) -> bool {
+        self.followers.get(follower).is_some_and(|&at| self.since(at) < FOLLOWER_CONTACT_MAX)
+    }
+
+    /// Renewals are all that a controller out of contact sees of us. They also show whether an
+    /// executor that has lost the metadata store is alone in that.
+    pub(super) fn lease_period(&self) -> Duration {
+        let known = &self.settings.controllers;
+        let is_absent = |name: &String| *name != self.leader.name && !self.is_in_contact(name);
+        let mut vitals = self.executors.values().map(|it| &it.vitals);
+        let is_watched = known.keys().any(is_absent)
+            || vitals.any(|it| it.controllers > known.len() || it.metadata_down);
+        if is_watched { LEASE_RENEW_EVERY } else { LEASE_CONFIRM_EVERY }
+    }
+
     /// Saves again whatever is still under the key file that is being replaced.
     pub(super) fn encrypt_records_again(&mut self) {
         for key in self.under_old_key.clone() {
@@ -119,8 +154,7 @@ impl Cluster {
 
     pub(super) fn begin_commit(&mut self) {
         let is_urgent = !self.unsaved.urgent.is_empty();
-        let must_renew = self.since(self.unsaved.last_begun_at) >= LEASE_RENEW_EVERY
-            || self.unsaved.begun < self.unsaved.awaited;
+        let must_renew = self.unsaved.lease_is_due || self.unsaved.begun < self.unsaved.awaited;
         if self.unsaved.in_flight.is_some()
             || !(is_urgent || must_renew || self.unsaved.routine_is_due)
         {
@@ -141,7 +175,7 @@ impl Cluster {
             copies.push((key, copy));
         }
         self.unsaved.in_flight = Some(copies);
-        self.unsaved.last_begun_at = self.now;
+        (self.unsaved.last_begun_at, self.unsaved.lease_is_due) = (self.now, false);
         self.unsaved.begun += 1;
         self.outputs.push_back(Output::Commit(self.leader.format, writes));
     }
@@ -173,6 +207,10 @@ impl Cluster {
                 }
                 (record.map(|it| encode(format, it)), Copy::Program(id, record.cloned()))
             }
+            &Key::Access(id) => {
+                let access = self.accesses.wanted.get(&id);
+                (access.map(|it| self.leader.encrypt(it)), Copy::Access(id, access.cloned()))
+            }
             Key::Damage(subject) => {
                 (self.audit.damage_record(subject).map(|it| encode(format, it)), Copy::Unneeded)
             }
@@ -183,6 +221,7 @@ impl Cluster {
 
     pub(super) fn handle_committed(&mut self) {
         let copies = self.unsaved.in_flight.take().expect("a commit ended that had not begun");
+        self.unsaved.committed_at = self.unsaved.last_begun_at;
         let mut retirements = Vec::new();
         let mut membership_changed = false;
         self.progressed = true;
@@ -194,6 +233,7 @@ impl Cluster {
                     retirements.extend(self.program_saved(id, record))
                 }
                 Copy::Program(id, None) => retirements.push(self.program_deleted(id)),
+                Copy::Access(id, access) => self.access_saved(id, access),
                 Copy::Format(level) => self.format_saved(level),
                 Copy::Keys(ring) => self.keys_saved(ring),
                 Copy::Unneeded => {}
@@ -261,6 +301,7 @@ impl Cluster {
             self.warm(id);
         }
         self.collect_layers_soon(id, &old, &new);
+        self.release_parent(id, Some(&new));
         self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended =
             new.outcome.is_some() && (old.outcome.is_none() || !is_same_incarnation);
@@ -274,6 +315,8 @@ impl Cluster {
             self.release_module(&program.spec.module);
         }
         self.purge_soon(id);
+        self.delete_access(id);
+        self.release_parent(id, None);
         self.audit.reconsider(Subject::Program(id), self.now);
         self.record_event(program.spec.name.clone(), "was removed");
         Retirement { program: id, epoch: Epoch(u64::MAX) }

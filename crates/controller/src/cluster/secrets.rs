@@ -25,13 +25,8 @@ impl Cluster {
         value: Secret,
         mut binding: Binding,
     ) -> Result<Goal, Refusal> {
-        check_name("a secret", &name)?;
+        check_secret(&name, &value)?;
         binding.apps.iter().try_for_each(|app| check_name("an app", app))?;
-        if http::HeaderValue::from_str(&value.0).is_err() {
-            return Err(
-                Invalid.because("a secret goes into HTTP headers, so it cannot hold a line break")
-            );
-        }
         if let Some(old) = self.secrets.values.get(&name) {
             binding = completed(binding, old.binding.clone());
         }
@@ -90,6 +85,12 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+pub fn check_secret(name: &str, value: &Secret) -> Result<(), Refusal> {
+    check_name("a secret", name)?;
+    let problem = "a secret goes into HTTP headers, so it cannot hold a line break";
+    http::HeaderValue::from_str(&value.0).map(drop).map_err(|_| Invalid.because(problem))
 }
 
 /// The binding once `app` has named the secret for `targets`, or the first target that it forbids.

@@ -31,6 +31,11 @@ enum SessionState {
     Over,
 }
 
+/// An anchor that is replaced in place keeps its boot, and may then know other formats.
+fn is_same_node(known: &BootRecord, hello: &Hello) -> bool {
+    known.hello.clone().is_some_and(|known| Hello { formats: hello.formats, ..known } == *hello)
+}
+
 impl Cluster {
     pub(super) fn handle_connected(&mut self, session: SessionId, hello: Hello) {
         self.sessions.insert(session, Session { hello, state: SessionState::Waiting });
@@ -53,11 +58,15 @@ impl Cluster {
             return None;
         }
         match self.boots.get(&hello.boot).cloned() {
-            Some(known) if known.ended_at_ms.is_some() || known.hello.as_ref() != Some(&hello) => {
+            Some(known) if known.ended_at_ms.is_some() || !is_same_node(&known, &hello) => {
                 self.reject_session(session);
                 return None;
             }
-            Some(_) => {}
+            Some(known) if known.hello.as_ref() == Some(&hello) => {}
+            Some(known) => {
+                self.boots.insert(hello.boot, BootRecord { hello: Some(hello.clone()), ..known });
+                self.unsaved.urgently(Key::Boot(hello.boot));
+            }
             None if fit && self.claim_name(&hello) => self.register_boot(&hello),
             None => return None,
         }
@@ -99,7 +108,8 @@ impl Cluster {
             self.await_executors_until =
                 self.await_executors_until.max(self.now + AWAIT_EXECUTORS_FOR);
         }
-        let record = BootRecord { hello: Some(hello.clone()), ..BootRecord::default() };
+        let is_anchor = hello.role != Role::Executor;
+        let record = BootRecord { hello: Some(hello.clone()), is_anchor, ..BootRecord::default() };
         self.boots.insert(hello.boot, record);
         self.unsaved.urgently(Key::Boot(hello.boot));
         self.add_node(hello);

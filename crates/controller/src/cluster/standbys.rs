@@ -3,8 +3,12 @@
 //!
 //! A failover then reads local disks instead of flooding the store. Every standby reads the dead
 //! executor's log, so one executor's programs share a few of them.
+//!
+//! A download can take minutes when there are many. So a standby that has its layers is replaced by a
+//! better placed one only once that *candidate* has them too. A standby with a backlog of
+//! downloads is raced by candidates that have none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -21,6 +25,11 @@ const STANDBYS_PER_EXECUTOR_MAX: usize = 12;
 /// A new standby means a download, so they are chosen at a bounded rate.
 const REQUESTED_PER_TICK: usize = 32;
 const UNREQUESTED_PER_TICK: usize = 4;
+const CANDIDACIES_PER_EXECUTOR_MAX: usize = 2;
+/// A backlog of no more than this is left alone.
+const BACKLOG_SLACK: usize = 2;
+/// For this long, an executor that has fallen behind is not given its fair share back.
+const RELIEVED_FOR: Duration = Duration::from_secs(600);
 /// Downloads must not compete with a failover.
 const HOLD_OFF: Duration = Duration::from_secs(2);
 
@@ -31,6 +40,8 @@ pub struct Reviews {
     /// A slow round of all programs notices executors and racks that have joined.
     cursor: ProgramId,
     not_before: Duration,
+    /// They are not saved. A new leader chooses again.
+    candidates: BTreeMap<ProgramId, Boot>,
 }
 
 impl Reviews {
@@ -41,12 +52,24 @@ impl Reviews {
     pub fn hold_off(&mut self, now: Duration) {
         self.not_before = now + HOLD_OFF;
     }
+
+    /// The executor has gone, or has been told afresh what to keep.
+    pub fn forget_candidate(&mut self, boot: Boot) {
+        self.candidates.retain(|_, candidate| *candidate != boot);
+    }
 }
 
 impl Cluster {
     pub(super) fn review_standbys(&mut self) {
         if self.now < self.reviews.not_before || !self.knows_node_states() {
             return;
+        }
+        if self.reviews.requested.is_empty() {
+            let behind = self.executors.values().filter(|it| it.backlog.len() > BACKLOG_SLACK);
+            // Downloads are made in order, so the last has furthest to go.
+            let Reviews { requested, candidates, .. } = &mut self.reviews;
+            let is_unraced = |id: &&ProgramId| !candidates.contains_key(id);
+            requested.extend(behind.filter_map(|it| it.backlog.iter().rfind(is_unraced)));
         }
         for _ in 0..REQUESTED_PER_TICK {
             let Some(id) = self.reviews.requested.pop_first() else { break };
@@ -67,24 +90,62 @@ impl Cluster {
         let share = |boot: &Boot| owner.and_then(|it| it.standbys.get(boot)).copied().unwrap_or(0);
         let is_near = |it: &Executor| owner.is_some_and(|owner| it.rack == owner.rack);
         let is_full = owner.is_some_and(|it| it.standbys.len() >= STANDBYS_PER_EXECUTOR_MAX);
+        let was_relieved =
+            |it: &Executor| it.relieved_at.is_some_and(|at| self.now < at + RELIEVED_FOR);
+        let wait = |it: &Executor| it.backlog.len() + usize::from(was_relieved(it));
         let candidates =
             self.executors.iter().filter(|(other, it)| Some(**other) != boot && it.may_stand_by());
         let best = candidates.min_by_key(|(other, it)| {
-            (is_near(it), is_full && share(other) == 0, share(other), it.standing_by.len())
+            (
+                is_near(it),
+                is_full && share(other) == 0,
+                wait(it),
+                share(other),
+                it.standing_by.len(),
+            )
         });
         let Some((&best, executor)) = best else { return };
+        let Some(current) = current else { return self.set_standby(id, Some(best)) };
 
-        let is_better = current.is_none_or(|current| {
-            let (was_near, would_be_near) = (is_near(&self.executors[&current]), is_near(executor));
-            let is_fairer = share(&best) + 1 < share(&current) && !(is_full && share(&best) == 0);
-            (was_near && !would_be_near) || (was_near == would_be_near && is_fairer)
-        });
-        if is_better {
-            self.set_standby(id, Some(best));
+        let incumbent = &self.executors[&current];
+        let is_cold = incumbent.backlog.contains(&id);
+        let is_farther = is_near(incumbent) && !is_near(executor);
+        let is_as_well_placed =
+            is_near(incumbent) == is_near(executor) && !(is_full && share(&best) == 0);
+        let is_behind = is_cold && incumbent.backlog.len() > BACKLOG_SLACK;
+        let is_fairer = share(&best) + 1 < share(&current) && !was_relieved(executor);
+        let has_layers = !program.record.history.latest.checkpoint.layers.is_empty();
+        if is_farther || (is_as_well_placed && is_fairer) {
+            match has_layers && !is_cold {
+                true => self.nominate(id, best),
+                false => self.set_standby(id, Some(best)),
+            }
+        } else if is_as_well_placed && is_behind {
+            self.nominate(id, best);
+        }
+    }
+
+    /// Has `candidate` download the layers, unless it has more urgent downloads to make.
+    fn nominate(&mut self, id: ProgramId, candidate: Boot) {
+        let candidates = &mut self.reviews.candidates;
+        if !candidates.contains_key(&id)
+            && candidates.values().filter(|it| **it == candidate).count()
+                < CANDIDACIES_PER_EXECUTOR_MAX
+            && self.executors[&candidate].backlog.is_empty()
+        {
+            candidates.insert(id, candidate);
+            self.warm(id);
+        }
+    }
+
+    fn dismiss_candidate(&mut self, id: ProgramId) {
+        if let Some(candidate) = self.reviews.candidates.remove(&id) {
+            self.order(candidate, Order::Warm(id, Vec::new()));
         }
     }
 
     pub(super) fn set_standby(&mut self, id: ProgramId, standby: Option<Boot>) {
+        self.dismiss_candidate(id);
         let old = self.unlink_standby(id);
         if let Some(old) = old {
             self.order(old, Order::Warm(id, Vec::new()));
@@ -102,8 +163,21 @@ impl Cluster {
     }
 
     pub(super) fn handle_warmed(&mut self, standby: Boot, id: ProgramId, is_warm: bool) {
-        if self.executors[&standby].standing_by.contains(&id) {
-            self.program(id).is_standby_cold = !is_warm;
+        if self.reviews.candidates.get(&id) == Some(&standby) {
+            if !is_warm || !self.executors[&standby].may_stand_by() {
+                return self.dismiss_candidate(id);
+            }
+            self.reviews.candidates.remove(&id);
+            let (incumbent, now) = (self.programs[&id].record.standby, self.now);
+            if let Some(loser) = incumbent.filter(|it| self.executors[it].backlog.contains(&id)) {
+                self.executor(loser).relieved_at = Some(now);
+            }
+            self.set_standby(id, Some(standby));
+            self.executor(standby).backlog.remove(&id);
+        } else if !is_warm && self.executors[&standby].standing_by.contains(&id) {
+            self.executor(standby).backlog.insert(id);
+        } else if is_warm && self.executor(standby).backlog.remove(&id) {
+            self.dismiss_candidate(id);
         }
     }
 
@@ -125,22 +199,25 @@ impl Cluster {
     }
 
     /// Called before `owner` gets the program. If it was the standby, it keeps the layers as its own.
+    /// Any other standby stays, until it is reviewed.
     pub(super) fn hand_over_standby(&mut self, id: ProgramId, owner: Boot) {
-        if self.programs[&id].record.standby == Some(owner) {
-            self.unlink_standby(id);
-        } else {
-            self.set_standby(id, None);
+        self.dismiss_candidate(id);
+        match self.programs[&id].record.standby {
+            Some(standby) if standby == owner => _ = self.unlink_standby(id),
+            Some(standby) => *self.executor(owner).standbys.entry(standby).or_default() += 1,
+            None => {}
         }
     }
 
     fn link_standby(&mut self, id: ProgramId, standby: Boot) {
-        let Program { record, is_standby_cold, .. } = self.program(id);
+        let record = &mut self.program(id).record;
         record.standby = Some(standby);
-        *is_standby_cold = !record.history.latest.checkpoint.layers.is_empty();
+        let has_layers = !record.history.latest.checkpoint.layers.is_empty();
         if let Some(owner) = record.owner() {
             *self.executor(owner).standbys.entry(standby).or_default() += 1;
         }
         self.executor(standby).standing_by.insert(id);
+        self.executor(standby).backlog.extend(has_layers.then_some(id));
     }
 
     fn unlink_standby(&mut self, id: ProgramId) -> Option<Boot> {
@@ -150,10 +227,11 @@ impl Cluster {
             count_down(&mut self.executor(owner).standbys, &standby);
         }
         self.executor(standby).standing_by.remove(&id);
+        self.executor(standby).backlog.remove(&id);
         Some(standby)
     }
 
-    /// Tells the standby which layers a failover would start from. It does not wait for them to be
+    /// Tells the standby, and any candidate, which layers a failover would start from. It does not wait for them to be
     /// saved: in a large fleet, a checkpoint is often superseded before its record is committed.
     ///
     /// A next leader would start from the saved layers, so the standby keeps those too until then.
@@ -162,7 +240,11 @@ impl Cluster {
         let latest = &record.history.latest.checkpoint.layers;
         let Some(standby) = record.standby.filter(|_| !latest.is_empty()) else { return };
         let saved = saved.iter().flat_map(|it| &it.history.latest.checkpoint.layers);
-        let layers = saved.filter(|it| !latest.contains(it)).chain(latest).copied().collect();
-        self.order(standby, Order::Warm(id, layers));
+        let layers = saved.filter(|it| !latest.contains(it)).chain(latest).copied();
+        let order = Order::Warm(id, layers.collect());
+        if let Some(&candidate) = self.reviews.candidates.get(&id) {
+            self.order(candidate, order.clone());
+        }
+        self.order(standby, order);
     }
 }

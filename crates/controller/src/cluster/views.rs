@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::control::BoundSecret;
-use driftwood_protocol::control::{Assignment, Hello, Outcome, Role, UrlKey};
+use driftwood_protocol::control::{Assignment, Hello, Outcome, Role, UrlId, UrlKey};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, FormatRange};
 
@@ -27,8 +27,8 @@ pub struct UrlBuilder {
 
 impl UrlBuilder {
     pub fn fill_in(&self, program: &mut ProgramView) {
-        let urls =
-            self.anchors.iter().map(|(name, url)| (name.clone(), self.key.url(url, program.id)));
+        let id = UrlId { program: program.id, generation: program.url_generation };
+        let urls = self.anchors.iter().map(|(name, url)| (name.clone(), self.key.url(url, id)));
         program.urls = urls.collect();
     }
 }
@@ -105,6 +105,7 @@ impl Cluster {
             executor: saved.owner().map(|boot| self.name_of(boot)),
             epoch: saved.epoch,
             urls: BTreeMap::new(),
+            url_generation: self.accesses.url_generation(program.spec.id),
             outcome: saved.outcome.clone(),
         })
     }
@@ -130,6 +131,8 @@ impl Cluster {
             _ if program.failover.is_some() || owner.is_none() => ProgramState::Recovering,
             _ if is_moving => ProgramState::Moving,
             (Activity::Running, _) => ProgramState::Running,
+            // Until its checkpoint is saved, the next leader would have to wake it to move it.
+            (Activity::Sleeping, _) if !program.is_checkpoint_saved() => ProgramState::Running,
             (Activity::Sleeping, _) => ProgramState::Sleeping,
             (Activity::Unknown, _) if owner.is_some_and(Executor::is_healthy) => {
                 ProgramState::Running
@@ -137,7 +140,13 @@ impl Cluster {
             (Activity::NotLive, None) => ProgramState::Starting,
             (
                 Activity::NotLive,
-                Some(Ending::Migrated | Ending::Evacuated | Ending::Rebalanced),
+                Some(
+                    Ending::Migrated
+                    | Ending::Evacuated
+                    | Ending::Rebalanced
+                    | Ending::Shed
+                    | Ending::Upgraded,
+                ),
             ) => ProgramState::Moving,
             (Activity::NotLive | Activity::Unknown, _) => ProgramState::Recovering,
         }
@@ -151,9 +160,10 @@ impl Cluster {
     pub fn secrets(&self) -> Vec<SecretView> {
         let view = |(name, secret): (&String, &BoundSecret)| SecretView {
             name: name.clone(),
+            program: None,
             binding: secret.binding.clone(),
         };
-        self.secrets.values.iter().map(view).collect()
+        self.secrets.values.iter().map(view).chain(self.program_secrets()).collect()
     }
 
     /// The latest boot of every name.

@@ -1,9 +1,9 @@
 //! The failure detector. A wrong verdict costs time, never correctness.
 //!
 //! It has one rule: **a node has failed once it has shown no progress for a fixed time, while most
-//! others have.** The rule is applied to two signs of progress, a node's messages and an executor's
-//! commits. Trouble that most nodes share is more likely the leader's, the network's or the
-//! journal's, so it puts the evidence in doubt, and a far longer time must pass.
+//! others have.** The rule is applied to three signs of progress: a node's messages, an executor's
+//! contact with the journal, and its commits. Trouble that most nodes share is more likely the
+//! leader's, the network's or the journal's, so it is not counted, or a far longer time must pass.
 //!
 //! Time is counted in the leader's own ticks, which come only after all waiting input. So a leader
 //! that is paused or overloaded holds none of that time against anybody.
@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::timeouts::{DOUBT_LASTS, LAG_MAX, LEADER_PAUSE};
+use driftwood_protocol::heartbeat::LogProgress;
+use driftwood_protocol::timeouts::{DOUBT_LASTS, LEADER_PAUSE, TICK};
 
 use self::node::Node;
 use crate::view::Cause;
@@ -43,15 +44,11 @@ pub struct Detector {
     nodes: BTreeMap<Boot, Node>,
     now: Duration,
     last_tick_at: Duration,
-    /// Until then, a log may be slow only because it is the last to get over the journal's trouble.
-    journal_doubted_until: Duration,
 }
 
 impl Detector {
-    /// A new leader does not know what the journal has just been through.
     pub fn new(evict_after: Duration, now: Duration) -> Self {
-        let (nodes, journal_doubted_until) = (BTreeMap::new(), now + LAG_MAX);
-        Self { evict_after, nodes, now, last_tick_at: now, journal_doubted_until }
+        Self { evict_after, nodes: BTreeMap::new(), now, last_tick_at: now }
     }
 
     /// The node starts out in doubt, which gives it time to find a new leader.
@@ -68,7 +65,7 @@ impl Detector {
         self.now = now;
         if now.saturating_sub(self.last_tick_at) > LEADER_PAUSE {
             self.last_tick_at = now;
-            self.journal_doubted_until = now + LAG_MAX;
+            self.nodes.values_mut().for_each(Node::watch_contact_afresh);
             self.nodes.values_mut().for_each(|node| node.doubt_until(now + DOUBT_LASTS));
         }
     }
@@ -86,9 +83,9 @@ impl Detector {
         self.update(boot, Node::handle_report);
     }
 
-    /// An executor has sent a heartbeat, by whatever way, and its log had `waited` for a commit.
-    pub fn handle_heartbeat(&mut self, boot: Boot, waited: Duration) {
-        self.update(boot, |node, now| node.handle_heartbeat(waited, now));
+    /// An executor has sent a heartbeat, by whatever way.
+    pub fn handle_heartbeat(&mut self, boot: Boot, log: LogProgress) {
+        self.update(boot, |node, now| node.handle_heartbeat(log, now));
     }
 
     pub fn handle_tick(&mut self) {
@@ -101,20 +98,32 @@ impl Detector {
             let silent = self.nodes.values_mut().filter(|node| !node.is_responsive());
             silent.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
         }
+        self.watch_logs();
+    }
 
-        let writers = || self.nodes.values().filter(|it| it.rack().is_some() && it.is_responsive());
-        if writers().filter(|it| it.is_log_slow()).count() * 2 > writers().count() {
-            self.journal_doubted_until = self.now + LAG_MAX;
-        }
-        // Likewise, a log's wait counts only while another shows that the journal works.
-        if !writers().all(Node::is_log_slow) {
-            self.nodes.values_mut().for_each(Node::count_stall);
+    fn watch_logs(&mut self) {
+        let executors = || self.nodes.values().filter(|it| it.rack().is_some());
+        let writers = || executors().filter(|it| it.is_responsive());
+        let cut_off = writers().filter(|it| it.lacks_contact()).count();
+        let is_shared = cut_off * 2 > executors().count();
+        let most_have_contact = cut_off * 2 <= writers().count();
+        // The more of the others are waiting too, the less one log's wait says about its writer.
+        let count = |nodes: usize| u32::try_from(nodes).unwrap_or(u32::MAX);
+        let committing = count(writers().filter(|it| !it.lacks_commit()).count());
+        let blame = TICK * committing / count(writers().count()).saturating_sub(1).max(1);
+        for node in self.nodes.values_mut() {
+            if is_shared {
+                node.watch_contact_afresh();
+            } else if most_have_contact {
+                node.watch_contact();
+            }
+            node.count_stall(blame);
         }
     }
 
     pub fn verdict(&self, boot: Boot) -> Verdict {
         let Some(node) = self.nodes.get(&boot) else { return Verdict::Alive };
-        node.verdict(self.evict_after, self.now, self.now < self.journal_doubted_until)
+        node.verdict(self.evict_after, self.now)
     }
 
     /// Whether it is connected and on time, so that what it last reported can be relied on.

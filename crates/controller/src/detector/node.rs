@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::timeouts::{
     ANCHOR_SILENCE_MAX, ANCHOR_SUSPECT_AFTER, CONTROL_SILENCE_MAX, EVICT_IN_DOUBT_AFTER, LAG_MAX,
     LOG_EVICT_AFTER, LOG_SLOW_AFTER, LOG_SUSPECT_AFTER, SUSPECT_AFTER, TICK,
@@ -20,11 +21,14 @@ pub struct Node {
     control_silence: Duration,
     /// Until then, its silence or a dropped connection may be the leader's fault.
     doubted_until: Duration,
-    /// How long its log had waited for a commit, at its last heartbeat.
-    log_wait: Duration,
-    /// How long we have watched that log be slow while another was not. An executor that wakes from a
-    /// pause reports a long wait at once, and has not had its chance to end it.
+    /// How long its log had waited for a commit at its last heartbeat, and for contact with the journal.
+    commit_wait: Duration,
+    contact_wait: Duration,
+    /// How long we have watched that log lack a commit, weighted by the share of others that did not.
     stall: Duration,
+    /// How long it has been awake while most executors had contact. No more of its wait counts: one
+    /// that wakes from a pause reports a long wait at once, and has not had its chance to end it.
+    watched: Duration,
 }
 
 impl Node {
@@ -36,8 +40,11 @@ impl Node {
             silence: Duration::ZERO,
             control_silence: Duration::ZERO,
             doubted_until,
-            log_wait: Duration::ZERO,
+            commit_wait: Duration::ZERO,
+            contact_wait: Duration::ZERO,
             stall: Duration::ZERO,
+            // A new leader takes most of a wait on trust, or an election would double it.
+            watched: LOG_EVICT_AFTER.saturating_sub(LOG_SLOW_AFTER),
         }
     }
 
@@ -63,10 +70,12 @@ impl Node {
         (self.heard_at, self.silence, self.control_silence) = (now, Duration::ZERO, Duration::ZERO);
     }
 
-    pub fn handle_heartbeat(&mut self, log_wait: Duration, now: Duration) {
+    pub fn handle_heartbeat(&mut self, log: LogProgress, now: Duration) {
         if self.control_silence <= CONTROL_SILENCE_MAX {
-            (self.heard_at, self.silence, self.log_wait) = (now, Duration::ZERO, log_wait);
-            if !self.is_log_slow() {
+            (self.heard_at, self.silence) = (now, Duration::ZERO);
+            self.commit_wait = Duration::from_millis(log.stalled_ms);
+            self.contact_wait = Duration::from_millis(log.unreached_ms);
+            if !self.lacks_commit() {
                 self.stall = Duration::ZERO;
             }
         }
@@ -77,29 +86,40 @@ impl Node {
         self.control_silence += TICK;
     }
 
-    pub fn count_stall(&mut self) {
-        if self.is_log_slow() && self.is_responsive() {
-            self.stall += TICK;
+    pub fn count_stall(&mut self, blame: Duration) {
+        if self.lacks_commit() && self.is_responsive() {
+            self.stall += blame;
         }
     }
 
-    pub fn verdict(&self, evict_after: Duration, now: Duration, doubts_journal: bool) -> Verdict {
+    pub fn watch_contact(&mut self) {
+        if self.is_responsive() {
+            self.watched += TICK;
+        } else if self.is_connected {
+            self.watch_contact_afresh();
+        }
+    }
+
+    pub fn watch_contact_afresh(&mut self) {
+        self.watched = Duration::ZERO;
+    }
+
+    pub fn verdict(&self, evict_after: Duration, now: Duration) -> Verdict {
         let silence = match self.kind {
             Kind::Anchor => Limits::without_suspicion(ANCHOR_SILENCE_MAX),
             _ if self.is_in_doubt(now) => Limits::without_suspicion(EVICT_IN_DOUBT_AFTER),
             _ => Limits { suspect: SUSPECT_AFTER, fail: evict_after },
         };
-        let stall = match doubts_journal {
-            true => Limits::without_suspicion(LAG_MAX),
-            false => Limits { suspect: LOG_SUSPECT_AFTER, fail: LOG_EVICT_AFTER },
-        };
-        let stalled_for = self.log_wait.min(LOG_SLOW_AFTER + self.stall);
+        let cut_off_for = self.contact_wait.min(self.watched);
+        let stalled_for = self.commit_wait.min(LOG_SLOW_AFTER + self.stall);
         // An operator who allows a long silence means it for every case.
         if self.silence > silence.fail.max(evict_after) {
             Verdict::Failed(Cause::Silent)
-        } else if stalled_for > stall.fail.max(evict_after) {
+        } else if cut_off_for > LOG_EVICT_AFTER.max(evict_after) {
+            Verdict::Failed(Cause::CutOff)
+        } else if stalled_for > LAG_MAX.max(evict_after) {
             Verdict::Failed(Cause::Stalled)
-        } else if self.silence > silence.suspect || stalled_for > stall.suspect {
+        } else if self.silence > silence.suspect || cut_off_for > LOG_SUSPECT_AFTER {
             Verdict::Suspect
         } else {
             Verdict::Alive
@@ -111,8 +131,12 @@ impl Node {
         self.is_connected && self.silence <= limit
     }
 
-    pub fn is_log_slow(&self) -> bool {
-        self.log_wait > LOG_SLOW_AFTER
+    pub fn lacks_commit(&self) -> bool {
+        self.commit_wait > LOG_SLOW_AFTER
+    }
+
+    pub fn lacks_contact(&self) -> bool {
+        self.contact_wait > LOG_SLOW_AFTER
     }
 
     /// Only executors have one here.
@@ -128,7 +152,7 @@ impl Node {
     }
 }
 
-/// How long one sign of progress may be missing.
+/// How long a node may be silent.
 struct Limits {
     suspect: Duration,
     fail: Duration,

@@ -1,11 +1,13 @@
 use std::ops::Range;
 
-use driftwood_protocol::timeouts::{EVICT_AFTER, TICK};
+use driftwood_protocol::control::millis;
+use driftwood_protocol::timeouts::{EVICT_AFTER, LAG_MAX, TICK};
 
 use super::*;
 
 const SILENT: Verdict = Verdict::Failed(Cause::Silent);
 const STALLED: Verdict = Verdict::Failed(Cause::Stalled);
+const CUT_OFF: Verdict = Verdict::Failed(Cause::CutOff);
 
 fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -19,6 +21,8 @@ enum Behaviour {
     HeartbeatsOnly,
     /// Its log has not moved since then.
     Stalled(Duration),
+    /// Nor has it reached the journal.
+    CutOff(Duration),
 }
 
 /// Executors `0`, `1`… dealt over racks, under a leader that has settled.
@@ -30,15 +34,19 @@ struct Fleet {
 
 impl Fleet {
     fn new(executors: usize, racks: u64) -> Self {
-        let mut detector = Detector::new(EVICT_AFTER, Duration::ZERO);
-        for index in 0..executors as u64 {
-            detector.watch(Boot(index), Kind::Executor { rack: (index % racks).to_string() });
-            detector.handle_connected(Boot(index));
-        }
-        let behaviours = vec![Behaviour::Well; executors];
-        let mut fleet = Self { detector, now: Duration::ZERO, behaviours };
+        let (now, behaviours) = (Duration::ZERO, vec![Behaviour::Well; executors]);
+        let mut fleet = Self { detector: Detector::new(EVICT_AFTER, now), now, behaviours };
+        fleet.elect(racks);
         fleet.pass(LAG_MAX);
         fleet
+    }
+
+    fn elect(&mut self, racks: u64) {
+        self.detector = Detector::new(EVICT_AFTER, self.now);
+        for index in 0..self.behaviours.len() as u64 {
+            self.detector.watch(Boot(index), Kind::Executor { rack: (index % racks).to_string() });
+            self.detector.handle_connected(Boot(index));
+        }
     }
 
     fn set(&mut self, executors: Range<usize>, behaviour: Behaviour) {
@@ -49,20 +57,26 @@ impl Fleet {
         self.set(executors, Behaviour::Stalled(self.now));
     }
 
+    fn cut_off(&mut self, executors: Range<usize>) {
+        self.set(executors, Behaviour::CutOff(self.now));
+    }
+
     /// A tick that comes `gap` after the last.
     fn tick(&mut self, gap: Duration) {
         self.now += gap;
         self.detector.handle_time(self.now);
         for (boot, &behaviour) in (0..).map(Boot).zip(&self.behaviours) {
-            let waited = match behaviour {
+            let (stalled_ms, unreached_ms) = match behaviour {
                 Behaviour::Silent => continue,
-                Behaviour::Stalled(since) => self.now - since,
-                Behaviour::Well | Behaviour::HeartbeatsOnly => Duration::ZERO,
+                Behaviour::Stalled(since) => (millis(self.now - since), 0),
+                Behaviour::CutOff(since) => (millis(self.now - since), millis(self.now - since)),
+                Behaviour::Well | Behaviour::HeartbeatsOnly => (0, 0),
             };
             if behaviour != Behaviour::HeartbeatsOnly {
                 self.detector.handle_report(boot);
             }
-            self.detector.handle_heartbeat(boot, waited);
+            let log = LogProgress { stalled_ms, unreached_ms, ..LogProgress::default() };
+            self.detector.handle_heartbeat(boot, log);
         }
         self.detector.handle_tick();
     }
@@ -155,12 +169,41 @@ fn heartbeats_keep_an_executor_alive_through_a_stuck_connection_but_not_for_ever
 }
 
 #[test]
-fn a_log_that_alone_waits_is_suspected_and_then_fails() {
+fn an_executor_that_alone_cannot_reach_the_journal_is_suspected_and_then_fails() {
     for executors in [2, 3, 300] {
         let mut fleet = Fleet::new(executors, 3);
-        fleet.stall(0..1);
-        assert_eq!([fleet.ms_until(0, Verdict::Suspect), fleet.ms_until(0, STALLED)], [900, 150]);
+        fleet.cut_off(0..1);
+        assert_eq!([fleet.ms_until(0, Verdict::Suspect), fleet.ms_until(0, CUT_OFF)], [900, 150]);
     }
+}
+
+#[test]
+fn an_election_or_a_slow_journal_puts_that_verdict_off_by_a_moment_at_most() {
+    for (elected_after_ms, then_ms) in [(0, 1_050), (500, 550), (850, 300)] {
+        let mut fleet = Fleet::new(3, 3);
+        fleet.stall(1..3);
+        fleet.cut_off(0..1);
+        fleet.pass(ms(elected_after_ms));
+        fleet.elect(3);
+        assert_eq!(fleet.ms_until(0, CUT_OFF), then_ms);
+    }
+}
+
+#[test]
+fn a_log_that_reaches_the_journal_but_alone_commits_nothing_fails_in_the_end() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.stall(0..1);
+    fleet.pass(LAG_MAX);
+    assert_eq!(fleet.ms_until(0, STALLED), 50);
+}
+
+#[test]
+fn after_an_outage_each_executor_gets_the_whole_time_to_reach_the_journal_again() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.cut_off(0..3);
+    fleet.pass(ms(30_000));
+    fleet.stall(1..3);
+    assert_eq!(fleet.ms_until(0, CUT_OFF), 1_050);
 }
 
 #[test]
@@ -171,6 +214,14 @@ fn a_journal_that_is_slow_for_all_fails_nobody_though_some_log_is_always_moving(
         fleet.pass(ms(700));
         fleet.stall(committer..committer + 1);
     }
+}
+
+#[test]
+fn a_log_is_blamed_the_less_the_more_others_are_waiting_too() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.stall(0..2);
+    fleet.pass(LAG_MAX * 2 - ms(500));
+    assert_eq!(fleet.ms_until(0, STALLED), 300);
 }
 
 #[test]
@@ -188,9 +239,9 @@ fn a_log_is_not_blamed_for_time_in_which_the_others_were_slow_too() {
 #[test]
 fn a_busy_executor_is_not_blamed_for_an_outage_that_idle_ones_meet_later() {
     let mut fleet = Fleet::new(3, 3);
-    fleet.stall(0..1);
+    fleet.cut_off(0..1);
     fleet.pass(ms(550));
-    fleet.stall(1..3);
+    fleet.cut_off(1..3);
     fleet.pass(ms(60_000));
 }
 
@@ -207,6 +258,8 @@ fn the_last_log_to_recover_from_an_outage_is_given_time_but_not_for_ever() {
 #[test]
 fn an_executor_that_wakes_from_a_pause_is_not_failed_for_the_wait_that_it_reports() {
     let mut fleet = Fleet::new(3, 3);
-    fleet.set(0..1, Behaviour::Stalled(fleet.now - ms(3_000)));
+    fleet.set(0..1, Behaviour::Silent);
+    (0..4).for_each(|_| fleet.tick(TICK));
+    fleet.set(0..1, Behaviour::CutOff(fleet.now - ms(3_000)));
     fleet.pass(ms(500));
 }

@@ -155,6 +155,12 @@ impl LeaderTerm {
                     self.sessions.remove(&session);
                     self.cluster.handle(self.clock.now(), Input::Disconnected(session, reason));
                 }
+                Incoming::Follower(session, name, formats) => {
+                    self.cluster.handle(self.clock.now(), Input::Follower(name.clone(), formats));
+                    if self.cluster.may_reassure(&name) {
+                        self.send(session, Down::Message(AnyOrder::Reassurance));
+                    }
+                }
                 Incoming::Successor(term) if term > self.term => return Err(Deposed::Replaced),
                 Incoming::Successor(_) => {}
             }

@@ -41,8 +41,10 @@ pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) ->
     timeout(GREETING_TIMEOUT, exchange).await?
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all of them are inputs")]
 pub enum Incoming {
     Input(Input),
+    Follower(SessionId, String, FormatRange),
     Successor(Term),
     End(SessionId, DisconnectReason),
 }
@@ -54,6 +56,8 @@ pub type Outgoing = Down<AnyOrder>;
 pub enum AnyOrder {
     Executor(Order),
     Anchor(AnchorOrder),
+    /// To a follower: all is well with the leader.
+    Reassurance,
 }
 
 /// Returns when either end hangs up. Ours does so by closing `outgoing`.
@@ -84,13 +88,13 @@ pub async fn run(
                 let is_executor = hello.role == Role::Executor;
                 _ = inbox.send(Incoming::Input(Input::Connected(id, hello))).await;
                 if is_executor {
-                    listen(inbound, inbox, |report| Input::Report(id, report)).await
+                    listen(inbound, inbox, |it| Incoming::Input(Input::Report(id, it))).await
                 } else {
-                    listen(inbound, inbox, |report| Input::AnchorReport(id, report)).await
+                    listen(inbound, inbox, |it| Incoming::Input(Input::AnchorReport(id, it))).await
                 }
             }
             Greeting::Follower(name, formats) => {
-                listen(inbound, inbox, |()| Input::Follower(name.clone(), formats)).await
+                listen(inbound, inbox, |()| Incoming::Follower(id, name.clone(), formats)).await
             }
             Greeting::Successor(successor) => {
                 _ = inbox.send(Incoming::Successor(successor)).await;
@@ -113,11 +117,11 @@ pub async fn run(
 async fn listen<R: DeserializeOwned>(
     mut inbound: Inbound,
     inbox: &mpsc::Sender<Incoming>,
-    input: impl Fn(R) -> Input,
+    input: impl Fn(R) -> Incoming,
 ) -> DisconnectReason {
     loop {
         match timeout(SESSION_SILENCE_MAX, inbound.recv()).await {
-            Ok(Ok(Up::Message(report))) => _ = inbox.send(Incoming::Input(input(report))).await,
+            Ok(Ok(Up::Message(report))) => _ = inbox.send(input(report)).await,
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%error, "hanging up on a node that sent an invalid message");
                 return DisconnectReason::Deliberate;

@@ -87,6 +87,7 @@ async fn perform(Stores { journal, store, .. }: &Stores, job: &Job) -> Result<Fi
         Job::Trim(log, keep) => journal.trim(*log, keep).await?,
         Job::DeleteLog(log) => journal.delete(*log).await?,
         Job::SweepLog(log) => journal.sweep(*log).await?,
+        Job::ForgetLog(log) => journal.forget(*log).await?,
         Job::Collect(id, Layers::All) => {
             delete(store, &id.prefix(), |key| key != id.console_key()).await?;
         }
@@ -105,19 +106,19 @@ async fn perform(Stores { journal, store, .. }: &Stores, job: &Job) -> Result<Fi
 }
 
 async fn delete(store: &Store, prefix: &str, which: impl Fn(&str) -> bool) -> Result<(), Failure> {
-    let mut keys = store.list(prefix).await?;
+    let mut keys = store.list_for_deletion(prefix).await?;
     keys.retain(|key| which(key));
     Ok(store.delete_all(&keys).await?)
 }
 
 async fn scan_store(store: &Store) -> Result<Finding, Failure> {
     let mut layers = BTreeMap::new();
-    for key in store.list("programs/").await? {
+    for key in store.list_for_deletion("programs/").await? {
         if let Some(id) = key.split('/').nth(1).and_then(|id| id.parse().ok()).map(ProgramId) {
             *layers.entry(id).or_default() += usize::from(key != id.console_key());
         }
     }
-    let keys = store.list("modules/").await?;
+    let keys = store.list_for_deletion("modules/").await?;
     let compiled = keys.iter().filter_map(|key| {
         Some(ModuleHash(key.split('/').nth(1)?.to_owned())).filter(|module| *key != module.key())
     });

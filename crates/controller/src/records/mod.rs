@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
+use driftwood_protocol::control::{Access, BoundSecret, Hello, Incarnation, Outcome, UrlKey};
 use driftwood_protocol::{
     Boot, Epoch, FormatRange, History, KeyRing, ProgramId, Spec, Term, Watermarks,
 };
@@ -37,7 +37,8 @@ use crate::Vault;
 use crate::view::PastIncarnation;
 
 /// Every directory that holds records.
-pub const DIRECTORIES: [&str; 6] = ["cluster", "boots", "apps", "specs", "programs", "damage"];
+pub const DIRECTORIES: [&str; 7] =
+    ["cluster", "boots", "apps", "specs", "programs", "access", "damage"];
 pub const LEASE_KEY: &str = "cluster/leader";
 
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
@@ -50,6 +51,7 @@ pub enum Key {
     Boot(Boot),
     App(String),
     Program(ProgramId),
+    Access(ProgramId),
     Damage(Subject),
 }
 
@@ -63,6 +65,7 @@ impl Key {
             Self::Boot(boot) => format!("boots/{boot}"),
             Self::App(name) => format!("apps/{name}"),
             Self::Program(id) => format!("programs/{id}"),
+            Self::Access(id) => format!("access/{id}"),
             Self::Damage(Subject::Program(id)) => format!("damage/program-{id}"),
             Self::Damage(Subject::Module(hash)) => format!("damage/module-{}", hash.0),
         }
@@ -123,6 +126,8 @@ pub struct Settings {
 pub struct BootRecord {
     /// Missing for a log whose executor never joined, or a node that an operator has had forgotten.
     pub hello: Option<Hello>,
+    /// This outlasts `hello`, which goes when an operator forgets the node.
+    pub is_anchor: bool,
     /// The highest watermarks that any leader may have trimmed its log to.
     pub watermarks: Watermarks,
     pub ended_at_ms: Option<u64>,
@@ -163,6 +168,7 @@ pub struct Records {
     pub boots: BTreeMap<Boot, BootRecord>,
     pub apps: BTreeMap<String, App>,
     pub programs: Vec<(Spec, ProgramRecord)>,
+    pub accesses: BTreeMap<ProgramId, Access>,
     pub damage: Vec<Vec<Object>>,
     /// Records that cannot be decoded. The rest of the cluster can do without them.
     pub unreadable: Vec<String>,
@@ -231,6 +237,11 @@ impl Records {
                 self.note_key(Key::Program(spec.id), stored, vault);
                 self.programs.push((spec, record));
             }
+            ("access", id) => {
+                let id = ProgramId(id.parse().map_err(|_| "its name is no number")?);
+                self.accesses.insert(id, decrypt(value, vault)?);
+                self.note_key(Key::Access(id), value, vault);
+            }
             ("damage", _) => self.damage.push(decode(value)?),
             _ => {}
         }
@@ -261,6 +272,7 @@ mod tests {
         check_json::<AppRecord>("app");
         check_json::<Spec>("spec");
         check_json::<ProgramRecord>("program");
+        check_json::<Access>("access");
         check_json::<Vec<Object>>("damage");
     }
 

@@ -18,10 +18,10 @@ pub use self::events::{Event, Failover, Recovered};
 pub use self::keys::{KeyState, KeyView, KeysView};
 pub use self::nodes::{Cause, NodeRole, NodeState, NodeView};
 pub use self::programs::{
-    Ending, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
+    Ending, Forked, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
 };
 pub use self::refusal::{Refusal, RefusalKind};
-pub use self::requests::{Drain, Migrate, Retry, Start};
+pub use self::requests::{Drain, Fork, Migrate, Retry, Start, Upgrade};
 
 /// Prints a plain enum as it is spelt in JSON.
 macro_rules! display_as_json {
@@ -89,6 +89,9 @@ pub struct AppView {
 pub struct SecretView {
     /// Its name.
     pub name: String,
+    /// The program whose own it is, if it is not the cluster's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub program: Option<String>,
     /// Who may use it. An empty half waits for the first deploy that names the secret.
     #[serde(flatten)]
     pub binding: Binding,

@@ -16,6 +16,8 @@ pub enum Cause {
     Silent,
     /// A new boot joined under its name.
     Rebooted,
+    /// It could not connect to the journal while others could.
+    CutOff,
     /// Its log stood still while others' moved.
     Stalled,
     /// An earlier leader had decided it.
@@ -28,6 +30,7 @@ impl fmt::Display for Cause {
             Self::Dropped => "its connection dropped",
             Self::Silent => "it fell silent",
             Self::Rebooted => "it restarted",
+            Self::CutOff => "it could not reach the journal",
             Self::Stalled => "it could not write to the journal",
             Self::Inherited => "an earlier leader evicted it",
         })

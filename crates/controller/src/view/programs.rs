@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use driftwood_protocol::control::{Outcome, Recovery};
+use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::{Epoch, History, ModuleHash, ProgramId};
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +27,24 @@ pub struct ProgramView {
     pub epoch: Epoch,
     /// Where users reach it, by anchor. Credentials are included.
     pub urls: BTreeMap<String, String>,
+    /// How often they have been rotated.
+    #[serde(default)]
+    pub url_generation: u32,
     /// How it ended.
     pub outcome: Option<Outcome>,
+}
+
+/// The answer to `fork`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forked {
+    /// The new program.
+    #[serde(flatten)]
+    pub program: ProgramView,
+    /// If its parent had failed: the effects that the parent may have sent, and whose answers the new
+    /// program does not have.
+    pub effects: Vec<SentEffect>,
+    /// How many more of those there are.
+    pub unlisted_effects: u64,
 }
 
 /// What a program is doing.
@@ -126,6 +143,10 @@ pub enum Ending {
     Evacuated,
     /// Its executor had more than its share.
     Rebalanced,
+    /// Its executor was short of memory or of CPU.
+    Shed,
+    /// It got new code, or new limits and rules.
+    Upgraded,
     /// Its executor gave it up unasked.
     GivenUp,
     /// Its executor was evicted.
@@ -144,6 +165,8 @@ impl fmt::Display for Ending {
             Self::Migrated => "migrated",
             Self::Evacuated => "moved off an executor that had to be emptied",
             Self::Rebalanced => "moved to even out the load",
+            Self::Shed => "moved off an executor that was short of memory or CPU",
+            Self::Upgraded => "upgraded",
             Self::GivenUp => "given up by its executor",
             Self::Lost(cause) => return write!(f, "lost its executor: {cause}"),
             Self::Exited => "exited",

@@ -1,5 +1,6 @@
 //! The body of every error.
 
+use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 /// Why a request was not carried out: the body of every error.
@@ -26,6 +27,8 @@ pub enum RefusalKind {
     NotFound,
     /// It cannot be done as things are.
     Conflict,
+    /// The program cannot be upgraded, as it has no handler for its state.
+    NoHandler,
     /// No executor has room.
     Overloaded,
     /// It is under way. Ask again to go on waiting.
@@ -35,6 +38,17 @@ pub enum RefusalKind {
 }
 
 impl RefusalKind {
+    pub(crate) fn status(self) -> StatusCode {
+        match self {
+            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::Conflict | Self::NoHandler => StatusCode::CONFLICT,
+            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::Pending | Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
     /// A refusal of this kind.
     pub fn because(self, error: impl Into<String>) -> Refusal {
         Refusal { kind: self, error: error.into(), help: None }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use driftwood_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,9 @@ pub struct Start {
     /// Laid over the app's environment.
     #[serde(default)]
     pub env: BTreeMap<String, String>,
+    /// Changes to the app's files, for this program alone: see [`Spec::edits`](driftwood_protocol::Spec::edits).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub edits: BTreeMap<String, Bytes>,
     /// Any unique text. A repeat that carries the same is not taken for a clash of names.
     pub request: Option<String>,
 }
@@ -28,6 +32,24 @@ pub struct Migrate {
     pub to: Option<String>,
     /// The epoch that the caller saw, so that a repeat does not move the program twice.
     pub from_epoch: Option<Epoch>,
+}
+
+/// The body of `POST /v1/programs/NAME/upgrade`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upgrade {
+    /// How long to wait for the program to be between turns.
+    pub wait_ms: Option<u64>,
+}
+
+/// The body of `POST /v1/programs/NAME/fork`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fork {
+    /// The new program's name.
+    pub name: String,
+    /// Any unique text. A repeat that carries the same is not taken for a clash of names.
+    pub request: Option<String>,
 }
 
 /// The body of `POST /v1/programs/NAME/retry`.

@@ -12,8 +12,8 @@ use driftwood_protocol::{Boot, Epoch, FormatLevel, FormatRange, ModuleHash, Prog
 
 use crate::rig::{Rig, until};
 
-const DIRECTORIES: [&str; 8] =
-    ["cluster", "boots", "apps", "specs", "programs", "damage", "logs", "deleted-logs"];
+const DIRECTORIES: [&str; 9] =
+    ["cluster", "boots", "apps", "specs", "programs", "access", "damage", "logs", "deleted-logs"];
 
 async fn put(rig: &Rig, key: &str, value: impl Into<Bytes>) {
     let put = Op::Put { key: key.into(), value: value.into(), expect: Expect::Absent };
@@ -30,7 +30,7 @@ async fn contents(rig: &Rig) -> BTreeMap<String, Versioned> {
 
 async fn start(handle: &Handle, name: &str) {
     let env = [("USER".to_owned(), name.to_owned())].into();
-    let start = Start { app: "chat".into(), name: name.into(), env, request: None };
+    let start = Start { app: "chat".into(), name: name.into(), env, ..Start::default() };
     handle.command(Command::Start(start)).await.unwrap();
 }
 

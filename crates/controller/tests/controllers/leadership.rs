@@ -68,6 +68,20 @@ async fn a_leader_cut_off_from_metadata_is_replaced_and_its_decisions_are_void()
 }
 
 #[tokio::test(start_paused = true)]
+async fn controllers_that_hear_each_other_leave_the_lease_nearly_alone() {
+    let rig = Rig::new();
+    let (_first, second) = (rig.controller("c0", "").await, rig.controller("c1", "").await);
+    sleep(Duration::from_secs(5)).await;
+    let mut versions = Vec::new();
+    for _ in 0..300 {
+        versions.push(rig.metadata.get("cluster/leader").await.unwrap().unwrap().version);
+        sleep(Duration::from_millis(100)).await;
+    }
+    versions.dedup();
+    assert!(versions.len() <= 7 && second.follows(), "{} renewals in 30 s", versions.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deposed_leader_that_nobody_told_cannot_write() {
     let rig = Rig::new();
     let old = rig.controller("c0", "").await;
@@ -140,7 +154,8 @@ async fn an_executor_with_over_64_mib_of_specs_obeys_the_next_leader() {
     prepare(&first.handle, 1).await;
     for index in 0..600 {
         let env = [("PROMPT".to_owned(), "x".repeat(120_000))].into();
-        let start = Start { app: "chat".into(), name: format!("p{index}"), env, request: None };
+        let start =
+            Start { app: "chat".into(), name: format!("p{index}"), env, ..Start::default() };
         first.handle.command(Command::Start(start)).await.unwrap();
     }
 

@@ -1,13 +1,12 @@
 //! `driftwood run`.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use driftwood_controller::Manifest;
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{EgressRule, Retry, Spec, Target};
+use driftwood_protocol::{EgressRule, Spec, Target};
 use driftwood_runtime::Program;
 
 use super::assignment;
@@ -83,12 +82,7 @@ impl Args {
         } = self.manifest()?;
         args.extend_from_slice(&self.args);
         env.extend(self.env.iter().cloned());
-        let rule = |to: &Target| EgressRule {
-            to: to.clone(),
-            retry: Retry::default(),
-            headers: BTreeMap::new(),
-        };
-        egress.extend(self.allow.iter().map(rule));
+        egress.extend(self.allow.iter().cloned().map(EgressRule::new));
         let (uid, app) = (format!("{:032x}", rand::random::<u128>()), name.clone());
         let spec =
             Spec { uid, name, app, args, env, memory_bytes, journal, egress, ..Spec::default() };

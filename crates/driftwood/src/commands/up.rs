@@ -40,6 +40,9 @@ pub struct Args {
     /// Start one stopped node again
     #[arg(long, value_name = "NODE", requires = "detach")]
     only: Option<String>,
+    /// Replace a running anchor's process by this binary, and keep all its connections
+    #[arg(long, value_name = "NODE", requires = "detach", conflicts_with = "only")]
+    replace: Option<String>,
 }
 
 fn count() -> RangedU64ValueParser<usize> {
@@ -50,6 +53,15 @@ impl Args {
     pub(super) async fn run(self, discovery: &Discovery) -> anyhow::Result<()> {
         let dir = discovery.dir()?;
         let mut interrupted = std::pin::pin!(interruption()?);
+        if let Some(name) = &self.replace {
+            let old = replace(discovery, name)?;
+            tokio::select! {
+                () = until_gone(&old) => {}
+                () = interrupted => {}
+            }
+            println!("{name} has been replaced.");
+            return Ok(());
+        }
         let (cluster, mut started) = match &self.only {
             Some(name) => start_one(discovery, name)?,
             None => self.start_all(&dir)?,
@@ -116,12 +128,29 @@ impl Args {
     }
 }
 
-fn start_one(discovery: &Discovery, name: &str) -> anyhow::Result<(ClusterFile, Vec<Started>)> {
+/// The node's place in cluster.json, which never changes.
+fn find(discovery: &Discovery, name: &str) -> anyhow::Result<usize> {
     let names: Vec<_> = discovery.local()?.nodes.into_iter().map(|node| node.name).collect();
-    if !names.iter().any(|known| known == name) {
+    names.iter().position(|known| known == name).ok_or_else(|| {
         let advice = format!("its nodes are {}", names.join(", "));
-        return Err(failure(format!("the cluster has no node `{name}`"), advice));
+        failure(format!("the cluster has no node `{name}`"), advice)
+    })
+}
+
+fn replace(discovery: &Discovery, name: &str) -> anyhow::Result<Node> {
+    let index = find(discovery, name)?;
+    let locked = Locked::acquire(&discovery.dir()?)?;
+    locked.replace(&mut discovery.local()?, index)
+}
+
+async fn until_gone(node: &Node) {
+    while !matches!(local::state(node), State::Gone | State::Paused) {
+        sleep(WATCH_EVERY / 10).await;
     }
+}
+
+fn start_one(discovery: &Discovery, name: &str) -> anyhow::Result<(ClusterFile, Vec<Started>)> {
+    find(discovery, name)?;
     let locked = Locked::acquire(&discovery.dir()?)?;
     let mut cluster = discovery.local()?;
     let started = locked.start(&mut cluster, |node| node.name == name, Lifetime::Detached)?;
@@ -152,6 +181,10 @@ async fn watch(dir: &Path, mut started: Vec<Started>) -> anyhow::Result<()> {
         started.retain_mut(|node| {
             let Some(status) = node.exit_status() else { return true };
             let name = &node.node.name;
+            if status.success() {
+                println!("{name} has been replaced, or was told to end.");
+                return false;
+            }
             println!("{name} ended ({status}). To restart it: driftwood up --detach --only {name}");
             false
         });

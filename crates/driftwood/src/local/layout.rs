@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::Context;
 use driftwood_protocol::FormatLevel;
@@ -158,5 +158,6 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
         command.arg("--certs").arg(certs.with_file_name(&node.name));
     }
     command.env("DRIFTWOOD_TOKEN", &cluster.token).env("DRIFTWOOD_NODE_KEY", &cluster.token);
+    command.stdin(Stdio::null());
     Ok(command)
 }

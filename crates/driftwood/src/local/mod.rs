@@ -32,6 +32,7 @@ use self::ports::Ports;
 pub use self::process::{Lifetime, Started, State, state};
 pub use self::readiness::{wait_until_green, wait_until_serving};
 use crate::cluster_file::{ClusterFile, Node, Role};
+use crate::replacement::Outcome;
 use crate::report::failure;
 use crate::servers;
 
@@ -128,6 +129,40 @@ impl Locked {
         }
         cluster.write(&self.dir)?;
         Ok(started)
+    }
+
+    /// Has a process of this binary take over from the anchor at `index`. Returns the old one, which
+    /// may still be finishing handshakes.
+    pub fn replace(&self, cluster: &mut ClusterFile, index: usize) -> anyhow::Result<Node> {
+        let (old, mut new) = (cluster.nodes[index].clone(), cluster.nodes[index].clone());
+        let name = &old.name;
+        if old.role != Role::Anchor {
+            let advice = "others are drained, killed and started with --only, which stalls nobody";
+            return Err(failure(format!("{name} is not an anchor"), advice));
+        }
+        if state(&old) != State::Running {
+            let advice = "start it with --only, or send SIGCONT if it is paused";
+            return Err(failure(format!("{name} is not running"), advice));
+        }
+        let mut command = layout::command(cluster, &old, &self.dir)?;
+        // Its certificates and limits were given in the environment, and stay unless given anew.
+        let ours: Vec<_> = command.get_envs().map(|(name, _)| name.to_owned()).collect();
+        command.envs(process::environment(&old).into_iter().filter(|(name, _)| {
+            let is_setting = |start: &&str| name.as_encoded_bytes().starts_with(start.as_bytes());
+            let is_given = ours.contains(name) || std::env::var_os(name).is_some();
+            ["DRIFTWOOD_", "SSL_CERT_"].iter().any(is_setting) && !is_given
+        }));
+        let outcome = Outcome::of(&mut command)?;
+        let mut started = process::spawn(command, &mut new, Lifetime::Detached)?;
+        if !outcome.wait() {
+            let tail = started.log_tail();
+            let what = format!("{name} was not replaced, and its old process goes on:{tail}");
+            return Err(failure(what, format!("its log is {}", old.log.display())));
+        }
+        started.release();
+        cluster.nodes[index] = new;
+        cluster.write(&self.dir)?;
+        Ok(old)
     }
 
     /// Nodes refuse metadata that they cannot read, but by then the stores have been started on it.

@@ -1,10 +1,12 @@
 //! Starting a node's process, and finding it again later.
 
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -92,7 +94,7 @@ pub(super) fn spawn(
     let mut launch = || -> io::Result<Child> {
         DirBuilder::new().recursive(true).mode(0o700).create(&node.dir)?;
         let log = File::options().create(true).append(true).open(&node.log)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.stdout(log.try_clone()?).stderr(log);
         let leave_terminal = move || {
             setsid()?;
             if lifetime == Lifetime::Foreground {
@@ -107,6 +109,16 @@ pub(super) fn spawn(
     node.pid = child.id();
     node.pid_started = inspect(node.pid).map_or(0, |(_, started)| started);
     Ok(Started { node: node.clone(), child, released: false })
+}
+
+/// The variables with which `node`'s process was started.
+pub(super) fn environment(node: &Node) -> Vec<(OsString, OsString)> {
+    let text = fs::read(format!("/proc/{}/environ", node.pid)).unwrap_or_default();
+    let variables = text.split(|byte| *byte == 0).filter_map(|variable| {
+        let (name, value) = variable.split_at(variable.iter().position(|byte| *byte == b'=')?);
+        Some((OsStr::from_bytes(name).into(), OsStr::from_bytes(&value[1..]).into()))
+    });
+    variables.collect()
 }
 
 /// The state of the process last started for `node`.

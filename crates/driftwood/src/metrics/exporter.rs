@@ -6,7 +6,6 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -74,6 +73,8 @@ fn bind(address: &str) -> io::Result<TcpListener> {
 /// Serve the parent process's metrics, on the listening socket that is this one's stdin
 #[derive(Debug, clap::Args)]
 pub struct Args {
+    #[command(flatten)]
+    companion: servers::Companion,
     #[arg(long, value_name = "JSON", value_parser = |json: &str| serde_json::from_str::<Server>(json))]
     server: Server,
     #[arg(long)]
@@ -87,12 +88,13 @@ pub struct Args {
 impl Args {
     /// Serves until it is killed.
     pub fn run(self, security: &Security) -> anyhow::Result<()> {
+        let pid = self.companion.follow_server()?;
         let port = TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
         port.set_nonblocking(true)?;
         block_on(async {
             let port = security.for_anyone(Box::new(tokio::net::TcpListener::from_std(port)?));
             ports::announce(security.network(), self.controllers, self.ports);
-            let probe = StoreProbe::new(self.server, parent_id(), self.dir, security.clone());
+            let probe = StoreProbe::new(self.server, pid, self.dir, security.clone());
             match answer(port, probe).await {}
         })
     }

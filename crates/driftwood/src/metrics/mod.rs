@@ -54,6 +54,11 @@ impl Metrics {
         self.metrics_listen.iter().flat_map(|listen| address_aliases(listen, advertise)).collect()
     }
 
+    /// Where they are to be served, if anywhere.
+    pub fn address(&self) -> Option<&str> {
+        self.metrics_listen.as_deref()
+    }
+
     /// Serves in the background, for as long as the runtime lasts.
     pub async fn serve<S: Monitored>(&self, security: &Security, node: S) -> anyhow::Result<()> {
         let Some(address) = &self.metrics_listen else { return Ok(()) };
@@ -62,7 +67,8 @@ impl Metrics {
     }
 }
 
-async fn answer<S: Monitored>(listener: Box<dyn Listener>, node: S) -> Infallible {
+/// Serves both endpoints.
+pub async fn answer<S: Monitored>(listener: Box<dyn Listener>, node: S) -> Infallible {
     let router = Router::new()
         .route("/metrics", get(metrics::<S>))
         .route("/healthz", get(health::<S>))

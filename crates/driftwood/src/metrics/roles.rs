@@ -39,6 +39,7 @@ impl Monitored for driftwood_executor::Monitor {
         page.gauge("executor_stalled_seconds", "Time since an entry was durable.", stalled);
         page.gauge("executor_unreachable_anchors", "Anchors that it has no link to.", unlinked);
         page.flag("executor_store_down", "Whether it waits for the store.", it.store_down);
+        page.flag("executor_metadata_down", "Whether it lacks metadata.", it.metadata_down);
         page.flag("executor_overloaded", "Whether it refuses new programs.", it.overloaded);
     }
 }

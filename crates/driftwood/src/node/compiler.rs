@@ -9,6 +9,8 @@ use driftwood_controller::api;
 use driftwood_protocol::ModuleHash;
 use driftwood_runtime::Engine;
 
+use super::heap::releasing_memory;
+
 /// What a node lets its compiler spend on one module.
 #[derive(Debug, clap::Args)]
 pub struct CompileLimits {
@@ -58,21 +60,4 @@ impl api::Compiler for Compiler {
     fn fingerprint(&self) -> String {
         self.engine.fingerprint()
     }
-}
-
-/// Runs `work`, whose copies of the module and its code glibc would otherwise keep for good.
-fn releasing_memory<T>(work: impl FnOnce() -> T) -> T {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it has no preconditions. Any fixed threshold keeps glibc from raising its own, and
-    // with it the slack that each thread's heap may keep.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-    }
-    let result = work();
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it has no preconditions, and takes the allocator's own locks.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-    result
 }

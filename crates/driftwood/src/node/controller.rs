@@ -108,6 +108,7 @@ impl Args {
             engine: Engine::new().with_key(config.vault.code_key().clone()),
         });
         let stores = driftwood_controller::Stores { metadata, journal, store, keys };
+        tokio::spawn(super::heap::keep_trimmed());
         tokio::spawn(stores.journal.clone().warm_up(rand::random()));
         let controller = Controller::bind(config, stores.clone()).await;
         let controller =
@@ -131,7 +132,11 @@ impl Args {
                 match never {}
             }
             failure = serve_shared => failure,
-            Err(error) = controller.run() => Err(error.into()),
+            // As a task it shares a thread with its sessions, which then need not wake this one.
+            ended = tokio::spawn(controller.run()) => {
+                let Err(error) = ended.context("the controller has panicked")?;
+                Err(error.into())
+            }
             never = api::serve(listener, router.clone(), access.clone()) => match never {},
         }
     }

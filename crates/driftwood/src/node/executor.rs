@@ -58,6 +58,10 @@ pub struct Args {
     /// Put a program to sleep once it has been idle this long
     #[arg(long, env = "DRIFTWOOD_SLEEP_AFTER_MS", default_value_t = millis(CheckpointLimits::default().sleep_after))]
     sleep_after_ms: u64,
+    /// While more than this much of its memory is in use, keep the cold pages of programs that are awake
+    /// only on disk. With 100 it never does
+    #[arg(long, env = "DRIFTWOOD_EVICT_ABOVE_PERCENT", default_value_t = CheckpointLimits::default().evict_above_percent)]
+    evict_above_percent: u8,
     /// After SIGTERM, exit this much later even if programs remain; they then fail over
     #[arg(long, env = "DRIFTWOOD_LEAVE_WITHIN_S", default_value_t = 60)]
     leave_within_s: u32,
@@ -84,6 +88,7 @@ impl Args {
             module_dir: Some(dir.join("modules")),
             limits: CheckpointLimits {
                 sleep_after: Duration::from_millis(self.sleep_after_ms),
+                evict_above_percent: self.evict_above_percent,
                 ..CheckpointLimits::default()
                     .within(Duration::from_millis(self.checkpoint_after_ms))
             },

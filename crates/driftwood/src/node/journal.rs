@@ -3,6 +3,7 @@
 //! `journal/why-bookkeeper.md` has the measurements behind its settings.
 
 use std::fs;
+use std::future::pending;
 
 use anyhow::Context;
 
@@ -76,7 +77,8 @@ impl Args {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
         let catalog = self.bookie.catalog(security)?;
         let server = |address, catalog| Server::Journal { address, catalog };
-        let bookie = self.bookie.register(catalog, server, security)?;
+        let bookie =
+            self.bookie.register(catalog, server, async |_, _| pending().await, security)?;
         fs::write(bookie.dir.join(LEDGER_INDEX_FILE), LEDGER_INDEX_SETTINGS)
             .with_context(|| format!("cannot write to {}", bookie.dir.display()))?;
         let settings = format!(
@@ -84,6 +86,7 @@ impl Args {
              dbStorage_writeCacheMaxSizeMb={}",
             self.cache_mib
         );
-        bookie.exec(&Tuning { settings, write_cache_mib: self.cache_mib }, security)
+        bookie
+            .exec(&Tuning { settings, write_cache_mib: self.cache_mib, companion: None }, security)
     }
 }

@@ -6,8 +6,11 @@ mod compiler;
 pub mod controller;
 pub mod executor;
 pub mod flags;
-pub mod journal;
+pub mod heap;
+mod journal;
 pub mod metadata;
+mod reload;
+mod server;
 mod shared_port;
 pub mod store;
 pub(crate) mod store_health;
@@ -15,6 +18,7 @@ mod worker;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 use clap::builder::FalseyValueParser;
 use driftwood_tls::Role;
@@ -52,6 +56,7 @@ enum Launcher {
     Executor(executor::Args),
     Metadata(metadata::Args),
     Store(store::Args),
+    Reload(reload::Args),
     #[command(hide = true)]
     Exporter(exporter::Args),
     #[command(hide = true)]
@@ -76,6 +81,23 @@ impl Args {
             &Security::load(cluster.certs(), self.insecure)?.with_node_key(self.node_key);
         let acting_as = |role| security.check_role(role).map(|()| security);
         match self.launcher {
+            Launcher::Controller(_) | Launcher::Executor(_) => {
+                reload::follow(security.tls(), Duration::MAX)?;
+            }
+            Launcher::Exporter(_) | Launcher::Repairer(_) => {
+                reload::follow(security.tls(), reload::COMPANIONS_RELOAD_EVERY)?;
+            }
+            Launcher::Journal(_) | Launcher::Metadata(_) | Launcher::Store(_) => {
+                reload::ignore_hangups();
+            }
+            // An anchor has more to reload, and the others have nothing.
+            Launcher::Anchor(_)
+            | Launcher::Reload(_)
+            | Launcher::Worker(_)
+            | Launcher::Compiler => {}
+        }
+        match self.launcher {
+            Launcher::Reload(args) => args.run(),
             Launcher::Anchor(args) => args.run(acting_as(Role::Anchor)?),
             Launcher::Controller(args) => args.run(acting_as(Role::Controller)?, cluster.token()),
             Launcher::Journal(args) => args.run(acting_as(Role::Journal)?),

@@ -126,7 +126,11 @@ impl StoreNodes {
     }
 
     async fn ask_store_nodes(&self, ledgers: &NamedLedgers) -> Vec<String> {
-        let Ok(Ok(backlogs)) = timeout(TIMEOUT, ledgers.catalog().backlogs()).await else {
+        let catalog = ledgers.catalog();
+        // In this order, since catching up can leave an object crowded.
+        let read =
+            async { Some((catalog.backlogs().await.ok()?, catalog.crowded_count().await.ok()?)) };
+        let Ok(Some((backlogs, crowded))) = timeout(TIMEOUT, read).await else {
             let why = "the checkpoints' copies cannot be counted until the metadata store answers";
             return vec![why.into()];
         };
@@ -136,7 +140,14 @@ impl StoreNodes {
             state: bookie.state,
             backlog,
         };
-        store_problems(&join_all(backlogs.into_iter().map(ask)).await, ledgers.copies())
+        let nodes = join_all(backlogs.into_iter().map(ask)).await;
+        let crowded = (crowded > 0).then(|| {
+            format!(
+                "objects have two copies in one rack: {crowded}; they move once a store node in \
+                 another rack takes writes"
+            )
+        });
+        store_problems(&nodes, ledgers.copies()).into_iter().chain(crowded).collect()
     }
 
     async fn ask_store(&self) -> Vec<String> {

@@ -148,7 +148,9 @@ impl OwnAnchor {
             message = self.inbound.recv() => Some(message.context(LINK_BROKE)?),
         };
         while let Some(message) = next {
-            if let FromAnchor::Frame(_, serial, frame) = message {
+            if let FromAnchor::Frame(_, serial, frame) | FromAnchor::Gathered(_, serial, frame) =
+                message
+            {
                 program.deliver(Input::Frame(StreamId { anchor: self.boot, serial }, frame));
             }
             next = self.inbound.try_recv().context(LINK_BROKE)?;

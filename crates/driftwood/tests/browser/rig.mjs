@@ -22,9 +22,11 @@ export const answering = (url, raw) => `${url}say?${new URLSearchParams({ raw })
 export const answer = (type, body, ...headers) =>
   ["HTTP/1.1 200 OK", `Content-Type: ${type}`, ...headers, "", body].join("\r\n");
 
-export function kill(name) {
+export const kill = (name) => signal(name, "SIGKILL");
+
+export function signal(name, which) {
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json")));
-  process.kill(nodes.find((node) => node.name === name).pid, "SIGKILL");
+  process.kill(nodes.find((node) => node.name === name).pid, which);
 }
 
 // Fails if the page throws, or tries what its content security policy forbids.

@@ -1,5 +1,6 @@
 //! A checkpoint store that loses or corrupts what it holds, while executors still have good copies.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Instant;
@@ -12,7 +13,7 @@ use driftwood_controller::view::StatusView;
 use driftwood_lab::{Cluster, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::Layer;
 
-use crate::{cluster, idle, inspect};
+use crate::{cluster, idle, inspect, listing};
 
 fn problems(cluster: &Cluster) -> Result<Vec<String>> {
     Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
@@ -73,8 +74,11 @@ fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_progr
 }
 
 #[test]
-fn an_emptied_store_gets_back_its_sleepers_and_modules() -> Result<()> {
+fn an_emptied_store_gets_back_its_sleepers_modules_and_machine_code() -> Result<()> {
     let (cluster, load) = start_sleepers(3, 3)?;
+    let module = store(&cluster).join(inspect(&cluster, &load.program(0))?.module.prefix());
+    let module_and_code = BTreeSet::from_iter(listing(&module));
+    assert_eq!(module_and_code.len(), 2);
     for dir in ["programs", "modules"] {
         fs::rename(store(&cluster).join(dir), cluster.dir().join(format!("lost-{dir}")))?;
     }
@@ -85,6 +89,7 @@ fn an_emptied_store_gets_back_its_sleepers_and_modules() -> Result<()> {
         })?;
     }
     wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
+    assert_eq!(BTreeSet::from_iter(listing(&module)), module_and_code);
     assert!(cluster.cli(&["events"])?.contains("the checkpoint store"));
     replace_every_executor(&cluster)?;
     load.finish().map(drop)

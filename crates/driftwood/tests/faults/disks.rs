@@ -14,7 +14,14 @@ fn history(cluster: &Cluster, program: &str) -> Result<History> {
 fn a_full_or_corrupt_disk_on_any_one_node_loses_nothing() -> Result<()> {
     let cluster = cluster().replicated(true).up()?;
     let load = Load::start(&cluster, Workload::light(3))?;
-    let roles = [Role::Executor, Role::Anchor, Role::Controller, Role::Journal, Role::Metadata];
+    let roles = [
+        Role::Executor,
+        Role::Anchor,
+        Role::Controller,
+        Role::Journal,
+        Role::Metadata,
+        Role::Store,
+    ];
     let nodes = roles.iter().map(|role| Ok(cluster.names(*role)?.remove(0)));
     let nodes = nodes.collect::<Result<Vec<_>>>()?;
     nodes.iter().try_for_each(|node| cluster.fill_disk(node))?;

@@ -6,6 +6,7 @@
 
 mod anchors;
 mod audits;
+mod cold_pages;
 mod compilers;
 mod crashes;
 mod disks;
@@ -14,6 +15,8 @@ mod gate;
 mod memory;
 mod misbehaviour;
 mod moves;
+mod partitions;
+mod replacements;
 mod sleep;
 mod smoke;
 mod standbys;

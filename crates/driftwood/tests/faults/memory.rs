@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
+use driftwood_controller::view::{Ending, NodeView};
 use driftwood_lab::{Cluster, Load, Workload, tree, wait};
 
 use crate::{cluster, deploy_wasm, inspect};
@@ -45,6 +46,45 @@ fn a_program_that_outgrows_every_executor_fails_alone_and_says_why() -> Result<(
         assert_eq!(inspect(&cluster, &name)?.program.epoch.0, 1);
     }
     load.finish().map(drop)
+}
+
+#[test]
+fn programs_that_together_outgrow_an_executor_are_moved_off_it_and_none_is_blamed() -> Result<()> {
+    let cluster = cluster().executors(2).set("DRIFTWOOD_MEMORY_MIB", "800").up()?;
+    cluster.drain("executor-1")?;
+    // After six seconds it takes 100 MiB. It never rests long enough to be put to sleep.
+    let module = wat::parse_str(
+        r#"(module
+        (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
+        (memory (export "memory") 1)
+        (func (export "_start") (local $naps i32)
+            (i32.store (i32.const 16) (i32.const 1))
+            (i64.store (i32.const 24) (i64.const 200000000))
+            (loop $again
+                (drop (call $poll (i32.const 0) (i32.const 64) (i32.const 1) (i32.const 128)))
+                (local.tee $naps (i32.add (local.get $naps) (i32.const 1)))
+                (if (i32.eq (i32.const 30)) (then (memory.fill
+                    (i32.shl (memory.grow (i32.const 1600)) (i32.const 16)) (i32.const 1) (i32.const 104857600))))
+                (br $again))))"#,
+    )?;
+    deploy_wasm(&cluster, "grower", &module, "memory = '128MiB'")?;
+    let names: Vec<_> = (0..8).map(|index| format!("p{index}")).collect();
+    wait::for_all(&names, usize::MAX, |name| cluster.start("grower", name, &[]).map(drop))?;
+    cluster.cli(&["undrain", "executor-1"])?;
+
+    wait::until("both executors to be well within their memory, and all to run", || {
+        let nodes: Vec<NodeView> = serde_json::from_str(&cluster.cli(&["nodes", "--json"])?)?;
+        let vitals: Vec<_> = nodes.into_iter().filter_map(|it| it.vitals).collect();
+        let is_running =
+            |name: &String| cluster.program(name).is_ok_and(|it| it.state == "running");
+        Ok(vitals.iter().map(|it| it.memory_bytes).sum::<u64>() >= 800 << 20
+            && vitals.iter().all(|it| it.memory.percent_with(0) < 85)
+            && names.iter().all(is_running))
+    })?;
+    for name in &names {
+        assert!(inspect(&cluster, name)?.past.iter().all(|it| it.ending == Ending::Shed));
+    }
+    Ok(())
 }
 
 #[test]

@@ -23,3 +23,18 @@ fn the_smoke_workload_breaks_no_promise_on_embedded_stores() -> Result<()> {
 fn the_smoke_workload_breaks_no_promise_on_replicated_stores() -> Result<()> {
     play_smoke(true)
 }
+
+#[test]
+fn a_fault_on_one_worker_has_one_victim_and_the_run_settles() -> Result<()> {
+    let mut workload = Workload { duration_s: 8.0, ..Workload::light(4) };
+    workload.faults = serde_json::from_str(
+        r#"[{"at_s": 1, "do": "kill", "role": "worker", "count": 1, "for_s": 6}]"#,
+    )?;
+    let target = Target::Local(cluster().set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "500"));
+    let report = driftwood_lab::run(workload, target, &Options::default())?;
+    assert!(report.passed, "{report}");
+    let json = serde_json::to_value(&report)?;
+    assert_eq!(json["faults"][0]["victims"], 1, "{report}");
+    assert!(json["settled"]["roles"]["executor"]["cpu_s"].as_f64() > Some(0.0), "{report}");
+    Ok(())
+}

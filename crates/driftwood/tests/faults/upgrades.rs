@@ -154,6 +154,14 @@ fn a_cluster_rolls_to_the_next_format_level_under_load_and_then_refuses_old_node
     roll.restart("executor-1", new)?;
     old.cli(&["replay", &roll.talkers.program(0)])?;
 
+    // In place, each build takes the other's connections, and the leader learns which one it is now.
+    for (build, is_behind) in [(new, false), (old, true)] {
+        build.cli(&["up", "--detach", "--replace", "anchor-0"])?;
+        wait::until("the leader to know", || {
+            Ok(roll.format()?.held_back_by.contains(&"anchor-0".into()) == is_behind)
+        })?;
+        roll.talkers.wait_until_served()?;
+    }
     roll.replace("anchor-0", new)?;
     roll.hand_over("controller-0", new)?;
     roll.fail_over("executor-0")?;
@@ -169,6 +177,7 @@ fn a_cluster_rolls_to_the_next_format_level_under_load_and_then_refuses_old_node
     roll.fail_over("executor-1")?;
     assert_refused(old.cli(&["replay", &roll.talkers.program(0)]), &too_new);
 
+    assert_refused(old.cli(&["up", "--detach", "--replace", "anchor-0"]), &too_new);
     for node in ["executor-1", "controller-1", "anchor-1"] {
         if cluster.node(node)?.is_alive() {
             roll.kill(node)?;

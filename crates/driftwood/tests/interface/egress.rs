@@ -8,14 +8,14 @@ use driftwood_lab::{Cluster, guest};
 
 use crate::rig::{User, cluster, move_then_crash};
 
-fn server() -> Result<(TcpListener, String)> {
+pub fn server() -> Result<(TcpListener, String)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?.to_string();
     Ok((listener, address))
 }
 
 /// Accepts a connection and reads the probe's request from it.
-fn request(listener: &TcpListener) -> Result<(TcpStream, String)> {
+pub fn request(listener: &TcpListener) -> Result<(TcpStream, String)> {
     let (mut socket, mut text) = (listener.accept()?.0, String::new());
     while !text.ends_with("\r\n\r\nbody") {
         let mut byte = [0];
@@ -25,11 +25,11 @@ fn request(listener: &TcpListener) -> Result<(TcpStream, String)> {
     Ok((socket, text))
 }
 
-fn answer(mut socket: TcpStream) -> Result<()> {
+pub fn answer(mut socket: TcpStream) -> Result<()> {
     Ok(socket.write_all(b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\nok")?)
 }
 
-fn key_of(request: &str) -> &str {
+pub fn key_of(request: &str) -> &str {
     let keys: Vec<_> =
         request.lines().filter_map(|it| it.strip_prefix("Idempotency-Key: ")).collect();
     assert_eq!(keys.len(), 1, "{request}");
@@ -160,5 +160,74 @@ fn an_app_whose_requests_fill_an_anchor_is_refused_more_while_other_apps_are_not
     assert_eq!([&greedy[0], &greedy[7]], ["200", "503"], "{greedy:?}");
     assert_eq!(upload("greedy", "modest", 2)?, "200");
     assert_eq!(upload("other", "other", 16)?, "200");
+    Ok(())
+}
+
+#[test]
+fn a_programs_own_secret_goes_before_the_clusters_and_reaches_no_other_program() -> Result<()> {
+    let (listener, address) = server()?;
+    let rule = format!("[[egress]]\nto = 'http://{address}'\nheaders.Token = '${{secret.TOKEN}}'");
+    let cluster = cluster(&rule)?;
+    let programs = [cluster.start("probe", "a", &[])?, cluster.start("probe", "b", &[])?];
+    let sent_by = |program: &driftwood_lab::Program| {
+        let mut user = User::connect(program, "anchor-0")?;
+        user.send(&format!("post http://{address}/"))?;
+        let (socket, text) = request(&listener)?;
+        answer(socket)?;
+        user.receive()?;
+        anyhow::Ok(text.lines().filter_map(|it| it.strip_prefix("Token: ")).collect::<String>())
+    };
+    cluster.cli(&["secret", "set", "TOKEN", "shared"])?;
+    cluster.cli(&["secret", "set", "TOKEN", "hers", "--program", "a"])?;
+    assert!(cluster.cli(&["secret", "set", "UNUSED", "x", "--program", "a"]).is_err());
+    for node in ["controller-0", "anchor-0"] {
+        assert_eq!([sent_by(&programs[0])?, sent_by(&programs[1])?], ["hers", "shared"]);
+        cluster.kill(node)?;
+        cluster.restart(node)?;
+    }
+    assert_eq!(sent_by(&programs[0])?, "hers");
+
+    cluster.cli(&["secret", "set", "TOKEN", "his", "--program", "b"])?;
+    cluster.cli(&["secret", "rm", "TOKEN", "--program", "a"])?;
+    assert_eq!([sent_by(&programs[0])?, sent_by(&programs[1])?], ["shared", "his"]);
+    cluster.remove("b")?;
+    let namesake = cluster.start("probe", "b", &[])?;
+    assert_eq!(sent_by(&namesake)?, "shared");
+    assert!(!cluster.cli(&["secret", "list"])?.contains("program"));
+    Ok(())
+}
+
+#[test]
+fn what_no_rule_allows_is_refused_and_logged_and_a_wildcard_reaches_nothing_private() -> Result<()>
+{
+    let ((listener, address), (private, elsewhere)) = (server()?, server()?);
+    let port = private.local_addr()?.port();
+    let cluster = cluster(&format!(
+        "[[egress]]\nto = 'http://{address}'\nallow = ['POST /v1/*']\n\
+         [[egress]]\nto = 'http://*:{port}'"
+    ))?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    for (request, status, reason) in [
+        (format!("send DELETE http://{address}/v1/a"), "403", "does not allow DELETE /v1/a"),
+        (format!("post http://{address}/admin?x=private"), "403", "does not allow POST /admin"),
+        (format!("post http://{address}/v1/a?_method=DELETE"), "403", "that overrides it"),
+        (format!("post http://{elsewhere}/"), "502", "no public address"),
+        (format!("post http://localhost:{port}/"), "502", "no public address"),
+    ] {
+        let answer = user.ask(&request)?;
+        assert!(answer.starts_with(status) && answer.contains(reason), "{answer}");
+    }
+    let log = std::fs::read_to_string(cluster.dir().join("logs/anchor-0.log"))?;
+    assert!(log.matches("refused: ").count() == 5 && !log.contains("x=private"), "{log}");
+    private.set_nonblocking(true)?;
+    assert!(private.accept().is_err());
+
+    assert!(user.ask("dial example.com:22")?.starts_with("error"));
+    assert!(cluster.cli(&["logs", "a"])?.contains("no egress rule allows example.com:22"));
+    user.send(&format!("post http://{address}/v1/a"))?;
+    let (socket, text) = request(&listener)?;
+    assert!(text.starts_with("POST /v1/a "), "{text}");
+    answer(socket)?;
+    assert_eq!(user.receive()?, "200 ok");
     Ok(())
 }

@@ -2,10 +2,14 @@
 //! client, plain sockets for servers, and a Go guest that does as it is told (`crates/lab/probe`).
 
 mod anchors;
+mod children;
 mod commands;
 mod egress;
 mod endings;
+mod forks;
 mod outages;
 mod readers;
 mod rig;
 mod status;
+mod upgrades;
+mod urls;

@@ -15,9 +15,18 @@ pub fn cluster(more: &str) -> Result<Cluster> {
 
 pub fn cluster_on(replicated: bool, more: &str) -> Result<Cluster> {
     let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).replicated(replicated).up()?;
-    let module = guest::build_wasm("crates/lab/probe")?;
-    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\n{more}"))?;
+    deploy(&cluster, more)?;
     Ok(cluster)
+}
+
+pub fn deploy(cluster: &Cluster, more: &str) -> Result<()> {
+    let module = guest::build_wasm("crates/lab/probe")?;
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\n{more}"))
+}
+
+/// The complaint of a command that must fail.
+pub fn refusal(cluster: &Cluster, args: &[&str]) -> String {
+    cluster.cli(args).expect_err("the command has succeeded").to_string()
 }
 
 /// A move, then a crash.

@@ -21,7 +21,8 @@ pub fn get(url: &str) -> Result<String> {
 fn chat(example: &str) -> Result<()> {
     let (cluster, model) = (Cluster::builder(DRIFTWOOD).up()?, Storyteller::start()?);
     let (module, url) = (guest::build_project(&cluster, example)?, model.url());
-    cluster.deploy(&format!("name = 'chat'\nmodule = {module:?}\n[[egress]]\nto = '{url}'"))?;
+    let manifest = format!("name = 'chat'\nmodule = {module:?}\n[[egress]]\nto = '{url}'");
+    cluster.deploy(&manifest)?;
     let program = cluster.start("chat", "mine", &[("OPENAI_BASE_URL", format!("{url}/v1"))])?;
     let page = get(&program.urls["anchor-0"])?;
     assert!(page.contains("text/html") && page.contains("</html>"), "{page}");
@@ -40,16 +41,23 @@ fn chat(example: &str) -> Result<()> {
             story += &event.text;
         }
         assert_eq!(story, Storyteller::story(question, roll));
+        cluster.deploy(&format!("env.VERSION = '{question}'\n{manifest}"))?;
+        cluster.cli(&["upgrade", "mine"])?;
     }
     Ok(())
 }
 
 #[test]
-fn the_python_example_holds_a_conversation_across_moves() -> Result<()> {
+fn the_go_example_holds_a_conversation_across_moves_and_upgrades() -> Result<()> {
+    chat("examples/chat")
+}
+
+#[test]
+fn the_python_example_holds_a_conversation_across_moves_and_upgrades() -> Result<()> {
     chat("examples/chat-python")
 }
 
 #[test]
-fn the_typescript_example_holds_a_conversation_across_moves() -> Result<()> {
+fn the_typescript_example_holds_a_conversation_across_moves_and_upgrades() -> Result<()> {
     chat("examples/chat-typescript")
 }

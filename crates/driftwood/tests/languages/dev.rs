@@ -77,7 +77,11 @@ fn edit_and_run(language: &str, main: &str, source: &str) -> Result<()> {
         wait::for_value("`dev` to end", wait::TIMEOUT, || Ok(dev.process.try_wait()?))?.success()
     );
     assert!(cluster.ps()?.is_empty());
-    Ok(())
+
+    // Only in Go did that edit have to be deployed.
+    let deployed = if language == "go" { "goodbye again" } else { "hello again" };
+    cluster.start("agent", "other", &[("WHO", "again".into())])?;
+    wait::until(deployed, || Ok(cluster.cli(&["logs", "other"])?.contains(deployed)))
 }
 
 #[test]

@@ -17,6 +17,8 @@ mod scripts;
 mod streams;
 mod turn;
 mod typescript;
+mod upgrades;
+mod wildcards;
 mod workloads;
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");

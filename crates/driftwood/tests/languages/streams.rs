@@ -11,8 +11,9 @@ use tungstenite::{Message, WebSocket};
 
 use crate::DRIFTWOOD;
 use crate::project::{APP, Project};
+use crate::upgrades::upgrade_and_fork;
 
-const PROGRAM: &str = "mine";
+pub const PROGRAM: &str = "mine";
 
 /// A stock WebSocket client.
 pub struct User(pub WebSocket<MaybeTlsStream<TcpStream>>);
@@ -70,7 +71,7 @@ impl Reader<'_> {
     }
 }
 
-fn stream_through_faults(project: &Project, provider: &Provider) -> Result<()> {
+fn stream_through_faults(project: &Project, provider: &Provider) -> Result<(Cluster, User)> {
     project.build()?;
     let cluster = Cluster::builder(DRIFTWOOD).executors(3).trust(provider.certificate()).up()?;
     cluster.cli(&["secret", "set", "OPENAI_API_KEY", Provider::KEY])?;
@@ -102,7 +103,7 @@ fn stream_through_faults(project: &Project, provider: &Provider) -> Result<()> {
     provider.finish();
     while reader.receive_next_word()? {}
     assert_eq!((reader.words, provider.requests()), (provider.words(), 1));
-    Ok(())
+    Ok((cluster, reader.user))
 }
 
 /// The template, with only the address in its manifest changed.
@@ -110,7 +111,8 @@ fn stream_from_openai(language: &str) -> Result<()> {
     let (project, provider) = (Project::new(language)?, Provider::start()?);
     let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
     project.write("driftwood.toml", &manifest.replace("https://api.openai.com", provider.url()))?;
-    stream_through_faults(&project, &provider)
+    let (cluster, user) = stream_through_faults(&project, &provider)?;
+    upgrade_and_fork(language, &project, &provider, &cluster, user)
 }
 
 fn stream_from_anthropic(language: &str, main: &str) -> Result<()> {
@@ -127,21 +129,23 @@ fn stream_from_anthropic(language: &str, main: &str) -> Result<()> {
         "driftwood.toml",
         &format!("{manifest}[[egress]]\nto = '{url}'\nheaders = {headers}"),
     )?;
-    stream_through_faults(&project, &provider)
+    stream_through_faults(&project, &provider).map(drop)
 }
 
 #[test]
-fn a_new_go_agent_streams_from_openai_through_a_kill_a_pause_and_a_drain() -> Result<()> {
+fn a_new_go_agent_streams_from_openai_through_faults_and_is_upgraded_and_forked() -> Result<()> {
     stream_from_openai("go")
 }
 
 #[test]
-fn a_new_python_agent_streams_from_openai_through_a_kill_a_pause_and_a_drain() -> Result<()> {
+fn a_new_python_agent_streams_from_openai_through_faults_and_is_upgraded_and_forked() -> Result<()>
+{
     stream_from_openai("python")
 }
 
 #[test]
-fn a_new_typescript_agent_streams_from_openai_through_a_kill_a_pause_and_a_drain() -> Result<()> {
+fn a_new_typescript_agent_streams_from_openai_through_faults_and_is_upgraded_and_forked()
+-> Result<()> {
     stream_from_openai("typescript")
 }
 

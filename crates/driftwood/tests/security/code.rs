@@ -9,7 +9,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use driftwood::commands::block_on;
+use driftwood_checkpoint::Store;
+use driftwood_controller::Vault;
+use driftwood_encryption::Keys;
 use driftwood_lab::{Cluster, wait};
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::CodeKey;
 use driftwood_runtime::{Engine, Files, prepare};
 use memchr::memmem;
@@ -84,6 +89,20 @@ fn deploy(cluster: &Cluster, app: &str, word: &str) -> Result<Copies> {
     })
 }
 
+/// Writes an object under the cluster's own data key, so that only its signature gives it away.
+fn put_encrypted(cluster: &Cluster, key: &str, contents: &[u8]) -> Result<()> {
+    let url = |store| format!("file://{}/embedded/{store}", cluster.dir().display());
+    let vault = Vault::new(&fs::read(cluster.dir().join("secrets.key"))?);
+    block_on(async {
+        let record = driftwood_metadata::open(&url("metadata"), None)?.get("cluster/keys").await?;
+        let record = record.context("the cluster has no keys")?.value;
+        let ring = record.strip_prefix(b"v1 ").and_then(|ring| vault.decrypt(ring));
+        let keys = Keys::for_tests();
+        keys.set(&serde_json::from_slice(&ring.context("bad keys")?)?, FormatLevel(1));
+        Ok(Store::open(&url("store"), None, keys)?.put(key, contents.to_vec().into()).await?)
+    })
+}
+
 fn output_of_a_new_program(cluster: &Cluster, name: &str) -> Result<String> {
     wait::until("an executor to take it", || Ok(cluster.start("app", name, &[]).is_ok()))?;
     wait::until("it to exit", || Ok(cluster.program(name)?.state == "exited"))?;
@@ -97,17 +116,19 @@ fn machine_code_that_the_cluster_did_not_compile_for_a_module_is_reported_and_re
     let copies = deploy(&cluster, "app", GENUINE)?;
     let other = deploy(&cluster, "other", FORGED)?;
     let genuine = fs::read(&copies.on_disk)?;
-    let fakes = [
-        tampered(&copies.on_disk)?,
-        forgery()?,
-        fs::read(other.on_disk)?,
-        fs::read(other.in_store)?,
-        genuine[..99].to_vec(),
-    ];
+    let (tampered, moved_ciphertext) = (tampered(&copies.on_disk)?, fs::read(other.in_store)?);
+    let fakes = [tampered.clone(), forgery()?, fs::read(other.on_disk)?, genuine[..99].to_vec()];
+    let with_data_key = fakes.iter().map(|fake| (fake, true));
+    let without = [(&tampered, false), (&moved_ciphertext, false)];
 
-    for (round, fake) in fakes.iter().enumerate() {
+    for (round, (fake, has_data_key)) in with_data_key.chain(without).enumerate() {
         cluster.kill(EXECUTOR)?;
-        fs::write(&copies.in_store, fake)?;
+        if has_data_key {
+            put_encrypted(&cluster, &copies.key, fake)?;
+            assert!(object(&cluster, &copies.key)? == *fake, "the fake does not even decrypt");
+        } else {
+            fs::write(&copies.in_store, fake)?;
+        }
         fs::write(&copies.on_disk, fake)?;
         cluster.restart(EXECUTOR)?;
         assert_eq!(output_of_a_new_program(&cluster, &format!("p{round}"))?, GENUINE);

@@ -80,8 +80,10 @@ impl Forwarder {
     pub fn send_over(&self, network: &dyn Network, address: &str) -> Result<String> {
         let parts = self.url.split_once("://").and_then(|(_, rest)| rest.split_once('/'));
         let (anchor, credential) = parts.context("a strange URL")?;
-        let request =
-            format!("GET /{}/{address} HTTP/1.1\r\n\r\n", credential.trim_end_matches('/'));
+        let request = format!(
+            "GET /{}/{address} HTTP/1.1\r\nConnection: close\r\n\r\n",
+            credential.trim_end_matches('/')
+        );
         block_on(async {
             let mut socket = network.connect(anchor).await?;
             socket.writer.write_all(request.as_bytes()).await?;

@@ -9,6 +9,7 @@ mod forwarder;
 mod keys;
 mod listening;
 mod neighbours;
+mod renewals;
 mod search;
 mod secrets;
 mod tls;

@@ -14,27 +14,34 @@ mod sender;
 mod store;
 
 use std::io;
+use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
+use driftwood_image::{Source, Spool};
 use driftwood_net::{Inbound, Outbound};
 use driftwood_protocol::Layer;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::drafts::Envelope;
 pub use driftwood_protocol::drafts::Label;
+use tokio::time::timeout;
 
 pub use self::sender::{Route, Senders};
 pub use self::store::{DraftStore, receive};
 
-/// A larger draft is not sent. It brings on a checkpoint, which the standby gets from the store.
-const DRAFT_BYTES_MAX: u64 = 16 << 20;
+/// A larger draft is not sent. It brings on a checkpoint, which the standby gets from the store. Most
+/// whole heaps are smaller, and so reach the standby sooner than that, and for less work.
+const DRAFT_BYTES_MAX: u64 = 128 << 20;
+/// For dialling, and for sending one piece.
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// A draft is sent in pieces, so that no message is large and other tasks get their turns.
-const PIECE_BYTES: usize = 64 << 10;
+const PIECE_BYTES: usize = 128 << 10;
 
 /// A layer that the store does not have.
 #[derive(Clone, Debug)]
 pub struct Draft {
     pub label: Label,
-    pub object: Bytes,
+    /// It is in memory.
+    pub object: Source,
 }
 
 impl Draft {
@@ -46,8 +53,9 @@ impl Draft {
 
     async fn send(&self, sender: Incarnation, outbound: &mut Outbound) -> io::Result<()> {
         outbound.push(&Envelope { sender, label: self.label });
-        for piece in self.object.chunks(PIECE_BYTES) {
-            outbound.send(&self.object.slice_ref(piece)).await?;
+        let object = self.object.read_all()?;
+        for piece in object.chunks(PIECE_BYTES) {
+            timeout(TIMEOUT, outbound.send(&object.slice_ref(piece))).await??;
             tokio::task::yield_now().await;
         }
         Ok(())
@@ -58,16 +66,16 @@ impl Draft {
         let bytes = Some(label.layer.bytes).filter(|bytes| *bytes <= DRAFT_BYTES_MAX);
         let bytes = bytes.and_then(|bytes| usize::try_from(bytes).ok());
         let bytes = bytes.ok_or_else(|| io::Error::other("a draft is too large"))?;
-        let mut object = BytesMut::with_capacity(bytes);
-        while object.len() < bytes {
+        let mut object = Spool::default();
+        while object.size() < bytes {
             let piece: Bytes = inbound.recv().await?;
-            if piece.len() > bytes - object.len() {
+            if piece.len() > bytes - object.size() {
                 return Err(io::Error::other("a draft is larger than its label says"));
             }
-            object.extend_from_slice(&piece);
+            object.extend(&piece);
             tokio::task::yield_now().await;
         }
-        let object = object.freeze();
+        let object = object.finish().share()?;
         driftwood_image::Layer::open(object.clone()).map_err(io::Error::other)?;
         Ok((sender, Self { label, object }))
     }
@@ -87,7 +95,10 @@ mod tests {
         let layer = Layer { epoch: Epoch(1), serial: 1, bytes: claimed_bytes };
         let label = Label { layer, chunks: 0, from: Position(0) };
         let sender = Incarnation { program: ProgramId(1), epoch: layer.epoch };
-        Draft { label, object: object.to_vec().into() }.send(sender, &mut outbound).await.unwrap();
+        Draft { label, object: Bytes::copy_from_slice(object).into() }
+            .send(sender, &mut outbound)
+            .await
+            .unwrap();
         drop(outbound);
         Draft::recv(&mut channel(Socket::new(far), Encoding::Compact).0).await.is_ok()
     }

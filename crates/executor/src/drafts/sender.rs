@@ -15,10 +15,8 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{DRAFT_BYTES_MAX, Draft};
+use super::{DRAFT_BYTES_MAX, Draft, TIMEOUT};
 
-/// For dialling, and for sending one draft.
-const TIMEOUT: Duration = Duration::from_secs(3);
 const REDIAL: Duration = Duration::from_millis(500);
 
 /// The connections to standbys, each of which lasts while some [`Route`] leads over it.
@@ -116,9 +114,7 @@ impl Shared {
         loop {
             let next = self.queue.lock().next();
             match next {
-                Some((sender, draft)) => {
-                    timeout(TIMEOUT, draft.send(sender, &mut outbound)).await??
-                }
+                Some((sender, draft)) => draft.send(sender, &mut outbound).await?,
                 // The standby has nothing more to say, so this only notices its going.
                 None => tokio::select! {
                     biased;

@@ -54,13 +54,16 @@ impl DraftStore {
         drafts.filter(is_within).cloned().collect()
     }
 
-    /// Drops the drafts that `layers` hold, or all if there are no layers.
-    pub fn handle_checkpoint(&self, program: ProgramId, layers: &[Layer]) {
-        let Some(last) = layers.last() else { return self.discard(program) };
-        if let Some(chain) = self.chains.lock().get_mut(&program) {
-            chain.drafts.retain(|draft| draft.is_after(last));
-            chain.bytes = chain.drafts.iter().map(|draft| draft.label.layer.bytes).sum();
-        }
+    /// Takes out the drafts that `layers` hold. If there are no layers, it drops all.
+    pub fn handle_checkpoint(&self, program: ProgramId, layers: &[Layer]) -> Vec<Draft> {
+        let mut chains = self.chains.lock();
+        let (Some(last), Some(chain)) = (layers.last(), chains.get_mut(&program)) else {
+            chains.remove(&program);
+            return Vec::new();
+        };
+        let stored = chain.drafts.extract_if(.., |draft| !draft.is_after(last)).collect();
+        chain.bytes = chain.drafts.iter().map(|draft| draft.label.layer.bytes).sum();
+        stored
     }
 
     pub fn discard(&self, program: ProgramId) {
@@ -134,7 +137,7 @@ mod tests {
         for &layer in layers {
             let label = Label { layer, chunks: 0, from: Position(0) };
             let sender = Incarnation { program: PROGRAM, epoch: Epoch(sender) };
-            store.add(sender, Draft { label, object: "x".into() });
+            store.add(sender, Draft { label, object: bytes::Bytes::from("x").into() });
         }
     }
 

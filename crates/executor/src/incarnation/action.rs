@@ -1,15 +1,20 @@
 //! What an incarnation asks its driver to do, and what the driver tells it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use driftwood_image as image;
 use driftwood_protocol::control::{Outcome, Report};
 use driftwood_protocol::link::ToAnchor;
-use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Offset, Position};
+use driftwood_protocol::upgrade::{NotUpgraded, Successor};
+use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Offset, Position, Spec};
 use driftwood_runtime::Sleeper;
-use driftwood_worker::{Command, Event, LinkId};
+use driftwood_worker::{ClockReading, Command, Event, LinkId};
 
+use super::eviction::Eviction;
 use crate::drafts::Draft;
 use crate::layers::LayerError;
-use crate::mail::{Mail, News};
+use crate::mail::{Mail, News, Urgency};
 use crate::restore::{RestoreError, Restored};
 use crate::scheduler::Work;
 
@@ -23,7 +28,7 @@ pub enum Action {
         work: Work,
         is_base: bool,
     },
-    /// The program is live or asleep here: load the rest of its memory, if it has any, and drop the
+    /// The program is live or asleep here: have the rest of its memory read from the disk, and drop the
     /// drafts that this executor was sent as its standby.
     Arrived,
     /// Kill the worker, and cancel a restore.
@@ -32,7 +37,7 @@ pub enum Action {
     /// Append a chunk, which has this sequence number, to the log.
     Append(u64, Bytes),
     /// Send this once every chunk so far is durable, unless the link has gone by then.
-    Send(Boot, LinkId, ToAnchor),
+    Send(Boot, LinkId, ToAnchor, Urgency),
     /// Likewise. What operators see of a program passes the gate too, so it is never taken back.
     Answer(Report),
     /// Answer with [`Input::Synced`] once every chunk so far is durable. Syncs end in order.
@@ -46,6 +51,9 @@ pub enum Action {
         drafts: Vec<Draft>,
         memory_bytes: u64,
     },
+    /// Have the worker load its missing pages from the checkpoint that has just been stored, if it has
+    /// any or is to get some. Otherwise the files of the old one would stay open.
+    Back(Eviction),
     /// Put the checkpoint on this disk, verify every byte, and answer with [`Input::Secured`].
     Secure(Checkpoint),
     /// Store the end of stdout and stderr, and answer with [`Input::ConsoleSaved`].
@@ -53,6 +61,18 @@ pub enum Action {
     Tell(News),
     /// Report a replay that has been thrown away.
     Revoke(String),
+    Successor(SuccessorAction),
+}
+
+/// What is done with new code, in this order. Each but the last is answered with [`Input::Successor`].
+#[derive(Debug)]
+pub enum SuccessorAction {
+    /// Run it on trial until it listens.
+    Start(Arc<Spec>, ClockReading),
+    TakeOver(Vec<Bytes>),
+    /// Append its chunks under the next epoch, and leave its worker for the next incarnation.
+    Journal,
+    Drop,
 }
 
 /// What a program is rebuilt from.
@@ -86,7 +106,7 @@ pub enum Input {
     Restored(Box<Result<Restored, RestoreError>>),
     Event(Event),
     /// The bytes of the last [`Event::Layer`].
-    Layer(Bytes),
+    Layer(image::Source),
     WorkerLost(String),
     /// The sync is over. It waited for the entry at this position, and no earlier one had a record
     /// from after it was asked for.
@@ -96,6 +116,8 @@ pub enum Input {
     /// Holds the program as a sleeper, unless the checkpoint caught it with something to do.
     Secured(Checkpoint, Result<Option<Box<Sleeper>>, LayerError>),
     ConsoleSaved,
+    /// It has done its step. Nothing that is appended from now on lies before this position.
+    Successor(Result<Position, NotUpgraded>),
 }
 
 /// How an incarnation ends.
@@ -103,6 +125,8 @@ pub enum Input {
 pub enum End {
     /// The program goes on elsewhere.
     Released,
+    /// The same, with new code.
+    Upgraded(Successor),
     /// The same, because this machine could not run it.
     GivenUp(String),
     /// The same, if a good copy of its checkpoint can be found.

@@ -12,6 +12,7 @@ use driftwood_runtime::Sleeper;
 use driftwood_worker::Anchors;
 
 use super::action::Action;
+use crate::mail::Urgency;
 
 pub struct Asleep {
     pub sleeper: Box<Sleeper>,
@@ -43,7 +44,7 @@ impl Asleep {
         for &anchor in new.keys() {
             if let Some(link) = link(new, anchor).filter(|it| Some(*it) != link(old, anchor)) {
                 let attach = ToAnchor::attach(spec, epoch, self.sleeper.attach(anchor));
-                actions.push_back(Action::Send(anchor, link, attach));
+                actions.push_back(Action::Send(anchor, link, attach, Urgency::AtOnce));
             }
         }
     }

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use driftwood_image as image;
 use driftwood_protocol::Spec;
-use driftwood_protocol::control::{self, Assignment};
+use driftwood_protocol::control::{self, Assignment, Memory};
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_worker::{Anchors, Event};
+use driftwood_protocol::upgrade::NotUpgraded;
+use driftwood_worker::{Anchors, Depth, Event};
 use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -18,21 +20,24 @@ use tokio::time::{Sleep, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use super::action::{Action, Awaiting, Input, Source};
+use super::action::{Action, Awaiting, Input, Source, SuccessorAction};
+use super::eviction::Eviction;
 use super::gauges::Gauges;
 use super::limits::CheckpointLimits;
 use super::machine::Incarnation;
 use super::policy::Standby;
 use crate::drafts::{Route, Senders};
+use crate::layers::Stored;
 use crate::link::Links;
 use crate::log::{Log, Output};
-use crate::mail::{Mail, Outbox};
-use crate::platform::Clock;
-use crate::restore::{Preparation, Replica, RestoreError, Restorer};
+use crate::mail::{Mail, Outbox, Urgency};
+use crate::platform::{Clock, Platform};
+use crate::restore::{Bequest, Preparation, Replica, RestoreError, Restorer, Trial};
 use crate::scheduled_worker::ScheduledWorker;
 
 /// The parts of an executor that its incarnations act through.
 pub struct Ports {
+    pub platform: Arc<dyn Platform>,
     pub clock: Arc<Clock>,
     pub log: Arc<Log>,
     pub links: Arc<Links>,
@@ -41,6 +46,16 @@ pub struct Ports {
     pub outbox: Outbox,
     /// Where work goes that is too long for the I/O runtime.
     pub jobs: Handle,
+}
+
+/// The result of a job.
+enum Done {
+    Input(Input),
+    Stored(Stored),
+    /// The layers of a checkpoint, if they are on this disk, and whether to evict pages to them.
+    Kept(Option<Vec<image::Source>>, bool),
+    Trial(Result<Box<Trial>, NotUpgraded>),
+    Journaled(Box<Replica>),
 }
 
 pub struct Driver {
@@ -55,7 +70,13 @@ pub struct Driver {
     preparation: Option<Preparation>,
     restore: Option<AbortOnDropHandle<Result<Replica, RestoreError>>>,
     worker: Option<Box<ScheduledWorker>>,
-    jobs: JoinSet<Option<Input>>,
+    /// New code, while no job has it, and where to leave it in the end.
+    successor: Option<Box<Trial>>,
+    bequest: Option<Bequest>,
+    jobs: JoinSet<Done>,
+    /// What has just been stored, until the incarnation has said what to do with it.
+    stored: Option<Stored>,
+    evict_above_percent: u8,
     standby: Option<Route>,
     is_alone: bool,
     alarm: Pin<Box<Sleep>>,
@@ -85,7 +106,11 @@ impl Driver {
             preparation,
             restore: None,
             worker: None,
+            successor: None,
+            bequest: None,
             jobs: JoinSet::new(),
+            stored: None,
+            evict_above_percent: limits.evict_above_percent,
             standby: None,
             is_alone: false,
             alarm: Box::pin(sleep(Duration::ZERO)),
@@ -126,19 +151,20 @@ impl Driver {
 
     /// Mail comes first, so that all that has arrived goes to the worker in one write.
     fn poll_input(&mut self, cx: &mut Context<'_>) -> Poll<Option<Input>> {
-        if let Poll::Ready(Some(mail)) = self.mail.poll_recv(cx) {
-            if let Mail::Standby(standby) = &mail {
-                self.connect_standby(standby);
+        if let Poll::Ready(Some(mut mail)) = self.mail.poll_recv(cx) {
+            match &mut mail {
+                Mail::Standby(standby) => self.connect_standby(standby),
+                Mail::Upgrade(.., bequest) => self.bequest = bequest.take(),
+                _ => {}
             }
             return Poll::Ready(Some(Input::Mail(mail)));
         }
-        if let Poll::Ready(synced) = self.synced.1.poll_recv(cx) {
-            return Poll::Ready(synced);
+        if let Poll::Ready(input) = self.synced.1.poll_recv(cx) {
+            return Poll::Ready(input);
         }
         if let Poll::Ready(Some(done)) = self.jobs.poll_join_next(cx) {
-            return Poll::Ready(
-                done.unwrap_or_else(|bug| Some(Input::WorkerLost(bug.to_string()))),
-            );
+            let done = done.unwrap_or_else(|bug| Done::Input(Input::WorkerLost(bug.to_string())));
+            return Poll::Ready(self.handle_done(done));
         }
         if let Poll::Ready(input) = self.poll_restore(cx) {
             return Poll::Ready(Some(input));
@@ -147,6 +173,41 @@ impl Driver {
             return Poll::Ready(input);
         }
         self.alarm.as_mut().poll(cx).map(|()| None)
+    }
+
+    fn handle_done(&mut self, done: Done) -> Option<Input> {
+        match (done, &mut self.worker) {
+            (Done::Input(input), _) => return Some(input),
+            (Done::Stored(stored), _) => {
+                return Some(Input::Stored(Ok(self.stored.insert(stored).layers.clone())));
+            }
+            (Done::Kept(Some(layers), evict), Some(worker)) => worker.back_with(layers, evict),
+            (Done::Kept(None, _), Some(worker)) => _ = worker.prefetch(Depth::Memory),
+            (Done::Kept(..), None) => {}
+            (Done::Trial(trial), _) => {
+                let outcome = trial.map(|trial| self.successor = Some(trial));
+                return Some(Input::Successor(outcome.map(|()| self.ports.log.next())));
+            }
+            (Done::Journaled(replica), _) => {
+                if let Some(bequest) = self.bequest.take() {
+                    bequest.leave(*replica);
+                }
+                return Some(Input::Successor(Ok(self.ports.log.next())));
+            }
+        }
+        None
+    }
+
+    fn back_worker(&mut self, eviction: Eviction) {
+        let (Some(stored), Some(worker)) = (self.stored.take(), &self.worker) else { return };
+        let Memory { capacity_bytes, used_bytes } = self.ports.platform.memory();
+        let is_wanted = used_bytes > capacity_bytes / 100 * u64::from(self.evict_above_percent);
+        let eviction = if is_wanted { eviction } else { Eviction::No };
+        if eviction != Eviction::No || worker.needs_layers() {
+            let (layers, program) = (self.ports.restorer.layers.clone(), self.id.program);
+            let evict = eviction == Eviction::Now;
+            self.spawn(async move { Done::Kept(layers.keep_stored(program, stored).await, evict) });
+        }
     }
 
     fn poll_restore(&mut self, cx: &mut Context<'_>) -> Poll<Input> {
@@ -164,11 +225,12 @@ impl Driver {
     fn poll_worker(&mut self, cx: &mut Context<'_>) -> Poll<Option<Input>> {
         let worker = self.worker.as_mut().filter(|_| !self.incarnation.is_throttled());
         Poll::Ready(match ready!(worker.map_or(Poll::Pending, |worker| worker.poll_recv(cx))) {
+            Ok(Event::Layer(layer)) if layer.in_memory().is_some() => Some(Input::Layer(layer)),
             Ok(Event::Layer(layer)) => {
                 let layers = self.ports.restorer.layers.clone();
                 self.spawn(async move {
-                    let read = layers.read_capture(layer).await;
-                    Some(
+                    let read = layers.take_capture(layer).await;
+                    Done::Input(
                         read.map_or_else(
                             |error| Input::WorkerLost(error.to_string()),
                             Input::Layer,
@@ -198,6 +260,7 @@ impl Driver {
         while let Some(action) = self.incarnation.poll_action() {
             self.perform(action);
         }
+        self.stored = None;
     }
 
     fn perform(&mut self, action: Action) {
@@ -214,39 +277,45 @@ impl Driver {
                 self.worker.iter_mut().for_each(|worker| worker.capture(work, is_base));
             }
             Action::Arrived => {
-                self.worker.iter_mut().for_each(|worker| _ = worker.prefetch());
+                self.worker.iter_mut().for_each(|worker| _ = worker.prefetch(Depth::Cache));
                 ports.restorer.drafts.discard(program);
             }
             Action::DropWorker => {
                 (self.worker, self.restore, self.preparation) = (None, None, None)
             }
             Action::Append(sequence, records) => ports.log.append(self.id, sequence, &records),
-            Action::Send(anchor, link, message) => {
+            Action::Send(anchor, link, message, urgency) => {
                 if let Some(link) = ports.links.get(anchor, link) {
-                    ports.log.hold(Output::Anchor(link, message));
+                    ports.log.hold(Output::Anchor(link, message), urgency);
                 }
             }
             Action::Answer(report) => {
                 let outbox = ports.outbox.clone();
-                ports.log.hold(Output::Call(Box::new(move || outbox.report(report))));
+                ports
+                    .log
+                    .hold(Output::Call(Box::new(move || outbox.report(report))), Urgency::AtOnce);
             }
             Action::Sync(awaiting) => self.sync(awaiting),
             Action::OfferDrafts(drafts) => self.standby.iter().for_each(|it| it.offer(&drafts)),
             Action::Store { below, drafts, memory_bytes } => {
                 let (layers, log) = (layers(), ports.log.clone());
+                let heap = self.worker.as_mut().and_then(|worker| worker.take_heap_ticket());
                 self.spawn(async move {
+                    let _until_stored = heap;
                     // Only drafts are to do without it, and not the checkpoints that are made of them.
                     if Safeguard::DraftGate.is_disabled() {
                         log.sync().await;
                     }
-                    Some(Input::Stored(layers.store(program, below, &drafts, memory_bytes).await))
+                    let stored = layers.store(program, below, drafts, memory_bytes).await;
+                    stored.map_or_else(|error| Done::Input(Input::Stored(Err(error))), Done::Stored)
                 });
             }
+            Action::Back(eviction) => self.back_worker(eviction),
             Action::Secure(checkpoint) => {
                 let (layers, spec) = (layers(), self.spec.clone());
                 self.spawn(async move {
                     let sleeper = layers.secure(&spec, &checkpoint.layers).await;
-                    Some(Input::Secured(checkpoint, sleeper))
+                    Done::Input(Input::Secured(checkpoint, sleeper))
                 });
             }
             Action::SaveConsole(from, bytes) => {
@@ -254,11 +323,33 @@ impl Driver {
                 self.spawn(async move {
                     log.sync().await;
                     layers.save_console(program, from, &bytes).await;
-                    Some(Input::ConsoleSaved)
+                    Done::Input(Input::ConsoleSaved)
                 });
             }
             Action::Revoke(why) => ports.outbox.report_revocation(&self.spec, self.id.epoch, &why),
             Action::Tell(news) => ports.outbox.tell(news),
+            Action::Successor(action) => self.drive_successor(action),
+        }
+    }
+
+    fn drive_successor(&mut self, action: SuccessorAction) {
+        let ports = self.ports.clone();
+        match (action, self.successor.take()) {
+            (SuccessorAction::Start(spec, reading), _) => self.spawn(async move {
+                let trial = ports.restorer.start_successor(&spec, reading, ports.clock.clone());
+                Done::Trial(trial.await.map(Box::new))
+            }),
+            (SuccessorAction::TakeOver(legacy), Some(trial)) => {
+                self.spawn(async { Done::Trial(trial.take_over(legacy).await.map(Box::new)) });
+            }
+            (SuccessorAction::Journal, Some(trial)) => {
+                let id = control::Incarnation { epoch: self.id.epoch.next(), ..self.id };
+                self.spawn(async move {
+                    Done::Journaled(Box::new(trial.journal(&ports.log, id).await))
+                });
+            }
+            (SuccessorAction::Drop, _) => self.bequest = None,
+            (action, None) => unreachable!("{action:?} came out of turn"),
         }
     }
 
@@ -296,11 +387,13 @@ impl Driver {
         if awaiting == Awaiting::Draft && Safeguard::DraftGate.is_disabled() {
             report(self.ports.log.next());
         } else {
-            self.ports.log.when_synced(report);
+            let urgency =
+                if awaiting == Awaiting::Draft { Urgency::Whenever } else { Urgency::AtOnce };
+            self.ports.log.when_synced(report, urgency);
         }
     }
 
-    fn spawn(&mut self, job: impl Future<Output = Option<Input>> + Send + 'static) {
+    fn spawn(&mut self, job: impl Future<Output = Done> + Send + 'static) {
         self.jobs.spawn_on(job.in_current_span(), &self.ports.jobs);
     }
 }

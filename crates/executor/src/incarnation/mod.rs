@@ -8,6 +8,7 @@ mod asleep;
 mod attempts;
 mod checkpointer;
 mod driver;
+mod eviction;
 mod gauges;
 mod limits;
 mod linger;

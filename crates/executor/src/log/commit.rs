@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use driftwood_protocol::Position;
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::timeouts::{LOG_POLL, LOG_REFRESH};
+use driftwood_protocol::timeouts::{EXECUTOR_GATHERS, LOG_REFRESH};
 
 use super::batch::Batch;
 use super::gate::OutputGate;
+use crate::mail::Urgency;
 
 /// A batch this large is closed at once, which keeps entries within the journal's limit.
 const FULL_BYTES: usize = 256 << 10;
-/// Batches that output waits for are appended while fewer than this are in flight.
+/// Batches are appended while fewer than this are in flight.
 const IN_FLIGHT_MAX: u64 = 4;
 /// ...but not closer together than this, unless nothing is in flight: every entry costs three
 /// bookies a wake-up and a sync, whatever its size.
@@ -22,7 +23,7 @@ const SPACING: Duration = Duration::from_millis(1);
 const GAP_PER_CHUNK: Duration = Duration::from_micros(100);
 const GAP_MAX: Duration = Duration::from_millis(1);
 /// Records that no output waits for are in no hurry.
-const UNHURRIED: Duration = LOG_POLL;
+const UNHURRIED: Duration = Duration::from_millis(50);
 
 /// Gathers all programs' records into entries and holds their output until those are durable.
 ///
@@ -31,8 +32,8 @@ pub struct GroupCommit<O> {
     open: Batch,
     /// The position that `open` will get.
     next: Position,
-    /// Whether anything waits for `open`.
-    urgent: bool,
+    /// When `open` is wanted, unless it is empty and nothing waits for it.
+    wanted_at: Option<Duration>,
     full: VecDeque<Batch>,
     appended_at: Duration,
     /// How long `open` may gather, however urgent it is.
@@ -45,7 +46,7 @@ impl<O> Default for GroupCommit<O> {
         Self {
             open: Batch::default(),
             next: Position::default(),
-            urgent: false,
+            wanted_at: None,
             full: VecDeque::new(),
             appended_at: Duration::ZERO,
             gap: Duration::ZERO,
@@ -56,7 +57,14 @@ impl<O> Default for GroupCommit<O> {
 
 impl<O> GroupCommit<O> {
     /// Gives a chunk its place in the log's order.
-    pub fn record(&mut self, incarnation: Incarnation, sequence: u64, records: &[u8]) {
+    pub fn record(
+        &mut self,
+        now: Duration,
+        incarnation: Incarnation,
+        sequence: u64,
+        records: &[u8],
+    ) {
+        self.want(now, Urgency::Whenever);
         self.open.push(incarnation, sequence, records);
         if self.open.bytes() >= FULL_BYTES {
             let batch = self.close();
@@ -65,16 +73,18 @@ impl<O> GroupCommit<O> {
     }
 
     /// Holds `output` until everything recorded so far is durable.
-    pub fn hold(&mut self, output: O) {
-        self.urgent |= self.open.bytes() > 0;
-        let cause = if self.urgent { self.next.next() } else { self.next };
-        self.gate.hold(cause, output);
+    pub fn hold(&mut self, now: Duration, output: O, urgency: Urgency) {
+        if self.wanted_at.is_some() {
+            self.hold_for_new_entry(now, output, urgency);
+        } else {
+            self.gate.hold(self.next, output);
+        }
     }
 
     /// Like [`Self::hold`], but always waits for a new entry, and returns the position after it.
-    pub fn hold_for_new_entry(&mut self, output: O) -> Position {
-        self.urgent = true;
-        self.hold(output);
+    pub fn hold_for_new_entry(&mut self, now: Duration, output: O, urgency: Urgency) -> Position {
+        self.want(now, urgency);
+        self.gate.hold(self.next.next(), output);
         self.next.next()
     }
 
@@ -92,23 +102,29 @@ impl<O> GroupCommit<O> {
         self.gate.handle_commit(upto);
     }
 
-    /// Whether polling would give anything at `now`.
-    pub fn has_work(&self, now: Duration) -> bool {
-        self.gate.has_release() || !self.full.is_empty() || self.is_due(now)
+    /// Whether any output may leave.
+    pub fn has_release(&self) -> bool {
+        self.gate.has_release()
     }
 
     /// The next batch to append.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        let batch = self.full.pop_front().or_else(|| self.is_due(now).then(|| self.close()))?;
+        self.deadline().filter(|deadline| *deadline <= now)?;
+        let batch = self.full.pop_front().unwrap_or_else(|| self.close());
         self.appended_at = now;
         self.gap = GAP_MAX.min(GAP_PER_CHUNK * batch.chunks());
         Some(batch)
     }
 
-    /// When to poll again, if nothing else happens.
-    pub fn poll_timeout(&self, now: Duration) -> Duration {
-        let gathered = self.appended_at + self.gap;
-        if now < gathered { gathered } else { now + UNHURRIED }
+    /// When the next batch is due, unless that waits for a commit.
+    pub fn deadline(&self) -> Option<Duration> {
+        let (wanted_at, gap) = match self.next.0 - self.durable().0 {
+            _ if !self.full.is_empty() => return Some(Duration::ZERO),
+            0 => (self.wanted_at.unwrap_or(self.appended_at + LOG_REFRESH), self.gap),
+            1..IN_FLIGHT_MAX => (self.wanted_at?, self.gap.max(SPACING)),
+            _ => return None,
+        };
+        Some(wanted_at.max(self.appended_at + gap))
     }
 
     /// The next output that may leave.
@@ -116,21 +132,18 @@ impl<O> GroupCommit<O> {
         self.gate.poll_release()
     }
 
-    fn is_due(&self, now: Duration) -> bool {
-        let in_flight = self.next.0 - self.durable().0;
-        let waited = now.saturating_sub(self.appended_at);
-        match (self.urgent, in_flight) {
-            _ if waited < self.gap => false,
-            (true, 0) => true,
-            (true, _) => in_flight < IN_FLIGHT_MAX && waited >= SPACING,
-            (false, 0) => waited >= if self.open.bytes() > 0 { UNHURRIED } else { LOG_REFRESH },
-            (false, _) => false,
-        }
+    fn want(&mut self, now: Duration, urgency: Urgency) {
+        let at = match urgency {
+            Urgency::Whenever => now + UNHURRIED,
+            Urgency::Gathered => now + EXECUTOR_GATHERS,
+            Urgency::AtOnce => now,
+        };
+        self.wanted_at = Some(self.wanted_at.map_or(at, |earlier| earlier.min(at)));
     }
 
     fn close(&mut self) -> Batch {
         self.next = self.next.next();
-        self.urgent = false;
+        self.wanted_at = None;
         std::mem::take(&mut self.open)
     }
 }
@@ -147,12 +160,12 @@ mod tests {
     #[test]
     fn output_waits_for_every_record_before_it() {
         let mut commit = GroupCommit::default();
-        commit.record(ANYONE, 0, b"question");
-        commit.hold("answer");
+        commit.record(START, ANYONE, 0, b"question");
+        commit.hold(START, "answer", Urgency::AtOnce);
         assert!(commit.poll_batch(START).is_some());
-        commit.hold("afterthought");
-        commit.record(ANYONE, 1, b"next question");
-        commit.hold("next answer");
+        commit.hold(START, "afterthought", Urgency::AtOnce);
+        commit.record(START, ANYONE, 1, b"next question");
+        commit.hold(START, "next answer", Urgency::AtOnce);
         assert!(commit.poll_batch(SPACING).is_some());
         assert_eq!(commit.poll_release(), None);
 
@@ -167,8 +180,8 @@ mod tests {
     #[test]
     fn output_caused_by_a_batch_that_filled_up_waits_for_it() {
         let mut commit = GroupCommit::default();
-        commit.record(ANYONE, 0, &vec![0; FULL_BYTES]);
-        commit.hold("answer");
+        commit.record(START, ANYONE, 0, &vec![0; FULL_BYTES]);
+        commit.hold(START, "answer", Urgency::AtOnce);
         assert!(commit.poll_batch(START).is_some());
         assert_eq!(commit.poll_release(), None);
         commit.handle_commit(Position(1));
@@ -179,28 +192,48 @@ mod tests {
     #[test]
     fn a_sync_waits_for_an_entry_of_its_own_even_in_an_idle_log() {
         let mut commit = GroupCommit::default();
-        assert_eq!(commit.hold_for_new_entry("synced"), Position(1));
-        assert!(commit.has_work(START) && commit.poll_batch(START).is_some());
-        assert!(!commit.has_work(START));
+        assert_eq!(commit.hold_for_new_entry(START, "synced", Urgency::AtOnce), Position(1));
+        assert!(commit.poll_batch(START).is_some());
+        assert!(!commit.has_release() && commit.poll_batch(START).is_none());
         commit.handle_commit(Position(1));
-        assert!(commit.has_work(START));
+        assert!(commit.has_release());
         assert_eq!(commit.poll_release(), Some("synced"));
     }
 
     #[test]
     fn records_that_nothing_waits_for_are_in_no_hurry() {
         let mut commit = GroupCommit::<()>::default();
-        commit.record(ANYONE, 0, b"tick");
-        assert!(!commit.has_work(SPACING));
+        commit.record(START, ANYONE, 0, b"tick");
+        assert!(commit.poll_batch(SPACING).is_none());
         assert!(commit.poll_batch(UNHURRIED).is_some());
+    }
+
+    #[test]
+    fn gathered_output_waits_for_company_unless_something_urgent_joins_it() {
+        let mut commit = GroupCommit::default();
+        commit.record(START, ANYONE, 0, b"token");
+        commit.hold(START, "token", Urgency::Gathered);
+        commit.hold(SPACING, "another", Urgency::Gathered);
+        assert_eq!(commit.deadline(), Some(EXECUTOR_GATHERS));
+        commit.hold(SPACING, "first token", Urgency::AtOnce);
+        assert_eq!(commit.deadline(), Some(SPACING));
+    }
+
+    #[test]
+    fn output_that_is_queued_behind_a_leisurely_sync_hurries_it() {
+        let mut commit = GroupCommit::default();
+        commit.hold_for_new_entry(START, "synced", Urgency::Whenever);
+        assert_eq!(commit.deadline(), Some(UNHURRIED));
+        commit.hold(START, "answer", Urgency::AtOnce);
+        assert!(commit.poll_batch(START).is_some());
     }
 
     #[test]
     fn a_stuck_journal_is_not_buried_in_small_entries() {
         let mut commit = GroupCommit::default();
         for round in 0..100 {
-            commit.record(ANYONE, round.into(), b"event");
-            commit.hold(());
+            commit.record(START, ANYONE, round.into(), b"event");
+            commit.hold(START, (), Urgency::AtOnce);
             commit.poll_batch(LOG_REFRESH * round);
         }
         assert_eq!(commit.next(), Position(IN_FLIGHT_MAX));
@@ -210,8 +243,8 @@ mod tests {
     fn entries_at(events_per_s: u32) -> u64 {
         let mut commit = GroupCommit::default();
         for event in 0..events_per_s {
-            commit.record(ANYONE, event.into(), b"event");
-            commit.hold(());
+            commit.record(START, ANYONE, event.into(), b"event");
+            commit.hold(START, (), Urgency::AtOnce);
             // Events come in fours, as a link delivers them.
             if event % 4 == 3 {
                 commit.poll_batch(Duration::from_secs(1) * event / events_per_s);
@@ -231,14 +264,14 @@ mod tests {
     #[test]
     fn the_last_output_of_a_burst_waits_no_longer_than_the_gap() {
         let mut commit = GroupCommit::default();
-        (0..1000).for_each(|event| commit.record(ANYONE, event, b"event"));
-        commit.hold(());
+        (0..1000).for_each(|event| commit.record(START, ANYONE, event, b"event"));
+        commit.hold(START, (), Urgency::AtOnce);
         assert!(commit.poll_batch(START).is_some());
         commit.handle_commit(Position(1));
-        commit.record(ANYONE, 1000, b"straggler");
-        commit.hold(());
+        commit.record(START, ANYONE, 1000, b"straggler");
+        commit.hold(START, (), Urgency::AtOnce);
         assert!(commit.poll_batch(START).is_none());
-        assert_eq!(commit.poll_timeout(START), GAP_MAX);
+        assert_eq!(commit.deadline(), Some(GAP_MAX));
         assert!(commit.poll_batch(GAP_MAX).is_some());
     }
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_journal::{LogWriter, Sealed};
+use driftwood_journal::{Contact, LogWriter, Sealed};
 use driftwood_protocol::Position;
 use driftwood_protocol::control::{Incarnation, millis};
 use driftwood_protocol::heartbeat::LogProgress;
@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use self::batch::Encoder;
 use self::commit::GroupCommit;
 use crate::link::Link;
+use crate::mail::Urgency;
 use crate::meters::Meters;
 use crate::platform::Clock;
 
@@ -68,27 +69,27 @@ impl Log {
 
     /// Appends a chunk, given with its sequence number.
     pub fn append(&self, incarnation: Incarnation, sequence: u64, records: &[u8]) {
-        self.update(|commit| commit.record(incarnation, sequence, records));
+        self.update(|commit, now| commit.record(now, incarnation, sequence, records));
     }
 
     /// Holds `output` until every chunk so far is durable.
-    pub fn hold(&self, output: Output) {
-        self.update(|commit| commit.hold(output));
+    pub fn hold(&self, output: Output, urgency: Urgency) {
+        self.update(|commit, now| commit.hold(now, output, urgency));
     }
 
     /// Calls `synced` once every chunk so far is durable, and all output before now has left. It gets
     /// the position of an entry that was written since, and before which no later chunk lies.
-    pub fn when_synced(&self, synced: impl FnOnce(Position) + Send + 'static) {
-        self.update(|commit| {
+    pub fn when_synced(&self, synced: impl FnOnce(Position) + Send + 'static, urgency: Urgency) {
+        self.update(|commit, now| {
             let entry = commit.next();
-            commit.hold_for_new_entry(Output::Call(Box::new(move || synced(entry))));
+            commit.hold_for_new_entry(now, Output::Call(Box::new(move || synced(entry))), urgency);
         });
     }
 
     /// Waits for the same.
     pub async fn sync(&self) {
         let (wake, woken) = oneshot::channel();
-        self.when_synced(|_| _ = wake.send(()));
+        self.when_synced(|_| _ = wake.send(()), Urgency::AtOnce);
         woken.await.expect("the gate outlives those who wait at it");
     }
 
@@ -103,14 +104,12 @@ impl Log {
 
     /// An idle log begins to wait when its next entry is due, whether or not that has been appended.
     /// So a writing task that is stuck looks like a journal that is. Waiting for the keys does not count.
-    pub fn progress(&self) -> LogProgress {
+    pub fn progress(&self, contact: &Contact) -> LogProgress {
         let Some((durable, awaited_from)) = *self.committed.lock() else {
             return LogProgress::default();
         };
-        LogProgress {
-            durable,
-            stalled_ms: millis(self.clock.uptime().saturating_sub(awaited_from)),
-        }
+        let stalled_ms = millis(self.clock.uptime().saturating_sub(awaited_from));
+        LogProgress { durable, stalled_ms, unreached_ms: stalled_ms.min(millis(contact.age())) }
     }
 
     /// Moves batches to the journal and outputs to the world, until the log is sealed.
@@ -145,7 +144,7 @@ impl Log {
                 let now = self.clock.uptime();
                 batches.extend(std::iter::from_fn(|| commit.poll_batch(now)));
                 outputs.extend(std::iter::from_fn(|| commit.poll_release()));
-                (now, commit.poll_timeout(now))
+                (now, commit.deadline().unwrap_or(Duration::MAX))
             };
             timeout.as_mut().reset(self.clock.instant(poll_at));
             outputs.drain(..).for_each(Output::release);
@@ -160,11 +159,11 @@ impl Log {
         }
     }
 
-    fn update<T>(&self, change: impl FnOnce(&mut GroupCommit<Output>) -> T) -> T {
+    fn update<T>(&self, change: impl FnOnce(&mut GroupCommit<Output>, Duration) -> T) -> T {
         let mut commit = self.commit.lock();
-        let result = change(&mut commit);
-        // Read under the lock, or the writer might have looked since, and gone back to sleep.
-        let has_work = commit.has_work(self.clock.uptime());
+        let deadline = commit.deadline();
+        let result = change(&mut commit, self.clock.uptime());
+        let has_work = commit.has_release() || commit.deadline() != deadline;
         drop(commit);
         if has_work {
             self.work.notify_one();

@@ -5,8 +5,10 @@
 //! and has no record after it, is not loaded at all.
 
 mod error;
+mod fork;
 mod preparation;
 mod replica;
+mod trial;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,14 +17,15 @@ use std::time::Duration;
 use driftwood_image::Layer;
 use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, micros};
 use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
-use driftwood_worker::{Command, Event, Failure, FailureKind, Worker};
+use driftwood_worker::{Command, Depth, Event, Failure, FailureKind, Worker};
 use futures::{Stream, StreamExt, stream};
 use tokio::time::Instant;
 
 pub use self::error::RestoreError;
-pub use self::preparation::Preparation;
+pub use self::preparation::{Bequest, Preparation};
 use self::replica::cursor_after;
 pub use self::replica::{Cost, Replica, Restored};
+pub use self::trial::Trial;
 use crate::drafts::{Draft, DraftStore};
 use crate::layers::Layers;
 use crate::log::batch::Chunk;
@@ -71,7 +74,9 @@ impl Restorer {
             let mut earlier = Preparation::finish(earlier).await;
             // Only a planned move has a second round, and its user is not waiting yet.
             if let Some(worker) = earlier.as_mut().and_then(|replica| replica.worker.as_mut()) {
-                let prefetch = async { while worker.prefetch() && worker.recv().await.is_ok() {} };
+                let prefetch = async {
+                    while worker.prefetch(Depth::Memory) && worker.recv().await.is_ok() {}
+                };
                 hurry.run_until_cancelled(prefetch).await;
             }
             let Assignment { spec, history, .. } = &assignment;
@@ -126,7 +131,8 @@ impl Restorer {
         earlier: Option<Replica>,
     ) -> Result<Replica, RestoreError> {
         let build = |earlier| self.try_build(spec, lineage, use_drafts, earlier);
-        let earlier = earlier.filter(|it| it.restored.checkpoint == lineage.checkpoint);
+        let earlier =
+            earlier.filter(|it| it.spec == *spec && it.restored.checkpoint == lineage.checkpoint);
         let had_worker = earlier.as_ref().is_some_and(|earlier| earlier.worker.is_some());
         let epoch = lineage.spans.last().map(|span| span.epoch).unwrap_or_default();
         match self.or_with_fresh_copies(spec, epoch, build(earlier), || build(None)).await {
@@ -164,10 +170,11 @@ impl Restorer {
         use_drafts: bool,
         earlier: Option<Replica>,
     ) -> Result<Replica, Failed> {
-        let mut replica = match earlier {
-            Some(earlier) if use_drafts => self.skip_ahead(spec, lineage, earlier).await?,
-            Some(earlier) => earlier,
-            None => self.begin(spec, lineage, use_drafts).await?,
+        let mut replica = match (earlier, &lineage.parent) {
+            (Some(earlier), None) if use_drafts => self.skip_ahead(spec, lineage, earlier).await?,
+            (Some(earlier), _) => earlier,
+            (None, Some(parent)) => self.inherit(spec, parent).await?,
+            (None, None) => self.begin(spec, lineage, use_drafts).await?,
         };
         let mut tail = pin!(self.read(spec, lineage, replica.cursor));
         let mut stopwatch = Stopwatch::start();
@@ -246,7 +253,7 @@ impl Restorer {
         if let (Some(top), []) = (layers.last(), &drafts[..])
             && let Some(sleeper) = self.layers.sleeper(spec, top).await
         {
-            let mut replica = Replica { layers, ..Replica::new(checkpoint, drafts) };
+            let mut replica = Replica { layers, ..Replica::new(spec, checkpoint, drafts) };
             replica.restored.sleeper = Some(sleeper);
             replica.restored.recovery.fetch_us = fetch_us;
             return Ok(replica);
@@ -287,7 +294,7 @@ impl Restorer {
             layers.push(layer);
         }
         drafts.truncate(layers.len() - below);
-        let mut replica = Replica::new(checkpoint, drafts);
+        let mut replica = Replica::new(spec, checkpoint, drafts);
         replica.restored.recovery.fetch_us = fetch_us;
 
         let _ticket = self.scheduler.admit(Work::Restore).await;
@@ -295,8 +302,7 @@ impl Restorer {
         let held_bytes = layers.last().map_or(0, Layer::memory_bytes) as u64;
         let worker = Worker::start(&*template, spec.memory_bytes.max(held_bytes))?;
         let mut worker = Box::new(ScheduledWorker::new(worker, self.scheduler.clone()));
-        layers.into_iter().for_each(|layer| worker.send(Command::Layer(layer.source().clone())));
-        worker.send(Command::Start(spec.clone()));
+        worker.start(layers.iter().map(|layer| layer.source().clone()).collect(), spec.clone());
         loop {
             match worker.recv().await? {
                 Event::Started => break,

@@ -1,5 +1,6 @@
 //! A replica being built for a move or a suspected failure, which an assignment may take over.
 
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -11,6 +12,21 @@ pub struct Preparation {
     hurry: CancellationToken,
 }
 
+/// Where an incarnation leaves the new code that has taken over from it.
+pub struct Bequest(oneshot::Sender<Replica>);
+
+impl Bequest {
+    pub fn leave(self, successor: Replica) {
+        _ = self.0.send(successor);
+    }
+}
+
+impl std::fmt::Debug for Bequest {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Bequest")
+    }
+}
+
 impl Preparation {
     /// Starts `round`, which is given a token that is cancelled once somebody is waiting for it.
     pub(super) fn start<F>(round: impl FnOnce(CancellationToken) -> F) -> Self
@@ -19,6 +35,12 @@ impl Preparation {
     {
         let hurry = CancellationToken::new();
         Self { round: AbortOnDropHandle::new(tokio::spawn(round(hurry.clone()))), hurry }
+    }
+
+    /// One whose replica is new code, which the old code's incarnation will leave behind.
+    pub fn for_successor() -> (Self, Bequest) {
+        let (bequest, successor) = oneshot::channel();
+        (Self::start(|_| async { successor.await.ok() }), Bequest(bequest))
     }
 
     /// The replica, as soon as may be, if there is one and it went well.

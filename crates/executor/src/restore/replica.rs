@@ -1,10 +1,11 @@
 //! A program that is not live, and how far it has been rebuilt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_image::Layer;
 use driftwood_protocol::control::Recovery;
-use driftwood_protocol::{Checkpoint, Epoch, Position};
+use driftwood_protocol::{Checkpoint, Epoch, Position, Spec};
 use driftwood_runtime::Sleeper;
 
 use crate::drafts::Draft;
@@ -40,9 +41,12 @@ pub struct Restored {
     pub recovery: Recovery,
     /// The program, if it has been idle since its checkpoint. It then has no worker.
     pub sleeper: Option<Box<Sleeper>>,
+    /// Whether it was rebuilt from its parent's past, which is kept until it has a checkpoint.
+    pub is_fresh_fork: bool,
 }
 
 pub struct Replica {
+    pub(super) spec: Arc<Spec>,
     pub(super) restored: Restored,
     pub(super) worker: Option<Box<ScheduledWorker>>,
     /// A sleeper's layers, in case the log shows that it has run since.
@@ -55,10 +59,11 @@ pub struct Replica {
 
 impl Replica {
     /// A replica of `checkpoint` and `drafts`, with nothing loaded yet.
-    pub(super) fn new(checkpoint: Checkpoint, drafts: Vec<Draft>) -> Self {
+    pub(super) fn new(spec: &Arc<Spec>, checkpoint: Checkpoint, drafts: Vec<Draft>) -> Self {
         let label = drafts.last().map(|draft| draft.label);
         let top = label.map(|label| label.layer).or(checkpoint.layers.last().copied());
         Self {
+            spec: spec.clone(),
             last_live: top.map(|layer| layer.epoch).unwrap_or_default(),
             cursor: cursor_after(&drafts),
             worker: None,

@@ -22,14 +22,14 @@ pub fn run(args: &Args, shape: Shape) {
     let started = Instant::now();
     let snapshot = harness.memory.capture(&[]);
     let pause = started.elapsed();
+    let changed_bytes = snapshot.changed_bytes();
     let mut layers = vec![snapshot.encode()];
     println!(
         "base: pause {pause:.1?}, encode {:.1?}, {} KB, ratio {:.2}",
         started.elapsed() - pause,
         layers[0].len() / 1000,
-        snapshot.changed_bytes() as f64 / layers[0].len() as f64,
+        changed_bytes as f64 / layers[0].len() as f64,
     );
-    drop(snapshot);
     println!("page tables, {}", status("VmPTE"));
 
     let (mut pauses, mut encodes) = (Vec::new(), Vec::new());
@@ -40,13 +40,14 @@ pub fn run(args: &Args, shape: Shape) {
         let snapshot = harness.memory.capture(&[]);
         pauses.push(started.elapsed());
         let started = Instant::now();
+        let memory_bytes = snapshot.memory_bytes();
         let layer = snapshot.encode();
         encodes.push(started.elapsed());
         layer_bytes += layer.len();
         layers.push(layer);
 
         let sizes: Vec<u64> = layers.iter().map(|layer| layer.len() as u64).collect();
-        if let Some(from) = compaction(&sizes, snapshot.memory_bytes()) {
+        if let Some(from) = compaction(&sizes, memory_bytes) {
             let started = Instant::now();
             let merged = merge(&layers.split_off(from)).unwrap();
             println!("merge {from}..: {} KB in {:.1?}", merged.len() / 1000, started.elapsed());

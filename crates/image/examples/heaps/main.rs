@@ -9,6 +9,7 @@
 mod capture;
 mod harness;
 #[path = "../../tests/image/memory.rs"]
+#[allow(dead_code, reason = "the tests use more of it")]
 mod memory;
 mod restore;
 

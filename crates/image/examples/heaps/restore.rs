@@ -54,7 +54,11 @@ pub fn run(args: &Args, shape: Shape) {
     for layer in 0..LAYERS {
         let bytes = harness.memory.capture(&[]).encode();
         for copy in 0..COPIES.min(args.programs) {
-            runtime.block_on(cache.insert(&format!("{copy}/{layer}"), bytes.clone()));
+            runtime.block_on(cache.insert(
+                &format!("{copy}/{layer}"),
+                bytes.clone(),
+                driftwood_checkpoint::Trust::Unknown,
+            ));
         }
         harness.churn(1, shape.run_pages);
     }
@@ -78,7 +82,7 @@ impl Bench<'_> {
             let mine = programs.take_while(|program| *program < self.args.programs);
             mine.map(|program| self.restore(program)).collect::<Vec<_>>()
         };
-        let restored: Vec<Restored> = std::thread::scope(|scope| {
+        let mut restored: Vec<Restored> = std::thread::scope(|scope| {
             let cores = std::thread::available_parallelism().unwrap().get();
             let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
             threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
@@ -89,8 +93,9 @@ impl Bench<'_> {
         }
         println!();
         if self.args.settle {
-            let prefetches = restored.iter().filter_map(|(memory, _)| memory.tracker().prefetch());
-            prefetches.for_each(driftwood_image::Prefetch::run);
+            let prefetches =
+                restored.iter_mut().filter_map(|(memory, _)| memory.tracker().prefetch());
+            prefetches.for_each(driftwood_image::Prefetch::load);
             println!("all loaded after {:.1?}, {:.2?} of CPU", started.elapsed(), cpu_time() - cpu);
         }
     }

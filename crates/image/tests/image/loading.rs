@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftwood_image::{Corrupt, Image, Layer, Mode, PAGE_BYTES, Source};
+use driftwood_image::{Corrupt, Image, Layer, Mode, PAGE_BYTES, Prefetch, Source, Spool};
 use memmap2::Mmap;
 
 use crate::memory::Memory;
@@ -48,7 +48,7 @@ fn background_loading_never_undoes_or_hides_a_write() {
     let (mut oracle, base) = stamped(PAGES);
     let mut memory = restore(std::slice::from_ref(&base));
     let prefetch = memory.tracker().prefetch().unwrap();
-    let prefetching = std::thread::spawn(|| prefetch.run());
+    let prefetching = std::thread::spawn(|| prefetch.load());
     // A prefetch begins at the lowest page, so once it has begun these writes race it for blocks.
     wait_until(|| is_resident(&memory, 0));
     for page in (0..PAGES).step_by(5) {
@@ -65,6 +65,80 @@ fn background_loading_never_undoes_or_hides_a_write() {
     let snapshot = memory.capture(&[]);
     assert_eq!(snapshot.changed_bytes(), (PAGES / 5 + 1) * PAGE_BYTES);
     assert!(*restore(&[base, snapshot.encode()]) == *oracle);
+}
+
+#[test]
+fn only_pages_that_the_backing_has_are_evicted_and_they_come_back_when_touched() {
+    let (mut memory, base) = stamped(3000);
+    let mut expected = memory.to_vec();
+    let [captured, precopied, written, cold] = [8, 16, 2400, 2408];
+    let mut write = |memory: &mut Memory, page: usize| {
+        memory[page * PAGE_BYTES + 100] = 1;
+        expected[page * PAGE_BYTES + 100] = 1;
+    };
+    write(&mut memory, captured);
+    let delta = memory.capture(&[]).encode();
+    write(&mut memory, precopied);
+    memory.precopy().unwrap().run();
+    write(&mut memory, written);
+
+    memory.back_with(std::slice::from_ref(&base), true);
+    memory.evict();
+    let resident = Vec::from_iter((0..3000).filter(|page| is_resident(&memory, *page)));
+    assert_eq!(resident, [captured, precopied, written]);
+    write(&mut memory, cold);
+    assert!(*memory == *expected);
+    let snapshot = memory.capture(&[]);
+    assert_eq!(snapshot.changed_bytes(), 3 * PAGE_BYTES);
+    assert!(*restore(&[base, delta, snapshot.encode()]) == *expected);
+}
+
+#[test]
+fn a_prefetch_of_older_layers_does_not_bring_back_what_an_evicted_page_once_held() {
+    let base = stamped(100).1;
+    let mut memory = restore(std::slice::from_ref(&base));
+    let stale = memory.tracker().prefetch().unwrap();
+    memory[100] = 1;
+    memory.back_with(std::slice::from_ref(&base), true);
+    let also_stale = memory.tracker().prefetch().unwrap();
+    let delta = memory.capture(&[]).encode();
+    memory.back_with(&[base, delta], true);
+    memory.evict();
+    [stale, also_stale].into_iter().for_each(Prefetch::load);
+    assert_eq!(memory[100], 1);
+}
+
+#[test]
+fn a_page_that_was_loaded_and_then_evicted_is_prefetched_again() {
+    let (mut memory, base) = stamped(2000);
+    let expected = memory.to_vec();
+    memory.back_with(std::slice::from_ref(&base), true);
+    memory.evict();
+    (1..4).for_each(|_| memory.back_with(std::slice::from_ref(&base), true));
+    std::hint::black_box(memory[0]);
+    memory.evict();
+    assert!(!is_resident(&memory, 0));
+    memory.tracker().prefetch().unwrap().load();
+    assert!(memory.tracker().prefetch().is_none() && *memory == *expected);
+}
+
+#[test]
+fn a_file_that_another_process_could_change_or_that_has_holes_is_not_shared() {
+    let spooled = || {
+        let mut spool = Spool::default();
+        spool.extend(&[1; 1 << 20]);
+        let Source::File { file, bytes } = spool.finish() else { panic!("it has no file") };
+        (file, bytes)
+    };
+    let (file, bytes) = spooled();
+    let shared = Source::File { file: file.clone(), bytes }.share().unwrap();
+    assert!(file.write_all_at(b"x", 0).is_err() && file.set_len(0).is_err());
+    assert_eq!(shared.read_all().unwrap(), [1; 1 << 20][..]);
+
+    let (file, _) = spooled();
+    file.set_len(1 << 40).unwrap();
+    assert!(Source::File { file, bytes: 1 << 40 }.share().is_err());
+    assert!(Source::File { file: module_data(1).into(), bytes: PAGE_BYTES }.share().is_err());
 }
 
 #[test]
@@ -88,14 +162,14 @@ fn a_layer_that_is_corrupted_after_it_was_opened_is_reported() {
     file.write_all_at(b"bad", 20).unwrap();
 
     let damage = Corrupt::Block { offset: 8 };
-    let memory = Memory::restore(&module_data(0), &image, Mode::Fastest).unwrap();
+    let mut memory = Memory::restore(&module_data(0), &image, Mode::Fastest).unwrap();
     std::hint::black_box(memory[0]);
     assert_eq!(memory.tracker().check(), Err(damage.clone()));
     assert_eq!(Memory::restore(&module_data(0), &image, Mode::Eager).err(), Some(damage));
 
     // Through a mapping, this would be a bus error.
     file.set_len(0).unwrap();
-    let memory = Memory::restore(&module_data(0), &image, Mode::Fastest).unwrap();
+    let mut memory = Memory::restore(&module_data(0), &image, Mode::Fastest).unwrap();
     std::hint::black_box(memory[0]);
     assert!(matches!(memory.tracker().check(), Err(Corrupt::Unreadable(_))));
 }

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::ops::{Deref, DerefMut};
 use std::os::fd::AsRawFd;
 
-use driftwood_image::{Corrupt, Image, Mode, Tracker};
+use bytes::Bytes;
+use driftwood_image::{Backing, Corrupt, Image, Mode, Precopy, Source, Tracker};
 
 pub const RESERVED_BYTES: usize = 4 << 30;
 
@@ -62,8 +63,25 @@ impl Memory {
         assert_eq!(unsafe { libc::mprotect(end.cast(), bytes, access) }, 0);
     }
 
-    pub fn tracker(&self) -> &Tracker {
-        self.tracker.as_ref().unwrap()
+    pub fn tracker(&mut self) -> &mut Tracker {
+        self.tracker.as_mut().unwrap()
+    }
+
+    pub fn precopy(&mut self) -> Option<Precopy> {
+        self.tracker.as_ref()?.precopy(self.len)
+    }
+
+    pub fn back_with(&mut self, layers: &[Bytes], evict: bool) {
+        let backing = Backing::open(layers.iter().cloned().map(Source::from).collect());
+        self.tracker().back_with(backing.unwrap(), evict);
+    }
+
+    /// Finishes the round of eviction, if there is one.
+    pub fn evict(&mut self) {
+        while self.tracker().is_evicting() {
+            // SAFETY: nobody else has the memory.
+            unsafe { self.tracker().evict() };
+        }
     }
 
     pub fn capture(&mut self, state: &[u8]) -> driftwood_image::Snapshot {

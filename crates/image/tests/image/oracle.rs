@@ -1,7 +1,7 @@
 //! Random sequences of operations on a memory, compared with a plain vector.
 
 use bytes::Bytes;
-use driftwood_image::{Image, Mode, PAGE_BYTES, Precopy, merge};
+use driftwood_image::{Image, Mode, PAGE_BYTES, Precopy, Prefetch, merge};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use rand::rngs::SmallRng;
@@ -20,10 +20,16 @@ enum Step {
     Capture,
     Merge { from: Index, length: Index },
     Restore(Mode),
+    Back { layers: Index, evict: bool },
+    Evict,
+    BeginPrefetch,
+    FinishPrefetch,
+    Rebase,
 }
 
 fn step() -> impl Strategy<Value = Step> {
-    let place = || (any::<Index>(), prop_oneof![1..16usize, 1..50 * PAGE_BYTES]);
+    let place =
+        || (any::<Index>(), prop_oneof![1..16usize, 1..50 * PAGE_BYTES, 1..500 * PAGE_BYTES]);
     prop_oneof![
         3 => (place(), 0..3u8).prop_map(|((at, bytes), with)| Step::Fill { at, bytes, with }),
         3 => (place(), any::<u64>())
@@ -34,6 +40,10 @@ fn step() -> impl Strategy<Value = Step> {
         2 => Just(Step::Capture),
         1 => any::<(Index, Index)>().prop_map(|(from, length)| Step::Merge { from, length }),
         1 => select(&MODES).prop_map(Step::Restore),
+        2 => (any::<Index>(), prop::bool::weighted(0.8))
+            .prop_map(|(layers, evict)| Step::Back { layers, evict }),
+        2 => Just(Step::Evict),
+        1 => select(&[Step::BeginPrefetch, Step::FinishPrefetch, Step::Rebase]),
     ]
 }
 
@@ -43,6 +53,7 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
     // Taken from another instance, so as to leave this one's pages untouched.
     let mut oracle = Memory::start(&data, mode).to_vec();
     let mut layers: Vec<Bytes> = Vec::new();
+    let mut prefetch = None;
     let span = |at: Index, bytes: usize, len: usize| at.index(len)..len.min(at.index(len) + bytes);
 
     let first = [Step::Capture, Step::Grow { pages: 1 }];
@@ -65,15 +76,23 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
                 memory.grow(pages * PAGE_BYTES);
                 oracle.resize(memory.len(), 0);
             }
-            Step::Precopy => {
-                memory.tracker().precopy(memory.len()).into_iter().for_each(Precopy::run)
-            }
+            Step::Precopy => memory.precopy().into_iter().for_each(Precopy::run),
             Step::Capture => layers.push(memory.capture(&state).encode()),
             Step::Merge { from, length } => {
                 let from = from.index(layers.len());
                 let range = from..=from + length.index(layers.len() - from);
                 let merged = merge(&layers[range.clone()]).unwrap();
                 layers.splice(range, [merged]);
+            }
+            Step::Back { layers: last, evict } => {
+                memory.back_with(&layers[..=last.index(layers.len())], evict);
+            }
+            Step::Evict => memory.evict(),
+            Step::BeginPrefetch => prefetch = memory.tracker().prefetch(),
+            Step::FinishPrefetch => prefetch.take().into_iter().for_each(Prefetch::load),
+            Step::Rebase => {
+                memory.tracker().rebase();
+                layers = vec![memory.capture(&state).encode()];
             }
             Step::Restore(mode) => {
                 layers.push(memory.capture(&state).encode());
@@ -89,9 +108,9 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
 
 proptest! {
     #[test]
-    fn a_memory_survives_any_mix_of_writes_growth_merges_and_restores(
+    fn a_memory_survives_any_mix_of_writes_growth_merges_evictions_and_restores(
         data_pages in 0..40usize,
-        mode in select(&MODES),
+        mode in select(&[Mode::Fastest, Mode::Fastest, Mode::Eager, Mode::Portable]),
         steps in prop::collection::vec(step(), 0..80),
     ) {
         run_steps(data_pages, mode, steps);

@@ -13,7 +13,7 @@ use crate::{MODES, module_data, stamp};
 /// Without this, the other tests would quietly exercise nothing but the fallback.
 #[test]
 fn this_kernel_tracks_writes() {
-    let memory = Memory::start(&module_data(1), Mode::Fastest);
+    let mut memory = Memory::start(&module_data(1), Mode::Fastest);
     let remedy = "these tests need Linux 6.7 or later, with userfaultfd allowed";
     assert!(memory.tracker().is_kernel_assisted(), "{remedy}");
 }
@@ -132,7 +132,7 @@ fn pages_copied_while_they_are_being_written_are_copied_again() {
     memory.grow(3000 * PAGE_BYTES);
     let (mut layers, mut pages) = (Vec::new(), (0..3000).cycle().step_by(7));
     for _ in 0..30 {
-        let precopy = memory.tracker().precopy(memory.len()).unwrap();
+        let precopy = memory.precopy().unwrap();
         let copying = std::thread::spawn(|| precopy.run());
         while !copying.is_finished() {
             let page = &mut memory[pages.next().unwrap() * PAGE_BYTES..][..PAGE_BYTES];
@@ -148,7 +148,7 @@ fn pages_copied_while_they_are_being_written_are_copied_again() {
 fn a_precopy_that_outlives_its_memory_touches_nothing() {
     let mut memory = Memory::start(&module_data(1), Mode::Fastest);
     stamp(&mut memory, 1);
-    let precopy = memory.tracker().precopy(memory.len()).unwrap();
+    let precopy = memory.precopy().unwrap();
     drop(memory);
     precopy.run();
 }

@@ -99,6 +99,21 @@ pub async fn zombie_cannot_escape_into_a_new_ledger(rig: Rig) {
     assert!(rig.ledgers.fence(rig.id(2)).await.is_err(), "the zombie left a ledger behind");
 }
 
+pub async fn zombie_cannot_revive_a_log_of_which_no_trace_is_left(rig: Rig) {
+    let mut zombie = rig.writer().await;
+    rig.journal.forget(rig.log).await.unwrap();
+    commit(&mut zombie, 0..3).await;
+    rig.journal.delete(rig.log).await.unwrap();
+    rig.journal.forget(rig.log).await.unwrap();
+    rig.faults.lock().broken.extend([0, 1]);
+    append(&mut zombie, 3..4);
+    assert_eq!(zombie.committed().await, Err(Sealed));
+    assert!(rig.ledgers.fence(rig.id(2)).await.is_err(), "the zombie left a ledger behind");
+    for dir in ["logs", "deleted-logs"] {
+        assert_eq!(rig.journal.chains.metadata.list(dir).await, Ok(vec![]));
+    }
+}
+
 pub async fn entries_beyond_a_hole_are_neither_committed_nor_sealed_in(rig: Rig) {
     let mut writer = rig.writer().await;
     commit(&mut writer, 0..7).await;

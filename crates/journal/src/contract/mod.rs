@@ -35,6 +35,7 @@ pub async fn check(ledgers: Arc<dyn Ledgers>) {
             a_log_has_one_writer_for_life,
             zombie_cannot_append_after_its_log_is_deleted,
             zombie_cannot_escape_into_a_new_ledger,
+            zombie_cannot_revive_a_log_of_which_no_trace_is_left,
             entries_beyond_a_hole_are_neither_committed_nor_sealed_in,
             a_broken_ledger_costs_no_entry,
             appends_go_on_while_the_metadata_store_is_down,

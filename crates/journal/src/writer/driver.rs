@@ -1,73 +1,90 @@
 //! The task that moves entries and events between the pipeline and its ledgers.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::{FormatLevel, Position};
+use driftwood_protocol::timeouts::LOG_PROBE_EVERY;
+use driftwood_protocol::{Boot, Position};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
+use super::Contact;
 use super::linker::{Linker, Spare};
-use super::pipeline::{Action, Pipeline, Rolling};
+use super::pipeline::{Action, Pipeline};
 use crate::ciphertext::Encryptor;
-use crate::{LedgerEvent, LedgerWriter, Sealed};
+use crate::{Journal, LedgerEvent, LedgerWriter, Sealed};
 
 /// How late a ledger that gets no entries may be left.
 const TICK: Duration = Duration::from_secs(5);
 /// How many queued entries are handed over before the ledgers get to send them.
 const BURST_ENTRIES: usize = 256;
 
-/// Runs until the log is sealed or its writer dropped. Dropping `progress` tells the writer.
-pub async fn run(
-    rolling: Rolling,
-    format_level: watch::Receiver<FormatLevel>,
-    encryptor: Encryptor,
-    linker: Linker,
-    first: Spare,
-    queue: mpsc::UnboundedReceiver<Bytes>,
-    progress: watch::Sender<Position>,
-) {
-    let mut driver = Driver {
-        pipeline: Pipeline::new(rolling),
-        format_level,
-        encryptor,
-        linker,
-        ledgers: BTreeMap::new(),
-    };
-    driver.adopt(first);
-    driver.drive(queue, &progress).await.ok();
-}
-
-struct Driver {
+pub struct Driver {
+    journal: Journal,
     pipeline: Pipeline,
-    format_level: watch::Receiver<FormatLevel>,
     encryptor: Encryptor,
     linker: Linker,
     ledgers: BTreeMap<u64, Box<dyn LedgerWriter>>,
+    contact: Contact,
+    /// The ledger that the next commit must come from, or the last one if all are broken, and its servers.
+    servers: (Option<u64>, Arc<[String]>),
+    /// Runs while a commit is overdue.
+    probing: Option<AbortOnDropHandle<Infallible>>,
 }
 
 impl Driver {
-    async fn drive(
-        &mut self,
+    pub fn new(journal: Journal, log: Boot, linker: Linker, contact: Contact) -> Self {
+        Self {
+            pipeline: Pipeline::new(journal.rolling),
+            encryptor: Encryptor::new(journal.keys.clone(), log),
+            journal,
+            linker,
+            ledgers: BTreeMap::new(),
+            contact,
+            servers: Default::default(),
+            probing: None,
+        }
+    }
+
+    /// Runs until the log is sealed or its writer dropped. Dropping `progress` tells the writer.
+    pub async fn run(
+        mut self,
+        first: Spare,
         mut queue: mpsc::UnboundedReceiver<Bytes>,
-        progress: &watch::Sender<Position>,
+        progress: watch::Sender<Position>,
     ) -> Result<(), Sealed> {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut burst = Vec::new();
+        self.adopt(first);
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        let (mut burst, mut was_waiting) = (Vec::new(), false);
         loop {
             self.carry_out_actions();
-            let committed = self.pipeline.committed();
-            progress.send_if_modified(|told| std::mem::replace(told, committed) != committed);
+            let (committed, is_waiting) = (self.pipeline.committed(), self.pipeline.is_waiting());
+            let has_moved =
+                progress.send_if_modified(|told| std::mem::replace(told, committed) != committed);
+            if std::mem::replace(&mut was_waiting, is_waiting) != is_waiting || has_moved {
+                self.probing = None;
+                let wait = if is_waiting { LOG_PROBE_EVERY } else { TICK };
+                timer.as_mut().reset(Instant::now() + wait);
+            }
             tokio::select! {
                 biased;
                 (index, event) = poll_fn(|cx| poll_ledgers(&mut self.ledgers, cx)) => {
                     self.pipeline.handle_event(index, event, Instant::now())?;
                 }
                 spare = self.linker.spare() => self.adopt(spare?),
+                () = &mut timer => {
+                    if is_waiting && self.probing.is_none() {
+                        self.probe();
+                    }
+                    self.pipeline.handle_tick(Instant::now());
+                    timer.as_mut().reset(Instant::now() + TICK);
+                }
                 count = queue.recv_many(&mut burst, BURST_ENTRIES) => {
                     if count == 0 {
                         return Ok(());
@@ -77,14 +94,19 @@ impl Driver {
                         self.pipeline.handle_append(self.encryptor.encrypt(&entry).await, now);
                     }
                 }
-                _ = ticks.tick() => self.pipeline.handle_tick(Instant::now()),
             }
         }
     }
 
+    fn probe(&mut self) {
+        let (ledgers, servers) = (self.journal.ledgers.clone(), self.servers.1.clone());
+        let probing = tokio::spawn(self.contact.clone().maintain(ledgers, servers));
+        self.probing = Some(AbortOnDropHandle::new(probing));
+    }
+
     fn adopt(&mut self, Spare { index, writer }: Spare) {
         self.ledgers.insert(index, writer);
-        self.pipeline.format_level = *self.format_level.borrow();
+        self.pipeline.format_level = *self.journal.format_level.borrow();
         self.pipeline.handle_spare(index, Instant::now());
     }
 
@@ -100,6 +122,13 @@ impl Driver {
                     self.linker.retire(segment);
                 }
                 Action::PrepareSpare => self.linker.prepare_spare(),
+            }
+        }
+        if let Some(index) = self.pipeline.oldest_ledger().filter(|&it| Some(it) != self.servers.0)
+        {
+            self.servers = (Some(index), self.ledgers[&index].servers());
+            if self.probing.is_some() {
+                self.probe();
             }
         }
     }

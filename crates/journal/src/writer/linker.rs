@@ -107,8 +107,12 @@ impl Task {
             };
             requests.wait_for(has_work).await.map(drop).expect("this task holds a sender");
             // Even with no ledger to be had, look at the chain: that is how a seal gets noticed.
-            let created = self.create().await;
-            match self.record().await.and(created) {
+            let outage = self.journal.outage.clone();
+            let attempt = async {
+                let created = self.create().await;
+                self.record().await.and(created)
+            };
+            match outage.watch(attempt).await {
                 Ok(()) => retry.reset(),
                 Err(Error::Sealed(_)) => break,
                 Err(error) => retry.after(&error).await,
@@ -116,7 +120,7 @@ impl Task {
         }
         // The sealer cannot know of a ledger that never made it into the chain.
         let chain = self.journal.chains.get(self.log).await;
-        if chain.is_ok_and(|chain| chain.next_index() == self.linked) {
+        if chain.is_ok_and(|chain| chain.next_index() <= self.linked) {
             self.journal.ledgers.delete(self.next_id()).await.ok();
         }
     }
@@ -142,10 +146,14 @@ impl Task {
     async fn record(&mut self) -> Result<(), Error> {
         let retired = self.requests.borrow().retired.clone();
         let (log, new) = (self.log, self.created.is_some().then_some(self.linked));
-        let advanced = self
-            .journal
-            .chains
-            .update(log, |chain| chain.advance(&retired, new).map_err(|Sealed| Error::Sealed(log)));
+        let linked = self.linked;
+        let advanced = self.journal.chains.update(log, |chain| {
+            // A chain that has lost count of our ledgers has been deleted and forgotten.
+            if chain.next_index() < linked {
+                return Err(Error::Sealed(log));
+            }
+            chain.advance(&retired, new).map_err(|Sealed| Error::Sealed(log))
+        });
         advanced.await?;
         self.requests.send_modify(|requests| drop(requests.retired.drain(..retired.len())));
         if let Some(writer) = self.created.take() {

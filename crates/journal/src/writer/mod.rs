@@ -10,6 +10,7 @@
 //! The [`pipeline`] makes the decisions and the [`driver`] carries them out. Whatever needs the
 //! metadata store is left to the [`linker`], so that an append never waits for it.
 
+mod contact;
 mod driver;
 mod linker;
 mod pipeline;
@@ -19,9 +20,10 @@ use driftwood_protocol::{Boot, Position};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::contact::Contact;
+use self::driver::Driver;
 use self::linker::Linker;
 pub use self::pipeline::Rolling;
-use crate::ciphertext::Encryptor;
 use crate::{Error, Journal, MAX_ENTRY_BYTES, Sealed};
 
 /// Appends to one log. Dropping it is like a crash: entries not yet durable may or may not survive.
@@ -32,19 +34,24 @@ pub struct LogWriter {
     entries: mpsc::UnboundedSender<Bytes>,
     committed: watch::Receiver<Position>,
     next: Position,
-    _driver: AbortOnDropHandle<()>,
+    contact: Contact,
+    _driver: AbortOnDropHandle<Result<(), Sealed>>,
 }
 
 impl LogWriter {
     pub(crate) async fn create(journal: Journal, log: Boot) -> Result<Self, Error> {
-        let (rolling, level) = (journal.rolling, journal.format_level.subscribe());
-        let encryptor = Encryptor::new(journal.keys.clone(), log);
-        let (linker, first) = Linker::start(journal, log).await?;
+        let (linker, first) = Linker::start(journal.clone(), log).await?;
         let (entries, queue) = mpsc::unbounded_channel();
         let (progress, committed) = watch::channel(Position(0));
-        let driver =
-            tokio::spawn(driver::run(rolling, level, encryptor, linker, first, queue, progress));
-        Ok(Self { entries, committed, next: Position(0), _driver: AbortOnDropHandle::new(driver) })
+        let contact = Contact::default();
+        let driver = Driver::new(journal, log, linker, contact.clone());
+        let _driver = AbortOnDropHandle::new(tokio::spawn(driver.run(first, queue, progress)));
+        Ok(Self { entries, committed, next: Position(0), contact, _driver })
+    }
+
+    /// Shows whether the journal is within reach, while [`committed`](Self::committed) keeps waiting.
+    pub fn contact(&self) -> Contact {
+        self.contact.clone()
     }
 
     /// Sends `entry` on its way, and returns its position. It goes nowhere until there is a key.

@@ -101,6 +101,16 @@ impl Pipeline {
         self.committed
     }
 
+    /// Whether some entry is not durable yet.
+    pub fn is_waiting(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// The ledger that the next commit must come from.
+    pub fn oldest_ledger(&self) -> Option<u64> {
+        self.runs.front().map(|run| run.index)
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

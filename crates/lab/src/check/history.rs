@@ -210,7 +210,7 @@ impl History {
         if let Some(error) = &done.error {
             let in_doubt = self.rules.at_most_once && turn.tool_drops > 0;
             let excused = in_doubt || turn.ended_at_cut() || anchors_lost > 0;
-            require!(excused, Reset, "a turn failed although its anchor lives: {error}");
+            require!(excused, Reset, "{turn} failed although its anchor lives: {error}");
             require!(!turn.answers.is_empty(), Gap, "the model was never asked: {error}");
             let is_denied = error.contains(NOT_SENT) && turn.has_last_effect_arrived();
             require!(!is_denied, FalseDenial, "a server got the request, and yet: {error}");

@@ -86,7 +86,8 @@ pub struct Wait {
     pub arrived: Instant,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum WaitKind {
     Event,
     FirstToken,

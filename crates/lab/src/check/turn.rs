@@ -2,6 +2,7 @@
 //! results that the tool server gave.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::time::Instant;
 
 use super::{Breach, Violation, WaitKind, require};
@@ -107,6 +108,21 @@ impl Turn {
             }
             _ => Ok(()),
         }
+    }
+}
+
+/// Says how far the turn got, since a failure is of little use without that.
+impl fmt::Display for Turn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "turn {} ({} events received", self.number, self.next_event)?;
+        for Answer { events, is_cut, .. } in &self.answers {
+            write!(
+                f,
+                "; the model {} after {events}",
+                if *is_cut { "breaks off" } else { "ends" }
+            )?;
+        }
+        f.write_str(")")
     }
 }
 

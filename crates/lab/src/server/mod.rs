@@ -9,7 +9,7 @@ pub mod openai;
 pub mod provider;
 mod responses;
 pub mod storyteller;
-mod timer;
+pub mod timer;
 pub mod tool;
 
 use std::io;
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Limited, StreamBody};
@@ -27,8 +27,10 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::oneshot;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use crate::certificate::CERTIFICATE;
 use crate::check::Attempt;
 use crate::observer::Observer;
 use crate::record::Entry;
@@ -56,6 +58,18 @@ where
     serve_over(listener, futures::future::ok, handle).await;
 }
 
+/// Like [`serve`], and under the lab's certificate if `has_tls`.
+pub async fn serve_with<H>(listener: TcpListener, has_tls: bool, handle: H)
+where
+    H: Fn(Request) -> Result<Response> + Clone + Send + Sync + 'static,
+{
+    if has_tls {
+        serve_over(listener, |socket| CERTIFICATE.acceptor().accept(socket), handle).await;
+    } else {
+        serve(listener, handle).await;
+    }
+}
+
 /// Like [`serve`], over what `wrap` makes of each connection.
 async fn serve_over<W, S, H>(listener: TcpListener, wrap: impl Fn(TcpStream) -> W, handle: H)
 where
@@ -76,8 +90,11 @@ where
         tokio::spawn(async move {
             let Ok(socket) = socket.await else { return };
             let service = service_fn(|request| async { handle(read(request).await?) });
+            // Without `writev`, hyper would copy a body's bytes, and drop them before writing.
+            let mut http = http1::Builder::new();
+            http.writev(true);
             // A connection that breaks is judged by what the harness makes of it.
-            _ = http1::Builder::new().serve_connection(TokioIo::new(socket), service).await;
+            _ = http.serve_connection(TokioIo::new(socket), service).await;
         });
     }
 }
@@ -90,14 +107,39 @@ async fn read(request: http::Request<Incoming>) -> Result<Request> {
 
 /// Sends each item as soon as it is ready.
 pub fn event_stream(events: impl Stream<Item = String> + Send + 'static) -> Result<Response> {
-    breakable_event_stream(events.map(Ok))
+    respond_with(events.map(|events| Ok(events.into())))
 }
 
-/// Like [`event_stream`]. An error breaks the connection.
-fn breakable_event_stream(
-    events: impl Stream<Item = io::Result<String>> + Send + 'static,
+/// Like [`event_stream`], but ends by sending `last_words` and breaking the connection.
+///
+/// When a body fails, hyper discards whatever it has not written yet. The checker expects the user
+/// to get every event, so the failure waits until hyper has let go of the last words.
+fn broken_event_stream(
+    events: impl Stream<Item = String> + Send + 'static,
+    last_words: &'static str,
 ) -> Result<Response> {
-    let body = StreamBody::new(events.map(|events| Ok(Frame::data(events?.into()))));
+    let (sender, written) = oneshot::channel();
+    let last_words = Bytes::from_owner(Watched { text: last_words, _until_written: sender });
+    let failure = written.into_stream().map(|_| Err(io::Error::other("breaking off on purpose")));
+    respond_with(events.map(Bytes::from).chain(stream::iter([last_words])).map(Ok).chain(failure))
+}
+
+/// Text whose sender can tell when it has been dropped.
+struct Watched {
+    text: &'static str,
+    _until_written: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
+fn respond_with(
+    events: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+) -> Result<Response> {
+    let body = StreamBody::new(events.map(|events| events.map(Frame::data)));
     let response = http::Response::builder().header(CONTENT_TYPE, "text/event-stream");
     Ok(response.body(body.boxed_unsync())?)
 }
@@ -126,4 +168,24 @@ fn attempt(observer: &Observer, request: &Request) -> Result<Attempt> {
         content: content.digest(),
         body_crc: crc32fast::hash(request.body()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_breaks_only_after_all_its_events_have_been_written() {
+        let handle = |_| broken_event_stream(stream::iter(["an event".into()]), "half an ev");
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(serve(listener, handle));
+
+        socket.write_all(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n").await.unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.ends_with("an event\r\nA\r\nhalf an ev\r\n"), "{answer:?}");
+    }
 }

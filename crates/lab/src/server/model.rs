@@ -1,36 +1,32 @@
 //! The model: answers each request with fresh text, on a schedule that waits for nobody.
 
-use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::stream;
 
 use super::timer::Timer;
-use super::{Request, Response, attempt, breakable_event_stream, openai};
+use super::{Request, Response, attempt, broken_event_stream, event_stream, openai};
 use crate::answer::Answer;
 use crate::observer::Observer;
 use crate::record::Entry;
 
-pub fn handle(observer: &Arc<Observer>, request: &Request) -> Result<Response> {
+const HALF_AN_EVENT: &str = r#"data: {"id":"#;
+
+pub fn handle(observer: &Arc<Observer>, request: &Request, timer: Timer) -> Result<Response> {
     let attempt = attempt(observer, request)?;
     let (harness, now) = (attempt.origin.harness, Instant::now());
     let answer = Answer::new(&observer.workload, harness, attempt.origin.turn, now);
     observer.judge(harness, |history| history.handle_model_request(&attempt, &answer, now));
 
-    let timer = Timer::new()?;
-    // The pause lets the last bytes be written first.
-    let cut = stream::iter(answer.is_cut.then_some(())).then(|()| async {
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        Err(io::Error::other("breaking off on purpose"))
-    });
+    let is_cut = answer.is_cut;
     let answer_stream =
         AnswerStream { observer: observer.clone(), harness, answer, timer, next: Some(0) };
     let bursts = stream::unfold(answer_stream, |mut answer_stream| async {
-        Some((Ok(answer_stream.next_burst().await?), answer_stream))
+        Some((answer_stream.next_burst().await?, answer_stream))
     });
-    breakable_event_stream(bursts.chain(cut))
+    if is_cut { broken_event_stream(bursts, HALF_AN_EVENT) } else { event_stream(bursts) }
 }
 
 struct AnswerStream {
@@ -60,9 +56,7 @@ impl AnswerStream {
             openai::write_text(&mut out, &answer.id, answer.text(index));
         }
         self.next = (after <= answer.events).then_some(after);
-        if self.next.is_none() && answer.is_cut {
-            out.push_str(r#"data: {"id":"#);
-        } else if self.next.is_none() {
+        if self.next.is_none() && !answer.is_cut {
             let arguments = format!(r#"{{"query":"{}"}}"#, answer.text(answer.events));
             let call = answer.calls_tool.then_some(("search", arguments.as_str()));
             openai::write_end(&mut out, &answer.id, call);

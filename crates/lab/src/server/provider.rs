@@ -34,6 +34,7 @@ struct Tally {
     requests: AtomicUsize,
     words: AtomicUsize,
     is_ending: AtomicBool,
+    last_prompt: std::sync::Mutex<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +90,11 @@ impl Provider {
         self.tally.requests.load(SeqCst)
     }
 
+    /// The body of the last of them.
+    pub fn last_prompt(&self) -> String {
+        self.tally.last_prompt.lock().expect("nothing panics with the lock").clone()
+    }
+
     /// How many words it has said.
     pub fn words(&self) -> usize {
         self.tally.words.load(SeqCst)
@@ -102,6 +108,8 @@ impl Provider {
 
 fn answer(request: &Request, tally: Arc<Tally>) -> Result<Response> {
     tally.requests.fetch_add(1, SeqCst);
+    *tally.last_prompt.lock().expect("nothing panics with the lock") =
+        String::from_utf8_lossy(request.body()).into();
     let (format, header, key) = match request.uri().path() {
         "/v1/chat/completions" => {
             (Format::OpenAi, "authorization", format!("Bearer {}", Provider::KEY))

@@ -1,6 +1,7 @@
 //! The receiving half of one direction of a stream.
 
 use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
 
 use super::{ACK_BYTES, Ending, Frame, Progress, Violation, WINDOW_BYTES, discard};
 use crate::Offset;
@@ -9,7 +10,7 @@ use crate::sabotage::Safeguard;
 /// Drops what it has seen before, holds the rest until it is consumed, and acknowledges that.
 ///
 /// What it has sent on the current link is not part of its saved state.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receiver {
     received: Progress,
     /// The bytes just before `received`, or before the ending.
@@ -19,7 +20,7 @@ pub struct Receiver {
     sent: Sent,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Sent {
     ack: Offset,
     stop: bool,

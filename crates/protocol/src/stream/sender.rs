@@ -1,6 +1,7 @@
 //! The sending half of one direction of a stream.
 
 use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
 
 use super::{Ending, FRAME_BYTES, Frame, Progress, Violation, WINDOW_BYTES, discard};
 use crate::Offset;
@@ -10,7 +11,7 @@ use crate::sabotage::Safeguard;
 ///
 /// What was sent on the current link is not part of its saved state: a restored sender starts from
 /// the last acknowledgement until it is [rewound](Self::rewind).
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sender {
     acknowledged: Progress,
     /// The bytes from `acknowledged` on.
@@ -71,6 +72,11 @@ impl Sender {
     /// Whether this direction is over and nothing of it will ever be asked for again.
     pub fn is_finished(&self) -> bool {
         self.stopped || self.end.is_some_and(|(offset, _)| self.acknowledged.offset > offset)
+    }
+
+    /// The bytes that await acknowledgement.
+    pub fn kept(&self) -> &[u8] {
+        &self.kept
     }
 
     /// How many bytes await acknowledgement.

@@ -2,7 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use driftwood_continuation::{Continuation, Frame, Value};
+use driftwood_continuation::{Continuation, Dormant, Frame, Value};
+use driftwood_http::websocket::Messages;
 use driftwood_http::{Body, Chunking};
 use driftwood_protocol::stream::{
     Digest, Ending, Failure, Opening, Progress, Receiver, ReceiverState, Sender, SenderState,
@@ -14,7 +15,8 @@ use driftwood_protocol::{
 
 use super::{Convert, Malformed, convert, stored};
 
-convert!(struct Continuation as stored::Continuation { frames, globals, tables });
+convert!(struct Continuation as stored::Continuation { frames, dormant, globals, tables });
+convert!(struct Dormant<Value> as stored::Dormant { frames, depth });
 convert!(struct Frame<Value> as stored::Frame { shape, function, site, values });
 convert!(enum Value as stored::Value {
     I32(n), I64(n), F32(bits), F64(bits), V128(bytes), Func(place), NullFunc, NullExtern,
@@ -26,6 +28,8 @@ convert!(enum Chunking as stored::Chunking {
     TrailerStart, Trailer, TrailerLf, LastLf, Nothing,
 });
 
+convert!(struct Messages as stored::Messages { header, payload_bytes, is_fragmented, is_closed });
+
 convert!(struct Boot(u64));
 convert!(struct Offset(u64));
 convert!(struct ProgramId(u64));
@@ -33,10 +37,10 @@ convert!(struct Digest(u32));
 convert!(struct ModuleHash(String));
 
 convert!(struct Spec as stored::Spec {
-    id, uid, name, app, module, args, env, memory_bytes, journal, max_delay_ms, egress,
-});
+    id, uid, name, app, module, args, env, edits, memory_bytes, journal, max_delay_ms, egress,
+} without { own_env });
 convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });
-convert!(struct EgressRule as stored::EgressRule { to, retry, headers });
+convert!(struct EgressRule as stored::EgressRule { to, retry, headers, allow, public_only });
 convert!(struct Target as stored::Target { scheme, host, port });
 convert!(enum Scheme as stored::Scheme { Http, Https, Tcp, Tls });
 convert!(enum Retry as stored::Retry { Idempotent, Never });

@@ -35,13 +35,18 @@ pub fn decode_spec(bytes: &[u8]) -> Result<Spec, Unreadable> {
 
 /// Encodes something that is stored on its own, and so needs a version and a checksum.
 pub(crate) fn wrap<S: Serialize>(level: FormatLevel, value: &S) -> Vec<u8> {
-    envelope::wrap(level, &postcard::to_stdvec(value).expect("stored types are plain data"))
+    envelope::wrap(level, &encode(value))
 }
 
 /// Reads what [`wrap`] wrote.
 pub(crate) fn open<'a, S: Deserialize<'a>>(bytes: &'a [u8]) -> Result<S, Unreadable> {
     let (_level, body) = envelope::open(bytes)?;
     decode_whole(body).map_err(|_| Unreadable::Damaged)
+}
+
+/// Encodes something that is stored inside a record.
+pub(crate) fn encode<S: Serialize>(value: &S) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("stored types are plain data")
 }
 
 /// Postcard by itself ignores bytes that are left over, which would hide a field from a later layout.

@@ -39,7 +39,7 @@ fn describe_v1() -> String {
     }
     trace! {
         Checkpoint Summary Spec
-        Answer Channel Chunking Content Ending Error Event Exchange Failure Framing Future Input
+        Answer Channel Chunking Content Dialogue Ending Error Event Exchange Failure Framing Future Input
         IpAddress JournalMode Object Opening Output Place Pollable Record Resource Retry Scheme
         Serial Socket Stage TcpStage Value
     }

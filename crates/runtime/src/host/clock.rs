@@ -58,6 +58,11 @@ impl Clock {
         distance(self.now, uptime_ns.wrapping_add(self.uptime_offset_ns))
     }
 
+    /// What this clock would read at `uptime_ns`, if it caught up.
+    pub fn at(&self, uptime_ns: u64) -> Instant {
+        self.now.saturating_add(self.lag_ns(uptime_ns))
+    }
+
     /// The uptime at which the real clock reaches `instant`.
     pub fn uptime_of(&self, instant: Instant) -> u64 {
         // Deadlines centuries away must not wrap round into the past.

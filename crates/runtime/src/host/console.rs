@@ -35,7 +35,36 @@ struct Tap {
     bytes: usize,
 }
 
+/// A console that is not written to any more, in little memory.
+pub(crate) struct RestingConsole {
+    compressed: Box<[u8]>,
+    start: Offset,
+    bytes: usize,
+}
+
+impl RestingConsole {
+    /// Like [`Console::since`].
+    pub fn since(&self, from: Offset) -> (Offset, Vec<u8>) {
+        let skip = from.since(self.start).min(self.bytes);
+        // Whoever follows the output asks again and again, and there is never any more.
+        if skip == self.bytes {
+            return (self.start.after(skip), Vec::new());
+        }
+        let ring = zstd::bulk::decompress(&self.compressed, self.bytes);
+        (self.start.after(skip), ring.expect("we compressed it").split_off(skip))
+    }
+}
+
 impl Console {
+    pub fn into_resting(self) -> RestingConsole {
+        let compressed = zstd::bulk::compress(&self.ring, 1).expect("any bytes can be compressed");
+        RestingConsole {
+            compressed: compressed[..].into(),
+            start: self.ring_start,
+            bytes: self.ring.len(),
+        }
+    }
+
     pub(super) fn write(&mut self, channel: Channel, bytes: &[u8]) {
         if let Some(tap) = &mut self.tap {
             tap.bytes += bytes.len();
@@ -55,6 +84,14 @@ impl Console {
     pub fn since(&self, from: Offset) -> (Offset, Vec<u8>) {
         let skip = from.since(self.ring_start).min(self.ring.len());
         (self.ring_start.after(skip), self.ring[skip..].to_vec())
+    }
+
+    /// Puts an earlier program's output, which begins at `start`, before all that this one has written.
+    pub(super) fn follow(&mut self, start: Offset, earlier: &[u8]) {
+        let own = std::mem::take(&mut self.ring);
+        self.ring_start = start;
+        self.write(Channel::Stdout, earlier);
+        self.write(Channel::Stdout, &own);
     }
 
     pub fn unread_stdin(&self) -> usize {

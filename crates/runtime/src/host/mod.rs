@@ -9,8 +9,10 @@ mod console;
 mod entropy;
 mod error;
 mod fs;
+mod grants;
 mod memory_limit;
 mod net;
+mod succession;
 mod wait;
 
 use std::sync::Arc;
@@ -23,16 +25,18 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 pub use self::console::Channel;
-pub(crate) use self::console::Console;
+pub(crate) use self::console::{Console, RestingConsole};
 use self::entropy::Entropy;
 pub(crate) use self::entropy::{MAX_DRAW_BYTES, Seed};
 pub(crate) use self::error::Error;
 use self::fs::FileSystem;
 pub use self::fs::Files;
 pub(crate) use self::fs::{Bundle, Inode, Kind, Open};
+pub(crate) use self::grants::Grants;
 use self::memory_limit::MemoryLimit;
 use self::net::Net;
-pub(crate) use self::net::{Arrival, InvalidArrival, Key, RestingStreams, SocketId};
+pub(crate) use self::net::{Arrival, Carried, InvalidArrival, Key, RestingStreams, SocketId};
+pub(crate) use self::net::{STATE_PATH, final_head};
 pub use self::wait::Demands;
 use self::wait::Wait;
 pub(crate) use self::wait::{Interest, Timer};
@@ -49,6 +53,7 @@ pub(crate) struct Host {
     pub console: Console,
     pub fs: FileSystem,
     pub net: Net,
+    pub grants: Grants,
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
     exit_code: Option<i32>,
@@ -67,6 +72,7 @@ impl Host {
             console,
             fs,
             net,
+            grants: Grants::default(),
             wait,
             memory_limit: MemoryLimit::default(),
             exit_code: None,
@@ -105,6 +111,8 @@ impl Host {
                 self.console.stdin_open = more;
             }
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
+            Record::Egress(rules) => self.grant(rules)?,
+            Record::Predecessor(bytes) => self.succeed(bytes)?,
         }
         Ok(())
     }
@@ -169,9 +177,18 @@ impl Host {
     pub fn connect(&mut self, address: &str) -> Result<SocketId, Error> {
         let (host, port) = address.rsplit_once(':').ok_or(Error::Invalid)?;
         let port = port.parse().map_err(|_| Error::Invalid)?;
-        let rule =
-            self.spec.egress_to(host.trim_matches(['[', ']']), port).ok_or(Error::NotGranted)?;
-        self.net.connect(rule)
+        let rule = self.grants.rule_for(host.trim_matches(['[', ']']), port);
+        let rule = rule.ok_or_else(|| self.refuse(address))?;
+        self.net.connect(&rule)
+    }
+
+    /// Says in the guest's own log, which is bounded, that no rule lets it reach `place`.
+    pub fn refuse(&mut self, place: &str) -> Error {
+        // Not `escape_debug`, whose output depends on the compiler's version of Unicode.
+        let place = place.escape_default().to_string();
+        let line = format!("driftwood: no egress rule allows {place:.300}\n");
+        self.console.write(Channel::Stderr, line.as_bytes());
+        Error::NotGranted
     }
 
     /// The next user. They queue from the program's start, whether or not it listens yet.
@@ -203,7 +220,7 @@ impl Host {
 
     /// Sends all of `bytes`, past the socket's room if need be. The caller bounds by how much.
     pub fn send_whole(&mut self, socket: SocketId, bytes: &[u8]) -> Result<(), Error> {
-        self.net.write(socket, bytes)?;
+        self.net.write(socket, bytes, &self.grants)?;
         self.add_to_digest(xxh3_64(bytes));
         Ok(())
     }
@@ -214,5 +231,5 @@ impl Host {
 }
 
 convert!(struct Host as stored::Host {
-    clock, entropy, console, fs, net, wait, memory_limit, exit_code, digest,
+    clock, entropy, console, fs, net, grants, wait, memory_limit, exit_code, digest,
 } without { spec });

@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Call, Function, Resources, Stop};
 use super::{
-    cli, clocks, files, filesystem, handles, http, ingress, names, poll, random, sockets, stdio,
-    streams,
+    cli, clocks, files, filesystem, handles, http, ingress, names, poll, random, sockets, stacks,
+    stdio, streams,
 };
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Error;
@@ -38,8 +38,15 @@ struct Binding {
 
 /// Whether `interface` belongs to WASI 0.2, or is our own.
 pub(crate) fn is_served(interface: &str) -> bool {
-    [DROP.0, files::INTERFACE, ingress::INTERFACE, http::fetch::INTERFACE, stdio::INTERFACE]
-        .contains(&interface)
+    [
+        DROP.0,
+        files::INTERFACE,
+        ingress::INTERFACE,
+        http::fetch::INTERFACE,
+        stacks::INTERFACE,
+        stdio::INTERFACE,
+    ]
+    .contains(&interface)
         || interface.starts_with("wasi:") && interface.contains("@0.2.")
 }
 
@@ -99,10 +106,8 @@ impl Binding {
 
     /// Returns the core result, or zero.
     async fn call(&self, mut caller: Caller<'_, Context>, params: &[Val]) -> wasmtime::Result<u64> {
-        let misuse = |violation| {
-            let component::Import { interface, function, .. } = &self.import;
-            Misuse { function: format!("{interface}#{function}"), violation }
-        };
+        let component::Import { interface, function, .. } = &self.import;
+        let misuse = |violation| Misuse { function: format!("{interface}#{function}"), violation };
         // Refusing host calls from the allocator means that no checkpoint has to hold a partly
         // written result.
         if caller.data().lowered.is_some() {
@@ -112,6 +117,9 @@ impl Binding {
             Val::I32(word) => word.cast_unsigned().into(),
             _ => param.i64().unwrap_or_default().cast_unsigned(),
         }));
+        if interface == stacks::INTERFACE && stacks::call(&mut caller, function, &words)? {
+            return Ok(0);
+        }
         let attempt = |state: &mut State, memory: &mut [u8]| {
             let lowered = self.attempt(state, &words, memory).transpose();
             let exited = state.host.exit_code().is_some();

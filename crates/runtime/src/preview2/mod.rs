@@ -16,6 +16,7 @@ mod names;
 mod poll;
 mod random;
 mod sockets;
+mod stacks;
 mod stdio;
 mod streams;
 

@@ -13,6 +13,9 @@ use super::{Call, Outcome, Stop, functions, names};
 use crate::format::{convert, stored};
 use crate::host::{Error, SocketId};
 
+/// Requests for `/.driftwood/state` come from here, so that an SDK can answer them in front of a server
+/// without reading anything from its users.
+const STATE_CALL_PORT: u16 = 1;
 /// Stands in for whichever port a kernel would have chosen.
 const EPHEMERAL_PORT: u16 = 49152;
 
@@ -159,8 +162,8 @@ impl Call<'_> {
         self.handles.get::<Token>(network)?;
         self.handles.edit(socket, |tcp: &mut Box<Tcp>| {
             tcp.check(&[Stage::Fresh, Stage::Bound], address)?;
-            let authority = names::authority_of(&self.host.spec().egress, address);
-            let socket = self.host.connect(&authority.ok_or(Error::NotGranted)?)?;
+            let authority = names::authority_of(&self.host.grants, address);
+            let socket = self.host.connect(&authority)?;
             (tcp.stage, tcp.remote) = (Stage::Connecting(socket), address);
             Ok(())
         })
@@ -178,7 +181,10 @@ impl Call<'_> {
             return Err(Stop::code("invalid-state"));
         }
         let socket = self.host.accept()?;
-        let tcp = Box::new(Tcp { stage: Stage::Connected(socket), ..listener });
+        let mut tcp = Box::new(Tcp { stage: Stage::Connected(socket), ..listener });
+        if self.host.net.is_state_call(socket) {
+            tcp.remote.set_port(STATE_CALL_PORT);
+        }
         let (tcp, (input, output)) = (self.handles.insert(tcp)?, self.streams(socket)?);
         Ok((tcp, input, output))
     }

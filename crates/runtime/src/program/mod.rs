@@ -1,7 +1,11 @@
 //! One incarnation of a program, as a state machine that its embedder drives.
 
+mod call;
+mod handover;
 mod replaying;
 mod saving;
+mod succession;
+mod takeover;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +17,8 @@ use driftwood_protocol::{Boot, Frame, Offset, ProgramId, Spec, StreamId};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::handover::Handover;
+pub use self::takeover::Takeover;
 use crate::checkpoint::{self, Decoded, Owner};
 use crate::guest::Guest;
 use crate::limits::check_memory;
@@ -56,7 +62,7 @@ pub struct Program {
 impl Program {
     /// A program that has not run yet.
     pub fn new(code: &Code, spec: &Spec) -> Result<Self, Fault> {
-        let state = State::new(spec, code.bundle());
+        let state = State::new(spec, code.bundle(spec)?);
         Self::assemble(code, spec, state, |recorder| Guest::new(code, recorder, spec.memory_bytes))
     }
 
@@ -64,7 +70,7 @@ impl Program {
     pub fn restore(code: &Code, spec: &Spec, image: Image) -> Result<Self, Fault> {
         let Decoded { guest, mut state, .. } =
             checkpoint::decode(&owner(code, spec), image.state())?;
-        state.host.reattach(spec, code.bundle());
+        state.host.reattach(spec, code.bundle(spec)?);
         Self::assemble(code, spec, state, |recorder| Guest::restore(code, recorder, &guest, &image))
     }
 
@@ -119,6 +125,11 @@ impl Program {
     /// Each chunk builds on the one before, so none may be left out of the journal.
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         self.recorder.lock().take_chunk()
+    }
+
+    /// Whether there are records that no chunk holds yet.
+    pub fn has_records(&self) -> bool {
+        !self.recorder.lock().is_covered()
     }
 
     /// The next frame to send, once every chunk taken so far is durable. Frames caused by a chunk

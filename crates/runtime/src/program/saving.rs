@@ -1,6 +1,6 @@
 //! Checkpoints of a program.
 
-use driftwood_image::{Precopy, Prefetch, Snapshot};
+use driftwood_image::{Backing, Precopy, Prefetch, Snapshot};
 
 use super::Program;
 use crate::Fault;
@@ -9,8 +9,9 @@ use crate::recorder::Interrupt;
 
 impl Program {
     /// Most of the next checkpoint's work, if it can be done while the guest runs.
-    pub fn precopy(&self) -> Option<Precopy> {
-        self.guest.precopy(self.memory_bytes())
+    pub fn precopy(&mut self) -> Option<Precopy> {
+        let memory_bytes = self.memory_bytes();
+        self.guest.tracker().precopy(memory_bytes)
     }
 
     /// Whether [`Self::checkpoint`] would succeed. A guest that is in mid-computation will now yield
@@ -38,12 +39,27 @@ impl Program {
 
     /// Makes the next checkpoint a whole image, which builds on no earlier layer.
     pub fn rebase(&mut self) {
-        self.guest.rebase();
+        self.guest.tracker().rebase();
     }
 
-    /// Work that loads what a restore has left to be loaded when it is touched, if there is any.
-    pub fn prefetch(&self) -> Option<Prefetch> {
-        self.guest.prefetch()
+    /// Work that fetches the pages that are left to be loaded when they are touched, if there are any.
+    pub fn prefetch(&mut self) -> Option<Prefetch> {
+        self.guest.tracker().prefetch()
+    }
+
+    /// Loads such pages from `backing` from now on. With `evict`, cold pages are to join them.
+    pub fn back_with(&mut self, backing: Backing, evict: bool) {
+        self.guest.tracker().back_with(backing, evict);
+    }
+
+    /// Whether [`Self::evict`] has anything to do.
+    pub fn is_evicting(&self) -> bool {
+        self.guest.is_evicting()
+    }
+
+    /// Drops a few cold pages from memory.
+    pub fn evict(&mut self) {
+        self.guest.evict();
     }
 
     fn capture(&mut self) -> Result<Option<Snapshot>, Fault> {

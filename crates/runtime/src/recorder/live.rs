@@ -7,8 +7,8 @@ use driftwood_protocol::{Boot, FormatLevel};
 
 use super::{Live, Mode, Recorder, SLICE_BYTES, State, nanos};
 use crate::checkpoint::Idle;
-use crate::chunk::{Summary, Writer};
-use crate::host::{InvalidArrival, Seed};
+use crate::chunk::{Reader, Summary, Writer};
+use crate::host::{Arrival, InvalidArrival, Seed};
 use crate::record::Record;
 use crate::{Input, World};
 
@@ -47,6 +47,24 @@ impl Recorder {
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.limit_memory(self.state.host.spec().memory_bytes);
+        if let Some(rules) = self.state.host.new_egress() {
+            self.admit_own(Record::Egress(&rules));
+        }
+        // An upgrade that was under way ended with the last incarnation.
+        for call in self.state.host.net.streams.open_calls() {
+            self.admit_own(Record::Network(Arrival::HangUp(call)));
+        }
+    }
+
+    /// Goes back to where a replay of all its chunks would be.
+    pub fn end_live(&mut self) {
+        assert!(self.is_covered(), "a chunk has not been taken");
+        self.mode = Mode::Replay { reader: Reader::default(), has_invalid_record: false };
+    }
+
+    /// Whether the present chunk has room for more records.
+    pub fn has_room(&self) -> bool {
+        matches!(&self.mode, Mode::Live(live) if live.writer.len() < SLICE_BYTES)
     }
 
     fn limit_memory(&mut self, bytes: u64) {
@@ -57,7 +75,7 @@ impl Recorder {
 
     /// Admits queued inputs, as many as one chunk should hold.
     pub fn admit_inputs(&mut self) {
-        while matches!(&self.mode, Mode::Live(live) if live.writer.len() < SLICE_BYTES)
+        while self.has_room()
             && let Some(input) = self.inbox.pop_front()
         {
             let streams = &self.state.host.net.streams;
@@ -188,7 +206,7 @@ impl Recorder {
         }
     }
 
-    pub(super) fn admit_own(&mut self, record: Record<'_>) {
+    pub fn admit_own(&mut self, record: Record<'_>) {
         self.admit(record).expect("only an anchor's frames can fail to fit");
     }
 }

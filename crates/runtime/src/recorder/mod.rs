@@ -136,7 +136,7 @@ impl Recorder {
     }
 
     /// Journals a record and applies it. All nondeterminism passes through here.
-    fn admit(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
+    pub fn admit(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         let Mode::Live(live) = &mut self.mode else { unreachable!("replay admits nothing new") };
         self.state.host.apply(record)?;
         live.writer.follow(live.world.format_level());

@@ -110,6 +110,25 @@ fn outcome(component: &str) -> Result<Step, Fault> {
 }
 
 #[test]
+fn an_exception_passes_from_one_module_of_a_component_to_another() {
+    let component = format!(
+        r#"(component
+  (core module $library
+    (memory 1) (tag $other) (tag $tag (export "tag") (param i32))
+    (func (export "throw") (throw $tag (i32.const 7))))
+  (core instance $library (instantiate $library))
+  (core module $main
+    (import "" "tag" (tag $tag (param i32))) (import "" "throw" (func $throw))
+    (func (export "run") (result i32)
+      (block $caught (result i32) (try_table (catch $tag $caught) (call $throw)) (i32.const 0))
+      (i32.ne (i32.const 7))))
+  (core instance $main (instantiate $main (with "" (instance $library))))
+  {EXPORT_RUN})"#
+    );
+    assert_eq!(outcome(&component), Ok(Step::Exited(0)));
+}
+
+#[test]
 fn what_run_returns_is_the_exit_code() {
     // The one pollable is ready: a list of length 1, wherever the allocator put it.
     let body = "(call $poll (i32.const 0) (i32.const 1) (i32.const 8))

@@ -1,5 +1,9 @@
 //! The bundle and `/tmp`. Go's own tests of package `os` cover the rest.
 
+use driftwood_protocol::Spec;
+use driftwood_runtime::{Fault, Program, edits_between};
+
+use crate::rig::{DISRUPTIONS, spec};
 use crate::scripted::*;
 
 const CREATE: u64 = 1;
@@ -24,6 +28,30 @@ fn the_bundle_can_be_read_but_not_changed_or_left() {
         assert_eq!(open(guest, "etc/new", CREATE, WRITE), Err(READ_ONLY));
         assert_eq!(unlink(guest, "etc/motd"), Err(READ_ONLY));
     });
+}
+
+#[test]
+fn an_edit_is_seen_by_its_program_alone_and_must_fit_the_module() {
+    let mut edited = files();
+    edited.insert("etc/motd", "hello again");
+    let edits = edits_between(&files(), &edited).unwrap();
+    let read = |spec, disruption| {
+        let mut guest = ScriptedGuest::with(spec, disruption);
+        let fd = open(&mut guest, "etc/motd", 0, READ).unwrap();
+        guest.read(fd).unwrap()
+    };
+    for disruption in DISRUPTIONS {
+        assert_eq!(read(Spec { edits: edits.clone(), ..spec() }, disruption), "hello again");
+        assert_eq!(read(spec(), disruption), "hello");
+    }
+
+    edited.insert("etc/new", "");
+    assert_eq!(edits_between(&files(), &edited), None);
+    for (path, edit) in [("etc/new", edits["etc/motd"].clone()), ("etc/motd", "nonsense".into())] {
+        let spec = Spec { edits: [(path.into(), edit)].into(), ..spec() };
+        let started = Program::new(&ScriptedGuest::new().code, &spec);
+        assert!(matches!(started, Err(Fault::Trap { reason, .. }) if reason.contains(path)));
+    }
 }
 
 #[test]

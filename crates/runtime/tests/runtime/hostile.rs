@@ -137,7 +137,7 @@ fn a_module_that_cannot_run_here_is_told_why() {
         (memory.into(), "exports no function `_start`"),
         (format!("{memory} (memory 1) {start}"), "exactly one 32-bit memory"),
         (format!("{} {memory} {start}", "(table 0 funcref)".repeat(33)), "33 tables"),
-        (format!("(tag) {memory} {start}"), "exception handling"),
+        (format!("(tag (param i64)) {memory} {start}"), "exception handling"),
     ] {
         let error =
             prepare(&wat::parse_str(module).unwrap(), &Files::default()).unwrap_err().to_string();

@@ -18,8 +18,7 @@ pub const OTHER_ANCHOR: Boot = Boot(0xb);
 const TODAY: Duration = Duration::from_secs(1_800_000_000);
 
 pub fn spec() -> Spec {
-    let rule =
-        |to: &str, retry| EgressRule { to: to.parse().unwrap(), retry, headers: BTreeMap::new() };
+    let rule = |to: &str, retry| EgressRule { retry, ..EgressRule::new(to.parse().unwrap()) };
     let egress = vec![
         rule("http://model", Retry::Idempotent),
         rule("https://bank", Retry::Never),
@@ -216,10 +215,11 @@ impl Rig {
 
     pub fn checkpoint(&mut self) -> bool {
         let Some(snapshot) = self.program.checkpoint().unwrap() else { return false };
+        let memory_bytes = snapshot.memory_bytes();
         self.layers.push(snapshot.encode());
         self.covered = self.chunks.len();
         let sizes: Vec<_> = self.layers.iter().map(|layer| layer.len() as u64).collect();
-        if let Some(from) = driftwood_image::compaction(&sizes, snapshot.memory_bytes()) {
+        if let Some(from) = driftwood_image::compaction(&sizes, memory_bytes) {
             let merged = driftwood_image::merge(&self.layers.split_off(from)).unwrap();
             self.layers.push(merged);
         }

@@ -1,5 +1,6 @@
 //! The machines, which are started, killed and started again.
 
+mod anchors;
 mod copies;
 mod nodes;
 mod workers;
@@ -14,6 +15,7 @@ use driftwood_encryption::{Keys, Place};
 use driftwood_executor::{CheckpointLimits, Monitor, TailLimit};
 use driftwood_journal::Rolling;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use self::workers::Workers;
@@ -52,6 +54,7 @@ struct Computer {
     process: Option<Pid>,
     down_until: Duration,
     terminate: CancellationToken,
+    replace: Arc<Notify>,
     wall_at_start: Duration,
     disk: Disk,
     cache_disk: CacheDisk,
@@ -257,5 +260,6 @@ fn limits() -> CheckpointLimits {
         checkpoint: limit(usual.checkpoint, &[300, 2_000, 20_000]),
         sole_checkpoint: limit(usual.sole_checkpoint, &[300, 2_000, 20_000]),
         sleep_after: chance::millis(100..chance::pick(&[300, 3_000])),
+        evict_above_percent: chance::pick(&[0, 100]),
     }
 }

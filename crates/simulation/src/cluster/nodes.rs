@@ -3,14 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_anchor::{Anchor, Membership, Trust};
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_controller::{Controller, Policy, Stores};
 use driftwood_encryption::Keys;
 use driftwood_executor::{DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
-use driftwood_protocol::Boot;
 use driftwood_runtime::World;
 use driftwood_worker::InProcess;
 use rand::SeedableRng;
@@ -18,10 +16,10 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::{Cluster, FLAWED_ARTIFACT_KEY, bookie_address, rack, user_address};
+use super::{Cluster, FLAWED_ARTIFACT_KEY, bookie_address, rack};
 use crate::guest::{self, BUILD};
 use crate::world::net::Tcp;
-use crate::world::{self, Host, chance, sleep, tally};
+use crate::world::{self, Host, chance, sleep};
 
 impl Cluster {
     /// Runs the node that belongs on `host`, until it exits.
@@ -88,28 +86,6 @@ impl Cluster {
         cache
     }
 
-    async fn run_anchor(&self, host: Host, terminate: CancellationToken) {
-        thread_local!(static TRUST: Trust = Trust::nobody());
-        let boot = Boot(chance::bits());
-        self.history().handle_anchor_started(world::current(), boot);
-        let config = driftwood_anchor::Config {
-            boot,
-            listen: user_address(host),
-            link_listen: format!("{host}:2"),
-            advertise: None,
-            cluster: Arc::new(Tcp),
-            outside: Arc::new(Tcp),
-            trust: TRUST.with(Trust::clone),
-        };
-        let (name, controllers) = (host.to_string(), self.control_addresses());
-        let anchor = Anchor::bind(config).await.expect("its addresses are free");
-        let membership = Membership { name, rack: rack(host), controllers };
-        if anchor.serve(membership, terminate.cancelled()).await.is_err() {
-            tally("anchors evicted");
-            self.history().handle_eviction(world::current());
-        }
-    }
-
     async fn run_controller(&self, host: Host) {
         let config = driftwood_controller::Config {
             name: host.to_string(),
@@ -147,7 +123,7 @@ impl Cluster {
         .with_rolling(self.rolling)
     }
 
-    fn control_addresses(&self) -> Vec<String> {
+    pub(super) fn control_addresses(&self) -> Vec<String> {
         self.all(Host::Controller).iter().map(|host| format!("{host}:1")).collect()
     }
 }

@@ -10,7 +10,8 @@ use driftwood_runtime::Artifact;
 use driftwood_worker::{Command, Connection, Event, InProcess, Launcher, Sample, Template};
 use parking_lot::Mutex;
 
-use crate::world::{chance, now, tally};
+use crate::world::moments::{Moment, announce};
+use crate::world::{chance, current, now, tally};
 
 /// All the workers of one machine.
 #[derive(Clone, Default)]
@@ -68,6 +69,13 @@ impl Template for Harmable<Arc<dyn Template>> {
 
 impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
     fn push(&mut self, command: Command) {
+        match command {
+            Command::Try(_) => announce(Moment::StartsSuccessor, current().host),
+            Command::HandOver(_) => announce(Moment::AsksForState, current().host),
+            Command::TakeOver(_) => announce(Moment::GetsState, current().host),
+            Command::Fork(_) => announce(Moment::Forks, current().host),
+            _ => {}
+        }
         self.0.push(command);
     }
 
@@ -78,7 +86,12 @@ impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
         match fate {
             Fate { is_killed: true, .. } => Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
             Fate { stopped_until, .. } if now() < *stopped_until => Poll::Pending,
-            Fate { .. } => self.0.poll_event(cx),
+            Fate { .. } => self.0.poll_event(cx).map_ok(|event| {
+                if matches!(event, Event::TookOver) {
+                    announce(Moment::JournalsSuccessor, current().host);
+                }
+                event
+            }),
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod anchors;
 mod cause;
+mod changes;
 mod effects;
 mod impairments;
 mod programs;
@@ -33,6 +34,8 @@ pub struct History {
     pub has_random_faults: bool,
     /// Whether any program's memory may be its only good copy, which a trap would destroy.
     pub has_early_corruption: bool,
+    /// Whether users make programs fail far more often than usual.
+    pub traps_often: bool,
     has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
@@ -48,6 +51,7 @@ impl History {
             impairments: Impairments::new(hosts),
             has_random_faults: false,
             has_early_corruption: false,
+            traps_often: false,
             has_faulty_processor,
             programs: BTreeMap::new(),
             records: BTreeMap::new(),
@@ -69,6 +73,7 @@ impl History {
         if self.records.contains_key(&(record.identity, record.serial)) {
             violate(format!("fork or duplicate: {record:?} has the serial of another"));
         }
+        self.check_changes(program, record);
         self.add(record);
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Incarnation, Outcome};
 
+use super::changes::Changes;
 use super::{Cause, History};
 use crate::guest::EXIT_CODE;
 use crate::world::{now, tally, violate};
@@ -18,6 +19,7 @@ const DAMAGED: [&str; 2] = ["corrupt", "store has no"];
 #[derive(Clone, Default)]
 pub struct ProgramHistory {
     pub(super) identity: Option<u64>,
+    pub(super) changes: Changes,
     pub clean_ends: u64,
     pub may_stop: bool,
     pub may_exit: bool,

@@ -57,12 +57,18 @@ impl User {
 
     /// Whether the program can be reached through `anchor`, or else has ended.
     pub async fn probe(&self, anchor: Host) -> bool {
+        matches!(self.look_in(anchor).await, Some(CloseReason::Closing | CloseReason::Refused(410)))
+    }
+
+    /// Whether the program itself answers through `anchor`.
+    pub async fn is_served(&self, anchor: Host) -> bool {
+        self.look_in(anchor).await == Some(CloseReason::Closing)
+    }
+
+    async fn look_in(&self, anchor: Host) -> Option<CloseReason> {
         let at_once = CancellationToken::new();
         at_once.cancel();
-        matches!(
-            self.visit(anchor, &at_once).await,
-            Some(CloseReason::Closing | CloseReason::Refused(410))
-        )
+        self.visit(anchor, &at_once).await
     }
 
     async fn visit(&self, anchor: Host, faults_over: &CancellationToken) -> Option<CloseReason> {
@@ -133,9 +139,14 @@ impl Visit<'_> {
     fn take_turn(&mut self) {
         let mut history = self.user.cluster.history();
         let may_trap = !history.has_early_corruption;
+        let must_trap = history.traps_often && chance::one_in(20);
         let subject = history.subject(self.user.program);
         if !self.user.may_block && now() < FLOODS_UNTIL && chance::one_in(10) {
             return self.flood();
+        }
+        if must_trap {
+            subject.may_trap = true;
+            return self.transcript.send_command(Command::Trap);
         }
         match chance::within(0..1000) {
             0..400 => self.transcript.send_command(Command::AskModel),

@@ -6,7 +6,7 @@ use tokio::sync::oneshot;
 
 use super::{Host, Pid, schedule_turn};
 
-/// What a node has just asked of a store.
+/// What a node has just asked of a store, or heard from or told a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
     SavesProgram,
@@ -16,10 +16,15 @@ pub enum Moment {
     FetchesLayer,
     FencesLedger,
     ReadsLog,
+    StartsSuccessor,
+    AsksForState,
+    GetsState,
+    JournalsSuccessor,
+    Forks,
 }
 
 impl Moment {
-    pub const ALL: [Self; 7] = [
+    pub const OF_STORES: [Self; 7] = [
         Self::SavesProgram,
         Self::ChangesChain,
         Self::ChangesLedger,
@@ -27,6 +32,16 @@ impl Moment {
         Self::FetchesLayer,
         Self::FencesLedger,
         Self::ReadsLog,
+    ];
+    /// Each step of an upgrade and of a fork.
+    pub const OF_CHANGES: [Self; 7] = [
+        Self::StartsSuccessor,
+        Self::AsksForState,
+        Self::GetsState,
+        Self::JournalsSuccessor,
+        Self::SavesProgram,
+        Self::Forks,
+        Self::StoresLayer,
     ];
 }
 

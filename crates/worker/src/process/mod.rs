@@ -1,5 +1,6 @@
 //! Workers as processes. Each module has a zygote, which has loaded its code and forks them.
 
+mod priority;
 mod serve;
 mod slices;
 mod world;
@@ -83,6 +84,12 @@ impl Template for Loaded {
 
 impl Connection for Child {
     fn push(&mut self, command: Command) {
+        // With no bytes to fill the socket, a whole chain waits there when its worker first runs. Each
+        // refill would cost a turn on a core, just when a failover has made those scarce.
+        let command = match command {
+            Command::Layer(layer) => Command::Layer(layer.in_file()),
+            command => command,
+        };
         Child::push(self, &command);
     }
 

@@ -6,21 +6,17 @@ use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 
-use driftwood_image::Source;
-use driftwood_runtime::{Code, Engine};
-use driftwood_sandbox::{Channel, Limits, Wait, confine, fork_on_request, parent_channel};
+use driftwood_runtime::{Code, Engine, World};
+use driftwood_sandbox::{Channel, Limits, Wait, be_nice, confine, fork_on_request, parent_channel};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustix::io::retry_on_intr;
 
+use super::priority::{JOB_NICENESS, Priority};
 use super::world::thread_cpu;
-use super::{Confine, Load, SystemWorld, memory_file, slices};
+use super::{Confine, Load, SystemWorld, slices};
 use crate::Event;
 use crate::runner::{Done, Job, Runner};
 
-/// The executor carries every guest's events, so it comes first when cores are short.
-const GUEST_NICENESS: i32 = 5;
-/// Not the idle class: a job holds locks that its own guest may wait for.
-const JOB_NICENESS: i32 = 10;
 /// When memory runs out, the kernel should kill a worker and not the executor.
 const OOM_SCORE_ADJUSTMENT: &str = "500";
 /// A backstop against bugs, as the runtime enforces the guest's own limit. A capture holds one copy
@@ -29,10 +25,8 @@ const MEMORY_PER_GUEST_MEMORY: u64 = 3;
 /// The guest's stack, its connections' buffers and `/tmp`, which come to 0.7 GiB at their limits,
 /// and their copies in a capture.
 const OTHER_MEMORY_BYTES: u64 = 2 << 30;
-/// A chain's layers, and a few more.
-const FILES_MAX: u64 = 256;
-/// A larger layer goes to the executor as a file, so that events do not queue behind it.
-const INLINE_BYTES_MAX: usize = 32 << 10;
+/// A chain's layers and drafts, those of the chain that replaces it, and a few more.
+const FILES_MAX: u64 = 512;
 
 /// Serves as a zygote, and in each fork as a worker, until the executor has gone.
 ///
@@ -69,7 +63,6 @@ fn is_hang_up(error: &io::Error) -> bool {
 fn work(channel: &mut Channel, engine: Engine, code: Code) -> io::Result<std::convert::Infallible> {
     let Confine { memory_bytes } = channel.recv()?;
     _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
-    be_nice(GUEST_NICENESS);
     never_preempt();
     driftwood_image::open_kernel_interfaces();
     // Keys for hashing pages come from this generator, which the zygote has used.
@@ -83,36 +76,54 @@ fn work(channel: &mut Channel, engine: Engine, code: Code) -> io::Result<std::co
     })?;
 
     let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
+    let mut priority = Priority::default();
     loop {
-        while let Some(command) = channel.pop()? {
-            runner.handle_command(command);
-        }
+        read_commands(channel, &mut runner)?;
         for outcome in jobs.finished.try_iter() {
-            runner.handle_done(outcome.unwrap_or_else(|panic| resume_unwind(panic))?);
+            runner.handle_done(outcome.unwrap_or_else(|panic| resume_unwind(panic)));
         }
+        slices::begin();
         runner.run(thread_cpu);
         while let Some(job) = runner.poll_job() {
             jobs.start(job)?;
         }
         while let Some(event) = runner.poll_event() {
+            // A guest on trial makes chunks without going live.
+            if matches!(event, Event::Live { .. } | Event::SlowReplay { .. } | Event::Chunk(_)) {
+                priority.handle_restored(SystemWorld.uptime());
+            }
             channel.push(&event);
         }
+        priority
+            .poll_niceness(SystemWorld.uptime(), runner.is_computing())
+            .inspect(|it| be_nice(*it));
         // An executor that is behind with this program's records holds it up here.
         channel.flush(Wait::Yes)?;
 
-        if runner.has_job() && !runner.is_busy() {
+        if !runner.is_busy() {
             jobs.wait_with(channel)?;
-        }
-        let wait = if runner.has_job() || runner.is_busy() { Wait::No } else { Wait::Yes };
-        match channel.read(wait) {
-            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-            _ => {}
         }
     }
 }
 
-/// A job that fails or panics ends the worker, whose guest would wait for it for ever.
-type Outcome = std::thread::Result<io::Result<Done>>;
+/// Hands the runner every command that has arrived.
+fn read_commands(channel: &mut Channel, runner: &mut Runner) -> io::Result<()> {
+    loop {
+        let is_emptied = match channel.read(Wait::No) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => true,
+            read => read?,
+        };
+        while let Some(command) = channel.pop()? {
+            runner.handle_command(command);
+        }
+        if is_emptied {
+            return Ok(());
+        }
+    }
+}
+
+/// A job that panics ends the worker, whose guest would wait for it for ever.
+type Outcome = std::thread::Result<Done>;
 
 /// Runs each job on a thread of its own, so an idle worker has none.
 struct Jobs {
@@ -132,13 +143,14 @@ impl Jobs {
         let (finish, signal) = (self.finish.clone(), self.signal.clone());
         let thread = std::thread::Builder::new().name("job".into()).spawn(move || {
             be_nice(JOB_NICENESS);
-            _ = finish.send(catch_unwind(AssertUnwindSafe(|| run(job))));
+            _ = finish.send(catch_unwind(AssertUnwindSafe(|| job.run())));
             _ = rustix::io::write(signal, &1u64.to_ne_bytes());
         });
         thread.map(drop)
     }
 
-    /// Waits until a job has finished or `channel` can be read.
+    /// Waits until a job has finished or `channel` can be read. A thread that blocked in a read instead
+    /// would also be woken, for nothing, each time that the executor took its events.
     fn wait_with(&self, channel: &Channel) -> io::Result<()> {
         let mut either =
             [PollFd::new(channel, PollFlags::IN), PollFd::new(&*self.signal, PollFlags::IN)];
@@ -150,22 +162,8 @@ impl Jobs {
     }
 }
 
-fn run(job: Job) -> io::Result<Done> {
-    Ok(match job.run() {
-        Done::Compressed(Source::Memory(layer)) if layer.len() > INLINE_BYTES_MAX => {
-            Done::Compressed(Source::File { file: memory_file(&layer)?.into(), bytes: layer.len() })
-        }
-        done => done,
-    })
-}
-
 /// Keeps a worker from taking the core of the thread that woke it, which has others to wake.
 fn never_preempt() {
     // SAFETY: the pointer is to a live value. If it fails, the class stays as it was.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
-}
-
-/// On Linux, niceness belongs to the thread. It cannot be lowered, so this may fail, harmlessly.
-fn be_nice(niceness: i32) {
-    _ = rustix::process::setpriority_process(None, niceness);
 }

@@ -6,24 +6,40 @@
 
 use std::io;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use driftwood_runtime::Engine;
+use driftwood_sandbox::be_nice;
+
+use super::priority::USUAL_NICENESS;
 
 /// The kernel checks such timers at its own tick, so a slice may be up to 10 ms.
 const SLICE_NS: libc::c_long = 2_000_000;
 
+/// Wasmtime cannot end every slice. After this many tries, the guest loses any favour that it has.
+const TICKS_MAX: u32 = 50;
+
 static ENGINE: OnceLock<Engine> = OnceLock::new();
+static TICKS: AtomicU32 = AtomicU32::new(0);
+
+/// A slice is about to begin.
+pub fn begin() {
+    TICKS.store(0, Ordering::Relaxed);
+}
 
 /// Starts the timer, for the calling thread and the life of the process.
 pub fn start(engine: Engine) -> io::Result<()> {
     extern "C" fn tick(_: libc::c_int) {
         ENGINE.get().inspect(|engine| engine.tick());
+        if TICKS.fetch_add(1, Ordering::Relaxed) == TICKS_MAX {
+            be_nice(USUAL_NICENESS);
+        }
     }
     ENGINE.get_or_init(|| engine);
     let slice = libc::timespec { tv_sec: 0, tv_nsec: SLICE_NS };
     let schedule = libc::itimerspec { it_interval: slice, it_value: slice };
-    // SAFETY: zeros are a valid `sigaction`, and every pointer is to a live local. The handler makes
-    // one atomic load and one atomic add. With no `sigevent`, the timer raises `SIGALRM`.
+    // SAFETY: zeros are a valid `sigaction`, and every pointer is to a live local. The handler takes
+    // no lock and leaves `errno` alone. With no `sigevent`, the timer raises `SIGALRM`.
     let has_started = unsafe {
         let (mut action, mut timer): (libc::sigaction, _) = std::mem::zeroed();
         action.sa_sigaction = tick as extern "C" fn(_) as libc::sighandler_t;

@@ -5,19 +5,23 @@ use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{Frame, Serial, StreamId};
-use driftwood_runtime::{Fault, Input, Program, Step, World};
+use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
 
 use super::Outbox;
 use super::capture::Capture;
 use crate::attachments::Attachments;
-use crate::{Activity, Anchors, Command, Event};
+use crate::{Activity, Anchors, ClockReading, Command, Event};
+
+/// An executor takes only so much in one event.
+const LEGACY_PIECE_BYTES: usize = 1 << 20;
 
 pub struct Live {
     attachments: Attachments,
     phase: Phase,
     capture: Option<Capture>,
-    /// Input that waits for a deferred capture. The guest could not look at it before its next host
-    /// call anyway. The streams' windows bound it.
+    handover: Option<Box<Handover>>,
+    /// Input that waits for a deferred capture: the guest could not look at it before its next host
+    /// call anyway. Or users' input that waits for an upgrade. The streams' windows bound it.
     withheld: Vec<(StreamId, Frame)>,
 }
 
@@ -30,6 +34,8 @@ enum Phase {
     Runnable,
     /// It would not: its last slice ended like this.
     Resting(Step),
+    /// It has handed over its state, and must not change unless the upgrade is called off.
+    Frozen,
 }
 
 impl Live {
@@ -41,7 +47,13 @@ impl Live {
                 attachments.handle_user(anchor);
             }
         }
-        Self { attachments, phase: Phase::Agreeing, capture: None, withheld: Vec::new() }
+        Self {
+            attachments,
+            phase: Phase::Agreeing,
+            capture: None,
+            handover: None,
+            withheld: Vec::new(),
+        }
     }
 
     pub fn obey(
@@ -72,6 +84,17 @@ impl Live {
                 }
                 self.capture = Some(Capture::default());
             }
+            Command::ReadClock => {
+                let uptime = world.uptime();
+                let guest = program.clock_at(uptime);
+                outbox.events.push_back(Event::Clock(ClockReading { guest, uptime }));
+            }
+            Command::HandOver(until) => self.handover = Some(Box::new(Handover::new(until))),
+            Command::GoOn => {
+                self.handover.take().into_iter().for_each(|handover| handover.call_off(program));
+                self.phase = Phase::Runnable;
+                self.release_input(program);
+            }
             Command::Run => {}
             _ => unreachable!("{command:?} came out of turn"),
         }
@@ -79,6 +102,10 @@ impl Live {
             self.phase = Phase::Runnable;
         }
         Ok(())
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.phase == Phase::Runnable
     }
 
     pub fn handle_precopied(&mut self) {
@@ -100,16 +127,19 @@ impl Live {
         if self.phase == Phase::Runnable {
             self.run_slice(program, world, outbox)?;
             self.advance_capture(program, world, outbox)?;
+            self.advance_handover(program, world, outbox);
         }
         Ok(())
     }
 
     pub fn activity(&self, program: &Program) -> Activity {
         match self.phase {
-            Phase::Agreeing | Phase::Agreed => Activity::default(),
-            Phase::Resting(Step::Blocked { until }) => Activity::Blocked {
-                until: until.into_iter().chain(self.attachments.deadline()).min(),
-            },
+            Phase::Agreeing | Phase::Agreed | Phase::Frozen => Activity::default(),
+            Phase::Resting(Step::Blocked { until }) => {
+                let handover = self.handover.as_ref().map(|handover| handover.deadline());
+                let deadlines = [until, self.attachments.deadline(), handover];
+                Activity::Blocked { until: deadlines.into_iter().flatten().min() }
+            }
             Phase::Resting(Step::AwaitingSync) => Activity::AwaitingSync,
             Phase::Resting(Step::Exited(code)) => Activity::Exited {
                 code,
@@ -148,10 +178,57 @@ impl Live {
             }
             _ => {}
         }
-        if self.is_withholding() {
+        if self.must_wait(stream, &frame) {
             self.withheld.push((stream, frame));
         } else {
             program.deliver(Input::Frame(stream, frame));
+        }
+    }
+
+    fn must_wait(&self, stream: StreamId, frame: &Frame) -> bool {
+        let is_from_user =
+            matches!(stream.serial, Serial::Ingress(_)) && !matches!(frame, Frame::Ack(_));
+        self.is_withholding()
+            || is_from_user && self.handover.as_ref().is_some_and(|it| it.is_asking())
+    }
+
+    /// Delivers whatever need wait no longer.
+    fn release_input(&mut self, program: &mut Program) {
+        for (stream, frame) in std::mem::take(&mut self.withheld) {
+            if self.must_wait(stream, &frame) {
+                self.withheld.push((stream, frame));
+                continue;
+            }
+            program.deliver(Input::Frame(stream, frame));
+            if self.phase != Phase::Frozen {
+                self.phase = Phase::Runnable;
+            }
+        }
+    }
+
+    fn advance_handover(&mut self, program: &mut Program, world: &dyn World, outbox: &mut Outbox) {
+        // It makes records, which must follow neither a deferred capture nor a request for a sync.
+        if self.is_withholding() || self.phase == Phase::Resting(Step::AwaitingSync) {
+            return;
+        }
+        let Some(handover) = &mut self.handover else { return };
+        let is_blocked = matches!(self.phase, Phase::Resting(Step::Blocked { .. }));
+        match handover.advance(program, is_blocked, world.uptime()) {
+            Ok(None) => {}
+            Ok(Some(legacy)) => {
+                let pieces = legacy.chunks(LEGACY_PIECE_BYTES).map(|piece| legacy.slice_ref(piece));
+                outbox.events.extend(pieces.map(Event::Legacy).chain([Event::HandedOver(Ok(()))]));
+                self.phase = Phase::Frozen;
+                return;
+            }
+            Err(why) => {
+                self.handover = None;
+                outbox.events.push_back(Event::HandedOver(Err(why)));
+            }
+        }
+        self.release_input(program);
+        if program.has_records() {
+            self.phase = Phase::Runnable;
         }
     }
 
@@ -217,10 +294,7 @@ impl Live {
         // A retry must start from before the exit.
         if program.exit_code().is_some() || capture.advance(program, world, outbox)? {
             self.capture = None;
-            for (stream, frame) in self.withheld.drain(..) {
-                program.deliver(Input::Frame(stream, frame));
-                self.phase = Phase::Runnable;
-            }
+            self.release_input(program);
         }
         Ok(())
     }

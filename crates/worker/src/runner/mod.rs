@@ -3,6 +3,7 @@
 mod capture;
 mod live;
 mod replay;
+mod trial;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,13 +11,15 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_image::{Image, Layer, Precopy, Prefetch, Snapshot, Source};
+use driftwood_image::{Backing, Corrupt, Image, Layer, Precopy, Prefetch, Snapshot, Source};
+use driftwood_protocol::fork::EFFECTS_LISTED_MAX;
 use driftwood_protocol::{FormatLevel, Spec};
 use driftwood_runtime::{Code, Fault, Program, World};
 
 use self::live::Live;
 use self::replay::Replay;
-use crate::{Activity, Command, Event, Failure, Status};
+use self::trial::Trial;
+use crate::{Activity, Command, Depth, Event, Failure, Status};
 
 /// How often a guest that is busy, and has nothing else to say, reports the CPU time that it used.
 const STATUS_EVERY: Duration = Duration::from_millis(25);
@@ -25,7 +28,8 @@ const STATUS_EVERY: Duration = Duration::from_millis(25);
 pub enum Job {
     Precopy(Precopy),
     Compress(Box<Snapshot>),
-    Prefetch(Prefetch),
+    Prefetch(Prefetch, Depth),
+    Index { layers: Vec<Source>, evict: bool },
 }
 
 /// The result of a [`Job`].
@@ -33,6 +37,7 @@ pub enum Done {
     Precopied,
     Compressed(Source),
     Prefetched,
+    Indexed { backing: Result<Backing, Corrupt>, evict: bool },
 }
 
 impl Job {
@@ -42,10 +47,16 @@ impl Job {
                 precopy.run();
                 Done::Precopied
             }
-            Self::Compress(snapshot) => Done::Compressed(snapshot.encode().into()),
-            Self::Prefetch(prefetch) => {
-                prefetch.run();
+            Self::Compress(snapshot) => Done::Compressed(snapshot.finish()),
+            Self::Prefetch(prefetch, depth) => {
+                match depth {
+                    Depth::Cache => prefetch.cache(),
+                    Depth::Memory => prefetch.load(),
+                }
                 Done::Prefetched
+            }
+            Self::Index { layers, evict } => {
+                Done::Indexed { backing: Backing::open(layers), evict }
             }
         }
     }
@@ -61,9 +72,9 @@ struct Outbox {
 }
 
 enum Stage {
-    /// The layers that have come so far.
-    Loading(Vec<Source>),
+    Loading,
     Replaying(Box<Program>, Replay),
+    OnTrial(Box<Program>, Box<Trial>),
     /// From the first `Anchors` on. It is live only after `GoLive`.
     Attached(Box<Program>, Box<Live>),
     /// The program is kept for its console, if it was ever started.
@@ -75,6 +86,8 @@ pub struct Runner {
     code: Code,
     world: Arc<LevelledWorld>,
     stage: Stage,
+    /// The layers that have come since the last command that took them.
+    layers: Vec<Source>,
     commands: u64,
     /// The last status, and the uptime then.
     reported: (Status, Duration),
@@ -86,7 +99,8 @@ impl Runner {
         Self {
             code,
             world: Arc::new(LevelledWorld { world, level: FormatLevel::OLDEST.0.into() }),
-            stage: Stage::Loading(Vec::new()),
+            stage: Stage::Loading,
+            layers: Vec::new(),
             commands: 0,
             reported: Default::default(),
             outbox: Outbox::default(),
@@ -107,6 +121,11 @@ impl Runner {
             (Done::Precopied, _) => {}
             (Done::Compressed(layer), _) => self.outbox.events.push_back(Event::Layer(layer)),
             (Done::Prefetched, _) => self.outbox.events.push_back(Event::Prefetched),
+            (Done::Indexed { backing: Ok(backing), evict }, Stage::Attached(program, _)) => {
+                program.back_with(backing, evict);
+            }
+            // The layers that it has serve as well as before.
+            (Done::Indexed { .. }, _) => {}
         }
     }
 
@@ -117,9 +136,18 @@ impl Runner {
                 replay.run(program, &*self.world, &mut self.outbox)
             }
             Stage::Attached(program, live) => {
+                // Between slices, and only when no input has brought us here.
+                if program.is_evicting() && !live.is_runnable() {
+                    program.evict();
+                }
                 live.run(program, &*self.world, &mut self.outbox).map_err(Failure::from)
             }
-            Stage::Loading(_) | Stage::Failed(_) => Ok(()),
+            Stage::OnTrial(program, trial) => trial.run(program, &mut self.outbox).map(|is_over| {
+                if is_over {
+                    self.end_trial();
+                }
+            }),
+            Stage::Loading | Stage::Failed(_) => Ok(()),
         };
         if let Err(failure) = ran {
             self.fail(failure);
@@ -129,6 +157,12 @@ impl Runner {
 
     /// Whether to [run](Self::run) again without waiting for a command.
     pub fn is_busy(&self) -> bool {
+        self.is_computing()
+            || matches!(&self.stage, Stage::Attached(program, _) if program.is_evicting())
+    }
+
+    /// Whether the guest has used up a time slice, and has more to do.
+    pub fn is_computing(&self) -> bool {
         self.activity() == Activity::Busy
     }
 
@@ -149,23 +183,51 @@ impl Runner {
         let outbox = &mut self.outbox;
         match (command, &mut self.stage) {
             (Command::FormatLevel(level), _) => self.world.level.store(level.0, Ordering::Relaxed),
-            (Command::Layer(layer), Stage::Loading(layers)) => layers.push(layer),
-            (Command::Start(spec), Stage::Loading(layers)) => {
-                let program = start(&self.code, &spec, std::mem::take(layers))?;
+            (Command::Layer(layer), _) => self.layers.push(layer),
+            (Command::Back { evict }, _) => {
+                outbox
+                    .jobs
+                    .push_back(Job::Index { layers: std::mem::take(&mut self.layers), evict });
+            }
+            (Command::Start(spec), Stage::Loading) => {
+                let program = start(&self.code, &spec, std::mem::take(&mut self.layers))?;
                 self.stage = Stage::Replaying(Box::new(program), Replay::default());
                 outbox.events.push_back(Event::Started);
             }
             (Command::Replay(chunks), Stage::Replaying(_, replay)) => replay.begin(chunks),
+            (Command::Fork(child), Stage::Replaying(program, _)) => program.fork(&child),
+            (Command::ListEffects, Stage::Replaying(program, _)) => {
+                let mut effects = program.watch_effects();
+                let unlisted = effects.drain(effects.len().min(EFFECTS_LISTED_MAX)..).len();
+                outbox.events.push_back(Event::Effects(effects, unlisted as u64));
+            }
+            (Command::Try(clock), Stage::Replaying(..)) => {
+                let mut program = self.take_program().expect("it is replaying");
+                let now = self.world.uptime();
+                let clock = clock.map(|it| it.guest + now.saturating_sub(it.uptime));
+                program.go_live(self.world.clone(), clock);
+                self.stage = Stage::OnTrial(program, Box::default());
+            }
+            (Command::Run, Stage::OnTrial(_, trial)) => trial.wake(),
+            // A timer can come due just as a trial ends.
+            (Command::Run, Stage::Replaying(..)) => {}
+            (Command::TakeOver(legacy), Stage::OnTrial(program, trial)) => {
+                trial.take_over(program, &legacy)?;
+            }
             (Command::Anchors(anchors), Stage::Replaying(..)) => {
                 let program = self.take_program().expect("it is replaying");
                 let live = Live::new(&program);
                 self.stage = Stage::Attached(program, Box::new(live));
                 return self.obey(Command::Anchors(anchors));
             }
-            (Command::Prefetch, _) => match self.program().and_then(Program::prefetch) {
-                Some(prefetch) => self.outbox.jobs.push_back(Job::Prefetch(prefetch)),
-                None => self.outbox.events.push_back(Event::Prefetched),
+            (
+                Command::Prefetch(depth),
+                Stage::Replaying(program, _) | Stage::Attached(program, _),
+            ) => match program.prefetch() {
+                Some(prefetch) => outbox.jobs.push_back(Job::Prefetch(prefetch, depth)),
+                None => outbox.events.push_back(Event::Prefetched),
             },
+            (Command::Prefetch(_), _) => outbox.events.push_back(Event::Prefetched),
             (Command::ReadConsole(from), _) => {
                 let (from, bytes) =
                     self.program().map_or((from, Vec::new()), |it| it.console(from));
@@ -184,19 +246,30 @@ impl Runner {
         Ok(())
     }
 
+    fn end_trial(&mut self) {
+        let mut program = self.take_program().expect("it is on trial");
+        program.end_live();
+        self.stage = Stage::Replaying(program, Replay::default());
+        self.outbox.events.push_back(Event::TookOver);
+    }
+
     fn program(&self) -> Option<&Program> {
         match &self.stage {
-            Stage::Replaying(program, _) | Stage::Attached(program, _) => Some(program),
+            Stage::Replaying(program, _)
+            | Stage::OnTrial(program, _)
+            | Stage::Attached(program, _) => Some(program),
             Stage::Failed(program) => program.as_deref(),
-            Stage::Loading(_) => None,
+            Stage::Loading => None,
         }
     }
 
     fn take_program(&mut self) -> Option<Box<Program>> {
         match std::mem::replace(&mut self.stage, Stage::Failed(None)) {
-            Stage::Replaying(program, _) | Stage::Attached(program, _) => Some(program),
+            Stage::Replaying(program, _)
+            | Stage::OnTrial(program, _)
+            | Stage::Attached(program, _) => Some(program),
             Stage::Failed(program) => program,
-            Stage::Loading(_) => None,
+            Stage::Loading => None,
         }
     }
 
@@ -208,6 +281,7 @@ impl Runner {
     fn activity(&self) -> Activity {
         match &self.stage {
             Stage::Replaying(_, replay) if replay.is_under_way() => Activity::Busy,
+            Stage::OnTrial(_, trial) => trial.activity(),
             Stage::Attached(program, live) => live.activity(program),
             _ => Activity::default(),
         }

@@ -10,25 +10,26 @@ sys.modules["ssl"] = sys.modules["truststore"] = plaintext
 import asyncio
 import errno
 import os
-import selectors
 import socket
 import sysconfig
 
-DAY_S = 86_400
-
-# An event loop keeps a pair of sockets with which other threads, and signals, wake it. Neither
-# exists here, and the pair would be made by listening, which would take the program's users.
-for name in ("_make_self_pipe", "_close_self_pipe", "_write_to_self", "add_signal_handler", "remove_signal_handler"):
+# An event loop keeps a pair of sockets with which signals and other threads wake it. There are no
+# signals here, and the scheduler wakes it for less.
+for name in ("_make_self_pipe", "_close_self_pipe", "add_signal_handler", "remove_signal_handler"):
     setattr(asyncio.SelectorEventLoop, name, lambda *arguments: None)
 
 
-class Selector(selectors.DefaultSelector):
-    def select(self, timeout=None):
-        """Without that pair there may be nothing at all to wait for, which WASI forbids."""
-        return super().select(DAY_S if timeout is None and not self._fd_to_key else timeout)
+def wake_loop(loop):
+    if loop._selector:
+        loop._selector._selector.interrupt()
 
 
-selectors.DefaultSelector = Selector
+async def getaddrinfo(loop, host, port, *, family=0, type=0, proto=0, flags=0):
+    """A lookup never waits, so it needs no thread."""
+    return socket.getaddrinfo(host, port, family, type, proto, flags)
+
+
+asyncio.SelectorEventLoop._write_to_self, asyncio.SelectorEventLoop.getaddrinfo = wake_loop, getaddrinfo
 
 
 def setsockopt(self, *arguments):

@@ -61,7 +61,7 @@ fn a_reused_name_gets_a_new_identity_and_its_own_environment() {
     );
     world.elect();
     let env = [("B".into(), "own".into())].into();
-    let start = Start { app: "chat".into(), name: "p0".into(), env, request: None };
+    let start = Start { app: "chat".into(), name: "p0".into(), env, ..Start::default() };
     world.command(Command::Start(start)).unwrap();
 
     let assigned = world.nodes["e0"].received.iter().filter_map(|order| match order {
@@ -70,7 +70,7 @@ fn a_reused_name_gets_a_new_identity_and_its_own_environment() {
     });
     let [old, new] = assigned.collect::<Vec<_>>()[..] else { panic!("two were started") };
     assert!(old.id != new.id && old.uid != new.uid);
-    assert_eq!(Vec::from_iter(new.env.values()), ["app", "own"]);
+    assert_eq!(Vec::from_iter(new.env.values()), ["app", "own", "p0"]);
 }
 
 #[test]

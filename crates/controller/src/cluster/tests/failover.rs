@@ -216,7 +216,8 @@ fn an_executor_cut_off_from_the_journal_is_replicated_and_then_evicted_within_ab
     let mut world = World::with_programs(3, 3, 3);
     world.pass(secs(2));
     let (id, standby) = (world.incarnation("p0").program, world.inspect("p0").standby.unwrap());
-    world.node("e0").vitals.stalled_ms = 1;
+    let vitals = &mut world.node("e0").vitals;
+    (vitals.stalled_ms, vitals.unreached_ms) = (1, 1);
     world.pass(ms(950));
     assert!(world.node(&standby).replicas.contains(&id) && world.evictions().is_empty());
     world.pass(ms(100));
@@ -304,6 +305,25 @@ fn standbys_move_to_another_rack_when_one_appears() {
 }
 
 #[test]
+fn a_standby_that_has_the_layers_stays_until_a_better_one_has_them_too() {
+    let mut world = World::with_programs(2, 1, 1);
+    let id = world.incarnation("p0").program;
+    world.checkpoint("p0", &[1]);
+    world.boot("e2", "r9");
+    world.node("e2").defers_orders = true;
+    world.pass(secs(5));
+    let layers = world.checkpoint("p0", &[1, 2]);
+    world.pass(secs(1));
+    assert_eq!(world.inspect("p0").standby.unwrap(), "e1");
+    assert_eq!(world.node("e1").warm[&id], layers);
+
+    world.handle_deferred_orders("e2");
+    assert_eq!(world.inspect("p0").standby.unwrap(), "e2");
+    assert_eq!(world.node("e2").warm[&id], layers);
+    assert!(!world.node("e1").warm.contains_key(&id) && !world.has_problem("standby"));
+}
+
+#[test]
 fn a_rack_of_a_full_size_fleet_fails_over_in_a_few_commits_and_spreads_widely() {
     let mut world = World::with_programs(300, 15, 40_000);
     let rack: Vec<_> = (0..20).map(|index| format!("e{}", index * 15)).collect();
@@ -343,6 +363,29 @@ fn programs_leave_an_executor_that_alone_cannot_reach_the_store_though_no_other_
     world.node("e0").vitals.store_down = true;
     world.pass(secs(8));
     assert_eq!(world.load("e1"), 4);
+}
+
+#[test]
+fn programs_avoid_and_then_leave_an_executor_that_alone_cannot_reach_the_metadata_store() {
+    let mut world = World::with_programs(3, 3, 6);
+    world.node("e0").vitals.metadata_down = true;
+    world.pass(ms(100));
+    world.kill(&["e1"]);
+    assert_eq!([world.load("e0"), world.load("e2")], [2, 4]);
+    world.pass(secs(8));
+    assert!(world.load("e2") == 6 && world.has_problem("e0 is unable to reach the metadata store"));
+}
+
+#[test]
+fn an_outage_of_the_metadata_store_that_one_executor_notices_first_moves_nobody() {
+    let mut world = World::with_programs(3, 3, 6);
+    (world.is_metadata_down, world.node("e0").vitals.metadata_down) = (true, true);
+    world.pass(secs(20));
+    world.is_metadata_down = false;
+    world.pass(secs(2));
+    world.node("e0").vitals.metadata_down = false;
+    world.pass(secs(8));
+    assert_eq!(world.load("e0"), 2);
 }
 
 #[test]

@@ -50,8 +50,10 @@ fn an_executor_is_told_whether_its_heartbeats_arrive() {
 
     let backlog = vec![Report::Vitals(world.node("e0").vitals.clone()); 10];
     backlog.into_iter().for_each(|vitals| world.report("e0", vitals));
-    world.pass(TICK);
     assert!(are_arriving(&world), "a leader that is behind must not ask for more vitals");
+    world.input(Input::Heartbeat(heartbeat(&world, "e0", 2)));
+    world.pass(TICK);
+    assert!(are_arriving(&world));
     world.pass(TICK);
     assert!(!are_arriving(&world));
 }
@@ -75,5 +77,5 @@ fn vitals_that_a_heartbeat_has_overtaken_do_not_take_the_log_back() {
     world.input(Input::Heartbeat(heartbeat(&world, "e0", 1)));
     world.report("e0", Report::Vitals(late));
     let known = world.cluster.executors[&boot].vitals.log_progress();
-    assert_eq!(known, LogProgress { durable: Position(1_000), stalled_ms: 0 });
+    assert_eq!(known, LogProgress { durable: Position(1_000), ..LogProgress::default() });
 }

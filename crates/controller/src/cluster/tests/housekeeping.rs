@@ -119,7 +119,7 @@ fn a_failed_program_keeps_its_layers_for_a_retry() {
 }
 
 #[test]
-fn a_dead_executors_log_is_swept_for_a_day_in_case_it_was_only_asleep() {
+fn a_dead_executors_log_is_swept_for_a_while_in_case_it_was_only_asleep() {
     let mut world = World::new(2, 2);
     let sweep = Job::SweepLog(world.node("e0").hello.boot);
     world.kill(&["e0"]);
@@ -226,6 +226,24 @@ fn a_journal_that_is_short_of_copies_is_reported() {
     let mut world = World::new(1, 1);
     world.input(Input::JobDone(Job::Repair, Some(Finding::Degraded(3))));
     assert!(world.has_problem("3 "), "{:?}", world.cluster.status().problems);
+}
+
+#[test]
+fn executors_that_come_and_go_leave_nothing_but_the_latest_record_of_each_name() {
+    let mut world = World::new(2, 2);
+    let mut boots = Vec::new();
+    for name in ["e1", "a1"].repeat(5) {
+        boots.push(world.node(name).hello.boot);
+        world.kill(&[name]);
+        world.pass(secs(1));
+        world.boot(name, "r1");
+    }
+    let last = world.node("e1").hello.boot;
+    world.kill(&["e1"]);
+    world.pass(secs(1_000));
+    let is_kept = |boot: &Boot| world.metadata.contains_key(&format!("boots/{boot}"));
+    assert_eq!(Vec::from_iter(boots.iter().map(is_kept)), [false, true].repeat(5));
+    assert!(world.jobs.contains(&Job::ForgetLog(boots[0])) && is_kept(&last));
 }
 
 /// The record of a boot's end is what bars it, and what lets its log be trimmed and deleted.

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod audit;
+mod changes;
 mod chaos;
 mod commands;
 mod failover;
@@ -13,6 +14,7 @@ mod memory;
 mod moves;
 mod node;
 mod secrets;
+mod shedding;
 mod sizes;
 mod status;
 mod succession;

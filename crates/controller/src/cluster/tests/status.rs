@@ -1,7 +1,8 @@
-use driftwood_protocol::control::{Outcome, Report};
+use driftwood_protocol::control::{Outcome, Report, Status};
 
 use super::world::*;
 use crate::cluster::Command;
+use crate::view::ProgramState;
 
 #[test]
 fn problems_take_a_few_lines_however_many_programs_they_concern() {
@@ -53,4 +54,35 @@ fn a_new_standby_counts_once_it_has_the_layers_and_is_not_waited_for_at_each_che
 
     world.report(third, Report::Warmed(world.incarnation("p0").program, false));
     assert!(world.has_problem(WAITS));
+}
+
+#[test]
+fn a_program_shows_as_sleeping_only_once_its_checkpoint_is_saved() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.checkpoint("p0", &[1]);
+    world.report("e0", Report::Status(world.incarnation("p0"), Status::Sleeping));
+    assert_eq!(world.state("p0"), ProgramState::Running);
+    world.pass(secs(1));
+    assert_eq!(world.state("p0"), ProgramState::Sleeping);
+}
+
+#[test]
+fn a_standby_that_falls_behind_loses_the_programs_that_it_is_late_with_and_does_not_get_them_back()
+{
+    let mut world = World::with_programs(4, 4, 48);
+    let names = Vec::from_iter((0..48).map(|index| format!("p{index}")));
+    names.iter().for_each(|name| _ = world.checkpoint(name, &[1]));
+    let duties = |world: &World| {
+        let is_duty = |name: &&String| world.inspect(name).standby.unwrap() == "e0";
+        Vec::from_iter(names.iter().filter(is_duty))
+    };
+    let before = duties(&world);
+    let (late, punctual) = before.split_at(8);
+    for name in late {
+        world.report("e0", Report::Warmed(world.incarnation(name).program, false));
+    }
+    world.pass(secs(60));
+    let after = duties(&world);
+    assert!(after.ends_with(punctual));
+    assert!(after.len() <= punctual.len() + 2, "only a short backlog is left alone");
 }

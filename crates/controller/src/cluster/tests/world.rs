@@ -320,6 +320,7 @@ impl World {
                         assert!(all.len() <= LIST_ITEMS_MAX);
                         self.node(&name).retired.extend(all);
                     }
+                    AnchorOrder::Access(_) | AnchorOrder::Child(..) => {}
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }

@@ -1,34 +1,59 @@
 //! `driftwood deploy`.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use bytes::Bytes;
 use driftwood_controller::Manifest;
 use driftwood_controller::api::{Client, Upload};
 use driftwood_controller::view::AppView;
-use driftwood_runtime::Files;
+use driftwood_runtime::{Files, detach_files, edits_between};
 
 use crate::commands::print::{Format, spinner};
 use crate::project;
 
 pub async fn run(client: &Client, path: &Path, format: Format) -> anyhow::Result<()> {
-    let app = upload(client, path).await?;
+    let app = Built::read(path)?.deploy(client).await?;
     format.print(&app, |app| format!("deployed {} as module {:.12}\n", app.name, app.module.0))
 }
 
-/// Deploys the project whose manifest is at or in `path`.
-pub async fn upload(client: &Client, path: &Path) -> anyhow::Result<AppView> {
-    let (text, Manifest { name, module, files, .. }) = project::read_built(path)?;
-    let cannot_read = |path: &Path| format!("cannot read {}", path.display());
-    let wasm = fs::read(&module).with_context(|| cannot_read(&module))?;
-    let files =
-        files.map(|dir| Files::read(&dir).with_context(|| cannot_read(&dir))).transpose()?;
-    let upload =
-        Upload { manifest: text, wasm: wasm.into(), files: files.unwrap_or_default().into() };
+/// A project as `build` has left it.
+pub struct Built {
+    name: String,
+    module: PathBuf,
+    upload: Upload,
+}
 
-    let progress = spinner(format!("compiling {name} and loading it everywhere"));
-    let app = client.deploy(&upload).await;
-    drop(progress);
-    app.with_context(|| format!("cannot deploy {}", module.display()))
+impl Built {
+    /// Reads the project whose manifest is at or in `path`.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let (text, Manifest { name, module, files, .. }) = project::read_built(path)?;
+        let cannot_read = |path: &Path| format!("cannot read {}", path.display());
+        let wasm = fs::read(&module).with_context(|| cannot_read(&module))?;
+        let files =
+            files.map(|dir| Files::read(&dir).with_context(|| cannot_read(&dir))).transpose()?;
+        let upload =
+            Upload { manifest: text, wasm: wasm.into(), files: files.unwrap_or_default().into() };
+        Ok(Self { name, module, upload })
+    }
+
+    pub async fn deploy(&self, client: &Client) -> anyhow::Result<AppView> {
+        let _progress = spinner(format!("compiling {} and loading it everywhere", self.name));
+        let app = client.deploy(&self.upload).await;
+        app.with_context(|| format!("cannot deploy {}", self.module.display()))
+    }
+
+    /// The edits that turn `earlier` into this, if only the contents of files differ.
+    pub fn edits_since(&self, earlier: &Self) -> Option<BTreeMap<String, Bytes>> {
+        let ((code, files), (earlier_code, earlier_files)) = (self.parts()?, earlier.parts()?);
+        let is_same = self.upload.manifest == earlier.upload.manifest && code == earlier_code;
+        is_same.then(|| edits_between(&earlier_files, &files))?
+    }
+
+    fn parts(&self) -> Option<(&[u8], Files)> {
+        let (code, attached) = detach_files(&self.upload.wasm).ok()?;
+        Some((code, attached.overlaid_with(&self.upload.files.clone().into())))
+    }
 }

@@ -9,6 +9,7 @@ mod logs;
 mod nodes;
 mod programs;
 mod secret;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -17,7 +18,7 @@ use crate::discovery::Discovery;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Upload an app. Programs that are running keep the code that they started with
+    /// Upload an app. Programs that are running keep their code until `upgrade`
     Deploy {
         /// Its driftwood.toml, or the directory that holds it
         manifest: PathBuf,
@@ -32,11 +33,15 @@ pub enum Command {
     Inspect(programs::Named),
     Logs(logs::Args),
     Migrate(programs::Migrate),
+    Upgrade(upgrade::Args),
+    Fork(programs::Fork),
     /// End a program for good. One that has failed stays as it is, with its state
     Stop(programs::Named),
     /// Run a failed or diverged program again, from the state that was kept, and with its app's
     /// latest `memory` if that is more
     Retry(programs::Named),
+    /// Give a program a new URL. The old one stops working, and its connections are closed
+    RotateUrl(programs::Named),
     /// Delete a program that has ended, and its data
     Rm {
         /// The program
@@ -80,8 +85,13 @@ impl Command {
             Self::Inspect(it) => inspect::run(client, it).await,
             Self::Logs(args) => args.run(client).await,
             Self::Migrate(args) => args.run(client).await,
+            Self::Upgrade(args) => args.run(client).await,
+            Self::Fork(args) => args.run(client).await,
             Self::Stop(it) => it.format.print(&client.stop(&it.name).await?, programs::sentence),
             Self::Retry(it) => it.format.print(&client.retry(&it.name).await?, programs::sentence),
+            Self::RotateUrl(it) => {
+                it.format.print(&client.rotate_url(&it.name).await?, programs::sentence_and_urls)
+            }
             Self::Rm { name } => Ok(client.remove(&name).await?),
             Self::Nodes(format) => format.print(&client.nodes().await?, |it| nodes::table(it)),
             Self::Drain(args) => args.run(client).await,

@@ -1,8 +1,9 @@
-//! `driftwood start`, `migrate` and `ps`.
+//! `driftwood start`, `migrate`, `fork` and `ps`.
 
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, ProgramView};
+use driftwood_controller::view::{self, Forked, ProgramView};
 use driftwood_protocol::control::Outcome;
+use driftwood_protocol::fork::SentEffect;
 
 use crate::commands::assignment;
 use crate::commands::print::{self, Format, or_dash, spinner};
@@ -33,7 +34,8 @@ pub struct Start {
 impl Start {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let Self { app, name, env, format } = self;
-        let start = view::Start { app, name, env: env.into_iter().collect(), request: None };
+        let start =
+            view::Start { app, name, env: env.into_iter().collect(), ..view::Start::default() };
         let progress = spinner(format!("starting {}", start.name));
         let program = client.start(start).await;
         drop(progress);
@@ -57,6 +59,42 @@ impl Migrate {
         let program = client.migrate(&self.program.name, self.to).await;
         drop(progress);
         self.program.format.print(&program?, sentence)
+    }
+}
+
+/// Start a new program from a copy of another's memory. A failed one is copied from before it failed
+#[derive(Debug, clap::Args)]
+pub struct Fork {
+    /// The program to copy
+    #[arg(value_name = "NAME")]
+    parent: String,
+    /// What to call the new one
+    #[arg(long, value_name = "NEW")]
+    name: String,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Fork {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        let progress = spinner(format!("forking {}", self.parent));
+        let forked = client.fork(&self.parent, self.name).await;
+        drop(progress);
+        self.format.print(&forked?, |Forked { program, effects, unlisted_effects }| {
+            let mut text = sentence_and_urls(program);
+            if !effects.is_empty() {
+                text +=
+                    &format!("It has no answer to these, which {} may have sent:\n", self.parent);
+                let row = |it: &SentEffect| {
+                    [format!("  {}", it.method), it.url.clone(), it.key.escape_debug().to_string()]
+                };
+                text += &print::columns(effects.iter().map(row));
+            }
+            text.extend(
+                (*unlisted_effects > 0).then(|| format!("  and {unlisted_effects} more\n")),
+            );
+            text
+        })
     }
 }
 

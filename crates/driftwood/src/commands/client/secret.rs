@@ -21,6 +21,9 @@ pub enum Command {
         /// An app that may use it [default: as before, or the first that is deployed with it]
         #[arg(long, value_name = "APP")]
         app: Vec<String>,
+        /// Set it for this program alone, such as its user's token. It is deleted with the program
+        #[arg(long, value_name = "NAME", conflicts_with = "app")]
+        program: Option<String>,
         /// Where it may be sent: HOST, HOST:PORT or SCHEME://HOST[:PORT] [default: as before, or
         /// wherever the first app that is deployed with it sends it]
         #[arg(long, value_name = "HOST")]
@@ -32,30 +35,37 @@ pub enum Command {
     Rm {
         /// Its name
         name: String,
+        /// The program whose own it is
+        #[arg(long, value_name = "NAME")]
+        program: Option<String>,
     },
 }
 
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
-            Self::Set { name, value, app, host } => {
+            Self::Set { name, value, app, program, host } => {
                 let value =
                     value.map_or_else(|| ask(&name), Ok).context("cannot read the value")?;
                 anyhow::ensure!(!value.is_empty(), "the value is empty");
                 let binding =
                     Binding { apps: app.into_iter().collect(), hosts: host.into_iter().collect() };
-                Ok(client.set_secret(&name, value, &binding).await?)
+                Ok(client.set_secret_of(program.as_deref(), &name, value, &binding).await?)
             }
             Self::List(format) => format.print(&client.secrets().await?, |secrets| {
                 table(["NAME", "APPS", "HOSTS"], secrets.iter().map(row))
             }),
-            Self::Rm { name } => Ok(client.remove_secret(&name).await?),
+            Self::Rm { name, program: Some(program) } => {
+                Ok(client.remove_secret_of(&program, &name).await?)
+            }
+            Self::Rm { name, program: None } => Ok(client.remove_secret(&name).await?),
         }
     }
 }
 
-fn row(SecretView { name, binding }: &SecretView) -> [String; 3] {
-    [name.clone(), listed(&binding.apps), listed(&binding.hosts)]
+fn row(SecretView { name, program, binding }: &SecretView) -> [String; 3] {
+    let only = program.as_ref().map(|program| format!("(program {program})"));
+    [name.clone(), only.unwrap_or_else(|| listed(&binding.apps)), listed(&binding.hosts)]
 }
 
 fn listed(items: &BTreeSet<impl ToString>) -> String {

@@ -7,8 +7,8 @@ use driftwood_controller::view::{ProgramState, Refusal};
 use driftwood_executor::decode_entry;
 use driftwood_image::Image;
 use driftwood_protocol::control::{Assignment, Incarnation};
-use driftwood_protocol::{Lineage, ProgramId};
-use driftwood_runtime::Program;
+use driftwood_protocol::{Lineage, ProgramId, Spec};
+use driftwood_runtime::{Code, Program};
 use futures::future::try_join_all;
 
 use crate::commands::print::spinner;
@@ -45,16 +45,38 @@ pub async fn past(cluster: &Discovery, name: &str, from_fallback: bool) -> anyho
     let Assignment { spec, history, .. } = client.past(name).await?;
     let lineage = if from_fallback { history.fallback } else { Some(history.latest) };
     let lineage = lineage.context("it has no checkpoint before its latest")?;
-    let (layers, tail) =
-        tokio::join!(layers(client, spec.id, &lineage), tail(client, spec.id, &lineage));
-    let program = match layers.help(RETRY_ADVICE)? {
-        layers if layers.is_empty() => Program::new(&code, &spec)?,
-        layers => {
-            let image = Image::open(layers).context("its checkpoint cannot be used")?;
-            Program::restore(&code, &spec, image)?
+    let (program, tail) = match &lineage.parent {
+        None => fetch(client, &code, &spec, &lineage).await?,
+        Some(parent) => {
+            let (mut program, past) =
+                fetch(client, &code, &parent.spec(&spec), &parent.lineage()).await?;
+            let end = parent.rescue.as_ref().map_or(u64::MAX, |rescue| rescue.chunks);
+            for (_, (place, chunk)) in (parent.checkpoint.chunks..end).zip(past) {
+                program.replay(&chunk).with_context(|| format!("in its parent's past, {place}"))?;
+            }
+            program.fork(&spec);
+            (program, tail(client, spec.id, &lineage).await?)
         }
     };
-    Ok(Past { program, tail: tail?, has_failed: inspection.program.state == ProgramState::Failed })
+    Ok(Past { program, tail, has_failed: inspection.program.state == ProgramState::Failed })
+}
+
+async fn fetch(
+    client: &Client,
+    code: &Code,
+    spec: &Spec,
+    lineage: &Lineage,
+) -> anyhow::Result<(Program, Tail)> {
+    let (layers, tail) =
+        tokio::join!(layers(client, spec.id, lineage), tail(client, spec.id, lineage));
+    let program = match layers.help(RETRY_ADVICE)? {
+        layers if layers.is_empty() => Program::new(code, spec)?,
+        layers => {
+            let image = Image::open(layers).context("its checkpoint cannot be used")?;
+            Program::restore(code, spec, image)?
+        }
+    };
+    Ok((program, tail?))
 }
 
 async fn layers(client: &Client, id: ProgramId, lineage: &Lineage) -> Result<Vec<Bytes>, Refusal> {

@@ -10,6 +10,7 @@ use driftwood_tls::{Credentials, MEMBER_ROLE};
 
 use super::disk::{JOURNAL, LEDGERS, SCRATCH};
 use super::{Args, Tuning};
+use crate::disk_space::{self, LEAST_FREE_BYTES, Space};
 use crate::servers::zookeeper_tls;
 
 const FILE: &str = "bookie.conf";
@@ -18,12 +19,7 @@ const SETTINGS: &str = "\
 # Autorecovery would trust an old disk, and close a ledger too early. Our client repairs instead.
 autoRecoveryDaemonEnabled=false
 
-# It turns read-only if it sees the disk fill in time, and otherwise exits.
 diskCheckInterval=1000
-diskUsageThreshold=0.99
-diskUsageWarnThreshold=0.98
-diskUsageLwmThreshold=0.98
-
 serverNumIOThreads=2
 numHighPriorityWorkerThreads=2
 numLongPollWorkerThreads=1
@@ -39,12 +35,14 @@ zkRetryBackoffMaxMs=1000
 
 const TLS_SETTINGS: &str = "\
 tlsProviderFactoryClass=org.apache.bookkeeper.tls.TLSContextFactory
-# Java's own ciphers are slow without the optimising compiler.
+# Java's own ciphers are slow until the optimising compiler has been over them.
 tlsProvider=OpenSSL
 tlsEnabledProtocols=TLSv1.3
 tlsKeyStoreType=PEM
 tlsTrustStoreType=PEM
 tlsClientAuthentication=true
+# It looks for new certificates when it is dialled, in place of reading them on SIGHUP.
+tlsCertFilesRefreshDurationSeconds=1
 # TLS starts only if the client asks. This is what refuses one that does not.
 bookieAuthProviderFactoryClass=org.apache.bookkeeper.tls.BookieAuthZFactory
 ";
@@ -57,8 +55,10 @@ const TLS_JAVA_OPTIONS: &[&str] = &[
 const JAVA_OPTIONS: &[&str] = &[
     // The heap holds little, so a collection is quick, and there is no barrier to pay for.
     "-XX:+UseSerialGC",
-    // Most of the time goes to the kernel, and the optimising compiler costs more than it saves.
-    "-XX:TieredStopAtLevel=1",
+    // Each entry wakes three threads whose caches have gone cold, so what counts is how much memory
+    // they touch. Netty's pools of small objects cost more than allocating does.
+    "-XX:+UseTransparentHugePages",
+    "-Dio.netty.recycler.maxCapacityPerThread=0",
     "-Xms48m",
     "-Xmx512m",
     "--add-opens=java.base/java.io=ALL-UNNAMED",
@@ -91,12 +91,13 @@ pub(super) fn apply(
     let mut particular = vec![
         format!("metadataServiceUri={}", catalog.service_uri()),
         format!("advertisedAddress={host}"),
-        format!("bookiePort={}", args.listen.port()),
+        format!("bookiePort={}", args.server.listen.port()),
         // Relative, so that the cookie stays true when the directory moves.
         format!("journalDirectories={JOURNAL}"),
         format!("ledgerDirectories={LEDGERS}"),
     ];
-    if !args.listen.ip().is_unspecified() {
+    particular.extend(disk_settings(disk_space::measure(dir)?));
+    if !args.server.listen.ip().is_unspecified() {
         // Any value makes it listen on the advertised address alone.
         particular.push("listeningInterface=default".to_owned());
     }
@@ -118,8 +119,26 @@ pub(super) fn apply(
 
     java.current_dir(dir).args(JAVA_OPTIONS).arg(format!("-Djava.io.tmpdir={SCRATCH}"));
     java.arg(format!("-XX:MaxDirectMemorySize={}m", tuning.write_cache_mib + OTHER_DIRECT_MIB));
-    java.args(["org.apache.bookkeeper.server.Main", "--conf", FILE]);
+    java.args(["driftwood.Main", FILE]);
+    if let Some(companion) = &tuning.companion {
+        java.arg(companion.get_program()).args(companion.get_args());
+    }
     Ok(())
+}
+
+/// A bookie turns read-only at 99% and writable again at 98%, or sooner on a disk so small that
+/// this would leave it no room to start again.
+fn disk_settings(space: Space) -> [String; 3] {
+    let usage = |percent_free: u64, least_free_bytes: u64| {
+        let free = (least_free_bytes * 100).checked_div(space.bytes).unwrap_or(0);
+        format!("0.{:02}", 100 - free.clamp(percent_free, 99))
+    };
+    let (full, writable) = (usage(1, 2 * LEAST_FREE_BYTES), usage(2, 3 * LEAST_FREE_BYTES));
+    [
+        format!("diskUsageThreshold={full}"),
+        format!("diskUsageWarnThreshold={writable}"),
+        format!("diskUsageLwmThreshold={writable}"),
+    ]
 }
 
 fn tls_settings(tls: &Credentials) -> impl Iterator<Item = String> {

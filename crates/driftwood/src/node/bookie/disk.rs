@@ -23,7 +23,7 @@ pub(super) const SCRATCH: &str = "scratch";
 const COOKIE: &str = "VERSION";
 const CLUSTER_FIELD: &str = "instanceId: ";
 
-pub(super) struct Disk(PathBuf);
+pub struct Disk(PathBuf);
 
 impl Disk {
     pub fn new(dir: &Path) -> Self {
@@ -59,6 +59,18 @@ impl Disk {
         fs::remove_dir_all(&scratch).ok();
         fs::create_dir(&scratch).with_context(|| format!("cannot create {}", scratch.display()))?;
         Ok(cookie)
+    }
+
+    /// The cluster that the disk was claimed for.
+    pub fn cluster(&self) -> io::Result<String> {
+        let cookie = fs::read_to_string(self.0.join(LEDGERS).join("current").join(COOKIE))?;
+        let cluster = cookie.lines().find_map(|line| line.strip_prefix(CLUSTER_FIELD));
+        Ok(cluster.ok_or(io::ErrorKind::InvalidData)?.trim_matches('"').to_owned())
+    }
+
+    /// Where a store node has a file for each ledger, named by its id.
+    pub fn ledger_files(&self) -> PathBuf {
+        self.0.join(LEDGERS).join("current/files")
     }
 
     /// Deletes the write-ahead log's files, and resets the mark of how far they have been applied.

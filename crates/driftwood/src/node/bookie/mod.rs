@@ -7,7 +7,8 @@
 mod config;
 mod disk;
 
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::convert::Infallible;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -18,10 +19,10 @@ use driftwood_bookkeeper::{Error, ZooKeeper};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use self::disk::Disk;
-use super::flags::Identity;
+pub(super) use self::disk::Disk;
+use super::server;
 use crate::commands::block_on;
-use crate::metrics::{Exporter, Server};
+use crate::metrics::Server;
 use crate::report::failure;
 use crate::security::Security;
 use crate::{disk_space, servers};
@@ -32,15 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    identity: Identity,
-    #[command(flatten)]
-    exporter: Exporter,
-    /// Where to serve executors and controllers
-    #[arg(long, value_name = "ADDR")]
-    listen: SocketAddr,
-    /// The name by which others reach this machine [default: the address in --listen]
-    #[arg(long, value_name = "HOST")]
-    advertise: Option<String>,
+    server: server::Flags,
     /// The metadata nodes: zk://HOST:PORT,HOST:PORT,...
     #[arg(long, env = "DRIFTWOOD_METADATA", value_name = "URL")]
     pub(super) metadata: String,
@@ -54,6 +47,8 @@ pub(super) struct Tuning {
     /// Lines for BookKeeper's configuration file.
     pub settings: String,
     pub write_cache_mib: u32,
+    /// A process for the JVM to keep running.
+    pub companion: Option<Command>,
 }
 
 /// A bookie whose boot has been counted, and which is ready to run.
@@ -64,8 +59,6 @@ pub(super) struct Registered<'a> {
     host: String,
     pub address: String,
     pub dir: PathBuf,
-    /// The id that the catalog and the disk agree on.
-    pub cluster: String,
 }
 
 impl Registered<'_> {
@@ -76,7 +69,7 @@ impl Registered<'_> {
         servers::exec(java)
     }
 
-    /// Deletes the write-ahead log, for a bookie that keeps nothing there.
+    /// Deletes what is left of the write-ahead log, for a bookie that keeps none.
     pub fn discard_write_ahead_log(&self) -> anyhow::Result<()> {
         let discarded = Disk::new(&self.dir).discard_write_ahead_log();
         discarded.with_context(|| format!("cannot clean {}", self.dir.display()))
@@ -99,30 +92,34 @@ impl Args {
     }
 
     /// Starts the exporter, claims the disk and raises the boot count. `server` is given the
-    /// bookie's address and the metadata nodes'.
+    /// bookie's address and the metadata nodes'. `make_room` runs for as long as the disk is full.
     pub(super) fn register(
         &self,
         catalog: ZooKeeper,
         server: fn(String, String) -> Server,
+        make_room: impl AsyncFnOnce(&ZooKeeper, &Path) -> Infallible,
         security: &Security,
     ) -> anyhow::Result<Registered<'_>> {
-        security.check_listener(&self.listen.to_string())?;
-        let host = self.host()?;
-        let java = servers::java()?;
-        let dir = self.identity.create_dir()?;
-        // The boot count may rise only once the previous process is dead. A free port proves that.
-        TcpListener::bind(self.listen)
-            .with_context(|| format!("cannot listen on {}", self.listen))?;
-        let address = format!("{host}:{}", self.listen.port());
+        // Of two mistakes, the dangerous one is named first.
+        security.check_listener(&self.server.listen.to_string())?;
+        let (host, listen) = (self.host()?, self.server.listen);
+        let address = format!("{host}:{}", listen.port());
         let server = server(address.clone(), self.ensemble().to_owned());
-        self.exporter.start(&server, self.listen, &dir, security)?;
-        let cluster = block_on(self.count_boot(&catalog, &address, &dir))
-            .with_context(|| format!("cannot start BookKeeper in {}", dir.display()))?;
-        Ok(Registered { args: self, java, catalog, host, address, dir, cluster })
+        let (java, dir) = self.server.prepare(&server, security)?;
+        let start = async {
+            tokio::select! {
+                biased;
+                room = disk_space::wait(&dir) => room?,
+                never = make_room(&catalog, &dir) => match never {},
+            }
+            self.count_boot(&catalog, &address, &dir).await
+        };
+        block_on(start).with_context(|| format!("cannot start BookKeeper in {}", dir.display()))?;
+        Ok(Registered { args: self, java, catalog, host, dir, address })
     }
 
     fn host(&self) -> anyhow::Result<String> {
-        let host = self.advertise.clone().unwrap_or_else(|| self.listen.ip().to_string());
+        let (host, listen) = (self.server.host(), self.server.listen);
         let is_name =
             host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
         if !is_name || host == "0.0.0.0" {
@@ -132,9 +129,9 @@ impl Args {
             ));
         }
         // BookKeeper listens either everywhere or on the address that it advertises.
-        let is_listened_on = |mut found: IntoIter<SocketAddr>| found.any(|at| at == self.listen);
-        if !self.listen.ip().is_unspecified()
-            && !(&*host, self.listen.port()).to_socket_addrs().is_ok_and(is_listened_on)
+        let is_listened_on = |mut found: IntoIter<SocketAddr>| found.any(|at| at == listen);
+        if !listen.ip().is_unspecified()
+            && !(&*host, listen.port()).to_socket_addrs().is_ok_and(is_listened_on)
         {
             return Err(failure(
                 format!("--advertise {host} does not resolve to the address in --listen"),
@@ -149,15 +146,16 @@ impl Args {
         catalog: &ZooKeeper,
         address: &str,
         dir: &Path,
-    ) -> anyhow::Result<String> {
-        disk_space::wait(dir)?;
+    ) -> anyhow::Result<()> {
         let proposal = format!("{:032x}", rand::random::<u128>());
         let cluster = retry_forever(async || catalog.initialise(&proposal).await).await;
         let cookie = Disk::new(dir).claim(address, &cluster)?;
-        retry_forever(async || catalog.register_boot(address, &self.identity.rack, &cookie).await)
-            .await;
+        retry_forever(async || {
+            catalog.register_boot(address, &self.server.identity.rack, &cookie).await
+        })
+        .await;
         info!(address, cluster, "starting BookKeeper");
-        Ok(cluster)
+        Ok(())
     }
 }
 

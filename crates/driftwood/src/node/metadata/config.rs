@@ -15,9 +15,10 @@ const SETTINGS: &str = "\
 # Written by `driftwood node metadata` at every start.
 
 # A silent leader is replaced after syncLimit ticks. The same limit applies to a follower's fsync.
-tickTime=100
-syncLimit=10
-# The default is 20 ticks, which would expire a journal node's session in every election.
+# The leader pings its followers twice a tick, which is most of an idle ensemble's work.
+tickTime=500
+syncLimit=2
+# The default is 20 ticks, which is less than our clients ask for.
 maxSessionTimeout=60000
 maxClientCnxns=0
 tcpKeepAlive=true
@@ -34,29 +35,41 @@ snapshot.trust.empty=true
 const TLS_SETTINGS: &str = "\
 # With no clientPort and no port unification, nothing answers plaintext.
 serverCnxnFactory=org.apache.zookeeper.server.NettyServerCnxnFactory
-sslQuorum=true";
+sslQuorum=true
+# It watches its certificates' files, in place of reading them on SIGHUP.
+sslQuorumReloadCertFiles=true
+client.certReload=true";
 
 /// What depends on the size of the tree, which the operator implies by the size of the heap.
 struct Scale {
     java_options: &'static [&'static str],
     /// How long a follower may take to join, and so how long one that hangs can hold up an election.
     init_ticks: u32,
+    /// The disk holds the writes since the last three snapshots, and a start replays those since the last.
+    writes_per_snapshot: u32,
 }
 
 const LARGEST_SMALL_HEAP_MIB: u32 = 1024;
 /// The load is light: favour a quick start and few threads.
-const SMALL: Scale =
-    Scale { java_options: &["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"], init_ticks: 40 };
+const SMALL: Scale = Scale {
+    java_options: &["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"],
+    init_ticks: 8,
+    writes_per_snapshot: 10_000,
+};
 /// The tree indexes a large checkpoint store. No collection may take as long as `syncLimit`, and a
 /// follower with an empty disk takes several seconds to be sent all of it.
-const LARGE: Scale =
-    Scale { java_options: &["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"], init_ticks: 200 };
+const LARGE: Scale = Scale {
+    java_options: &["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"],
+    init_ticks: 40,
+    writes_per_snapshot: 100_000,
+};
 
 const JAVA_OPTIONS: &[&str] = &[
     "-Xms32m",
     "-Dzookeeper.nio.numSelectorThreads=1",
-    "-Dzookeeper.nio.numWorkerThreads=2",
-    "-Dzookeeper.commitProcessor.numWorkerThreads=2",
+    // Handing a request to another thread costs more than serving it.
+    "-Dzookeeper.nio.numWorkerThreads=0",
+    "-Dzookeeper.commitProcessor.numWorkerThreads=0",
     // A leader that wakes up deposed answers `sync` from its old tree, and a bookie deletes every
     // ledger that such an answer lacks. No follower is left to pass one on.
     "-Dzookeeper.leaderServes=no",
@@ -141,6 +154,7 @@ pub(super) fn apply(
     let mut lines = vec![
         SETTINGS.to_owned(),
         format!("initLimit={}", scale.init_ticks),
+        format!("snapCount={}", scale.writes_per_snapshot),
         format!("dataDir={}", escape(&dir.to_string_lossy())),
         format!("{port}Address={}", listen.ip()),
         format!("{port}={}", listen.port()),

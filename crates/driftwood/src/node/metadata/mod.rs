@@ -11,7 +11,6 @@ mod disk;
 mod fingerprint;
 mod mode;
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -22,25 +21,17 @@ use self::config::Ensemble;
 use self::disk::Disk;
 use self::fingerprint::DiskFingerprint;
 pub use self::mode::mode;
-use super::flags::Identity;
+use super::server;
 use crate::commands::block_on;
-use crate::metrics::{Exporter, Server};
+use crate::metrics::Server;
 use crate::security::Security;
 use crate::{disk_space, servers};
 
-/// Keep metadata, as one of three ZooKeeper servers
+/// Keep metadata, as one of three ZooKeeper servers. They also use the two ports after --listen's
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    identity: Identity,
-    #[command(flatten)]
-    exporter: Exporter,
-    /// Where to serve clients; the next two ports are used among the three servers
-    #[arg(long, value_name = "ADDR")]
-    listen: SocketAddr,
-    /// This machine's name in --peers [default: the address in --listen]
-    #[arg(long, value_name = "HOST")]
-    advertise: Option<String>,
+    server: server::Flags,
     /// All three metadata nodes, this one included, with commas between
     #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',')]
     peers: Vec<String>,
@@ -59,23 +50,16 @@ pub struct Args {
 
 impl Args {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
-        security.check_listener(&self.listen.to_string())?;
-        let host = self.advertise.clone().unwrap_or_else(|| self.listen.ip().to_string());
-        let ensemble = Ensemble::new(&self.peers, &host, self.listen.port())?;
+        let listen = self.server.listen;
+        let ensemble = Ensemble::new(&self.peers, &self.server.host(), listen.port())?;
         // The other two ports are opened on the address that the peers know.
         security.check_listener(&ensemble.own())?;
-        let mut java = servers::java()?;
-        let dir = self.identity.create_dir()?;
-        self.exporter.start(
-            &Server::Metadata { address: ensemble.own() },
-            self.listen,
-            &dir,
-            security,
-        )?;
-        disk_space::wait(&dir)?;
+        let (mut java, dir) =
+            self.server.prepare(&Server::Metadata { address: ensemble.own() }, security)?;
+        block_on(disk_space::wait(&dir))?;
         block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
-        config::apply(&mut java, &ensemble, self.listen, self.heap_mib, security.tls(), &dir)?;
+        config::apply(&mut java, &ensemble, listen, self.heap_mib, security.tls(), &dir)?;
         servers::exec(java)
     }
 
@@ -89,9 +73,9 @@ impl Args {
         // Holding the port also shows that no earlier ZooKeeper of this node is still running.
         let mut port = security
             .server_network()
-            .listen(&self.listen.to_string())
+            .listen(&self.server.listen.to_string())
             .await
-            .with_context(|| format!("cannot listen on {}", self.listen))?;
+            .with_context(|| format!("cannot listen on {}", self.server.listen))?;
         let fingerprint = self.disk_fingerprint.as_deref().map(DiskFingerprint::new);
         disk.drop_torn_snapshots()?;
         if self.trust_disk {

@@ -1,6 +1,6 @@
 //! A shared library of what converted extensions need and wasi-libc lacks, or has in another form.
 //!
-//! Most of it is `compat.wat`. The functions for `long double` differ only in their signatures, so
+//! Most of it is `compat.wat` and `exceptions.wat`. The functions for `long double` differ only in their signatures, so
 //! they are written out here from a table.
 
 use std::fmt::Write;
@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 pub const PREFIX: &str = "__compat_";
 
 const TEXT: &str = include_str!("compat.wat");
+const EXCEPTIONS: &str = include_str!("exceptions.wat");
 
 /// Where in the library's memory the names of `quad.py`'s operations begin, and the room for each.
 const NAMES_AT: usize = 48;
@@ -59,7 +60,7 @@ const LONG_DOUBLE: [(&str, &str, Kind, Kind); 24] = {
 };
 
 static SOURCE: LazyLock<String> = LazyLock::new(|| {
-    let (mut names, mut functions) = (String::new(), String::new());
+    let (mut names, mut functions) = (String::new(), String::from(EXCEPTIONS));
     for (index, (name, operation, operands, result)) in LONG_DOUBLE.into_iter().enumerate() {
         names += &(operation.to_owned() + &"\\00".repeat(NAME_BYTES - operation.len()));
         write_function(&mut functions, name, NAMES_AT + index * NAME_BYTES, operands, result);

@@ -2,14 +2,18 @@
 ;;
 ;;     0  strings                              512  arguments for Python    608  Python's answer
 ;;    48  the names of quad.py's operations    576  their operands          624  a `tm` or a `timespec`
+;;   688  a landing pad's context               704  running handlers        708  exceptions in flight
 (module
   (@dylink.0 (mem-info (memory 1024 4)) (needed "libc.so"))
   (import "env" "memory" (memory 0))
+  (import "env" "__indirect_function_table" (table 0 funcref))
   (import "env" "__memory_base" (global $base i32))
   (import "GOT.mem" "_CLOCK_MONOTONIC" (global $monotonic (mut i32)))
   (import "GOT.mem" "_CLOCK_REALTIME" (global $realtime (mut i32)))
   (import "env" "__wasilibc_random" (func $random (param i32 i32) (result i32)))
   (import "env" "clock_gettime" (func $clock_gettime (param i32 i32) (result i32)))
+  (import "env" "free" (func $free (param i32)))
+  (import "env" "malloc" (func $malloc (param i32) (result i32)))
   (import "env" "localtime_r" (func $localtime_r (param i32 i32) (result i32)))
   (import "env" "vfprintf" (func $vfprintf (param i32 i32 i32) (result i32)))
   (import "env" "printf" (func $printf (param i32 i32) (result i32)))
@@ -17,6 +21,7 @@
   (import "env" "PyErr_GetRaisedException" (func $PyErr_GetRaisedException (result i32)))
   (import "env" "PyErr_SetRaisedException" (func $PyErr_SetRaisedException (param i32)))
   (import "env" "PyGILState_Ensure" (func $PyGILState_Ensure (result i32)))
+  (import "env" "PyGILState_GetThisThreadState" (func $PyGILState_GetThisThreadState (result i32)))
   (import "env" "PyGILState_Release" (func $PyGILState_Release (param i32)))
   (import "env" "PyImport_AddModule" (func $PyImport_AddModule (param i32) (result i32)))
   (import "env" "PyObject_CallMethod" (func $PyObject_CallMethod (param i32 i32 i32 i32) (result i32)))
@@ -79,10 +84,11 @@
     (memory.copy (local.get $tm) (call $at (i32.const 624)) (i32.const 44))
     (local.get $tm))
 
-  ;; Emscripten's variants for formats without floats. Variable arguments are passed as a `va_list`.
+  ;; Emscripten's variants for formats with fewer kinds of float. Variable arguments are passed as a `va_list`.
   (func (export "__compat_fiprintf") (param i32 i32 i32) (result i32)
     (call $vfprintf (local.get 0) (local.get 1) (local.get 2)))
-  (func (export "__compat_iprintf") (param i32 i32) (result i32) (call $printf (local.get 0) (local.get 1)))
+  (func (export "__compat_iprintf") (export "__compat___small_printf") (param i32 i32) (result i32)
+    (call $printf (local.get 0) (local.get 1)))
 
   (func (export "__compat___signbitl") (param i64 i64) (result i32) (i64.lt_s (local.get 1) (i64.const 0)))
 
@@ -106,15 +112,5 @@
         (i64.mul (local.get $a_high) (local.get $b))))))
   (func $low (param i64) (result i64) (i64.and (local.get 0) (i64.const 0xffff_ffff)))
   (func $high (param i64) (result i64) (i64.shr_u (local.get 0) (i64.const 32)))
-
-  ;; Exceptions have been removed, so throwing one traps and nothing reaches the rest.
-  (global (export "__compat___wasm_lpad_context") i32 (i32.const 688))
-  (func (export "__compat__Unwind_RaiseException") (export "__compat__Unwind_CallPersonality")
-    (export "__compat___cxa_allocate_exception") (export "__compat___cxa_begin_catch")
-    (param i32) (result i32) unreachable)
-  (func (export "__compat__Unwind_DeleteException") (export "__compat___cxa_free_exception")
-    (param i32) unreachable)
-  (func (export "__compat___cxa_throw") (param i32 i32 i32) unreachable)
-  (func (export "__compat___cxa_end_catch") (export "__compat___cxa_rethrow") unreachable)
 
   (;functions;))

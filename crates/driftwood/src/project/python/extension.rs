@@ -3,23 +3,38 @@
 //! Emscripten and WASI share a format for shared libraries, and Python's interface is the same on
 //! both. What differs is parts of the C library, and the linker compares only names and signatures.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use anyhow::{Context, ensure};
+use driftwood_continuation::lower_exceptions;
 use wasm_encoder::reencode::{self, Reencode, utils};
-use wasm_encoder::{CodeSection, ImportSection, Module};
+use wasm_encoder::{
+    CodeSection, EntityType, ImportSection, Module, SectionId, TagSection, TypeSection, ValType,
+};
 use wasmparser::{
-    Dylink0Subsection, FunctionBody, Import, ImportSectionReader, KnownCustom, Parser, Payload,
-    TypeRef, ValType, Validator, WasmFeatures,
+    Dylink0Subsection, FunctionBody, Import, ImportSectionReader, KnownCustom, Operator, Parser,
+    Payload, TagSectionReader, TypeRef, TypeSectionReader, Validator, WasmFeatures,
 };
 
-use super::{compat, exceptions, libc};
+use super::{compat, libc};
 
 /// Parsers and containers, which have no use for entropy but the keys of their hash tables. The
 /// draws of any other are reported to `entropy.py`.
 const DRAW_ONLY_HASH_KEYS: [&str; 6] =
     ["jiter", "meteorjson", "ormsgpack", "pydantic_core", "rpds", "tiktoken"];
+
+/// The functions that throw, and how many arguments each takes. An exception cannot pass from one
+/// library to another once it is lowered, so their replacements return it for the caller to throw.
+const THROWERS: [(&str, usize); 4] = [
+    ("_Unwind_RaiseException", 1),
+    ("_ZSt17rethrow_exceptionSt13exception_ptr", 1),
+    ("__cxa_rethrow", 0),
+    ("__cxa_throw", 3),
+];
+
+/// The tag of C++'s exceptions, which Rust's panics use too.
+const TAG: &str = "__cpp_exception";
 
 /// The C library that an extension was compiled for.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,13 +46,17 @@ pub enum Origin {
 /// The error completes the sentence "it is left out, because".
 pub fn convert(wasm: &[u8], origin: Origin, package: &str) -> anyhow::Result<Vec<u8>> {
     let interface = Interface::read(wasm).context("it is not WebAssembly")?;
-    let is_extension = interface.exports.iter().any(|name| name.starts_with("PyInit_"));
+    let is_extension = interface.exports.keys().any(|name| name.starts_with("PyInit_"));
     ensure!(is_extension, "it is not a Python module");
-    ensure!(interface.needed.is_empty(), "it needs the libraries {}", list(interface.needed));
+    ensure!(
+        interface.needed.is_empty(),
+        "it needs the libraries {}",
+        list(interface.needed.clone())
+    );
     if origin == Origin::Emscripten {
         let names = interface.imports.iter().map(|import| import.name);
         let unreviewed: BTreeSet<_> = names
-            .filter(|name| !interface.exports.contains(name))
+            .filter(|name| *name != TAG && !interface.exports.contains_key(name))
             .filter(|name| !libc::is_compatible(name) && !compat::defines(name))
             .collect();
         ensure!(
@@ -48,10 +67,16 @@ pub fn convert(wasm: &[u8], origin: Origin, package: &str) -> anyhow::Result<Vec
     }
 
     let watches_entropy = !DRAW_ONLY_HASH_KEYS.contains(&package);
-    let mut rewriter = Rewriter { origin, watches_entropy, own: interface.exports };
+    let mut rewriter = Rewriter {
+        origin,
+        watches_entropy,
+        interface,
+        first_added_type: 0,
+        tags: TagSection::new(),
+    };
     let mut module = Module::new();
     rewriter.parse_core_module(&mut module, Parser::new(0), wasm).context("it cannot be read")?;
-    let converted = module.finish();
+    let converted = lower_exceptions(&module.finish())?;
     let features = WasmFeatures::WASM2 | WasmFeatures::EXTENDED_CONST | WasmFeatures::TAIL_CALL;
     Validator::new_with_features(features)
         .validate_all(&converted)
@@ -65,9 +90,11 @@ fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
 
 #[derive(Default)]
 struct Interface<'a> {
-    /// Without the tag of exceptions, which are removed.
     imports: Vec<Import<'a>>,
-    exports: BTreeSet<&'a str>,
+    /// The names of the imported functions, by index.
+    functions: Vec<&'a str>,
+    /// With the index of each.
+    exports: BTreeMap<&'a str, u32>,
     needed: Vec<&'a str>,
 }
 
@@ -78,11 +105,14 @@ impl<'a> Interface<'a> {
             match payload? {
                 Payload::ImportSection(section) => {
                     interface.imports = section.into_imports().collect::<Result<_, _>>()?;
-                    interface.imports.retain(|import| !matches!(import.ty, TypeRef::Tag(_)));
+                    let all = interface.imports.iter();
+                    let functions = all.filter(|import| matches!(import.ty, TypeRef::Func(_)));
+                    interface.functions = functions.map(|import| import.name).collect();
                 }
                 Payload::ExportSection(section) => {
                     for export in section {
-                        interface.exports.insert(export?.name);
+                        let export = export?;
+                        interface.exports.insert(export.name, export.index);
                     }
                 }
                 Payload::CustomSection(section) => {
@@ -98,21 +128,37 @@ impl<'a> Interface<'a> {
         }
         Ok(interface)
     }
+
+    fn tag(&self) -> Option<u32> {
+        let tags = self.imports.iter().filter(|import| matches!(import.ty, TypeRef::Tag(_)));
+        (0..).zip(tags).find_map(|(index, tag)| (tag.name == TAG).then_some(index))
+    }
 }
 
 struct Rewriter<'a> {
     origin: Origin,
     watches_entropy: bool,
-    /// A shared library imports what it defines itself, in case another overrides it.
-    own: BTreeSet<&'a str>,
+    interface: Interface<'a>,
+    /// From here on there is a type for each of [`THROWERS`].
+    first_added_type: u32,
+    /// The tags that it imports, which become its own, until they are written.
+    tags: TagSection,
 }
 
 impl Rewriter<'_> {
     fn is_replaced(&self, name: &str) -> bool {
         match name {
+            _ if self.interface.exports.contains_key(name) => false,
             "getentropy" | "random_get" => self.watches_entropy,
             _ => self.origin == Origin::Emscripten && compat::defines(name),
         }
+    }
+
+    /// The type of its replacement, if `name` is one of [`THROWERS`].
+    fn thrower_type(&self, name: &str) -> Option<u32> {
+        let mut throwers = (self.first_added_type..).zip(THROWERS);
+        throwers
+            .find_map(|(ty, thrower)| (thrower.0 == name && self.is_replaced(name)).then_some(ty))
     }
 }
 
@@ -121,6 +167,19 @@ type Reencoded<T = ()> = Result<T, reencode::Error<Infallible>>;
 impl Reencode for Rewriter<'_> {
     type Error = Infallible;
 
+    fn parse_type_section(
+        &mut self,
+        types: &mut TypeSection,
+        section: TypeSectionReader<'_>,
+    ) -> Reencoded {
+        utils::parse_type_section(self, types, section)?;
+        self.first_added_type = types.len();
+        for (_, arguments) in THROWERS {
+            types.ty().function(vec![ValType::I32; arguments], [ValType::I32]);
+        }
+        Ok(())
+    }
+
     fn parse_import_section(
         &mut self,
         imports: &mut ImportSection,
@@ -128,11 +187,16 @@ impl Reencode for Rewriter<'_> {
     ) -> Reencoded {
         for import in section.into_imports() {
             let Import { module, name, ty } = import?;
-            if matches!(ty, TypeRef::Tag(_)) {
-                continue;
-            }
-            let ty = self.entity_type(ty)?;
-            if self.is_replaced(name) && !self.own.contains(name) {
+            let ty = match (ty, self.thrower_type(name)) {
+                (TypeRef::Tag(tag), _) => {
+                    let tag = self.tag_type(tag)?;
+                    self.tags.tag(tag);
+                    continue;
+                }
+                (TypeRef::Func(_), Some(ty)) => EntityType::Function(ty),
+                _ => self.entity_type(ty)?,
+            };
+            if self.is_replaced(name) {
                 let module = if module.starts_with("GOT.") { module } else { "env" };
                 imports.import(module, &format!("{}{name}", compat::PREFIX), ty);
             } else {
@@ -142,17 +206,44 @@ impl Reencode for Rewriter<'_> {
         Ok(())
     }
 
-    /// Nothing makes a reference to an exception any more, so any type will do in its place.
-    fn val_type(&mut self, ty: ValType) -> Reencoded<wasm_encoder::ValType> {
-        utils::val_type(self, if ty == ValType::EXNREF { ValType::I32 } else { ty })
+    fn parse_tag_section(&mut self, tags: &mut TagSection, own: TagSectionReader<'_>) -> Reencoded {
+        *tags = std::mem::take(&mut self.tags);
+        utils::parse_tag_section(self, tags, own)
+    }
+
+    fn intersperse_section_hook(
+        &mut self,
+        module: &mut Module,
+        _: Option<SectionId>,
+        next: Option<SectionId>,
+    ) -> Reencoded {
+        if matches!(next, Some(SectionId::Global | SectionId::Export)) && !self.tags.is_empty() {
+            module.section(&std::mem::take(&mut self.tags));
+        }
+        Ok(())
+    }
+
+    /// A shared library imports what it defines itself, in case another overrides it. None may, since
+    /// an exception could not come back from there.
+    fn function_index(&mut self, function: u32) -> Reencoded<u32> {
+        let name = self.interface.functions.get(function as usize);
+        Ok(name.and_then(|name| self.interface.exports.get(name).copied()).unwrap_or(function))
     }
 
     fn parse_function_body(&mut self, code: &mut CodeSection, body: FunctionBody<'_>) -> Reencoded {
         let mut function = self.new_function_with_parsed_locals(&body)?;
-        let mut remover = exceptions::Remover::default();
         for operator in body.get_operators_reader()? {
-            if let Some(operator) = remover.rewrite(operator?) {
-                function.instruction(&self.instruction(operator)?);
+            let operator = operator?;
+            function.instruction(&self.instruction(operator.clone())?);
+            if let Operator::Call { function_index } = operator
+                && let Some(name) = self.interface.functions.get(function_index as usize)
+                && self.thrower_type(name).is_some()
+            {
+                match self.interface.tag() {
+                    Some(tag) => function.instructions().throw(tag),
+                    // It has no handlers.
+                    None => function.instructions().unreachable(),
+                };
             }
         }
         code.function(&function);
@@ -195,24 +286,5 @@ mod tests {
         assert_eq!(imports_after(fields, Origin::Wasi, "x"), ["env.__compat_random_get"]);
         let untouched = ["wasi_snapshot_preview1.random_get"];
         assert_eq!(imports_after(fields, Origin::Wasi, "jiter"), untouched);
-    }
-
-    #[test]
-    fn both_encodings_of_exceptions_are_removed() {
-        let fields = r#"(import "env" "__cpp_exception" (tag (param i32)))
-            (func (result i32)
-              try (result i32)
-                try i32.const 1 throw 0 delegate 0
-                i32.const 2
-              catch 0
-                try block rethrow 2 end delegate 0
-              catch_all
-                i32.const 3
-              end)
-            (func (local exnref)
-              (block (result exnref) (try_table (catch_all_ref 0)) return)
-              local.tee 0
-              throw_ref)"#;
-        assert!(imports_after(fields, Origin::Emscripten, "x").is_empty());
     }
 }

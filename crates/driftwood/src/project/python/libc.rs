@@ -41,26 +41,33 @@ const MATHEMATICS: &str = "acos acosh asin asinh atan atan2 atanh cbrt ceil copy
     ctan ctanh";
 
 /// Both have the same libc++. These begin the names of its functions, types and allocators.
-const CXX: [&str; 10] = [
+const CXX: [&str; 13] = [
     "_ZNSt",
     "_ZNKSt",
     "_ZSt",
     "_ZTI",
     "_ZTS",
+    "_ZTT",
     "_ZTV",
     "_Zd",
     "_Zn",
+    "__cxa_demangle",
     "__cxa_guard_",
     "__cxa_pure_",
+    "__dynamic_cast",
 ];
 
 /// The parts of libc++ that pass on the C library's differences, or draw entropy.
 const CXX_SYSTEM: [&str; 6] = ["__fs", "chrono", "filebuf", "fstream", "random_device", "thread"];
 
+/// `steady_clock::now` and `system_clock::now`, which return a count in the same unit in both.
+const CXX_CLOCKS: &str =
+    "_ZNSt3__26chrono12steady_clock3nowEv _ZNSt3__26chrono12system_clock3nowEv";
+
 /// Whether an extension that was compiled for Emscripten may import `name` as it is.
 pub fn is_compatible(name: &str) -> bool {
     let is_in = |names: &str, name| names.split(' ').any(|listed| listed == name);
-    [LINKER, MEMORY_AND_TEXT, INPUT_AND_OUTPUT, PROCESS, LOCKS, MATHEMATICS]
+    [LINKER, MEMORY_AND_TEXT, INPUT_AND_OUTPUT, PROCESS, LOCKS, MATHEMATICS, CXX_CLOCKS]
         .iter()
         .any(|names| is_in(names, name))
         || name.strip_suffix(['f', 'l']).is_some_and(|stem| is_in(MATHEMATICS, stem))

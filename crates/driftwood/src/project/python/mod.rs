@@ -8,7 +8,6 @@
 //! ```
 
 mod compat;
-mod exceptions;
 mod extension;
 mod libc;
 
@@ -40,6 +39,8 @@ pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     let script = |name| run_with_notes(PYTHON.command(dir).arg(sdk.join(name)).args([dir, work]));
     script("install.py")?;
     convert_extensions(&work.join("root/0"))?;
+    let stacks = wat::parse_str(include_str!("stacks.wat"))?;
+    fs::write(work.join(format!("root/0/_driftwood_stacks{LINKED}")), stacks)?;
     script("build.py")?;
 
     let mut component = fs::read(work.join("interpreter.wasm"))?;

@@ -32,7 +32,11 @@ fn stock_go_dials_listens_and_looks_up_names_and_says_what_is_not_granted() -> R
     let env =
         [("HTTPS_URL", url.into()), ("ECHO_PORT", port.to_string()), ("KEY", Provider::KEY.into())];
     cluster.start("checks", "checks", &env)?;
-    assert_eq!(cluster.cli(&["logs", "--follow", "checks"])?, "all is well\n");
+    let refused =
+        ["other.invalid:5432", "db.invalid:5433"].into_iter().chain(["example.invalid:443"; 3]);
+    let refusals: String =
+        refused.map(|it| format!("driftwood: no egress rule allows {it}\n")).collect();
+    assert_eq!(cluster.cli(&["logs", "--follow", "checks"])?, refusals + "all is well\n");
     Ok(())
 }
 

@@ -4,12 +4,15 @@ import importlib.metadata
 import time
 from fractions import Fraction
 
+import greenlet
 import needs_native
 import numpy
 import pydantic
+import pydantic_core
 import uuid_utils
 import xxhash
 import yaml
+from iminuit._core import MnUserCovariance, MnUserParameterState
 
 
 def raises(kind, text, function):
@@ -37,6 +40,17 @@ with numpy.errstate(all="ignore"):
     assert one / 0 == numpy.inf and numpy.isnan(one * 0 / 0) and numpy.signbit(one * -0.0)
 assert numpy.allclose(numpy.linalg.inv([[2, 0], [0, 4]]), [[0.5, 0], [0, 0.25]])
 
+# pybind11 catches a C++ exception, throws it again, and chooses among handlers by its type.
+assert raises(IndexError, "", lambda: MnUserParameterState()[5])
+assert raises(ValueError, "length does not match", lambda: MnUserCovariance([1, 2], 2))
+assert raises(RuntimeError, "Unable to cast", lambda: MnUserCovariance([1, "two", 3], 2))
+assert MnUserCovariance([1, 2, 3], 2)[1, 1] == 3
+
+# PyO3 catches a panic in Rust. The second shows that the first left nothing behind.
+for _ in range(2):
+    schema = {"type": "tuple", "items_schema": [], "variadic_item_index": 5}
+    assert raises(BaseException, "insertion index", lambda: pydantic_core.SchemaValidator(schema))
+
 # PyYAML does without its extension.
 assert yaml.safe_load("a: [1]") == {"a": [1]} and not yaml.__with_libyaml__
 assert raises(ModuleNotFoundError, "`pyyaml` has native code", lambda: __import__("yaml._yaml"))
@@ -45,6 +59,8 @@ assert needs_native.HAS_FALLEN_BACK
 assert raises(ImportError, "`cryptography.fernet.Fernet` cannot be used", needs_native.encrypt)
 assert raises(ImportError, "`ctypes.CDLL` cannot be used", needs_native.load)
 assert raises(ImportError, "ctypes", lambda: __import__("ctypes"))
+assert isinstance(greenlet.getcurrent(), greenlet.greenlet)
+assert raises(ImportError, "`greenlet` cannot be used", lambda: greenlet.greenlet(print))
 
 installed = {distribution.name for distribution in importlib.metadata.distributions()}
 assert {"six", "sniffio"} <= installed and not {"idna", "colorama"} & installed, installed

@@ -10,6 +10,8 @@ use crate::project::{Project, output};
 const REQUIREMENTS: &str = r#"
 ./.library
 cryptography==51.0.1
+greenlet==3.5.6
+iminuit==2.33.0
 numpy==2.6.0
 pydantic==2.14.4
 pyyaml==6.0.5
@@ -22,8 +24,14 @@ colorama; platform_machine != "wasm32"
 "#;
 
 /// A dependency of the project. Its own modules would not be run by the build.
-const LIBRARY: [(&str, &str); 12] = [
+const LIBRARY: [(&str, &str); 13] = [
     ("alias", "from constant import KEY"),
+    (
+        "background",
+        "import queue, threading\nrequests, answers = queue.Queue(), queue.Queue()\n\
+         def work():\n while True: answers.put(requests.get() + 1)\n\
+         thread = threading.Thread(target=work, daemon=True)\nthread.start()",
+    ),
     ("constant", "import os\nKEY = os.urandom(16)\nimport alias"),
     ("derived", "import signer\nDIGEST = signer.sign()"),
     ("signer", "import secrets\nSALT = secrets.token_bytes()\ndef sign(): return SALT.hex()"),
@@ -44,7 +52,7 @@ const LIBRARY: [(&str, &str); 12] = [
 
 /// Runs the script that its argument names. The imports are for the build to see.
 const MAIN: &str = "import runpy, sys\nrunpy.run_module(sys.argv[1])\nsys.exit()\n\
-    import oversized, entropy, extensions, pools";
+    import oversized, entropy, extensions, threads";
 
 fn build() -> Result<Project> {
     let project = Project::bare("python", "main.py", MAIN)?;
@@ -52,7 +60,7 @@ fn build() -> Result<Project> {
     project.write("extensions.py", include_str!("extensions.py"))?;
     // The build gets to this last. It has to succeed, though it cannot save that much.
     project.write("oversized.py", "import large")?;
-    project.write("pools.py", include_str!("pools.py"))?;
+    project.write("threads.py", include_str!("threads.py"))?;
     project.write("requirements.txt", REQUIREMENTS)?;
     project.write(".library/pyproject.toml", "[project]\nname = 'library'\nversion = '1'")?;
     for (module, source) in LIBRARY {
@@ -66,7 +74,7 @@ fn build() -> Result<Project> {
 static OUTCOMES: LazyLock<Result<[Result<String>; 4]>> = LazyLock::new(|| {
     let project = build()?;
     let run = |script| output(project.driftwood().args(["run", "agent/agent.wasm", "--", script]));
-    Ok(["extensions", "pools", "entropy", "entropy"].map(run))
+    Ok(["extensions", "threads", "entropy", "entropy"].map(run))
 });
 
 #[track_caller]
@@ -80,8 +88,8 @@ fn extensions_work_or_fail_loudly_and_dependencies_are_chosen_for_the_target() {
 }
 
 #[test]
-fn pools_of_threads_run_their_jobs_on_the_one_thread() {
-    printed(1);
+fn threads_take_turns_whenever_one_waits() {
+    assert_eq!(printed(1), "the last thread\nthe end\n");
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn agents(dir: &str) -> Result<Project> {
 }
 
 #[test]
-fn openai_agents_the_mcp_client_and_fastapi_each_take_a_turn_through_a_move_and_a_kill()
+fn openai_agents_the_mcp_client_fastapi_and_threads_each_take_a_turn_through_a_move_and_a_kill()
 -> Result<()> {
     let project = agents("with_wheels")?;
     let example = guest::repository().join("examples/openai-agents");
@@ -33,7 +33,8 @@ fn openai_agents_the_mcp_client_and_fastapi_each_take_a_turn_through_a_move_and_
     deployment.take_turn("example", Tool::Local)?;
     deployment.take_turn("openai-agents-mcp", Tool::Mcp)?;
     deployment.take_turn("mcp", Tool::Mcp)?;
-    deployment.take_turn("fastapi", Tool::Local)
+    deployment.take_turn("fastapi", Tool::Local)?;
+    deployment.take_turn("threads", Tool::Local)
 }
 
 #[test]

@@ -32,7 +32,10 @@ fn open_websocket(url: &str) -> Result<WebSocket<TcpStream>> {
 /// Sends the head of a request, and returns the first line of the answer with the rest unread.
 fn send_head(method: &str, url: &str, headers: &str) -> Result<(String, BufReader<TcpStream>)> {
     let (mut socket, path) = connect(url)?;
-    write!(socket, "{method} /{path} HTTP/1.1\r\nHost: anchor\r\n{headers}\r\n")?;
+    write!(
+        socket,
+        "{method} /{path} HTTP/1.1\r\nHost: anchor\r\nConnection: close\r\n{headers}\r\n"
+    )?;
     let (mut line, mut rest) = (String::new(), BufReader::new(socket));
     rest.read_line(&mut line)?;
     Ok((line, rest))
@@ -67,13 +70,14 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     let project = Project::bare("typescript", "main.ts", include_str!("server.ts"))?;
     project.write("package.json", r#"{"dependencies": {"ws": "8.23.4"}}"#)?;
     project.build()?;
-    let (upstream, page) = (TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
-    let (upstream_at, page_at) = (upstream.local_addr()?, page.local_addr()?);
+    // One port has both WebSockets and pages, as a realtime model's has.
+    let upstream = TcpListener::bind("127.0.0.1:0")?;
+    let at = upstream.local_addr()?;
     let cluster = Cluster::builder(DRIFTWOOD).executors(2).up()?;
     cluster.deploy(&format!(
         "name = 'app'\nmodule = {:?}\n\
-         egress = [{{ to = 'tcp://{upstream_at}' }}, {{ to = 'http://{page_at}' }}]\n\
-         env = {{ UPSTREAM = 'ws://{upstream_at}', PAGE = 'http://{page_at}' }}",
+         egress = [{{ to = 'tcp://{at}' }}, {{ to = 'http://{at}' }}]\n\
+         env = {{ UPSTREAM = 'ws://{at}', PAGE = 'http://{at}' }}",
         project.path("agent.wasm")
     ))?;
     let url = cluster.start("app", "a", &[])?.urls["anchor-0"].clone();
@@ -85,7 +89,7 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     assert!(refusal.to_text()?.contains("unlisted.example:443: no rule"), "{refusal}");
 
     let server = thread::spawn(move || -> Result<bool> {
-        let socket = page.accept()?.0;
+        let socket = upstream.accept()?.0;
         let lines = BufReader::new(&socket).lines().map_while(Result::ok);
         let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
         write!(&socket, "HTTP/1.1 200 OK\r\ncontent-length: 6\r\n\r\na page")?;

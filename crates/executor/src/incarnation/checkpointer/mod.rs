@@ -18,11 +18,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
+use driftwood_image::Source;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{Checkpoint, Layer, Position};
 
 use super::action::{Action, Awaiting};
+use super::eviction::Eviction;
 use super::policy::{Policy, Standby, Task};
 use crate::drafts::{Draft, Label};
 use crate::layers::LayerError;
@@ -31,6 +32,8 @@ use crate::scheduler::Work;
 
 /// A capture is likely to be bulk work if the last was this large, or memory has grown by this much.
 const BULK_BYTES: u64 = 8 << 20;
+/// After this much growth it is much of a heap, which stays in memory until it is stored.
+const HEAP_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 enum Capture {
@@ -43,7 +46,7 @@ enum Capture {
     Taken {
         chunks: u64,
         from: Option<Position>,
-        object: Option<Bytes>,
+        object: Option<Source>,
     },
 }
 
@@ -66,6 +69,9 @@ pub struct Checkpointer {
     /// The size of the guest's memory now, and at the last capture.
     memory_bytes: u64,
     captured_memory_bytes: Option<u64>,
+    /// When the last upload began and how large the memory was then, and the same for the one before.
+    uploads: [(Duration, u64); 2],
+    eviction: Eviction,
 }
 
 impl Checkpointer {
@@ -90,6 +96,8 @@ impl Checkpointer {
             needs_base: false,
             memory_bytes: 0,
             captured_memory_bytes: is_new.then_some(0),
+            uploads: Default::default(),
+            eviction: Eviction::default(),
         }
     }
 
@@ -134,7 +142,7 @@ impl Checkpointer {
         actions.push_back(Action::Sync(Awaiting::Draft));
     }
 
-    pub fn handle_compressed(&mut self, layer: Bytes, actions: &mut VecDeque<Action>) {
+    pub fn handle_compressed(&mut self, layer: Source, actions: &mut VecDeque<Action>) {
         if let Capture::Taken { object, .. } = &mut self.capture {
             *object = Some(layer);
         }
@@ -167,11 +175,16 @@ impl Checkpointer {
         };
         self.policy.handle_stored();
         let Label { chunks, from, .. } = self.drafts[count - 1].label;
+        let [(earlier, was_bytes), (latest, bytes)] = self.uploads;
+        let has_grown = bytes > was_bytes + was_bytes / 8;
+        self.eviction =
+            self.eviction.next(&self.checkpoint.layers, &layers, latest - earlier, has_grown);
         self.checkpoint = Checkpoint { layers, chunks };
         self.drafts.drain(..count);
         actions.extend([
             Action::Tell(News::Checkpointed(self.id, self.checkpoint.clone(), from)),
             Action::OfferDrafts(self.drafts.clone()),
+            Action::Back(self.eviction),
         ]);
     }
 
@@ -261,9 +274,13 @@ impl Checkpointer {
         let grown = self.memory_bytes.saturating_sub(self.captured_memory_bytes.unwrap_or(0));
         let last = self.drafts.last().map_or(0, |draft| draft.label.layer.bytes);
         let is_base = std::mem::take(&mut self.needs_base);
-        let is_bulk = is_base || grown.max(last) >= BULK_BYTES;
+        let work = match grown.max(last) {
+            _ if is_base || grown >= HEAP_BYTES => Work::Heap,
+            BULK_BYTES.. => Work::Bulk,
+            _ => Work::Draft,
+        };
         self.capture = Capture::Requested;
-        Action::Capture { work: if is_bulk { Work::Bulk } else { Work::Draft }, is_base }
+        Action::Capture { work, is_base }
     }
 
     fn finish_draft(&mut self, actions: &mut VecDeque<Action>) {
@@ -273,7 +290,7 @@ impl Checkpointer {
         };
         self.captures += 1;
         let layer =
-            Layer { epoch: self.id.epoch, serial: self.captures, bytes: object.len() as u64 };
+            Layer { epoch: self.id.epoch, serial: self.captures, bytes: object.size() as u64 };
         self.policy.handle_draft(layer.bytes);
         self.drafts.push(Draft { label: Label { layer, chunks, from }, object: object.clone() });
         self.capture = Capture::Idle;
@@ -285,6 +302,7 @@ impl Checkpointer {
         assert_eq!(top.epoch, self.id.epoch, "a checkpoint must lie in the open span");
         self.policy.handle_storing(now);
         self.upload = Some(self.drafts.len());
+        self.uploads = [self.uploads[1], (now, self.memory_bytes)];
         let (below, drafts) = (self.checkpoint.layers.clone(), self.drafts.clone());
         Action::Store { below, drafts, memory_bytes: self.memory_bytes }
     }

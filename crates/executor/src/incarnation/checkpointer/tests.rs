@@ -1,3 +1,4 @@
+use bytes::Bytes;
 use driftwood_checkpoint::Error;
 use driftwood_protocol::{Epoch, ProgramId};
 
@@ -57,7 +58,7 @@ impl Rig {
     fn finish_capture(&mut self) {
         let Self { checkpointer, actions, .. } = self;
         checkpointer.handle_captured(self.now, Duration::ZERO, self.chunks, actions);
-        checkpointer.handle_compressed("layer".into(), actions);
+        checkpointer.handle_compressed(Bytes::from("layer").into(), actions);
         checkpointer.handle_draft_synced(Position(self.chunks), actions);
     }
 
@@ -87,7 +88,7 @@ fn a_draft_is_offered_only_once_the_records_before_it_are_durable() {
     rig.chunk();
     rig.next();
     rig.checkpointer.handle_captured(rig.now, Duration::ZERO, 1, &mut rig.actions);
-    rig.checkpointer.handle_compressed("layer".into(), &mut rig.actions);
+    rig.checkpointer.handle_compressed(Bytes::from("layer").into(), &mut rig.actions);
     assert!(matches!(rig.actions.make_contiguous(), [Action::Sync(Awaiting::Draft)]));
     assert!(rig.next().is_none());
 
@@ -150,7 +151,7 @@ fn a_checkpoint_that_is_found_damaged_or_lost_is_replaced_from_memory() {
             rig.checkpointer.handle_loss(secured.layers[0]);
         }
         assert!(!rig.may_sleep(&secured, outcome));
-        assert!(matches!(rig.next(), Some(Action::Capture { is_base: true, work: Work::Bulk })));
+        assert!(matches!(rig.next(), Some(Action::Capture { is_base: true, work: Work::Heap })));
         rig.finish_capture();
         assert_eq!(rig.begin_store().len(), 1);
     }

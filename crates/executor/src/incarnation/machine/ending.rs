@@ -10,7 +10,7 @@ use driftwood_worker::Command;
 
 use super::{Incarnation, State};
 use crate::incarnation::action::{Action, Awaiting, End};
-use crate::mail::{News, Query};
+use crate::mail::{News, Query, Urgency};
 
 /// A guest can keep its worker in one host call for longer than a stop may take.
 const CONSOLE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -22,6 +22,8 @@ pub enum Step {
         until: Option<Duration>,
     },
     SavingConsole,
+    /// The records of new code that has taken over are being appended.
+    JournalingSuccessor,
     /// Its span can be closed once all its records are durable.
     Flushing,
 }
@@ -89,8 +91,14 @@ impl Incarnation {
     fn retire(&mut self) {
         let control::Incarnation { program, epoch } = self.id;
         for (&anchor, link) in self.anchors.iter() {
-            let retire =
-                |link| Action::Send(anchor, link, ToAnchor::Retire(Retirement { program, epoch }));
+            let retire = |link| {
+                Action::Send(
+                    anchor,
+                    link,
+                    ToAnchor::Retire(Retirement { program, epoch }),
+                    Urgency::AtOnce,
+                )
+            };
             self.actions.extend(link.link.map(retire));
         }
     }
@@ -102,6 +110,7 @@ impl Incarnation {
         };
         let status = match end {
             End::Released => Status::Released(at),
+            End::Upgraded(successor) => Status::Upgraded(at, successor),
             End::GivenUp(why) => Status::GivenUp(at, why),
             End::Unrestorable(why) => Status::Unrestorable(at, why),
             End::Unreadable(why) => Status::Unreadable(at, why),
@@ -115,7 +124,7 @@ impl Incarnation {
     }
 
     pub(super) fn drop_worker(&mut self) {
-        (self.usage.memory_bytes, self.asked_at) = (0, None);
+        (self.usage.memory_bytes, self.asked) = (0, None);
         self.actions.push_back(Action::DropWorker);
     }
 }
@@ -145,7 +154,7 @@ mod tests {
         let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
         let (limits, anchors) = (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
         let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
-        let retires = |action: &Action| matches!(action, Action::Send(.., ToAnchor::Retire(_)));
+        let retires = |action: &Action| matches!(action, Action::Send(.., ToAnchor::Retire(_), _));
 
         let error = RestoreError::Diverged { why: "a bit flipped".into(), with_drafts: false };
         let actions = actions_after(&mut incarnation, Input::Restored(Box::new(Err(error))));

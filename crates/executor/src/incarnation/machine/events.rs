@@ -5,13 +5,13 @@ use std::time::Duration;
 use driftwood_protocol::control::{Outcome, Report, Status};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::Opening;
-use driftwood_protocol::{Frame, Spec};
+use driftwood_protocol::{EgressRule, Frame, Spec};
 use driftwood_worker::{Activity, Event, Failure, FailureKind};
 
 use super::{Incarnation, State};
 use crate::incarnation::action::{Action, Awaiting, End};
 use crate::incarnation::linger::Linger;
-use crate::mail::News;
+use crate::mail::{News, Urgency};
 
 impl Incarnation {
     pub(super) fn handle_event(&mut self, now: Duration, event: Event) {
@@ -20,7 +20,7 @@ impl Incarnation {
             (_, State::Ending(..)) => {}
             (Event::Attach(anchor, link, holdings), _) => {
                 let attach = ToAnchor::attach(&self.spec, self.id.epoch, holdings);
-                self.actions.push_back(Action::Send(anchor, link, attach));
+                self.actions.push_back(Action::Send(anchor, link, attach, Urgency::AtOnce));
             }
             (Event::Agreed, _) => self.go_live(now),
             (Event::Failed(failure), State::Agreeing(_)) => self.handle_disagreement(now, &failure),
@@ -46,7 +46,8 @@ impl Incarnation {
             }
             Event::Frame(anchor, link, serial, frame) => {
                 let frame = ToAnchor::Frame(self.id.program, serial, frame);
-                self.actions.push_back(Action::Send(anchor, link, frame));
+                let urgency = self.asked.map_or(Urgency::AtOnce, |(_, urgency)| urgency);
+                self.actions.push_back(Action::Send(anchor, link, frame, urgency));
             }
             Event::AwaitingSync => self.actions.push_back(Action::Sync(Awaiting::StrictGuest)),
             Event::CaptureDeferred => _ = self.checkpointing(|it, _| it.handle_deferred(now)),
@@ -59,7 +60,7 @@ impl Incarnation {
             Event::Streams(streams) => self.answer(|request| Report::Streams { request, streams }),
             Event::Failed(failure) => self.handle_failure(now, failure),
             Event::Status(status) => self.handle_status(now, status),
-            _ => {}
+            event => self.handle_upgrade_event(now, event),
         }
     }
 
@@ -82,7 +83,7 @@ impl Incarnation {
         live.activity = status.activity;
         self.usage.busy += took.unwrap_or_default();
         self.usage.memory_bytes = status.memory_bytes;
-        if let Some(asked_at) = self.asked_at.take() {
+        if let Some((asked_at, _)) = self.asked.take() {
             self.usage.answers += 1;
             self.usage.answer_delay += now - asked_at;
         }
@@ -133,7 +134,9 @@ impl Incarnation {
 fn is_granted(spec: &Spec, frame: &Frame) -> bool {
     let Frame::Open(opening) = frame else { return true };
     match &**opening {
-        Opening::Raw(rule) | Opening::Effect { rule, .. } => spec.egress.contains(rule),
+        Opening::Raw(rule) | Opening::Effect { rule, .. } => {
+            EgressRule::select(&spec.egress, &rule.to.host, rule.to.port).any(|it| it == *rule)
+        }
         Opening::Ingress => false,
     }
 }

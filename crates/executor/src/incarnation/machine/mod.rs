@@ -14,6 +14,7 @@
 mod ending;
 mod events;
 mod restoring;
+mod upgrading;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use driftwood_protocol::{Boot, ClockShift, FormatLevel, Frame, Layer, Position, 
 use driftwood_worker::{Activity, Anchors, Command};
 
 use self::ending::Step;
+use self::upgrading::Upgrade;
 use super::action::{Action, Awaiting, End, Input};
 use super::asleep::Asleep;
 use super::attempts::Attempts;
@@ -33,7 +35,7 @@ use super::limits::CheckpointLimits;
 use super::linger::Linger;
 use super::policy::Standby;
 use super::rate_limiter::RateLimiter;
-use crate::mail::{Mail, News, Query};
+use crate::mail::{Mail, News, Query, Urgency};
 
 enum State {
     /// The driver is rebuilding the program.
@@ -97,12 +99,13 @@ pub struct Incarnation {
     checkpointer: Option<Box<Checkpointer>>,
     /// The newest layer that nobody has a good copy of.
     lost_layer: Option<Layer>,
+    upgrade: Option<Box<Upgrade>>,
     limiter: RateLimiter,
     /// Operators' questions that have no answer yet, oldest first.
     queries: VecDeque<(u64, Query)>,
     usage: Usage,
-    /// When the worker was given input that it has not answered.
-    asked_at: Option<Duration>,
+    /// When the worker was given input that it has not answered, and how soon the answer is wanted.
+    asked: Option<(Duration, Urgency)>,
     actions: VecDeque<Action>,
 }
 
@@ -126,10 +129,11 @@ impl Incarnation {
             standby: Standby::Behind,
             checkpointer: None,
             lost_layer: None,
+            upgrade: None,
             limiter: RateLimiter::default(),
             queries: VecDeque::new(),
             usage: Usage::default(),
-            asked_at: None,
+            asked: None,
         }
     }
 
@@ -148,6 +152,7 @@ impl Incarnation {
             }
             Input::Secured(checkpoint, sleeper) => self.handle_secured(now, &checkpoint, sleeper),
             Input::ConsoleSaved => self.flush(),
+            Input::Successor(outcome) => self.handle_successor(outcome),
         }
     }
 
@@ -162,10 +167,12 @@ impl Incarnation {
             State::Agreeing(agreeing) => Some(agreeing.deadline()),
             State::Live(live) => {
                 let checkpointer = self.checkpointer.as_ref().filter(|_| live.linger.is_none());
+                // A program that is being upgraded must not fall asleep.
+                let idle_until = live.idle_until().filter(|_| self.upgrade.is_none());
                 let deadlines = [
                     live.timer(),
                     live.linger.as_ref().and_then(Linger::deadline),
-                    checkpointer.and_then(|it| it.deadline(self.standby, live.idle_until())),
+                    checkpointer.and_then(|it| it.deadline(self.standby, idle_until)),
                     self.limiter.deadline(),
                 ];
                 deadlines.into_iter().flatten().min()
@@ -190,7 +197,8 @@ impl Incarnation {
             live.activity = Activity::Busy;
             self.actions.push_back(Action::Command(Command::Run));
         }
-        let (idle_until, chunks) = (live.idle_until(), self.usage.chunks);
+        let idle_until = live.idle_until().filter(|_| self.upgrade.is_none());
+        let chunks = self.usage.chunks;
         self.actions.extend(match (&mut live.linger, &mut self.checkpointer) {
             (Some(linger), _) => {
                 linger.handle_timeout(now).then_some(Action::Sync(Awaiting::Linger))
@@ -219,7 +227,7 @@ impl Incarnation {
 
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
         match mail {
-            Mail::Frame(stream, frame) => self.handle_frame(now, stream, frame),
+            Mail::Frame(stream, frame, urgency) => self.handle_frame(now, stream, frame, urgency),
             Mail::Attached { anchor, epoch, seen } if epoch == self.id.epoch => {
                 self.handle_attached(anchor, seen);
             }
@@ -241,6 +249,7 @@ impl Incarnation {
                     self.wake();
                 }
             }
+            Mail::Upgrade(spec, wait, _) => self.handle_upgrade(spec, now.saturating_add(wait)),
             Mail::Release => self.end(now, End::Released),
             Mail::Stop => {
                 // A stop would delete the state that a failure keeps.
@@ -254,11 +263,12 @@ impl Incarnation {
     }
 
     /// A frame that finds no worker is dropped. It comes again after the next attach.
-    fn handle_frame(&mut self, now: Duration, stream: StreamId, frame: Frame) {
+    fn handle_frame(&mut self, now: Duration, stream: StreamId, frame: Frame, urgency: Urgency) {
         match &self.state {
             State::Agreeing(_) | State::Live(_) => {
                 self.usage.events += u64::from(matches!(frame, Frame::Data { .. }));
-                self.asked_at.get_or_insert(now);
+                let (_, wanted) = self.asked.get_or_insert((now, urgency));
+                *wanted = urgency.max(*wanted);
                 self.actions.push_back(Action::Command(Command::Frame(stream, frame)));
             }
             State::Asleep(asleep) if asleep.is_woken_by(stream, &frame) => self.wake(),
@@ -273,7 +283,8 @@ impl Incarnation {
         let Some(frames) = asleep.handle_attached(anchor, &seen) else { return self.wake() };
         let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link) else { return };
         self.actions.extend(frames.into_iter().map(|(stream, frame)| {
-            Action::Send(anchor, link, ToAnchor::Frame(self.id.program, stream.serial, frame))
+            let frame = ToAnchor::Frame(self.id.program, stream.serial, frame);
+            Action::Send(anchor, link, frame, Urgency::AtOnce)
         }));
     }
 

@@ -35,15 +35,26 @@ impl Incarnation {
             State::Restoring(origin) => origin,
             _ => unreachable!("a restore is cancelled when its incarnation moves on"),
         };
-        let Restored { checkpoint, drafts, chunks, tail, stopped_at, recovery, sleeper } =
-            match result {
-                Ok(restored) => restored,
-                Err(error) => return self.try_again(now, origin, error),
-            };
+        let Restored {
+            checkpoint,
+            drafts,
+            chunks,
+            tail,
+            stopped_at,
+            recovery,
+            sleeper,
+            is_fresh_fork,
+        } = match result {
+            Ok(restored) => restored,
+            Err(error) => return self.try_again(now, origin, error),
+        };
         let has_drafts = !drafts.is_empty();
         if let Origin::Assignment(attempts) = &origin {
             self.usage.chunks = chunks;
-            let policy = Policy::new(self.limits, tail, now);
+            let mut policy = Policy::new(self.limits, tail, now);
+            if is_fresh_fork {
+                policy.demand_checkpoint(now);
+            }
             let mut checkpointer = Checkpointer::new(self.id, policy, checkpoint, drafts);
             self.lost_layer.into_iter().for_each(|layer| checkpointer.handle_loss(layer));
             self.checkpointer = Some(Box::new(checkpointer));
@@ -108,6 +119,7 @@ impl Incarnation {
         self.actions.push_back(Action::Arrived);
         self.offer_drafts();
         self.repeat_queries();
+        self.begin_upgrade();
     }
 
     /// Takes over a program whose last checkpoint found it idle, and that has done nothing since.
@@ -126,7 +138,8 @@ impl Incarnation {
         let asleep = Asleep::new(sleeper, shift);
         let is_needed = asleep.is_affected_by(&self.anchors)
             || asleep.deadline().is_some_and(|at| at <= now)
-            || self.checkpointer.as_ref().is_some_and(|it| it.is_lost());
+            || self.checkpointer.as_ref().is_some_and(|it| it.is_lost())
+            || self.upgrade.is_some();
         self.actions.push_back(Action::Arrived);
         if is_needed {
             self.state = State::Asleep(asleep);
@@ -145,7 +158,7 @@ impl Incarnation {
         let (outcome, chunks) = (sleeper.as_ref().map(Option::is_some), self.usage.chunks);
         let may_sleep =
             self.checkpointing(|it, _| it.handle_secured(now, checkpoint, outcome, chunks));
-        if let (Some(true), Ok(Some(sleeper))) = (may_sleep, sleeper) {
+        if let (Some(true), Ok(Some(sleeper)), None) = (may_sleep, sleeper, &self.upgrade) {
             self.drop_worker();
             self.fall_asleep(Asleep::new(sleeper, ClockShift::between(self.id.epoch, now, now)));
         }

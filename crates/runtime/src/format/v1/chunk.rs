@@ -67,6 +67,20 @@ pub(crate) enum Record<'a> {
     MemoryLimit {
         bytes: u64,
     },
+    /// Holds a `Vec<EgressRule>`.
+    Egress(#[serde(with = "serde_bytes")] &'a [u8]),
+    Call,
+    HangUp {
+        stream: u64,
+    },
+    /// `carried` holds a `Stream`.
+    Inherit {
+        call: Option<u64>,
+        #[serde(with = "serde_bytes")]
+        carried: &'a [u8],
+    },
+    /// Holds a `Predecessor`.
+    Predecessor(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,6 +2,8 @@
 //!
 //! The numbers in a frame are those that the transform wrote into the program's own module.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -20,8 +22,15 @@ pub(crate) enum Stage {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Continuation {
     pub frames: Vec<Frame>,
+    pub dormant: BTreeMap<u32, Dormant>,
     pub globals: Vec<Value>,
     pub tables: Vec<Vec<Value>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Dormant {
+    pub frames: Vec<Frame>,
+    pub depth: u32,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Net;
+use super::{EgressRule, Net, Serials};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Host {
@@ -14,10 +14,26 @@ pub(crate) struct Host {
     pub console: Console,
     pub fs: FileSystem,
     pub net: Net,
+    pub grants: Grants,
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
     pub exit_code: Option<i32>,
     pub digest: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Grants {
+    pub rules: Vec<EgressRule>,
+    pub hosts: Vec<String>,
+    pub looked_up: Vec<String>,
+    pub forgotten: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    pub serials: BTreeMap<u64, Serials>,
+    pub console_start: u64,
+    pub console: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -44,6 +44,22 @@ pub(crate) struct Stream {
     pub sender: Sender,
     pub receiver: Receiver,
     pub closed: bool,
+    pub dialogue: Option<Dialogue>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Dialogue {
+    Opening { request: Bytes, answer: Bytes },
+    WebSocket { resumption: Bytes, input: Messages, output: Messages },
+    Plain,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Messages {
+    pub header: Bytes,
+    pub payload_bytes: u64,
+    pub is_fragmented: bool,
+    pub is_closed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +67,7 @@ pub(crate) enum Place {
     Unrouted { avoid: Option<u64> },
     At(StreamId),
     Dead { anchor: u64, failure: Failure },
+    Local,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -13,6 +14,7 @@ pub(crate) struct Spec {
     pub module: String,
     pub args: Vec<String>,
     pub env: BTreeMap<String, String>,
+    pub edits: BTreeMap<String, Bytes>,
     pub memory_bytes: u64,
     pub journal: JournalMode,
     pub max_delay_ms: u64,
@@ -30,6 +32,8 @@ pub(crate) struct EgressRule {
     pub to: Target,
     pub retry: Retry,
     pub headers: BTreeMap<String, String>,
+    pub allow: Vec<String>,
+    pub public_only: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -31,8 +32,14 @@ impl Files {
         self.0.insert(path.into(), content.into());
     }
 
+    /// In the order of their paths.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&str, &[u8])> {
+        self.0.iter().map(|(path, content)| (&**path, &**content))
+    }
+
     /// Where both have a path, the file is `other`'s.
-    pub(crate) fn overlaid_with(mut self, other: &Self) -> Self {
+    #[must_use]
+    pub fn overlaid_with(mut self, other: &Self) -> Self {
         self.0.extend(other.0.clone());
         self
     }
@@ -63,6 +70,8 @@ impl Files {
 #[derive(Default)]
 pub(crate) struct Bundle {
     nodes: BTreeMap<Inode, Node>,
+    /// Has the other nodes, if these are only one program's replacements.
+    base: Option<Arc<Self>>,
 }
 
 impl Bundle {
@@ -77,6 +86,27 @@ impl Bundle {
             bundle.add(path, content).ok_or_else(|| path.clone())?;
         }
         Ok(bundle)
+    }
+
+    /// The same files as `base`, until some are [replaced](Self::replace).
+    pub fn over(base: Arc<Self>) -> Self {
+        Self { nodes: BTreeMap::new(), base: Some(base) }
+    }
+
+    /// Gives the file at `path` what `edit` makes of its contents. `None` if either gives nothing.
+    pub fn replace(
+        &mut self,
+        path: &str,
+        edit: impl FnOnce(&[u8]) -> Option<Vec<u8>>,
+    ) -> Option<()> {
+        let inode = path.split('/').try_fold(Inode::ROOT, |dir, name| {
+            let Content::Directory(directory) = &self.node(dir)?.content else { return None };
+            Some(directory.entries.get(name)?.inode)
+        })?;
+        let Content::File(old) = &self.node(inode)?.content else { return None };
+        let new = Content::File(edit(old)?[..].into());
+        self.nodes.insert(inode, Node::new(new, 0));
+        Some(())
     }
 
     fn add(&mut self, path: &str, content: &[u8]) -> Option<Inode> {
@@ -105,11 +135,11 @@ impl Bundle {
     }
 
     pub(super) fn next_inode(&self) -> Inode {
-        Inode(self.nodes.len() as u64 + 1)
+        self.base.as_ref().map_or(Inode(self.nodes.len() as u64 + 1), |base| base.next_inode())
     }
 
     pub(super) fn node(&self, inode: Inode) -> Option<&Node> {
-        self.nodes.get(&inode)
+        self.nodes.get(&inode).or_else(|| self.base.as_ref()?.node(inode))
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use driftwood_http::{Notice, Outcome, StatusCode};
+use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame};
 
@@ -15,15 +16,20 @@ use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
 use crate::format::{Malformed, convert, stored};
-use crate::host::Error;
+use crate::host::{Error, Grants};
 
 /// What a waiting request costs beyond its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
+
+/// How much of each part of a request an operator is shown.
+const DESCRIPTION_CHARS_MAX: usize = 128;
 
 /// Hands out idempotency keys.
 pub(super) struct EffectKeys {
     pub uid: String,
     pub issued: u64,
+    /// The effects that have been given one since somebody began to watch.
+    pub watched: Option<Vec<SentEffect>>,
 }
 
 pub(super) struct Connection {
@@ -71,6 +77,19 @@ impl Connection {
             closing: false,
             refusal: None,
         }
+    }
+
+    pub fn rule(&self) -> &EgressRule {
+        &self.rule
+    }
+
+    /// The request to open a WebSocket, if that is all that it holds and nothing is being answered.
+    pub fn lone_upgrade(&self) -> Option<&[u8]> {
+        let is_at_rest = matches!(self.answer, Answer::Idle) && !self.closing;
+        let is_alone = self.waiting.len() == 1 && self.splitter.buffered_bytes() == 0;
+        let bytes = &self.waiting.front().filter(|_| is_at_rest && is_alone)?.bytes;
+        let (head, length) = driftwood_http::Request::parse(bytes).ok()??;
+        (length == bytes.len() && head.headers.lists("upgrade", "websocket")).then_some(bytes)
     }
 
     /// The size of the requests that it holds.
@@ -121,6 +140,50 @@ impl Connection {
         self.splitter = Splitter::default();
     }
 
+    /// Follows the rule that `grants` has for its server. If there is none, it sends nothing more.
+    pub fn regrant(&mut self, grants: &Grants) {
+        match grants.in_place_of(&self.rule) {
+            Some(rule) => self.rule = rule,
+            None => self.drop_unsent(),
+        }
+    }
+
+    /// The parent will send the requests that have been begun, so a fork must not.
+    pub fn fork(&mut self) {
+        if self.splitter.buffered_bytes() + self.waiting_bytes > 0 {
+            self.drop_unsent();
+        }
+    }
+
+    /// The effect whose answer it waits for, if none of that has come.
+    pub fn awaited(&self) -> Option<SentEffect> {
+        let Answer::Awaited(Effect { request, key, .. }) = &self.answer else { return None };
+        Some(self.describe(request, key))
+    }
+
+    fn drop_unsent(&mut self) {
+        self.shut_write();
+        (self.waiting, self.waiting_bytes) = Default::default();
+    }
+
+    fn describe(&self, request: &Request, key: &str) -> SentEffect {
+        let short = |text: &str| text.chars().take(DESCRIPTION_CHARS_MAX).collect::<String>();
+        let mut effect = SentEffect {
+            key: key.to_owned(),
+            method: String::new(),
+            url: self.rule.to.to_string(),
+        };
+        if let Ok(Some((head, _))) = driftwood_http::Request::parse(&request.bytes) {
+            let target = head.path_and_query().unwrap_or_default();
+            effect.url += &short(target.split('?').next().unwrap_or_default());
+            effect.method = short(&head.method);
+            if let Some(own) = head.headers.values("idempotency-key").next() {
+                effect.key = short(&String::from_utf8_lossy(own));
+            }
+        }
+        effect
+    }
+
     /// What a read would return. Empty at a clean end.
     pub fn readable<'a>(&'a self, streams: &'a Streams) -> Result<&'a [u8], Error> {
         match &self.answer {
@@ -158,8 +221,8 @@ impl Connection {
             Answer::Streaming(stream) => streams.forget(stream, Frame::Reset(Failure::Aborted)),
             Answer::Idle | Answer::Local(_) | Answer::Broken => {}
         }
-        self.shut_write();
-        (self.waiting, self.waiting_bytes, self.refusal) = Default::default();
+        self.drop_unsent();
+        self.refusal = None;
     }
 
     /// Advances the connection's state as far as it can go. Called after each write, read and
@@ -216,6 +279,7 @@ impl Connection {
         }
         keys.issued += 1;
         let key = format!("{}-{}", keys.uid, keys.issued);
+        keys.watched.iter_mut().for_each(|watched| watched.push(self.describe(&request, &key)));
         let stream = self.send(&request, &key, 1, None, streams);
         Some(Answer::Awaited(Effect { request, key, stream, sends: 1 }))
     }
@@ -242,7 +306,7 @@ impl Connection {
         let anchor = match stream.place {
             Place::At(id) => Some(id.anchor),
             Place::Dead { anchor, .. } => Some(anchor),
-            Place::Unrouted { .. } => None,
+            Place::Unrouted { .. } | Place::Local => None,
         };
         let (in_doubt, avoid) = match stream.ending() {
             // Avoid that anchor. One that is shutting down would refuse every attempt at once.
@@ -278,7 +342,7 @@ impl Answer {
     }
 }
 
-convert!(struct EffectKeys as stored::EffectKeys { uid, issued });
+convert!(struct EffectKeys as stored::EffectKeys { uid, issued } without { watched });
 convert!(struct Connection as stored::HttpConnection {
     rule, splitter, waiting, answer, closing, refusal,
 } without { waiting_bytes } then Self::recounted);

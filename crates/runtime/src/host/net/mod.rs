@@ -1,5 +1,6 @@
 //! The guest's sockets.
 
+mod dialogue;
 mod http;
 mod request;
 mod stream;
@@ -8,12 +9,17 @@ mod streams;
 use std::collections::BTreeMap;
 
 use driftwood_protocol::EgressRule;
+use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Opening};
 
+pub(crate) use self::dialogue::final_head;
 use self::http::{Connection, EffectKeys};
-pub(crate) use self::streams::{Arrival, InvalidArrival, Key, RestingStreams, Streams};
-use super::{Error, MAX_WRITE_BYTES};
+pub(crate) use self::streams::{Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams};
+use super::{Error, Grants, MAX_WRITE_BYTES};
 use crate::format::{Malformed, convert, require, stored};
+
+/// Where a guest gives out its state, and takes in that of its predecessor.
+pub(crate) const STATE_PATH: &str = "/.driftwood/state";
 
 const MAX_SOCKETS: usize = 1024;
 
@@ -39,7 +45,8 @@ enum Socket {
 impl Net {
     pub(super) fn new(uid: &str) -> Self {
         let (streams, sockets, last_socket) = Default::default();
-        Self { streams, sockets, last_socket, keys: EffectKeys { uid: uid.to_owned(), issued: 0 } }
+        let keys = EffectKeys { uid: uid.to_owned(), issued: 0, watched: None };
+        Self { streams, sockets, last_socket, keys }
     }
 
     pub(super) fn connect(&mut self, rule: &EgressRule) -> Result<SocketId, Error> {
@@ -95,9 +102,14 @@ impl Net {
     }
 
     /// Takes all of `bytes`. The caller has asked for [`Self::room`].
-    pub(super) fn write(&mut self, socket: SocketId, bytes: &[u8]) -> Result<(), Error> {
+    pub(super) fn write(
+        &mut self,
+        socket: SocketId,
+        bytes: &[u8],
+        grants: &Grants,
+    ) -> Result<(), Error> {
         if let Some(Socket::Stream(key)) = self.sockets.get(&socket) {
-            self.streams.touch(*key).sender.write(bytes);
+            self.streams.write(*key, bytes);
             return Ok(());
         }
         let room = REQUEST_BUDGET_BYTES.saturating_sub(self.request_bytes());
@@ -105,7 +117,17 @@ impl Net {
             return Err(Error::Invalid);
         };
         connection.write(bytes, room)?;
-        connection.advance(&mut self.streams, &mut self.keys);
+        if let Some(raw) = grants.raw_twin(connection.rule())
+            && !self.streams.is_full()
+            && let Some(handshake) = connection.lone_upgrade()
+        {
+            // A WebSocket is no effect, so the connection goes on under the rule for raw bytes.
+            let key = self.streams.open(Opening::Raw(raw), None);
+            self.streams.touch(key).sender.write(handshake);
+            self.sockets.insert(socket, Socket::Stream(key));
+        } else {
+            connection.advance(&mut self.streams, &mut self.keys);
+        }
         Ok(())
     }
 
@@ -141,13 +163,55 @@ impl Net {
         let is_mid_stream = self.streams.is_mid_stream(arrival);
         self.streams.apply(arrival)?;
         if !is_mid_stream {
-            for socket in self.sockets.values_mut() {
-                if let Socket::Http(connection) = socket {
-                    connection.advance(&mut self.streams, &mut self.keys);
-                }
-            }
+            self.advance_all(|_| {});
         }
         Ok(())
+    }
+
+    /// Whether the host has opened `socket` to ask for the guest's state, or to give it one.
+    pub fn is_state_call(&self, socket: SocketId) -> bool {
+        let Some(Socket::Stream(key)) = self.sockets.get(&socket) else { return false };
+        let stream = self.streams.get(*key);
+        let target = stream.receiver.unread().split(|byte| *byte == b' ').nth(1);
+        stream.is_local() && target == Some(STATE_PATH.as_bytes())
+    }
+
+    /// Why the guest cannot be handed over to new code just now.
+    pub fn why_busy(&self) -> Option<&'static str> {
+        let is_writing = || self.request_bytes() > 0;
+        self.streams.why_busy().or_else(|| is_writing().then_some("it is writing a request"))
+    }
+
+    /// The effects that have begun since the last call. At the first, those that have no answer yet.
+    pub fn watch_effects(&mut self) -> Vec<SentEffect> {
+        self.keys.watched.replace(Vec::new()).unwrap_or_else(|| {
+            let awaited = self.sockets.values().filter_map(|socket| match socket {
+                Socket::Http(connection) => connection.awaited(),
+                Socket::Stream(_) => None,
+            });
+            awaited.collect()
+        })
+    }
+
+    pub(super) fn regrant(&mut self, grants: &Grants) {
+        self.streams.regrant(grants);
+        self.advance_all(|connection| connection.regrant(grants));
+    }
+
+    pub(super) fn fork(&mut self, uid: &str) {
+        self.keys = EffectKeys { uid: uid.to_owned(), issued: 0, watched: None };
+        self.streams.fork();
+        self.advance_all(Connection::fork);
+    }
+
+    /// Advances every HTTP connection, after this `change` to it.
+    fn advance_all(&mut self, mut change: impl FnMut(&mut Connection)) {
+        for socket in self.sockets.values_mut() {
+            if let Socket::Http(connection) = socket {
+                change(connection);
+                connection.advance(&mut self.streams, &mut self.keys);
+            }
+        }
     }
 
     fn insert(

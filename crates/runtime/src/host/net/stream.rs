@@ -1,14 +1,18 @@
 //! One stream, as the guest reads and writes it.
 
 use driftwood_protocol::stream::{ACK_BYTES, Ending, Failure, Opening, Receiver, Sender, Summary};
+use driftwood_protocol::upgrade::STATE_BYTES_MAX;
 use driftwood_protocol::{Boot, Frame, Retry, StreamId};
 
+use super::dialogue::Dialogue;
 use crate::format::{convert, stored};
 use crate::host::Error;
 
 /// How much unacknowledged output makes a write block.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 const _: () = assert!(SEND_BUFFER_BYTES >= 2 * ACK_BYTES, "a writer would wait for ever");
+/// The host takes an answer to its own call only once that is whole, so all of it must fit.
+const ANSWER_BUFFER_BYTES: usize = STATE_BYTES_MAX + SEND_BUFFER_BYTES;
 
 pub(super) struct Stream {
     pub place: Place,
@@ -20,6 +24,8 @@ pub(super) struct Stream {
     pub closed: bool,
     /// Whether `Open` has been sent on the current link.
     pub announced: bool,
+    /// Only a user's connection has one.
+    pub dialogue: Option<Box<Dialogue>>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,12 +40,14 @@ pub(super) enum Place {
         anchor: Boot,
         failure: Failure,
     },
+    /// The host itself is calling the guest, for an upgrade.
+    Local,
 }
 
 impl Stream {
     pub fn new(place: Place, opening: Option<Box<Opening>>) -> Self {
         let (sender, receiver) = Default::default();
-        Self { place, opening, sender, receiver, closed: false, announced: false }
+        Self { place, opening, sender, receiver, closed: false, announced: false, dialogue: None }
     }
 
     /// How reading ends once the unread bytes are gone, if that is known.
@@ -47,8 +55,12 @@ impl Stream {
         match self.place {
             _ if self.receiver.is_stopped() => Some(Ending::Clean),
             Place::Dead { failure, .. } => self.receiver.ending().or(Some(Ending::Broken(failure))),
-            Place::Unrouted { .. } | Place::At(_) => self.receiver.ending(),
+            Place::Unrouted { .. } | Place::At(_) | Place::Local => self.receiver.ending(),
         }
+    }
+
+    pub fn is_local(&self) -> bool {
+        matches!(self.place, Place::Local)
     }
 
     /// Whether any byte has ever arrived.
@@ -73,7 +85,8 @@ impl Stream {
 
     /// How much a write would take.
     pub fn room(&self) -> Result<usize, Error> {
-        match (self.place, SEND_BUFFER_BYTES.saturating_sub(self.sender.kept_bytes())) {
+        let buffer_bytes = if self.is_local() { ANSWER_BUFFER_BYTES } else { SEND_BUFFER_BYTES };
+        match (self.place, buffer_bytes.saturating_sub(self.sender.kept_bytes())) {
             (Place::Dead { failure, .. }, _) => Err(error_of(failure)),
             _ if !self.sender.is_open() => Err(Error::BrokenPipe),
             (_, 0) => Err(Error::WouldBlock),
@@ -120,6 +133,8 @@ fn error_of(failure: Failure) -> Error {
 }
 
 convert!(struct Stream as stored::Stream {
-    place, opening, sender, receiver, closed,
+    place, opening, sender, receiver, closed, dialogue,
 } without { announced });
-convert!(enum Place as stored::Place { Unrouted { avoid }, At(id), Dead { anchor, failure } });
+convert!(enum Place as stored::Place {
+    Unrouted { avoid }, At(id), Dead { anchor, failure }, Local,
+});

@@ -7,7 +7,6 @@ use http::uri::{Authority, PathAndQuery};
 use super::exchange::Head;
 use super::{ExchangeId, Fields, Future};
 use crate::format::{convert, stored};
-use crate::host::Error;
 use crate::preview2::handles::{Handle, Token};
 use crate::preview2::streams::Output;
 use crate::preview2::{Call, Outcome, Stop, functions};
@@ -127,8 +126,10 @@ impl Call<'_> {
         let authority = authority.ok_or_else(|| Stop::code("HTTP-request-URI-invalid"))?;
         let port =
             authority.port_u16().unwrap_or(if request.secure == Some(false) { 80 } else { 443 });
-        let rule = self.host.spec().egress_to(authority.host().trim_matches(['[', ']']), port);
-        let rule = rule.filter(|rule| rule.to.scheme.carries_effects()).ok_or(Error::NotGranted)?;
+        let rule = self.host.grants.rule_for(authority.host().trim_matches(['[', ']']), port);
+        let rule = rule.filter(|rule| rule.to.scheme.carries_effects());
+        let place = || format!("{}:{port}", authority.host());
+        let rule = rule.ok_or_else(|| self.host.refuse(&place()))?;
         let socket = self.host.connect(&rule.to.authority())?;
         self.exchanges.submit(request.exchange, socket, request.head(&authority), self.host);
         Ok(())

@@ -6,6 +6,7 @@ import runpy
 import on_fastapi
 import on_mcp
 import on_openai_agents
+import on_threads
 from server import serve
 
 match os.environ["AGENT"]:
@@ -17,3 +18,5 @@ match os.environ["AGENT"]:
         serve(on_mcp.answer)
     case "openai-agents-mcp":
         serve(on_openai_agents.answer_with_mcp)
+    case "threads":
+        on_threads.main()

@@ -4,6 +4,7 @@ use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 
 use super::{Arrival, InvalidArrival, Key, Streams};
+use crate::host::net::dialogue::Dialogue;
 use crate::host::net::stream::{Place, Stream};
 
 /// How many users may wait for the guest to accept them.
@@ -90,10 +91,12 @@ impl Streams {
     ) -> Result<(), InvalidArrival> {
         match arrival {
             Arrival::Data(key, bytes) => {
-                let receiver = &mut self.all.get_mut(&key).ok_or(InvalidArrival)?.receiver;
+                let Stream { receiver, dialogue, .. } =
+                    self.all.get_mut(&key).ok_or(InvalidArrival)?;
                 receiver
                     .handle_data(receiver.progress().offset, bytes)
                     .map_err(|_| InvalidArrival)?;
+                dialogue.iter_mut().for_each(|dialogue| dialogue.handle_input(bytes));
             }
             Arrival::End(key, ending) => {
                 let receiver = &mut self.touch_existing(key)?.receiver;
@@ -129,6 +132,9 @@ impl Streams {
                     self.mark_dead(key, Failure::AnchorLost)?;
                 }
             }
+            Arrival::Call => self.admit_call(),
+            Arrival::HangUp(key) => self.hang_up(key)?,
+            Arrival::Inherit { call, carried } => self.inherit(call, carried)?,
         }
         Ok(())
     }
@@ -143,7 +149,8 @@ impl Streams {
         if self.refusing || self.is_full() || self.backlog.len() >= BACKLOG {
             return self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
         }
-        let key = self.insert(Stream::new(Place::At(id), None));
+        let dialogue = Some(Box::new(Dialogue::new()));
+        let key = self.insert(Stream { dialogue, ..Stream::new(Place::At(id), None) });
         self.placed.insert(id, key);
         self.backlog.push_back(key);
     }

@@ -5,14 +5,17 @@
 //! run.
 
 mod arrivals;
+mod handover;
 mod output;
 mod resting;
+mod severing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
+pub(crate) use self::handover::Carried;
 pub(crate) use self::resting::RestingStreams;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};
@@ -32,9 +35,22 @@ pub(crate) enum Arrival<'a> {
     Ack(Key, Offset),
     Stop(Key),
     Reset(Key, Failure),
-    Connection { anchor: Boot, serial: u64 },
+    Connection {
+        anchor: Boot,
+        serial: u64,
+    },
     Route(Option<Boot>),
     AnchorLost(Boot),
+    /// The host connects to the guest's listener. Its request follows as `Data`.
+    Call,
+    /// The host is done with its call.
+    HangUp(Key),
+    /// One of the old code's streams, encoded. It takes the place of the call that repeated its
+    /// handshake, or else is closed.
+    Inherit {
+        call: Option<Key>,
+        carried: &'a [u8],
+    },
 }
 
 /// An arrival that is impossible in the present state. The state has not been changed.
@@ -57,11 +73,13 @@ pub(crate) struct Streams {
     /// The `Release` or `Reset` frames of streams that have been removed. If one is lost, the next
     /// attach shows the anchor that the stream is gone.
     final_frames: VecDeque<(StreamId, Frame)>,
+    /// Whether the guest has written to any peer since it began to answer the host's call.
+    has_spoken_since_answer: bool,
 }
 
 /// The highest serial of each kind that has been used at one anchor.
 #[derive(Clone, Copy, Default)]
-struct Serials {
+pub(crate) struct Serials {
     ingress: u64,
     egress: u64,
 }
@@ -73,6 +91,7 @@ impl Streams {
     }
 
     pub(super) fn open(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
+        self.has_spoken_since_answer = true;
         let key = self.insert(Stream::new(Place::Unrouted { avoid }, Some(Box::new(opening))));
         self.place(key);
         key
@@ -117,6 +136,18 @@ impl Streams {
             self.touched.insert(id);
         }
         stream
+    }
+
+    pub(super) fn write(&mut self, key: Key, bytes: &[u8]) {
+        let stream = self.touch(key);
+        let (is_local, is_first) = (stream.is_local(), stream.sender.kept_bytes() == 0);
+        stream.sender.write(bytes);
+        if let Some(dialogue) = &mut stream.dialogue {
+            dialogue.handle_output(bytes);
+        }
+        if !is_local || is_first {
+            self.has_spoken_since_answer = !is_local;
+        }
     }
 
     pub(super) fn close(&mut self, key: Key) {
@@ -180,7 +211,7 @@ convert!(struct Key(u64));
 convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
     all, last_key, serials, route, backlog, refusing,
-} without { placed, touched, final_frames } then Self::indexed);
+} without { placed, touched, final_frames, has_spoken_since_answer } then Self::indexed);
 
 /// Loading.
 impl Streams {

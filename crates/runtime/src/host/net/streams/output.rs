@@ -29,11 +29,11 @@ impl Streams {
     }
 
     pub fn is_drained(&self) -> bool {
-        !self.all.values().any(Stream::has_unacknowledged_output)
+        self.all.values().all(|stream| stream.is_local() || !stream.has_unacknowledged_output())
     }
 
     pub fn summaries(&self) -> Vec<Summary> {
-        self.all.values().map(Stream::summary).collect()
+        self.all.values().filter(|stream| !stream.is_local()).map(Stream::summary).collect()
     }
 
     /// The next anchor, in order, that holds a stream.

@@ -1,0 +1,102 @@
+"""What is done on each machine: its processes, its page cache, and a record of how busy it is."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from kit import NODE_ROLES, SCRIPTS
+
+# These keep what must outlive a power cut, and need little room.
+SMALL_ROLES = ["metadata", "journal", "controller", "anchor"]
+
+
+def commands(kit, host, data, bulk, logs):
+    """All that a host runs, apart from its lab, by the name of its log."""
+    nodes = [role for role in host.roles if role in NODE_ROLES]
+    found = {role: kit.node_command(host, role, (data if role in SMALL_ROLES else bulk) / role) for role in nodes}
+    found["machine"] = [sys.executable, SCRIPTS, "record", host.name, "--logs", logs, data, bulk]
+    if "watch" in host.roles:
+        found["watch"] = [sys.executable, SCRIPTS, "watch", "--logs", logs]
+    return found
+
+
+class Process:
+    """One of a machine's long-running processes, known by a file among its logs."""
+
+    def __init__(self, logs, name):
+        self.log, self.pid_file = logs / f"{name}.log", logs / f"{name}.pid"
+
+    def pid(self):
+        """None unless it is running."""
+        known = self.pid_file.read_text() if self.pid_file.exists() else ""
+        pid = int(known.split()[0]) if known else None
+        return pid if pid and identity(pid) == known else None
+
+    def start(self, command, environment, output=None):
+        """Does nothing if it is running."""
+        if self.pid():
+            return
+        with self.log.open("a") as log, (output or self.log).open("w" if output else "a") as out:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": log}
+            arguments = list(map(str, command))
+            child = subprocess.Popen(arguments, env=os.environ | environment, start_new_session=True, **streams)
+        self.pid_file.write_text(identity(child.pid) or "")
+
+    def end(self, with_signal):
+        if pid := self.pid():
+            os.kill(pid, with_signal)
+        while self.pid():
+            time.sleep(0.1)
+
+
+def identity(pid):
+    """Tells a process from a later one with the same pid, even after a reboot."""
+    try:
+        state, *fields = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
+    except OSError:
+        return None
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return None if state == "Z" else f"{pid} {fields[18]} {boot}"
+
+
+def stop(logs):
+    for pid_file in logs.glob("*.pid"):
+        Process(logs, pid_file.stem).end(signal.SIGKILL)
+
+
+def drop_cache(directory):
+    """Takes an executor's copies of checkpoints out of the page cache, as if they had been written long ago."""
+    dropped = 0
+    for path in (directory / "executor/cache").rglob("*"):
+        try:
+            with path.open("rb") as file:
+                # The kernel keeps pages that are dirty.
+                os.fdatasync(file.fileno())
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                dropped += os.fstat(file.fileno()).st_size
+        except (FileNotFoundError, IsADirectoryError):
+            continue
+    print(f"dropped {dropped / 1e6:.0f} MB")
+
+
+def record(host, logs, disks):
+    """Appends a line every second, for ever."""
+    ticks = lambda: [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
+    before = ticks()
+    with (logs / "machine.jsonl").open("a", buffering=1) as file:
+        while True:
+            time.sleep(1)
+            after = ticks()
+            spent = [late - early for early, late in zip(before, after)]
+            idle, iowait, steal = (round(100 * spent[it] / max(1, sum(spent))) for it in [3, 4, 7])
+            memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
+            line = {"host": host, "at": round(time.time(), 1), "busy": 100 - idle - iowait - steal}
+            line |= {"iowait": iowait, "steal": steal, "free_mb": int(memory["MemAvailable:"]) // 1024}
+            line["disk_free_mb"] = [shutil.disk_usage(disk).free >> 20 for disk in disks]
+            print(json.dumps(line, separators=(",", ":")), file=file)
+            before = after

@@ -1,0 +1,81 @@
+"""What one machine does for the whole cluster: keep its history, and even its load out between faults."""
+
+import itertools
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+# The controller forgets old events, and all of them when it is replaced.
+LIST_EVERY_S = 3
+MOVES_AT_ONCE_PER_DESTINATION = 6
+NODES_JOIN_WITHIN_S = 90
+
+
+def note(logs, kind, value):
+    with (logs / "cluster.jsonl").open("a") as file:
+        file.write(json.dumps({"at": time.time(), kind: value}, separators=(",", ":")) + "\n")
+
+
+def watch(kit, logs):
+    """Notes every change to the problems in `status`, to owners and to events, for ever."""
+    problems, owners, events = None, {}, {}
+    for second in itertools.count():
+        if (status := kit.ask("status")) and status["problems"] != problems:
+            problems = status["problems"]
+            note(logs, "problems", problems)
+        if second % LIST_EVERY_S == 0:
+            listed = {program["name"]: program["executor"] for program in kit.ask("ps") or []}
+            if changed := dict(listed.items() - owners.items()):
+                note(logs, "owners", changed)
+                owners |= changed
+            # A failover's event fills in as it goes on.
+            latest = {(event["at_ms"], event["serial"]): event for event in kit.ask("events") or []}
+            for key, event in latest.items():
+                if events.get(key) != event:
+                    note(logs, "event", event)
+            events = latest or events
+        time.sleep(1)
+
+
+def wait_until_green(kit):
+    deadline, wanted = time.time() + NODES_JOIN_WITHIN_S, [len(kit.having(it)) for it in ["executor", "anchor"]]
+    while time.time() < deadline:
+        status = kit.ask("status")
+        if status and not status["problems"] and [status["executors_up"], status["anchors_up"]] == wanted:
+            return
+        time.sleep(1)
+    outcome = kit.cli("status")
+    raise SystemExit(outcome.stdout + outcome.stderr)
+
+
+def level(kit, logs):
+    """Moves programs until all executors have as many, so that each fault hits a full one.
+
+    The cluster would do so itself, but at a pace that takes minutes to fill an executor."""
+    deadline = time.time() + NODES_JOIN_WITHIN_S
+    while True:
+        nodes = kit.ask("nodes") or []
+        held = {it["name"]: [] for it in nodes if (it["role"], it["state"]) == ("executor", "up")}
+        if len(held) == len(kit.having("executor")):
+            break
+        if time.time() > deadline:
+            raise SystemExit(f"error: only {len(held)} executors are up")
+        time.sleep(1)
+    for program in kit.ask("ps", limit_s=30):
+        held.get(program["executor"], []).append(program["name"])
+
+    moves = []
+    while True:
+        emptiest, *_, fullest = sorted(held, key=lambda name: len(held[name]))
+        if len(held[fullest]) - len(held[emptiest]) <= 1:
+            break
+        held[emptiest].append(held[fullest].pop())
+        moves.append((held[emptiest][-1], emptiest))
+
+    began = time.time()
+    width = MOVES_AT_ONCE_PER_DESTINATION * max(1, len({to for _, to in moves}))
+    with ThreadPoolExecutor(width) as pool:
+        outcomes = list(pool.map(lambda move: kit.cli("migrate", move[0], "--to", move[1]), moves))
+    refusals = [outcome.stderr.strip() for outcome in outcomes if outcome.returncode != 0]
+    note(logs, "levelled", {"from": began, "moves": len(moves) - len(refusals)})
+    print(f"{len(moves)} moves in {time.time() - began:.0f} s, {len(refusals)} refused", *refusals[:3], sep="\n")

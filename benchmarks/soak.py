@@ -1,0 +1,244 @@
+#!/usr/bin/env python3
+"""Runs a replicated cluster on this machine for hours, and says whether everything in it levels off.
+
+One lab streams throughout. Others come and go, each with a new module and new programs. Nodes are killed, wiped
+and paused, and executors with new names join and leave. The first node of each role is only ever paused, because
+a restart would hide a leak. It exits with 1 if a promise is broken or anything keeps growing.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+SAMPLE_EVERY_S, FAULT_EVERY_S, VISIT_S = 5, 20, 45
+# An app cannot be deleted, so the visiting labs share a few names.
+APPS = 3
+# A size has levelled off unless it rose by both this share and this much.
+GROWTH_SHARE, GROWTH_MB = 0.05, 10
+# An empty cluster has thousands of znodes, so a share of them would hide one that each boot leaves.
+GROWTH_ZNODES = 20
+# The end of a run that has failed or been interrupted.
+ABANDONED = 0
+
+
+def family(pid):
+    lists = []
+    with suppress(OSError):
+        lists = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
+    return [pid, *(it for child in " ".join(lists).split() for it in family(int(child)))]
+
+
+def anonymous_mb(pid):
+    with suppress(OSError):
+        status = Path(f"/proc/{pid}/status").read_text()
+        return sum(map(int, re.findall(r"Rss(?:Anon|Shmem):\s*(\d+)", status))) / 1000
+    return 0
+
+
+def send(node, what):
+    for pid in family(node["pid"]):
+        with suppress(ProcessLookupError):
+            os.kill(pid, what)
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+class Soak:
+    def __init__(self, args, directory):
+        self.args, self.directory = args, directory
+        self.end = time.time() + args.minutes * 60
+        self.series, self.counts, self.failures = defaultdict(list), defaultdict(int), []
+
+    def goes_on(self, after_s=0):
+        time.sleep(max(0, min(after_s, self.end - time.time())))
+        return time.time() < self.end
+
+    def driftwood(self, *arguments):
+        command = [self.args.binaries / "driftwood", "--dir", self.directory, *arguments]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def insist(self, *arguments):
+        """A fault may have taken the controller away for a moment."""
+        for _ in range(30):
+            if (outcome := self.driftwood(*arguments)).returncode == 0:
+                return
+            time.sleep(1)
+        raise RuntimeError(f"`driftwood {' '.join(arguments)}` failed: {outcome.stderr}")
+
+    def cluster(self):
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def play(self, app, seconds, *flags):
+        cluster = self.cluster()
+        command = [self.args.binaries / "driftwood-lab", "run", self.args.workload, "--no-faults"]
+        command += ["--api", ",".join(cluster["apis"]), "--app", app, "--duration", str(seconds), *flags]
+        environment = os.environ | {"DRIFTWOOD_TOKEN": cluster["token"]}
+        log = self.directory / f"logs/{app}.txt"
+        with log.open("w") as output:
+            lab = subprocess.Popen(command, env=environment, stdout=output, stderr=output)
+        while lab.poll() is None:
+            time.sleep(1)
+            if self.end == ABANDONED:
+                lab.terminate()
+        self.counts["labs"] += 1
+        if lab.returncode == 1:
+            self.failures.append(f"{app}: {log.read_text()[-500:]}")
+            self.end = ABANDONED
+        elif lab.returncode != 0:
+            # A start may fail with its controller. That breaks no promise, but its programs must go.
+            self.counts["labs that could not start"] += 1
+            print(f"{app}: {log.read_text()[-300:]}", file=sys.stderr)
+        return lab.returncode
+
+    def stream(self):
+        if self.play("steady", self.end - time.time()) > 1 and self.end != ABANDONED:
+            raise RuntimeError("the steady lab did not run")
+
+    def send_visitors(self):
+        harness = ROOT / "target/lab/crates-lab-harness.wasm"
+        for visit in itertools.count():
+            if not self.goes_on(after_s=SAMPLE_EVERY_S if visit else FAULT_EVERY_S):
+                return
+            # A custom section called `x` makes it a module that the cluster has not seen.
+            module, app = self.directory / "visitor.wasm", f"visitor{visit % APPS}"
+            module.write_bytes(harness.read_bytes() + b"\0\x0a\x01x" + visit.to_bytes(8, "little"))
+            self.play(app, VISIT_S, "--module", module, "--seed", str(visit))
+            for program in json.loads(self.driftwood("ps", "--json").stdout or "[]"):
+                if program["app"] == app and not self.failures:
+                    self.driftwood("stop", program["name"])
+                    self.driftwood("rm", program["name"])
+
+    def lend_executors(self):
+        """Each is started as the first executor was, but for its name, disk and ports."""
+        model = next(node for node in self.cluster()["nodes"] if node["name"] == "executor-0")
+        read = lambda name: Path(f"/proc/{model['pid']}/{name}").read_text().rstrip("\0").split("\0")
+        command, environment = read("cmdline"), dict(it.split("=", 1) for it in read("environ"))
+        for name in map("lent-{}".format, itertools.count()):
+            if not self.goes_on(after_s=FAULT_EVERY_S):
+                return
+            own = {"--name": name, "--dir": self.directory / name}
+            own |= {"--listen": free_address(), "--metrics-listen": free_address()}
+            arguments = [own.get(flag, word) for flag, word in zip(["", *command], command)]
+            with (self.directory / "logs/lent.log").open("a") as log:
+                executor = subprocess.Popen(arguments, env=environment, stdout=log, stderr=log)
+            try:
+                self.goes_on(after_s=2 * VISIT_S)
+            finally:
+                executor.terminate()
+                executor.wait()
+            self.insist("forget", name)
+            shutil.rmtree(self.directory / name)
+            self.counts["executors that came and went"] += 1
+
+    def harm(self):
+        draw = random.Random(self.args.seed)
+        while self.goes_on(after_s=FAULT_EVERY_S):
+            node = draw.choice(self.cluster()["nodes"])
+            is_spared = node["name"].endswith("-0") or node["role"] == "anchor"
+            action = "pause" if is_spared else draw.choice(["pause", "kill", "kill", "wipe"])
+            print(f"{time.strftime('%T')} {action} {node['name']}", file=sys.stderr, flush=True)
+            send(node, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+            time.sleep(draw.uniform(0.5, 5))
+            if action == "wipe":
+                shutil.rmtree(node["dir"])
+            if action == "pause":
+                send(node, signal.SIGCONT)
+            else:
+                self.insist("up", "--detach", "--only", node["name"])
+            self.counts["faults"] += 1
+
+    def sample(self):
+        while self.goes_on(after_s=SAMPLE_EVERY_S):
+            znodes = []
+            for node in self.cluster()["nodes"]:
+                own, *others = map(anonymous_mb, family(node["pid"]))
+                du = subprocess.run(["du", "-sk", node["dir"]], capture_output=True, text=True).stdout
+                figures = {"memory": own, "children's memory": sum(others), "disk": int(du.split()[0]) / 1000 if du else 0}
+                for what, mb in figures.items():
+                    self.series[f"{node['name']} {what}, MB"].append(mb)
+                if node["role"] == "metadata":
+                    with suppress(OSError), socket.create_connection(("127.0.0.1", node["ports"][0]), 1) as server:
+                        server.sendall(b"srvr")
+                        znodes += map(int, re.findall(r"Node count: (\d+)", server.makefile().read()))
+            self.series["ZooKeeper's nodes"] += [max(znodes)] if znodes else []
+
+    def run(self):
+        def until_failure(job):
+            try:
+                job()
+            except Exception as error:
+                self.failures.append(f"{job.__name__}: {error!r}")
+                self.end = ABANDONED
+
+        jobs = [self.stream, self.send_visitors, self.lend_executors, self.harm, self.sample]
+        with ThreadPoolExecutor(len(jobs)) as pool:
+            try:
+                list(pool.map(until_failure, jobs))
+            finally:
+                self.end = ABANDONED
+
+
+def judge(series, hours):
+    """Prints the median of each quarter of the run, and returns what kept growing after the first."""
+    growing = []
+    print(f"{'':36}{'quarter 1':>10}{2:8}{3:8}{4:8}  an hour")
+    for name, values in series.items():
+        if len(values) < 4 or max(values) < 1:
+            continue
+        quarters = [statistics.median(values[len(values) * it // 4 : len(values) * (it + 1) // 4]) for it in range(4)]
+        _, second, third, last = quarters
+        allowed = max(second * GROWTH_SHARE, GROWTH_MB) if name.endswith("MB") else GROWTH_ZNODES
+        grows = second < third < last and last - second > allowed
+        growing += [name] if grows else []
+        cells = "".join(f"{it:8.0f}" for it in quarters)
+        print(f"{name:38}{cells}{(last - second) / (hours / 2):+9.0f}{'  GROWS' if grows else ''}")
+    return growing
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--minutes", type=float, default=120)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--workload", type=Path, default=ROOT / "workloads/soak.json", help="what each lab plays")
+    parser.add_argument("--binaries", type=lambda it: Path(it).absolute(), default=ROOT / "target/release")
+    parser.add_argument("--samples", type=Path, metavar="FILE.json", help="write every sample here")
+    args = parser.parse_args()
+    (ROOT / "target/lab").mkdir(parents=True, exist_ok=True)
+    soak = Soak(args, Path(tempfile.mkdtemp(prefix="soak-", dir=ROOT / "target/lab")))
+    try:
+        soak.insist("up", "--detach", "--replicated", "--executors", "4", "--racks", "4", "--anchors", "2")
+        soak.run()
+    finally:
+        soak.driftwood("down")
+    if args.samples:
+        args.samples.write_text(json.dumps(soak.series))
+    growing = judge(soak.series, args.minutes / 60)
+    print(", ".join(f"{count} {what}" for what, count in soak.counts.items()))
+    if soak.failures:
+        sys.exit("\n".join([*soak.failures, f"FAILED: the logs are in {soak.directory}"]))
+    shutil.rmtree(soak.directory)
+    if growing:
+        sys.exit(f"no promise broken, but {len(growing)} figures are still growing")
+    print("no promise broken, and everything levelled off")
+
+
+main()

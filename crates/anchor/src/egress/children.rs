@@ -1,0 +1,186 @@
+//! Effects to `http://APP.app.driftwood`, by which a program starts and calls programs of its own.
+//!
+//! | Request | |
+//! |---|---|
+//! | `PUT /NAME` | Starts the child, unless it has been started. |
+//! | `DELETE /NAME` | Stops it and removes it. |
+//! | any method, `/NAME/PATH` | Reaches it as a request for `/PATH`. No URL is involved. |
+//!
+//! Each is safe to repeat, or else is an ordinary effect with its key, so a failover changes nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_http::{Malformed, Notice, Request, StatusCode};
+use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildRequest};
+use driftwood_protocol::{ProgramId, egress};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::handover::Stage;
+use crate::hub::Port;
+use crate::session::Session;
+use crate::switchboard::Refusal;
+use crate::wire::Wire;
+use crate::{OutsideTcp, ingress, relay};
+
+/// The controller answers only once there is something to say, so it is asked again and again.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+const BODY_BYTES_MAX: usize = 64 << 10;
+const KNOWN_MAX: usize = 65_536;
+
+/// A parent, an app and a name.
+type Key = (ProgramId, String, String);
+
+/// Asks the controller about children, and remembers them, so that calls do not depend on it.
+#[derive(Default)]
+pub struct Children(Mutex<Directory>);
+
+#[derive(Default)]
+struct Directory {
+    reports: Option<mpsc::UnboundedSender<AnchorReport>>,
+    last_id: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<ChildAnswer>>,
+    known: BTreeMap<Key, ProgramId>,
+}
+
+/// What becomes of a request.
+pub enum Handled {
+    /// It is to be sent on this connection, as these bytes.
+    Call(Wire, Bytes),
+    /// This is the whole answer.
+    Done(&'static [u8]),
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Start {
+    #[serde(default)]
+    env: BTreeMap<String, String>,
+}
+
+/// Cancel safe. After a refusal, this attempt has done nothing.
+pub async fn handle(port: &Port, app: &str, request: &[u8]) -> Result<Handled, Notice> {
+    let (mut head, length) = Request::parse(request)?.ok_or(Malformed::LONG_HEAD)?;
+    let (body, target) = (&request[length..], head.target.clone());
+    let path = target.split('?').next().unwrap_or_default();
+    if !egress::is_plain(path) {
+        return Err(Malformed("servers could read its path in different ways").into());
+    }
+    let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
+    let key = (port.with(|stream| stream.program()), app.to_owned(), name.to_owned());
+    let action = match (&*head.method, rest) {
+        ("PUT", "") => ChildAction::Start(read_start(body)?.env),
+        ("DELETE", "") => ChildAction::Remove,
+        (_, "") => {
+            let message =
+                "PUT /NAME starts a program, DELETE /NAME removes it, and /NAME/ calls it";
+            return Err(Notice::new(StatusCode::METHOD_NOT_ALLOWED, message));
+        }
+        _ => {
+            head.target = target[1 + name.len()..].to_owned();
+            ingress::refuse_host_paths(&head)?;
+            head.headers.set("Connection", "close");
+            let wire = connect(port, &key).await?;
+            return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
+        }
+    };
+    port.hub.children.ask(&key, action).await?;
+    Ok(Handled::Done(b"HTTP/1.1 204 No Content\r\n\r\n"))
+}
+
+fn read_start(body: &[u8]) -> Result<Start, Notice> {
+    let bad = |problem| {
+        let message =
+            format!(r#"the body must be empty, or like {{"env": {{"A": "b"}}}}: {problem}"#);
+        Notice::new(StatusCode::BAD_REQUEST, message)
+    };
+    match body.len() {
+        0 => Ok(Start::default()),
+        1..=BODY_BYTES_MAX => serde_json::from_slice(body).map_err(|error| bad(error.to_string())),
+        _ => Err(bad("it is over 64 KiB".into())),
+    }
+}
+
+/// The two streams are joined by a real connection, so that each is handed over like any other.
+async fn connect(port: &Port, key: &Key) -> Result<Wire, Notice> {
+    let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
+    let mut remembered = hub.children.0.lock().known.get(key).copied();
+    let slot = loop {
+        let child = match remembered {
+            Some(child) => child,
+            None => hub.children.ask(key, ChildAction::Find).await?.ok_or_else(ended)?,
+        };
+        hub.gate.until(Stage::Open).await;
+        let mut switchboard = hub.switchboard();
+        match hub.gate.is_open().then(|| switchboard.connect(child)) {
+            None => {}
+            Some(Ok(slot)) => break slot,
+            // The name may have been given to another since.
+            Some(Err(Refusal::Ended)) if remembered.take().is_some() => {}
+            Some(Err(refusal)) => return Err(ingress::explain(refusal)),
+        }
+    };
+    let child = Port::new(hub.clone(), slot);
+    let (near, far) = OutsideTcp::pair().map_err(|error| {
+        Notice::new(StatusCode::SERVICE_UNAVAILABLE, format!("cannot connect: {error}"))
+    })?;
+    relay::start(child, Wire::plain(far), Session::raw());
+    Ok(Wire::plain(near))
+}
+
+impl Children {
+    pub fn report_to(&self, reports: mpsc::UnboundedSender<AnchorReport>) {
+        self.0.lock().reports = Some(reports);
+    }
+
+    pub fn handle_answer(&self, id: u64, answer: ChildAnswer) {
+        if let Some(waiter) = self.0.lock().waiting.remove(&id) {
+            _ = waiter.send(answer);
+        }
+    }
+
+    /// Waits for as long as there is no controller, as a program does for any store. Returns the
+    /// child, unless it has been removed.
+    async fn ask(&self, key: &Key, action: ChildAction) -> Result<Option<ProgramId>, Notice> {
+        let ((parent, app, name), (waiter, mut answer)) = (key.clone(), oneshot::channel());
+        let (id, reports) = {
+            let mut directory = self.0.lock();
+            directory.waiting.retain(|_, waiter| !waiter.is_closed());
+            directory.last_id += 1;
+            let id = directory.last_id;
+            directory.waiting.insert(id, waiter);
+            (id, directory.reports.clone())
+        };
+        let reports = reports.ok_or_else(|| {
+            Notice::new(StatusCode::NOT_IMPLEMENTED, "only in a cluster can programs have children")
+        })?;
+        let (request, mut pause) = (ChildRequest { id, parent, app, name, action }, FIRST_PAUSE);
+        let answer = loop {
+            _ = reports.send(AnchorReport::Child(request.clone()));
+            match timeout(pause, &mut answer).await {
+                Ok(answer) => break answer.expect("only a closed waiter is dropped unanswered"),
+                Err(_) => pause = PAUSE_MAX.min(2 * pause),
+            }
+        };
+        let known = &mut self.0.lock().known;
+        known.remove(key);
+        match answer {
+            ChildAnswer::Is(child) => {
+                if known.len() >= KNOWN_MAX {
+                    known.pop_first();
+                }
+                known.insert(key.clone(), child);
+                Ok(Some(child))
+            }
+            ChildAnswer::Removed => Ok(None),
+            ChildAnswer::Refused { status, message } => {
+                Err(Notice::new(status.try_into().unwrap_or(StatusCode::BAD_GATEWAY), message))
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Writes a request to its server.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWrite;
+
+use crate::hub::Port;
+use crate::wire::Wire;
+
+/// How much of a prompt is copied or written before other tasks get a turn.
+pub const SLICE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Upload {
+    unsent: Bytes,
+    /// Whether all was written, once it is over.
+    has_succeeded: Option<bool>,
+}
+
+impl Upload {
+    pub fn new(request: Bytes) -> Self {
+        Self { unsent: request, has_succeeded: None }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.has_succeeded.is_some()
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.has_succeeded == Some(true)
+    }
+
+    /// Writes one slice, and has the task woken for the next. A failure is left for the reader to
+    /// find, as an answer may come before it.
+    pub fn advance(&mut self, wire: &mut Wire, port: &Port, cx: &mut Context<'_>) {
+        if !self.is_over()
+            && let Poll::Ready(outcome) = self.poll_slice(wire, cx)
+        {
+            // An empty view would keep the whole prompt alive for as long as the answer streams.
+            (self.unsent, self.has_succeeded) = (Bytes::new(), Some(outcome.is_ok()));
+            port.charge(0);
+        }
+    }
+
+    fn poll_slice(&mut self, wire: &mut Wire, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if !self.unsent.is_empty() {
+            let slice = &self.unsent[..self.unsent.len().min(SLICE_BYTES)];
+            match ready!(Pin::new(&mut *wire).poll_write(cx, slice))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                count => self.unsent.advance(count),
+            }
+        }
+        if self.unsent.is_empty() {
+            return Pin::new(wire).poll_flush(cx);
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+}

@@ -1,0 +1,177 @@
+//! Makes a new program from another's past.
+//!
+//! ```text
+//!   a live parent:    Locate ─▶ Located ─┐
+//!                                        ├─▶ one commit: the child's spec, and a history that names the past
+//!   a failed parent:  Rescue ─▶ Rescued ─┘
+//! ```
+//!
+//! The parent takes no part, and its record does not change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_protocol::control::{Incarnation, Order, Outcome};
+use driftwood_protocol::fork::{Parent, Rescue};
+use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, ProgramId};
+use rand::Rng;
+
+use super::Cluster;
+use super::goals::Goal;
+use crate::records::ProgramRecord;
+use crate::view::RefusalKind::{Conflict, Pending, Unavailable};
+use crate::view::{Fork, Refusal};
+
+/// A fork that waits for an executor to say where the parent's past ends.
+#[derive(Clone)]
+pub struct PendingFork {
+    fork: Fork,
+    parent: Incarnation,
+    /// Nobody, if the parent has no checkpoint of its own yet.
+    asked: Option<Boot>,
+    /// Random, as the answer may reach a later leader.
+    pub question: u64,
+    pub is_rescue: bool,
+}
+
+/// For each program, the forks whose histories name its layers.
+#[derive(Default)]
+pub struct Forks(BTreeMap<ProgramId, BTreeSet<ProgramId>>);
+
+impl Forks {
+    pub fn add(&mut self, id: ProgramId, record: &ProgramRecord) {
+        if let Some(parent) = record.history.parent() {
+            self.0.entry(parent.id).or_default().insert(id);
+        }
+    }
+}
+
+impl Cluster {
+    pub(super) fn fork(&mut self, name: &str, fork: Fork) -> Result<Goal, Refusal> {
+        if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
+            return Ok(Goal::Live(id));
+        }
+        let program = &self.programs[&self.program_named(name)?];
+        let cannot = |why: &str| Conflict.because(format!("cannot fork `{name}`: {why}"));
+        let (parent, history) = (program.incarnation(), &program.record.history);
+        let past = self.durable_past(program);
+        let question = self.leader.rng.random();
+        let (asked, order) = match (&program.record.outcome, program.record.owner()) {
+            _ if !program.needs_module() || program.removed => return Err(cannot("it has ended")),
+            (Some(Outcome::Diverged(_)), _) => return Err(cannot("its past cannot be replayed")),
+            (Some(_), _) if history.latest.parent.is_some() => {
+                return Err(cannot("it is a fork that failed at once").help("fork its parent"));
+            }
+            (Some(_), _) => {
+                let target = self.failover_target(parent.program, None);
+                (Some(target.ok_or_else(|| self.why_no_room())?), Order::Rescue(question, past))
+            }
+            // It soon will have, and so no history ever names more than one other program.
+            (None, owner) => {
+                (owner.filter(|_| history.latest.parent.is_none()), Order::Locate(question))
+            }
+        };
+        let is_rescue = matches!(order, Order::Rescue(..));
+        if let Some(executor) = asked {
+            self.order(executor, order);
+        }
+        Ok(Goal::Fork(Box::new(PendingFork { fork, parent, asked, question, is_rescue })))
+    }
+
+    /// Why the fork has not been made. Once its question has lost its point, the caller must ask again.
+    pub(super) fn why_not_forked(&self, pending: &PendingFork) -> Refusal {
+        let parent = match self.surviving(pending.parent.program) {
+            Ok(parent) => parent,
+            Err(gone) => return gone,
+        };
+        let is_current = parent.incarnation() == pending.parent
+            && parent.record.outcome.is_some() == pending.is_rescue;
+        let may_be_answered = match pending.asked {
+            Some(asked) => {
+                self.executors.get(&asked).is_some_and(|it| it.presence.session.is_some())
+            }
+            None => {
+                parent.record.owner().is_none() || parent.record.history.latest.parent.is_some()
+            }
+        };
+        match is_current && may_be_answered {
+            true => Pending.because(self.describe(parent)),
+            false => Unavailable.because(format!("`{}` has changed meanwhile", parent.spec.name)),
+        }
+    }
+
+    pub(super) fn handle_located(&mut self, owner: Boot, question: u64, durable: Position) {
+        self.answer_fork(question, |this, pending| {
+            if !this.is_current(owner, pending.parent) {
+                return Err(this.why_not_forked(pending));
+            }
+            let mut history = this.programs[&pending.parent.program].record.history.clone();
+            let vitals = &this.executors[&owner].vitals;
+            history.close(Position(0)..durable.max(vitals.durable), vitals.watermarks);
+            this.make_fork(pending, history.latest, None)
+        });
+    }
+
+    pub(super) fn handle_rescued(
+        &mut self,
+        question: u64,
+        rescued: Result<(Checkpoint, Rescue), String>,
+    ) {
+        self.answer_fork(question, |this, pending| {
+            let parent = this.surviving(pending.parent.program)?;
+            let cannot =
+                |why| Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name));
+            let (checkpoint, rescue) = rescued.map_err(cannot)?;
+            let is_as_it_was =
+                parent.incarnation() == pending.parent && parent.record.outcome.is_some();
+            let is_rescued =
+                |it: &&Lineage| is_as_it_was && it.checkpoint == checkpoint && it.parent.is_none();
+            let lineage = parent.record.history.lineages().find(is_rescued).cloned();
+            let lineage = lineage.ok_or_else(|| Unavailable.because("it has changed meanwhile"))?;
+            this.make_fork(pending, lineage, Some(rescue))
+        });
+    }
+
+    fn make_fork(
+        &mut self,
+        PendingFork { fork, parent, .. }: &PendingFork,
+        lineage: Lineage,
+        rescue: Option<Rescue>,
+    ) -> Result<ProgramId, Refusal> {
+        if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
+            return Ok(id);
+        }
+        let parent = &self.programs[&parent.program];
+        let (parents, standby) = (parent.spec.clone(), parent.record.standby);
+        // The parent's standby has its layers on disk, and its drafts.
+        let standby = standby.filter(|boot| self.executors[boot].accepts_new_programs());
+        let owner = standby.map_or_else(|| self.home_for(&parents.module), Ok)?;
+
+        let spec = parents.for_program(self.next_id, self.leader.random_uid(), fork.name.clone());
+        let mut record =
+            ProgramRecord { request: fork.request.clone(), ..ProgramRecord::default() };
+        record.history.latest.parent = Some(Box::new(Parent::new(&parents, lineage, rescue)));
+        self.record_event(spec.name.clone(), format!("was forked from {}", parents.name));
+        Ok(self.launch(spec, record, owner))
+    }
+
+    /// The layers of `id` that its forks need, whether or not it still exists.
+    pub(super) fn inherited_layers(&self, id: ProgramId) -> Option<BTreeSet<Layer>> {
+        let forks = self.forks.0.get(&id)?.iter().map(|fork| &self.programs[fork]);
+        let records = forks.flat_map(|fork| fork.saved.iter().chain([&fork.record]));
+        let parents = records.filter_map(|record| record.history.parent());
+        Some(parents.flat_map(|parent| &parent.checkpoint.layers).copied().collect())
+    }
+
+    /// Called whenever a program's record has been saved or deleted. Few programs have such forks at a time.
+    pub(super) fn release_parent(&mut self, id: ProgramId, new: Option<&ProgramRecord>) {
+        if new.is_some_and(|new| new.history.parent().is_some()) {
+            return;
+        }
+        self.forks.0.retain(|&parent, forks| {
+            if forks.remove(&id) {
+                self.housekeeping.collect_soon(parent, self.now);
+            }
+            !forks.is_empty()
+        });
+    }
+}

@@ -1,0 +1,95 @@
+//! Upgrades and forks.
+
+use driftwood_protocol::Epoch;
+use driftwood_protocol::control::Order;
+
+use super::world::*;
+use crate::cluster::{Command, Job, Layers};
+use crate::view::{Fork, Upgrade};
+
+fn upgrade() -> Command {
+    Command::Upgrade("p0".into(), Upgrade::default())
+}
+
+#[test]
+fn an_upgrade_that_its_leader_did_not_save_leaves_the_old_code_and_uses_up_the_trials_epoch() {
+    let mut world = World::with_programs(2, 2, 1);
+    let layers = world.checkpoint("p0", &[1]);
+    world.pass(secs(1));
+    world.deploy("new");
+    let old = world.inspect("p0").module;
+    world.is_metadata_down = true;
+    world.ask(upgrade());
+    world.run_until_idle();
+    world.is_metadata_down = false;
+    world.elect();
+    world.pass(secs(2));
+
+    let program = world.inspect("p0");
+    assert_eq!((program.module, program.history.latest.checkpoint.layers), (old, layers));
+    let epochs = Vec::from_iter(program.history.latest.spans.iter().map(|span| span.epoch));
+    assert_eq!(epochs, [Epoch(1), Epoch(3)]);
+}
+
+#[test]
+fn new_code_and_its_history_are_saved_together() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.checkpoint("p0", &[1]);
+    world.deploy("new");
+    let (owner, uid) = (world.owner("p0"), world.cluster.past("p0").unwrap().spec.uid.clone());
+    world.command(upgrade()).unwrap();
+    world.elect();
+
+    let past = world.cluster.past("p0").unwrap();
+    assert!(past.spec.module.0 == "new" && past.spec.uid != uid && world.owner("p0") == owner);
+    assert_eq!(past.history.layers().count(), 0);
+    assert_eq!(Vec::from_iter(past.history.spans().map(|span| span.epoch)), [Epoch(2), Epoch(3)]);
+}
+
+#[test]
+fn a_parents_layers_and_log_outlive_it_until_its_fork_has_no_use_for_them() {
+    let mut world = World::with_programs(2, 2, 1);
+    let (parent, inherited) = (world.incarnation("p0").program, world.checkpoint("p0", &[1]));
+    let log = world.inspect("p0").history.latest.spans[0].log;
+    world
+        .command(Command::Fork("p0".into(), Fork { name: "child".into(), request: None }))
+        .unwrap();
+    for serial in 2..5 {
+        world.checkpoint("p0", &[serial]);
+        world.pass(secs(6));
+    }
+    world.command(Command::Stop("p0".into())).unwrap();
+    world.pass(secs(6));
+    world.command(Command::Remove("p0".into())).unwrap();
+    world.kill(&["e0"]);
+    world.pass(secs(1));
+    world.elect();
+    world.pass(secs(60));
+    let harms_fork = |job: &Job| match job {
+        Job::Collect(id, Layers::Superseded(named)) => {
+            *id == parent && !named.is_empty() && !named.contains(&inherited[0])
+        }
+        Job::Collect(id, Layers::All) | Job::Purge(id) => *id == parent,
+        _ => *job == Job::DeleteLog(log),
+    };
+    assert_eq!(world.jobs.iter().find(|job| harms_fork(job)), None);
+
+    world.checkpoint("child", &[1]);
+    world.checkpoint("child", &[1, 2]);
+    world.pass(secs(20));
+    assert!(world.jobs.contains(&Job::Purge(parent)) && world.jobs.contains(&Job::DeleteLog(log)));
+}
+
+/// A user may have been answered since the owner's last report.
+#[test]
+fn a_fork_reaches_as_far_as_its_parents_owner_says_when_it_is_asked() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.node("e0").vitals.durable.0 += 100;
+    let durable = world.node("e0").vitals.durable;
+    world
+        .command(Command::Fork("p0".into(), Fork { name: "child".into(), request: None }))
+        .unwrap();
+    assert!(world.nodes["e0"].received.iter().any(|order| matches!(order, Order::Locate(_))));
+    let history = world.inspect("child").history;
+    assert!(history.parent().unwrap().spans[0].to >= Some(durable));
+}

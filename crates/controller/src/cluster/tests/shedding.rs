@@ -1,0 +1,129 @@
+use std::collections::BTreeMap;
+
+use driftwood_protocol::control::Memory;
+
+use super::world::*;
+use crate::view::{ProgramState, RefusalKind};
+
+const MIB: u64 = 1 << 20;
+
+/// Executors of 1,000 MiB each, which measure their memory every second.
+struct Fleet {
+    world: World,
+    sizes_mib: BTreeMap<String, u64>,
+}
+
+impl Fleet {
+    fn new(executors: usize, programs: usize) -> Self {
+        let sizes_mib = (0..programs).map(|index| (format!("p{index}"), 10)).collect();
+        Self { world: World::with_programs(executors, executors, programs), sizes_mib }
+    }
+
+    fn grow(&mut self, executor: &str, each_mib: u64) {
+        let here = self.sizes_mib.iter_mut().filter(|(it, _)| self.world.owner(it) == executor);
+        here.for_each(|(_, size)| *size = each_mib);
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            let ids =
+                |(name, mib): (&String, &u64)| (self.world.incarnation(name).program, mib * MIB);
+            let sizes: BTreeMap<_, _> = self.sizes_mib.iter().map(ids).collect();
+            for node in self.world.nodes.values_mut() {
+                let mut largest: Vec<_> =
+                    node.running().map(|it| (it.program, sizes[&it.program])).collect();
+                largest.sort_by_key(|(_, bytes)| u64::MAX - bytes);
+                let used_bytes = largest.iter().map(|(_, bytes)| bytes).sum();
+                node.vitals.memory = Memory { capacity_bytes: 1_000 * MIB, used_bytes };
+                (node.vitals.programs, node.vitals.largest) = (largest.len(), largest);
+            }
+            self.world.pass(secs(1));
+        }
+    }
+
+    fn used_mib(&mut self, executor: &str) -> u64 {
+        self.world.node(executor).vitals.memory.used_bytes / MIB
+    }
+
+    fn moves(&self) -> u64 {
+        self.sizes_mib.keys().map(|it| self.world.incarnation(it).epoch.0 - 1).sum()
+    }
+
+    fn running(&self) -> usize {
+        self.sizes_mib.keys().filter(|it| self.world.state(it) == ProgramState::Running).count()
+    }
+}
+
+#[test]
+fn programs_that_together_outgrow_an_executor_leave_it_until_the_rest_fit_and_do_not_return() {
+    let mut fleet = Fleet::new(2, 20);
+    fleet.grow("e0", 90);
+    fleet.pass(300);
+    assert_eq!((fleet.used_mib("e0"), fleet.moves(), fleet.running()), (720, 2, 20));
+}
+
+#[test]
+fn a_cluster_whose_memory_is_evenly_full_moves_nothing_and_refuses_starts() {
+    let mut fleet = Fleet::new(2, 20);
+    fleet.grow("e0", 90);
+    fleet.grow("e1", 81);
+    fleet.pass(120);
+    assert_eq!((fleet.moves(), fleet.running()), (0, 20));
+    assert_eq!(fleet.world.start("more").unwrap_err().kind, RefusalKind::Overloaded);
+    assert!(fleet.world.has_problem("every executor is overloaded"));
+}
+
+#[test]
+fn with_no_room_anywhere_the_largest_programs_wait_unharmed_until_there_is() {
+    let mut fleet = Fleet::new(2, 20);
+    fleet.grow("e0", 98);
+    fleet.grow("e1", 81);
+    fleet.pass(120);
+    assert_eq!((fleet.used_mib("e0"), fleet.running()), (784, 18));
+    assert!(fleet.world.has_problem("2 programs wait for an executor with room"));
+    fleet.world.boot("e2", "r2");
+    fleet.pass(5);
+    assert_eq!((fleet.moves(), fleet.running()), (2, 20));
+}
+
+#[test]
+fn programs_leave_a_host_that_loses_its_cpu_but_only_until_it_no_longer_does() {
+    let mut fleet = Fleet::new(3, 60);
+    fleet.world.node("e0").vitals.steal_percent = 30;
+    fleet.pass(60);
+    assert_eq!(fleet.moves(), 0, "it was keeping up");
+    fleet.world.node("e0").vitals.lag_us = 15_000;
+    for _ in 0..400 {
+        let load = fleet.world.load("e0") as u64;
+        fleet.world.node("e0").vitals.steal_percent = load.saturating_sub(4);
+        fleet.pass(1);
+    }
+    let left = fleet.world.load("e0");
+    assert!((10..14).contains(&left) && fleet.moves() == 20 - left as u64, "{left} are left");
+}
+
+#[test]
+fn a_burst_of_lag_or_a_cluster_that_lags_everywhere_moves_nothing() {
+    let mut fleet = Fleet::new(3, 30);
+    for lag_us in [80_000, 0].repeat(10) {
+        fleet.world.node("e0").vitals.lag_us = lag_us;
+        fleet.pass(4);
+    }
+    for (name, lag_us) in [("e0", 80_000), ("e1", 45_000), ("e2", 15_000)] {
+        fleet.world.node(name).vitals.lag_us = lag_us;
+    }
+    fleet.pass(120);
+    assert_eq!(fleet.moves(), 0);
+}
+
+#[test]
+fn a_program_that_overloads_whichever_executor_it_is_on_does_not_wander() {
+    let mut fleet = Fleet::new(3, 1);
+    for _ in 0..300 {
+        for node in fleet.world.nodes.values_mut() {
+            node.vitals.lag_us = 80_000 * node.running().count() as u64;
+        }
+        fleet.pass(1);
+    }
+    assert_eq!(fleet.moves(), 1);
+}

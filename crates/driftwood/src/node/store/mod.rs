@@ -1,0 +1,125 @@
+//! `driftwood node store`: a bookie tuned for large objects, and beside it a process that repairs.
+//!
+//! `journal/a-replicated-checkpoint-store.md` has the measurements behind its settings.
+
+mod collector;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use driftwood_checkpoint::store_nodes;
+
+use self::collector::keep_collected;
+use super::bookie::{self, Tuning};
+use crate::commands::block_on;
+use crate::disk_space::LEAST_FREE_BYTES;
+use crate::metrics::Server;
+use crate::security::Security;
+use crate::servers;
+
+const SETTINGS: &str = "\
+# This storage syncs each entry before it is acknowledged, so there is no write-ahead log.
+ledgerStorageClass=driftwood.FilePerLedger
+journalWriteData=false
+journalSyncData=false
+journalChannelProvider=driftwood.NoJournal
+journalRemoveFromPageCache=false
+journalMaxSizeMB=1000000
+journalMaxBackups=0
+# This only makes the bookie call the storage's `checkpoint` by the clock.
+entryLogPerLedgerEnabled=true
+flushInterval=60000
+
+# Each thread waits for the disk, with one entry of 2 MiB.
+numAddWorkerThreads=8
+numReadWorkerThreads=8
+maxAddsInProgressLimit=64
+maxReadsInProgressLimit=128
+
+# A whole entry fits the first buffer that it is received into. A growing one is copied again and again.
+byteBufAllocatorSizeMin=4194304
+byteBufAllocatorSizeInitial=4194304
+byteBufAllocatorSizeMax=4194304
+";
+
+const JAVA_OPTIONS: &[&str] = &[
+    // Most of the time goes to the kernel, and the optimising compiler costs more than it saves.
+    "-XX:TieredStopAtLevel=1",
+    // Buffers are cut from chunks of 64 MiB. One of the usual 4 would be mapped anew for each entry.
+    "-Dio.netty.allocator.maxOrder=13",
+    // This warns that entries can be lost without that log, which is so only with other storage.
+    "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.bookie.BookieImpl=error",
+];
+
+/// A bookie looks at its disk once a second, so the storage itself leaves this much of it alone.
+/// That is less than makes the bookie read-only, and more than it needs to start.
+const RESERVE_BYTES: u64 = LEAST_FREE_BYTES * 3 / 2;
+
+/// Keep checkpoints and modules, as one of three or more BookKeeper servers
+#[derive(Debug, clap::Args)]
+#[group(id = "store")]
+pub struct Args {
+    #[command(flatten)]
+    bookie: bookie::Args,
+    #[command(flatten)]
+    scrub: Scrub,
+}
+
+#[derive(Debug, clap::Args)]
+struct Scrub {
+    /// The pause before each slow reading of this node's copies, which replaces corrupt ones
+    #[arg(long, env = "DRIFTWOOD_STORE_SCRUB_PAUSE_MS", value_name = "MS")]
+    #[arg(default_value_t = 3_600_000)]
+    scrub_pause_ms: u64,
+}
+
+impl Args {
+    pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
+        let catalog = self.bookie.catalog(security)?.for_named_ledgers();
+        let server = |address, catalog| Server::Store { address, catalog };
+        let mut bookie = self.bookie.register(catalog, server, keep_collected, security)?;
+        // BookKeeper would look for the log that it believes to have written.
+        bookie.discard_write_ahead_log()?;
+
+        bookie.java.args(JAVA_OPTIONS);
+
+        let mut repairer = servers::companion("repairer", security)?;
+        repairer.arg(format!("--store={}", self.bookie.metadata.replacen("zk:", "bk:", 1)));
+        repairer.arg(format!("--address={}", bookie.address));
+        repairer.arg(format!("--scrub-pause-ms={}", self.scrub.scrub_pause_ms));
+        repairer.arg("--dir").arg(&bookie.dir);
+
+        let settings = format!("{SETTINGS}driftwoodReserveBytes={RESERVE_BYTES}");
+        bookie.exec(&Tuning { settings, write_cache_mib: 0, companion: Some(repairer) }, security)
+    }
+}
+
+/// Repair the copies that the parent process, a store node, answers for, and delete its garbage
+#[derive(Debug, clap::Args)]
+pub struct Repairer {
+    #[command(flatten)]
+    companion: servers::Companion,
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long)]
+    store: String,
+    #[arg(long)]
+    address: String,
+    #[command(flatten)]
+    scrub: Scrub,
+}
+
+impl Repairer {
+    pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
+        self.companion.follow_server()?;
+        let ledgers = store_nodes(&self.store, security.tls()).context("bad --store")?;
+        let scrub_pause = Duration::from_millis(self.scrub.scrub_pause_ms);
+        block_on(async {
+            tokio::select! {
+                never = ledgers.keep_repaired(&self.address, scrub_pause) => match never {},
+                never = keep_collected(ledgers.catalog(), &self.dir) => match never {},
+            }
+        })
+    }
+}

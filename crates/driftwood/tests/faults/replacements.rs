@@ -1,0 +1,187 @@
+//! Replacing an anchor's process closes no connection, whether or not it succeeds.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::net::UnixDatagram;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result};
+use driftwood_lab::certificate::CERTIFICATE;
+use driftwood_lab::replacement::Progress;
+use driftwood_lab::{Cluster, Load, Options, Range, Workload, guest, wait};
+use rustix::process::Signal;
+use rustls::{ClientConnection, StreamOwned};
+use tungstenite::{ClientRequestBuilder, Message};
+
+use crate::{DRIFTWOOD, cluster, signal};
+
+/// Users over `wss://`, whose harnesses stream long answers over `https://`. Some read slowly.
+fn streaming_load(cluster: &Cluster) -> Result<Load> {
+    let workload = Workload {
+        prompt_bytes: Range(1_000, 2_000_000),
+        slow_reader_share: 0.25,
+        slow_reader_pause_ms: 500,
+        ..Workload::light(8)
+    };
+    let options = Options { outside_tls: true, never_retry_tools: true, ..Options::default() };
+    let load = Load::start_with(cluster, Workload { tool_fail_share: 0.0, ..workload }, &options)?;
+    load.wait_until_served().map(|()| load)
+}
+
+fn assert_unharmed(load: Load) -> Result<()> {
+    let counts = load.finish()?;
+    assert_eq!((counts.reconnects, counts.guest_errors, counts.failed_turns), (0, 0, 0));
+    Ok(())
+}
+
+#[test]
+fn every_anchor_is_replaced_ten_times_under_streaming_users_and_no_connection_closes() -> Result<()>
+{
+    let cluster = cluster().tls(true).outside_tls(true).up()?;
+    let load = streaming_load(&cluster)?;
+    for round in 0..10 {
+        for anchor in ["anchor-0", "anchor-1"] {
+            let old = cluster.node(anchor)?;
+            cluster.replace(anchor)?;
+            assert!(!old.is_alive() && cluster.node(anchor)?.is_alive());
+        }
+        // What was handed over must also be enough for a program that comes back elsewhere.
+        if round == 5 {
+            let executor = cluster.executor_of(&load.program(0))?;
+            cluster.kill(&executor)?;
+            cluster.restart(&executor)?;
+        }
+        load.wait_until_served()?;
+    }
+    assert_unharmed(load)
+}
+
+/// Asks for the state, and then neither reads nor exits.
+const HANGS: &str = r#"
+import os, socket, struct, sys, time
+os.chdir(sys.argv[1])
+old = socket.socket(socket.AF_UNIX)
+old.connect("handover.sock")
+levels = b'{"oldest":1,"newest":1}'
+old.sendall(struct.pack("<BIQ", 1, 0, len(levels)) + levels + struct.pack("<BIQ", 3, 0, 0))
+time.sleep(60)
+"#;
+
+#[test]
+fn the_old_process_goes_on_when_the_new_one_fails_at_any_step() -> Result<()> {
+    let cluster = cluster().anchors(1).outside_tls(true).up()?;
+    let (load, old) = (streaming_load(&cluster)?, cluster.node("anchor-0")?);
+    for last in Progress::ALL {
+        cluster.abandon_replacement("anchor-0", last)?;
+        load.wait_until_served()?;
+    }
+    let hung = Command::new("python3").args(["-c", HANGS]).arg(&old.dir).status()?;
+    assert_eq!(hung.signal(), Some(libc::SIGKILL));
+
+    for (variable, value, complaint) in [
+        ("DRIFTWOOD_USER_KEY", "/dev/null", "cannot use /dev/null"),
+        ("DRIFTWOOD_DOMAIN", "example.net", "URL would change"),
+    ] {
+        let mut replace = cluster.command();
+        let failed = replace.args(["up", "--detach", "--replace", "anchor-0"]).env(variable, value);
+        let failed = failed.output()?;
+        let said = String::from_utf8(failed.stderr)?;
+        assert!(!failed.status.success() && said.contains(complaint), "{said}");
+    }
+    // The controller would turn this one away, and only after it had everybody's connections.
+    let refused = reload(&old, |reload| reload.env("DRIFTWOOD_NODE_KEY", "wrong"))?;
+    assert!(!refused);
+
+    load.wait_until_served()?;
+    assert!(old.is_alive() && cluster.node("anchor-0")?.pid == old.pid);
+    cluster.replace("anchor-0")?;
+    load.wait_until_served()?;
+    assert_unharmed(load)
+}
+
+/// What systemd runs for `reload`. Returns whether it succeeded.
+fn reload(
+    node: &driftwood_lab::Node,
+    adjust: impl FnOnce(&mut Command) -> &mut Command,
+) -> Result<bool> {
+    let list = |file| anyhow::Ok(std::fs::read_to_string(format!("/proc/{}/{file}", node.pid))?);
+    let (args, variables) = (list("cmdline")?, list("environ")?);
+    let mut reload = Command::new(DRIFTWOOD);
+    reload.args(["node", "reload", &node.pid.to_string()]);
+    reload.args(args.split_terminator('\0').skip(2)).stdout(Stdio::null()).stderr(Stdio::null());
+    reload.envs(variables.split('\0').filter_map(|variable| variable.split_once('=')));
+    Ok(adjust(&mut reload).status()?.success())
+}
+
+#[test]
+fn a_reload_tells_the_service_manager_which_process_is_the_anchor_now() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let manager = UnixDatagram::bind(dir.path().join("notify"))?;
+    manager.set_read_timeout(Some(wait::TIMEOUT))?;
+    let cluster = cluster().anchors(1).set("NOTIFY_SOCKET", dir.path().join("notify")).up()?;
+    let (load, old) = (Load::start(&cluster, Workload::light(1))?, cluster.node("anchor-0")?);
+    assert!(reload(&old, |reload| reload)?);
+
+    let mut message = [0; 64];
+    let length = manager.recv(&mut message)?;
+    let pid = str::from_utf8(&message[..length])?.strip_prefix("MAINPID=");
+    let pid = pid.context("it names no process")?.parse()?;
+    let outcome = wait::until("the old process to end", || Ok(!old.is_alive()))
+        .and_then(|()| load.wait_until_served())
+        .and_then(|()| assert_unharmed(load));
+    // cluster.json does not know of it.
+    signal(pid, Signal::KILL).and(outcome)
+}
+
+#[test]
+fn users_in_the_middle_of_a_handshake_or_a_request_are_served_by_the_last_successor() -> Result<()>
+{
+    let cluster = cluster().anchors(1).outside_tls(true).up()?;
+    let module = guest::build_wasm("crates/lab/probe")?;
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}"))?;
+    let url = &cluster.start("probe", "a", &[])?.urls["anchor-0"];
+    let dial = || {
+        let stream = TcpStream::connect(("127.0.0.1", cluster.node("anchor-0")?.ports[0]))?;
+        stream.set_read_timeout(Some(wait::TIMEOUT))?;
+        let tls = ClientConnection::new(CERTIFICATE.client.clone(), "127.0.0.1".try_into()?)?;
+        anyhow::Ok(StreamOwned::new(tls, stream))
+    };
+    let (silent, mut greeting, mut asking) = (dial()?, dial()?, dial()?);
+    greeting.conn.write_tls(&mut greeting.sock)?;
+    greeting.sock.peek(&mut [0])?;
+    asking.write_all(b"GET /nowhere HT")?;
+    asking.flush()?;
+
+    // Each command waits for its old process, and the first of those for these handshakes.
+    let first = cluster.node("anchor-0")?;
+    std::thread::scope(|scope| {
+        let replacing = scope.spawn(|| cluster.replace("anchor-0"));
+        wait::until("a successor", || Ok(cluster.node("anchor-0")?.pid != first.pid))?;
+        let second = cluster.node("anchor-0")?;
+        let replacing_again = scope.spawn(|| cluster.replace("anchor-0"));
+        wait::until("another", || Ok(cluster.node("anchor-0")?.pid != second.pid))?;
+        assert!(first.is_alive() && second.is_alive());
+
+        let upgrade = ClientRequestBuilder::new(url.parse()?).with_sub_protocol("obey");
+        let mut sockets = Vec::new();
+        for stream in [silent, greeting] {
+            sockets.push(tungstenite::client(upgrade.clone(), stream)?.0);
+        }
+        for replacing in [replacing, replacing_again] {
+            replacing.join().expect("it does not panic")?;
+        }
+        assert!(!first.is_alive() && !second.is_alive());
+        for (socket, count) in sockets.iter_mut().zip(["1", "2"]) {
+            socket.get_mut().conn.refresh_traffic_keys()?;
+            socket.send(Message::text("count"))?;
+            assert_eq!(socket.read()?.into_text()?, count);
+        }
+        anyhow::Ok(())
+    })?;
+    let mut answer = String::new();
+    asking.write_all(b"TP/1.1\r\n\r\n")?;
+    asking.read_to_string(&mut answer)?;
+    assert!(answer.starts_with("HTTP/1.1 404"), "{answer}");
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! `driftwood fork`.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use driftwood_lab::{Cluster, Program, Role, wait};
+use serde_json::Value;
+
+use crate::egress::{answer, key_of, request, server};
+use crate::rig::{User, await_state, cluster, move_then_crash, refusal};
+
+fn fork(cluster: &Cluster, parent: &str, name: &str) -> Result<Program> {
+    Ok(serde_json::from_str(&cluster.cli(&["fork", parent, "--name", name, "--json"])?)?)
+}
+
+#[test]
+fn a_fork_has_its_parents_past_and_none_of_its_connections_effects_keys_or_draws() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    let parent = cluster.start("probe", "parent", &[])?;
+    let mut user = User::connect(&parent, "anchor-0")?;
+    assert_eq!([user.ask("count")?, user.ask("hoard 20")?], ["1", "20"]);
+    user.ask("draw")?;
+    let post = format!("post http://{address}/");
+    user.send(&post)?;
+    let (socket, first) = request(&listener)?;
+
+    let children = [fork(&cluster, "parent", "one")?, fork(&cluster, "parent", "two")?];
+    assert!(refusal(&cluster, &["fork", "parent", "--name", "one"]).contains("already"));
+    answer(socket)?;
+    assert_eq!(user.receive()?, "200 ok");
+    move_then_crash(&cluster, "one")?;
+
+    let mut users = vec![user];
+    for child in &children {
+        assert_ne!(child.urls, parent.urls);
+        let mut user = User::connect(child, "anchor-0")?;
+        assert!(user.ask("posted")?.starts_with("502"), "the parent's effect has not failed here");
+        users.push(user);
+    }
+    let (mut keys, mut draws) = (BTreeSet::from([key_of(&first).to_owned()]), BTreeSet::new());
+    for user in &mut users {
+        assert_eq!([user.ask("count")?, user.ask("hoard 0")?], ["2", "20"]);
+        draws.extend(user.ask("draw")?.split(' ').map(str::to_owned));
+        // Had a fork sent the first effect again, that would come here.
+        user.send(&post)?;
+        let (socket, request) = request(&listener)?;
+        keys.insert(key_of(&request).to_owned());
+        answer(socket)?;
+        assert_eq!(user.receive()?, "200 ok");
+    }
+    assert_eq!((keys.len(), draws.len()), (4, 9));
+    Ok(())
+}
+
+#[test]
+fn removing_a_parent_or_a_fork_never_harms_the_other() -> Result<()> {
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    user.ask("count")?;
+    await_state(&cluster, "a", "sleeping")?;
+    fork(&cluster, "a", "b")?;
+    cluster.remove("b")?;
+    assert_eq!(user.ask("count")?, "2");
+
+    fork(&cluster, "a", "c")?;
+    cluster.remove("a")?;
+    let grandchild = fork(&cluster, "c", "d")?;
+    cluster.cli(&["replay", "d"])?;
+    cluster.remove("c")?;
+    let executors = cluster.names(Role::Executor)?;
+    cluster.kill_all(&executors)?;
+    executors
+        .iter()
+        .try_for_each(|name| cluster.wipe(name).and_then(|()| cluster.restart(name)))?;
+    assert_eq!(User::connect(&grandchild, "anchor-0")?.ask("count")?, "3");
+    wait::until("a green status", || {
+        let status: Value = serde_json::from_str(&cluster.cli(&["status", "--json"])?)?;
+        Ok(status["problems"] == Value::Array(Vec::new()))
+    })
+}
+
+#[test]
+fn a_failed_program_is_forked_from_its_last_wait_before_the_fatal_input() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    user.ask("count")?;
+    await_state(&cluster, "a", "sleeping")?;
+    assert_eq!(user.ask("count")?, "2");
+    // It spoils its state, makes an effect, and panics however that turns out.
+    user.send(&format!("poison http://{address}/pay?secret"))?;
+    let (socket, sent) = request(&listener)?;
+    answer(socket)?;
+    await_state(&cluster, "a", "failed")?;
+
+    let forked = cluster.cli(&["fork", "a", "--name", "b", "--json"])?;
+    let effects = &serde_json::from_str::<Value>(&forked)?["effects"];
+    let url = format!("http://{address}/pay");
+    assert_eq!(*effects, serde_json::json!([{"key": key_of(&sent), "method": "POST", "url": url}]));
+    let mut user = User::connect(&serde_json::from_str(&forked)?, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "3");
+    assert_eq!(cluster.program("a")?.state, "failed");
+    move_then_crash(&cluster, "b")?;
+    assert_eq!(user.ask("count")?, "4");
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! Each template hands its conversation to an edited copy of itself, and its forks draw apart.
+//!
+//! This goes on with a program that another test has built and talked to, which saves most of its cost.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::{Result, ensure};
+use driftwood_lab::{Cluster, Program, Provider};
+
+use crate::project::Project;
+use crate::streams::{PROGRAM, User};
+
+/// Has the template end each turn with a number from its language's ordinary generator.
+fn edit(language: &str, project: &Project) -> Result<()> {
+    let (main, edits): (_, &[_]) = match language {
+        "go" => (
+            "main.go",
+            &[
+                (r#"say("done", "")"#, r#"say("done", fmt.Sprint(rand.Int()))"#),
+                ("\"log\"", "\"log\"\n\"math/rand/v2\""),
+            ],
+        ),
+        "python" => (
+            "main.py",
+            &[
+                (r#"say("done")"#, r#"say("done", str(randrange(10**18)))"#),
+                ("import os", "import os\nfrom random import randrange"),
+            ],
+        ),
+        _ => ("main.ts", &[(r#"say("done")"#, r#"say("done", String(Math.random()))"#)]),
+    };
+    let mut source = fs::read_to_string(project.path(main))?;
+    for (old, new) in edits {
+        ensure!(source.contains(old), "the template has changed");
+        source = source.replacen(old, new, 1);
+    }
+    project.write(main, &source)
+}
+
+/// The program has had one turn, and its model now answers with nothing.
+pub fn upgrade_and_fork(
+    language: &str,
+    project: &Project,
+    provider: &Provider,
+    cluster: &Cluster,
+    user: User,
+) -> Result<()> {
+    edit(language, project)?;
+    project.build()?;
+    cluster.cli(&["deploy", &project.path("driftwood.toml").to_string_lossy()])?;
+    cluster.cli(&["upgrade", PROGRAM])?;
+
+    let (mut users, mut draws) = (vec![user], BTreeSet::new());
+    let mut take_turn = |user: &mut User| {
+        user.0.send("Again.".into())?;
+        let done = user.receive()?;
+        ensure!(done.kind == "done" && !done.text.is_empty(), "{done:?}");
+        ensure!(draws.insert(done.text), "a number was drawn twice");
+        let prompt = provider.last_prompt();
+        let parts = ["Count for me.", "assistant", "Again."];
+        ensure!(parts.iter().all(|part| prompt.contains(part)), "it has forgotten: {prompt}");
+        Ok(())
+    };
+    take_turn(&mut users[0])?;
+    for name in ["one", "two"] {
+        let fork: Program =
+            serde_json::from_str(&cluster.cli(&["fork", PROGRAM, "--name", name, "--json"])?)?;
+        users.push(User::connect(&fork)?);
+    }
+    users.iter_mut().try_for_each(take_turn)
+}

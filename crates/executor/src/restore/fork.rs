@@ -1,0 +1,182 @@
+//! Rebuilds a fork from its parent's past, and finds where a failed parent can be forked.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use driftwood_protocol::control::Assignment;
+use driftwood_protocol::fork::{EFFECTS_LISTED_MAX, Parent, Rescue, SentEffect};
+use driftwood_protocol::{Checkpoint, Lineage, Position, Span, Spec};
+use driftwood_runtime::begins_with_input;
+use driftwood_worker::{Command, Event};
+use futures::StreamExt;
+
+use super::trial::Trial;
+use super::{Failed, Replica, RestoreError, Restorer};
+use crate::drafts::Draft;
+use crate::log::batch::Chunk;
+use crate::platform::Clock;
+
+/// How many of a failed program's last waits are tried. Each costs a restore.
+const WAITS_TRIED_MAX: usize = 32;
+
+/// A lineage's chunks, in order.
+type Tail = Vec<(Span, Position, Chunk)>;
+
+impl Restorer {
+    /// The fork `spec` as it was before its first chunk.
+    pub(super) async fn inherit(
+        &self,
+        spec: &Arc<Spec>,
+        parent: &Parent,
+    ) -> Result<Replica, Failed> {
+        let (parents, lineage) = (Arc::new(parent.spec(spec)), parent.lineage());
+        let mut past = match &parent.rescue {
+            Some(rescue) => {
+                let tail = self.tail(&parents, &lineage).await?;
+                self.replay_until(&parents, &lineage, &tail, rescue.chunks).await?
+            }
+            None => self.rebuild_parent(&parents, &lineage).await?,
+        };
+        past.send(Command::Fork(spec.clone()));
+        let mut child = Replica::new(spec, Checkpoint::default(), Vec::new());
+        (child.worker, child.restored.is_fresh_fork) = (past.worker, true);
+        child.restored.stopped_at = past.restored.stopped_at;
+        child.restored.recovery = past.restored.recovery;
+        Ok(child)
+    }
+
+    async fn rebuild_parent(&self, spec: &Arc<Spec>, lineage: &Lineage) -> Result<Replica, Failed> {
+        // The parent has run on since, and its later drafts are no part of the fork.
+        let is_before_fork = |Draft { label, .. }: &Draft| {
+            let mut spans = lineage.spans.iter().filter(|span| span.epoch == label.layer.epoch);
+            spans.any(|span| label.from < span.range().end)
+        };
+        let drafts = self.drafts.after(spec.id, lineage).into_iter().take_while(is_before_fork);
+        let (drafts, checkpoint) = (Vec::from_iter(drafts), &lineage.checkpoint);
+        let build = async |drafts| {
+            let (layers, fetch_us) = self.fetch(spec, checkpoint).await?;
+            let loaded = self.load(spec, checkpoint.clone(), layers, drafts, fetch_us).await?;
+            Box::pin(self.try_build(spec, lineage, false, Some(loaded))).await
+        };
+        match build(drafts).await {
+            Err(Failed { error: RestoreError::Diverged { with_drafts: true, .. }, .. }) => {
+                build(Vec::new()).await
+            }
+            built => built,
+        }
+    }
+
+    /// Finds the last wait of a failed program from which a fork does not fail too.
+    pub async fn rescue(
+        &self,
+        Assignment { spec, history, .. }: &Assignment,
+        clock: &Arc<Clock>,
+    ) -> Result<(Checkpoint, Rescue), String> {
+        // A trial has no anchors. Were it let call out, it would wait for an answer and seem well.
+        let offline = Arc::new(Spec { egress: Vec::new(), ..Spec::clone(spec) });
+        let (mut tried, mut earliest) = (0, u64::MAX);
+        // The latest checkpoint may be from after the fatal input.
+        for lineage in history.lineages().filter(|lineage| lineage.parent.is_none()) {
+            let tail = self.tail(spec, lineage).await.map_err(|it| it.error.to_string())?;
+            let waits = tail.iter().filter(|(.., chunk)| begins_with_input(&chunk.records));
+            // Its very end comes first, in case the failure was not its own doing.
+            let end = lineage.checkpoint.chunks + tail.len() as u64;
+            for chunks in waits.map(|(.., chunk)| chunk.sequence).chain([end]).rev() {
+                if chunks == 0 || chunks >= earliest || tried == WAITS_TRIED_MAX {
+                    continue;
+                }
+                (tried, earliest) = (tried + 1, chunks);
+                let past = self.replay_until(spec, lineage, &tail, chunks).await;
+                let mut fork = past.map_err(|it| it.error.to_string())?;
+                fork.send(Command::Fork(offline.clone()));
+                if Trial::begin(fork, None, clock.clone()).survives().await? {
+                    let rescue = self.list_effects(spec, lineage, &tail, chunks).await;
+                    return Ok((
+                        lineage.checkpoint.clone(),
+                        rescue.map_err(|it| it.error.to_string())?,
+                    ));
+                }
+            }
+        }
+        Err(format!("a fork would fail too, from each of the last {tried} waits that are kept"))
+    }
+
+    async fn list_effects(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        tail: &Tail,
+        chunks: u64,
+    ) -> Result<Rescue, Failed> {
+        let mut replica = self.replay_until(spec, lineage, tail, chunks).await?;
+        let (mut effects, open) = replica.effects().await?;
+        self.replay_more(spec, &mut replica, tail, u64::MAX).await?;
+        let (later, more) = replica.effects().await?;
+        effects.extend(later);
+        let surplus = effects.drain(effects.len().min(EFFECTS_LISTED_MAX)..).len() as u64;
+        Ok(Rescue {
+            chunks,
+            effects,
+            unlisted_effects: open.saturating_add(more).saturating_add(surplus),
+        })
+    }
+
+    async fn tail(&self, spec: &Spec, lineage: &Lineage) -> Result<Tail, Failed> {
+        let (mut tail, mut stretches) =
+            (Tail::new(), pin!(self.read(spec, lineage, Default::default())));
+        while let Some((span, stretch)) = stretches.next().await {
+            tail.extend(
+                stretch?.chunks.into_iter().map(|(position, chunk)| (span, position, chunk)),
+            );
+        }
+        tail.retain(|(.., chunk)| chunk.sequence >= lineage.checkpoint.chunks);
+        Ok(tail)
+    }
+
+    /// The program after so many `chunks`.
+    async fn replay_until(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        tail: &Tail,
+        chunks: u64,
+    ) -> Result<Replica, Failed> {
+        let (layers, fetch_us) = self.fetch(spec, &lineage.checkpoint).await?;
+        let mut replica =
+            self.load(spec, lineage.checkpoint.clone(), layers, Vec::new(), fetch_us).await?;
+        self.replay_more(spec, &mut replica, tail, chunks).await?;
+        Ok(replica)
+    }
+
+    async fn replay_more(
+        &self,
+        spec: &Spec,
+        replica: &mut Replica,
+        tail: &Tail,
+        chunks: u64,
+    ) -> Result<(), Failed> {
+        let wanted = replica.restored.chunks..chunks;
+        for of_span in tail.chunk_by(|(one, ..), (next, ..)| one == next) {
+            let due = of_span.iter().filter(|(.., chunk)| wanted.contains(&chunk.sequence));
+            let due = due.map(|(_, position, chunk)| (*position, chunk.clone())).collect();
+            self.replay(spec, replica, of_span[0].0, due).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Replica {
+    fn send(&mut self, command: Command) {
+        self.worker.as_mut().expect("it has been loaded").send(command);
+    }
+
+    async fn effects(&mut self) -> Result<(Vec<SentEffect>, u64), Failed> {
+        self.send(Command::ListEffects);
+        loop {
+            let worker = self.worker.as_mut().expect("it has been loaded");
+            if let Event::Effects(effects, unlisted) = worker.recv().await? {
+                return Ok((effects, unlisted));
+            }
+        }
+    }
+}

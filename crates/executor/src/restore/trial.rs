@@ -1,0 +1,174 @@
+//! Runs a program with no anchors, to see how it does before anything depends on that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX};
+use driftwood_protocol::{Checkpoint, Position, Spec};
+use driftwood_worker::{Activity, ClockReading, Command, Event, FailureKind};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{Cost, Replica, RestoreError, Restorer};
+use crate::log::Log;
+use crate::platform::Clock;
+use crate::scheduled_worker::ScheduledWorker;
+
+/// Nobody is waiting meanwhile.
+const START_WITHIN: Duration = Duration::from_secs(60);
+/// Users are.
+const TAKE_OVER_WITHIN: Duration = Duration::from_secs(10);
+/// Its records stay in memory until it has passed.
+const RECORD_BYTES_MAX: usize = 2 * STATE_BYTES_MAX;
+/// The log's other programs wait behind at most this much of a large state.
+const INSTALMENT_BYTES: usize = 2 << 20;
+/// A fork has survived if it waits, and has not failed, once its timers have had this long.
+const SETTLE_FOR: Duration = Duration::from_secs(1);
+
+/// A program on trial, and the chunks that it has made.
+pub struct Trial {
+    replica: Replica,
+    clock: Arc<Clock>,
+    chunks: Vec<Bytes>,
+    /// The uptime at which the guest wants to run.
+    timer: Option<Duration>,
+}
+
+impl Restorer {
+    /// Starts new code, and runs it until it waits for users.
+    pub async fn start_successor(
+        &self,
+        spec: &Arc<Spec>,
+        reading: ClockReading,
+        clock: Arc<Clock>,
+    ) -> Result<Trial, NotUpgraded> {
+        let loaded = self.load(spec, Checkpoint::default(), Vec::new(), Vec::new(), 0).await;
+        let replica = loaded.map_err(|failed| match failed.error {
+            RestoreError::WorkerLost(why) => NotUpgraded::Interrupted(why),
+            error => NotUpgraded::Refused(format!("the new code cannot be started: {error}")),
+        })?;
+        let mut trial = Trial::begin(replica, Some(reading), clock);
+        let late = "does not listen. It gets no network until it has taken over";
+        trial.run_until(START_WITHIN, late, |event| matches!(event, Event::Listening)).await?;
+        Ok(trial)
+    }
+}
+
+impl Trial {
+    pub(super) fn begin(
+        replica: Replica,
+        reading: Option<ClockReading>,
+        clock: Arc<Clock>,
+    ) -> Self {
+        let level = clock.format_level();
+        let mut trial = Self { replica, clock, chunks: Vec::new(), timer: None };
+        trial.worker().send(Command::FormatLevel(level));
+        trial.worker().send(Command::Try(reading));
+        trial
+    }
+
+    /// Gives new code what the old has handed over.
+    pub async fn take_over(mut self, legacy: Vec<Bytes>) -> Result<Self, NotUpgraded> {
+        self.worker().send(Command::TakeOver(legacy));
+        let late = "does not answer. It gets no network until it has taken over";
+        self.run_until(TAKE_OVER_WITHIN, late, |event| matches!(event, Event::TookOver)).await?;
+        self.replica.restored.stopped_at = Some(self.clock.uptime());
+        Ok(self)
+    }
+
+    /// Appends its chunks as those of `id`, and returns the replica that a replay of them would make.
+    pub async fn journal(self, log: &Log, id: Incarnation) -> Replica {
+        let (mut replica, mut unsynced_bytes) = (self.replica, 0);
+        for chunk in self.chunks {
+            if unsynced_bytes >= INSTALMENT_BYTES {
+                log.sync().await;
+                unsynced_bytes = 0;
+            }
+            log.append(id, replica.restored.chunks, &chunk);
+            replica.restored.chunks += 1;
+            unsynced_bytes += chunk.len();
+        }
+        (replica.last_live, replica.cursor) = (id.epoch, (id.epoch, Position(u64::MAX)));
+        replica
+    }
+
+    /// Whether a fork comes to rest without failing.
+    pub(super) async fn survives(mut self) -> Result<bool, String> {
+        let settled_at = self.clock.uptime() + SETTLE_FOR;
+        let has_settled = |event: &Event| {
+            let Event::Status(status) = event else { return false };
+            matches!(status.activity, Activity::Blocked { until } if until.is_none_or(|at| at > settled_at))
+        };
+        // A status from before the trial says that it waits, too.
+        let mut has_run = false;
+        let is_over = |event: &Event| {
+            has_run |= matches!(event, Event::Chunk(_));
+            has_run && has_settled(event)
+        };
+        match self.run_until(TAKE_OVER_WITHIN, "", is_over).await {
+            Err(NotUpgraded::Interrupted(why)) => Err(why),
+            outcome => Ok(outcome.is_ok()),
+        }
+    }
+
+    async fn run_until(
+        &mut self,
+        within: Duration,
+        otherwise: &str,
+        mut is_over: impl FnMut(&Event) -> bool,
+    ) -> Result<(), NotUpgraded> {
+        let began = Instant::now();
+        let run = async {
+            while !is_over(&self.next_event().await?) {}
+            Ok(())
+        };
+        let late = |_| Err(NotUpgraded::Refused(format!("the new code {otherwise}")));
+        let outcome = timeout(within, run).await.unwrap_or_else(late);
+        let tail = &mut self.replica.restored.tail;
+        *tail = *tail + Cost { time: began.elapsed(), bytes: 0 };
+        outcome
+    }
+
+    async fn next_event(&mut self) -> Result<Event, NotUpgraded> {
+        let alarm = self.timer.map(|at| self.clock.instant(at));
+        let worker = self.replica.worker.as_mut().expect("it has been loaded");
+        let event = tokio::select! {
+            biased;
+            event = worker.recv() => event,
+            () = sleep_until(alarm.unwrap_or_else(Instant::now)), if alarm.is_some() => {
+                self.timer = None;
+                worker.send(Command::Run);
+                worker.recv().await
+            }
+        };
+        let event = event.map_err(|lost| NotUpgraded::Interrupted(lost.to_string()))?;
+        match &event {
+            Event::Status(status) => {
+                self.timer =
+                    if let Activity::Blocked { until } = status.activity { until } else { None };
+            }
+            Event::Chunk(chunk) => {
+                self.replica.restored.tail.bytes += chunk.len();
+                self.chunks.push(chunk.clone());
+            }
+            Event::Failed(why)
+                if matches!(why.kind, FailureKind::Trap | FailureKind::NoRoom(_)) =>
+            {
+                return Err(NotUpgraded::Refused(format!(
+                    "the new code has not taken over: {why}"
+                )));
+            }
+            Event::Failed(why) => return Err(NotUpgraded::Interrupted(why.to_string())),
+            _ => {}
+        }
+        if self.replica.restored.tail.bytes > RECORD_BYTES_MAX {
+            return Err(NotUpgraded::Refused("the new code makes too many records".into()));
+        }
+        Ok(event)
+    }
+
+    fn worker(&mut self) -> &mut ScheduledWorker {
+        self.replica.worker.as_mut().expect("it has been loaded")
+    }
+}

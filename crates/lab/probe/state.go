@@ -1,0 +1,38 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+)
+
+// Whether it answers 503 when it is asked for its state.
+var busy bool
+
+// serveState hands over the count and the hoard. $STATE says how it goes wrong, if at all.
+func serveState(w http.ResponseWriter, r *http.Request) {
+	mode := os.Getenv("STATE")
+	if mode == "unaware" {
+		return
+	}
+	w.Header().Set("Driftwood-State", "1")
+	switch {
+	case r.Method == http.MethodGet && busy:
+		w.WriteHeader(http.StatusServiceUnavailable)
+	case r.Method == http.MethodGet:
+		fmt.Fprintln(w, count)
+		w.Write(bytes.Join(hoard, nil))
+	case mode == "refuses":
+		http.Error(w, "not today", http.StatusBadRequest)
+	case mode == "traps":
+		trap()
+	default:
+		fmt.Fscanln(r.Body, &count)
+		rest, _ := io.ReadAll(r.Body)
+		for ; len(rest) > 0; rest = rest[1<<20:] {
+			hoard = append(hoard, rest[:1<<20])
+		}
+	}
+}

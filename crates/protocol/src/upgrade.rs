@@ -1,0 +1,45 @@
+//! What is said about giving a program new code.
+//!
+//! ```text
+//!   controller:  Upgrade ─────────────────────────────────────────────▶ commit ─▶ Assign
+//!   new code:        start ─▶ listens ┐         ┌▶ PUT, handshakes ─▶ journaled ▲
+//!   old code:        runs on          └▶ GET ───┘ frozen
+//!                                        └──────────── users wait ────────────────────┘
+//! ```
+//!
+//! The new code runs on trial, in an epoch of its own, and nothing that it says leaves. One commit
+//! then replaces the program's spec and history together. Until that, the old history is whole, and
+//! holds nothing of the upgrade but a request for `/.driftwood/state`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// The most state that old code can hand to new.
+pub const STATE_BYTES_MAX: usize = 64 << 20;
+
+/// New code that has taken over. Its records are in the old incarnation's log, under the next epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    /// From its spec.
+    pub uid: String,
+    /// None of its records lies before this.
+    pub from: Position,
+}
+
+/// Why the old code goes on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NotUpgraded {
+    /// The old code does not know what it was asked.
+    #[error("it has no handler for `GET /.driftwood/state`: {0}")]
+    NoHandler(String),
+    /// It was never between turns, for as long as it was waited for.
+    #[error("it was never between turns: {0}")]
+    Busy(String),
+    /// The old code or the new would not do its part.
+    #[error("{0}")]
+    Refused(String),
+    /// Neither is to blame, so it is worth another try.
+    #[error("{0}")]
+    Interrupted(String),
+}

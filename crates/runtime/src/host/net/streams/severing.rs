@@ -1,0 +1,59 @@
+//! Streams that the program loses by its operator's doing: their rule has gone, or it is a fork.
+
+use driftwood_protocol::stream::{Failure, Opening, Receiver};
+use driftwood_protocol::{Boot, Frame};
+
+use super::{Key, Streams};
+use crate::host::Grants;
+use crate::host::net::stream::Place;
+
+impl Streams {
+    /// Puts each stream under the rule that `grants` has for it, and breaks those that have none.
+    pub(in crate::host::net) fn regrant(&mut self, grants: &Grants) {
+        let mut revoked = Vec::new();
+        for (key, stream) in &mut self.all {
+            if let Some(Opening::Raw(rule) | Opening::Effect { rule, .. }) =
+                stream.opening.as_deref_mut()
+            {
+                match grants.in_place_of(rule) {
+                    Some(new) => *rule = new,
+                    None => revoked.push(*key),
+                }
+            }
+        }
+        revoked.into_iter().for_each(|key| self.sever(key));
+    }
+
+    /// Breaks every stream, and forgets all that anchors know, which is of the parent.
+    pub(in crate::host::net) fn fork(&mut self) {
+        while let Some(key) = self.accept() {
+            self.forget(key, Frame::Release);
+        }
+        for key in Vec::from_iter(self.all.keys().copied()) {
+            // What a user has sent and the guest has not read is for the parent to act on.
+            let stream = self.touch(key);
+            if stream.opening.is_none() && !stream.receiver.is_stopped() {
+                stream.receiver = Receiver::default();
+            }
+            self.sever(key);
+        }
+        self.discard_output();
+        (self.serials, self.route) = Default::default();
+    }
+
+    /// An effect that is broken in this way is not sent again.
+    fn sever(&mut self, key: Key) {
+        let stream = self.touch(key);
+        let place = stream.place;
+        if !matches!(place, Place::Dead { .. }) {
+            stream.place = Place::Dead { anchor: Boot::default(), failure: Failure::Aborted };
+            stream.sender.handle_stop();
+        }
+        if let Place::At(id) = place {
+            self.placed.remove(&id);
+            self.touched.remove(&id);
+            self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));
+        }
+        self.collect(key);
+    }
+}

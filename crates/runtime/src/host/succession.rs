@@ -1,0 +1,50 @@
+//! How the host changes when its program gets new egress rules or new code, or becomes a fork.
+
+use driftwood_protocol::{Offset, Spec};
+
+use super::{Host, InvalidArrival};
+use crate::format::{self, Convert, Malformed, stored};
+
+impl Host {
+    /// The record that gives the guest its spec's egress rules, unless it has them.
+    pub fn new_egress(&self) -> Option<Vec<u8>> {
+        let encode = || format::encode::<Vec<stored::EgressRule>>(&self.spec.egress.store());
+        (self.grants.rules != self.spec.egress).then(encode)
+    }
+
+    pub(super) fn grant(&mut self, rules: &[u8]) -> Result<(), InvalidArrival> {
+        let rules: Vec<stored::EgressRule> = format::decode_whole(rules)?;
+        self.grants.set(Convert::load(rules)?);
+        self.net.regrant(&self.grants);
+        Ok(())
+    }
+
+    /// What new code must know of this, apart from its streams.
+    pub fn as_predecessor(&self) -> Vec<u8> {
+        let (Offset(console_start), console) = self.console.since(Offset(0));
+        let serials = self.net.streams.stored_serials();
+        format::encode(&stored::Predecessor { serials, console_start, console: console.into() })
+    }
+
+    /// Comes after the streams have been inherited, as those may follow rules that are gone.
+    pub(super) fn succeed(&mut self, predecessor: &[u8]) -> Result<(), InvalidArrival> {
+        let stored::Predecessor { serials, console_start, console } =
+            format::decode_whole(predecessor)?;
+        self.net.streams.set_serials(Convert::load(serials)?);
+        self.console.follow(Offset(console_start), &console);
+        self.net.regrant(&self.grants);
+        Ok(())
+    }
+
+    /// Becomes the host of `child`, which has none of this program's connections or effects.
+    pub fn fork(&mut self, child: &Spec) {
+        self.spec = child.clone();
+        self.net.fork(&child.uid);
+    }
+}
+
+impl From<Malformed> for InvalidArrival {
+    fn from(_: Malformed) -> Self {
+        Self
+    }
+}

@@ -1,0 +1,91 @@
+//! An HTTP request from the host to the guest's own listener.
+
+use bytes::Bytes;
+use driftwood_http::{Body, Malformed, Response};
+use driftwood_protocol::upgrade::STATE_BYTES_MAX;
+
+use crate::host::{Arrival, Key, STATE_PATH, final_head};
+use crate::record::Record;
+use crate::recorder::Recorder;
+
+/// How much of a request the guest is given at a time.
+const PIECE_BYTES: usize = 256 << 10;
+
+pub struct Call {
+    key: Key,
+    unsent: Bytes,
+}
+
+impl Call {
+    pub fn begin(recorder: &mut Recorder, request: Bytes) -> Self {
+        recorder.admit_own(Record::Network(Arrival::Call));
+        let mut call = Self { key: recorder.state.host.net.streams.last_key(), unsent: request };
+        call.feed(recorder);
+        call
+    }
+
+    /// A request for `/.driftwood/state`.
+    pub fn about_state(recorder: &mut Recorder, method: &str, body: Option<&[u8]>) -> Self {
+        let mut head = format!("{method} {STATE_PATH} HTTP/1.1\r\nHost: localhost\r\n");
+        head.extend(body.map(|body| format!("Content-Length: {}\r\n", body.len())));
+        head += "Connection: close\r\n\r\n";
+        Self::begin(recorder, [head.as_bytes(), body.unwrap_or_default()].concat().into())
+    }
+
+    pub fn key(&self) -> Key {
+        self.key
+    }
+
+    /// Gives the guest more of the request, if it is reading that.
+    pub fn feed(&mut self, recorder: &mut Recorder) {
+        let call = recorder.state.host.net.streams.call(self.key);
+        if !self.unsent.is_empty() && call.is_some_and(|call| call.unread_bytes < PIECE_BYTES) {
+            let piece = self.unsent.split_to(self.unsent.len().min(PIECE_BYTES));
+            recorder.admit_own(Record::Network(Arrival::Data(self.key, &piece)));
+        }
+    }
+
+    /// How much the guest has written.
+    pub fn answered_bytes(&self, recorder: &Recorder) -> usize {
+        recorder.state.host.net.streams.call(self.key).map_or(0, |call| call.answer.len())
+    }
+
+    /// The answer's head, once it is all there.
+    pub fn head(&self, recorder: &Recorder) -> Result<Option<Response>, Malformed> {
+        let call = recorder.state.host.net.streams.call(self.key).ok_or(NO_ANSWER)?;
+        match final_head(call.answer)? {
+            None if call.has_ended => Err(NO_ANSWER),
+            head => Ok(head.map(|(head, _)| head)),
+        }
+    }
+
+    /// The answer's body, once it is all there.
+    pub fn body(&self, recorder: &Recorder) -> Result<Option<Vec<u8>>, Malformed> {
+        let call = recorder.state.host.net.streams.call(self.key).ok_or(NO_ANSWER)?;
+        let Some((head, length)) = final_head(call.answer)? else { return Ok(None) };
+        if call.answer.len() > STATE_BYTES_MAX {
+            return Err(Malformed("it is over 64 MiB"));
+        }
+        let (mut framing, mut body) = (head.body(false)?, Vec::new());
+        framing
+            .decode(&call.answer[length..], usize::MAX, |bytes| body.extend_from_slice(bytes))?;
+        match framing {
+            Body::UntilClose => Ok(call.has_ended.then_some(body)),
+            _ if framing.is_complete() => Ok(Some(body)),
+            _ if call.has_ended => Err(Malformed("it is cut short")),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn hang_up(&self, recorder: &mut Recorder) {
+        // A guest that has exited has no calls.
+        _ = recorder.admit(Record::Network(Arrival::HangUp(self.key)));
+    }
+}
+
+const NO_ANSWER: Malformed = Malformed("the connection was closed without one");
+
+/// Many servers answer 200 to every path, so only an answer with this header counts.
+pub fn is_about_state(head: &Response) -> bool {
+    head.headers.lists("driftwood-state", "1")
+}

@@ -1,0 +1,194 @@
+//! The old code's part in an upgrade.
+//!
+//! ```text
+//!        ┌── 503, or it has spoken since ──┐
+//!        ▼                                 │
+//!     Waiting ── between turns ──▶ Asking ─┴─ 200 ──▶ its state and its streams
+//! ```
+//!
+//! From the question on, its embedder must deliver nothing from users. From the answer on, it must not
+//! run the program either, unless the upgrade is called off.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_protocol::upgrade::NotUpgraded;
+use serde::{Deserialize, Serialize};
+
+use super::Program;
+use super::call::{Call, is_about_state};
+use crate::format;
+use crate::host::Carried;
+use crate::recorder::Recorder;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// How long users wait for a guest that sits on the question, and for one that computes its answer.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+
+/// All that passes from old code to new. Both ends are the same executable.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Legacy {
+    pub state: Bytes,
+    pub streams: Vec<Carried>,
+    pub predecessor: Bytes,
+}
+
+/// Gets a live program's state from it, at a moment when it is between turns. Times are uptimes.
+pub struct Handover {
+    stage: Stage,
+    give_up_at: Duration,
+    why_busy: &'static str,
+}
+
+enum Stage {
+    Waiting {
+        not_before: Option<Duration>,
+    },
+    Asking {
+        call: Call,
+        began_at: Duration,
+        /// The size of the answer when the guest was last found waiting, and since when it has been that.
+        silence: Option<(usize, Duration)>,
+    },
+}
+
+impl Handover {
+    /// One that waits for its moment until `give_up_at`.
+    pub fn new(give_up_at: Duration) -> Self {
+        Self { stage: Stage::Waiting { not_before: None }, give_up_at, why_busy: "it never waits" }
+    }
+
+    /// Whether input from users must wait.
+    pub fn is_asking(&self) -> bool {
+        matches!(self.stage, Stage::Asking { .. })
+    }
+
+    /// When to call [`Self::advance`] again, if the guest has not run by then.
+    pub fn deadline(&self) -> Duration {
+        match self.stage {
+            Stage::Waiting { not_before } => not_before.unwrap_or(self.give_up_at),
+            Stage::Asking { silence, .. } => {
+                silence.map_or(self.give_up_at, |(_, since)| since + SILENCE_MAX)
+            }
+        }
+    }
+
+    /// Takes the next step after a slice, and may make records. In the end it returns what a
+    /// [`Takeover`](super::Takeover) needs.
+    pub fn advance(
+        &mut self,
+        program: &mut Program,
+        is_blocked: bool,
+        now: Duration,
+    ) -> Result<Option<Bytes>, NotUpgraded> {
+        let recorder = &mut *program.recorder.lock();
+        let outcome = match self.stage {
+            _ if recorder.state.host.exit_code().is_some() => {
+                Err(NotUpgraded::Refused("it has exited".into()))
+            }
+            Stage::Asking { .. } if is_blocked => self.read_answer(recorder, now),
+            Stage::Asking { began_at, .. } if now >= began_at + ANSWER_WITHIN => {
+                Err(NotUpgraded::Refused("the old code took too long to give its state".into()))
+            }
+            Stage::Asking { .. } => Ok(None),
+            Stage::Waiting { .. } if now >= self.give_up_at => {
+                Err(NotUpgraded::Busy(self.why_busy.into()))
+            }
+            Stage::Waiting { not_before } => {
+                if is_blocked && not_before.is_none_or(|at| at <= now) {
+                    self.try_to_ask(recorder, now);
+                }
+                Ok(None)
+            }
+        };
+        if outcome.is_err() {
+            self.hang_up(recorder, now);
+        }
+        outcome
+    }
+
+    /// Lets the old code go on.
+    pub fn call_off(mut self, program: &mut Program) {
+        self.hang_up(&mut program.recorder.lock(), Duration::ZERO);
+    }
+
+    fn try_to_ask(&mut self, recorder: &mut Recorder, now: Duration) {
+        self.stage = match recorder.state.host.net.why_busy() {
+            Some(why) => {
+                self.why_busy = why;
+                Stage::Waiting { not_before: None }
+            }
+            None => {
+                let call = Call::about_state(recorder, "GET", None);
+                Stage::Asking { call, began_at: now, silence: None }
+            }
+        };
+    }
+
+    fn read_answer(
+        &mut self,
+        recorder: &mut Recorder,
+        now: Duration,
+    ) -> Result<Option<Bytes>, NotUpgraded> {
+        let Stage::Asking { call, silence, .. } = &mut self.stage else { return Ok(None) };
+        let head = call.head(recorder);
+        let head =
+            head.map_err(|why| NotUpgraded::NoHandler(format!("no answer came, as {why}")))?;
+        let state = match &head {
+            None => None,
+            Some(head) if !is_about_state(head) => {
+                let why = format!("it answered {}, without `Driftwood-State: 1`", head.status);
+                return Err(NotUpgraded::NoHandler(why));
+            }
+            Some(head) if head.status == 503 => {
+                return Ok(self.ask_later(recorder, "it answers 503", now));
+            }
+            Some(head) if head.status != 200 => {
+                let why = format!("the old code answered {} {}", head.status, head.reason);
+                return Err(NotUpgraded::Refused(why));
+            }
+            Some(_) => call.body(recorder).map_err(|why| {
+                NotUpgraded::Refused(format!("the old code's state cannot be used, as {why}"))
+            })?,
+        };
+        let Some(state) = state else {
+            let bytes = call.answered_bytes(recorder);
+            let since = silence.filter(|(before, _)| *before == bytes).map_or(now, |(_, at)| at);
+            *silence = Some((bytes, since));
+            return match head {
+                _ if now < since + SILENCE_MAX => Ok(None),
+                None => Err(NotUpgraded::NoHandler("it did not answer".into())),
+                Some(_) => Err(NotUpgraded::Refused("the old code broke off its answer".into())),
+            };
+        };
+
+        let host = &recorder.state.host;
+        // Its state would not know of what a peer has seen.
+        let has_spoken = host.net.streams.has_spoken_since_answer();
+        let why_stale = has_spoken.then_some("it goes on writing after it has given its state");
+        if let Some(why) = host.net.why_busy().or(why_stale) {
+            return Ok(self.ask_later(recorder, why, now));
+        }
+        let (streams, predecessor) = (host.net.streams.carry(), host.as_predecessor().into());
+        Ok(Some(format::encode(&Legacy { state: state.into(), streams, predecessor }).into()))
+    }
+
+    fn ask_later(
+        &mut self,
+        recorder: &mut Recorder,
+        why: &'static str,
+        now: Duration,
+    ) -> Option<Bytes> {
+        self.why_busy = why;
+        self.hang_up(recorder, now);
+        None
+    }
+
+    fn hang_up(&mut self, recorder: &mut Recorder, now: Duration) {
+        let waiting = Stage::Waiting { not_before: Some(now + ASK_AGAIN_AFTER) };
+        if let Stage::Asking { call, .. } = std::mem::replace(&mut self.stage, waiting) {
+            call.hang_up(recorder);
+        }
+    }
+}

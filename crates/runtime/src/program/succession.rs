@@ -1,0 +1,43 @@
+//! A program that becomes another: new code at the end of its trial, or a fork.
+
+use std::time::Duration;
+
+use driftwood_protocol::Spec;
+use driftwood_protocol::fork::SentEffect;
+
+use super::Program;
+
+impl Program {
+    /// What the guest's monotonic clock reads at `uptime`. A program that has never run starts its own
+    /// from there, if it [goes live](Self::go_live) with that as `stopped_at`.
+    pub fn clock_at(&self, uptime: Duration) -> Duration {
+        let uptime_ns = u64::try_from(uptime.as_nanos()).unwrap_or(u64::MAX);
+        Duration::from_nanos(self.recorder.lock().state.host.clock.at(uptime_ns))
+    }
+
+    /// Makes a live program what a replay of its chunks would be, so that it can go live again.
+    ///
+    /// # Panics
+    ///
+    /// If there is a chunk to take.
+    pub fn end_live(&mut self) {
+        let mut recorder = self.recorder.lock();
+        recorder.end_live();
+        recorder.state.host.net.streams.discard_output();
+    }
+
+    /// Turns a program that is being replayed into its fork, `child`. Every connection and effect fails,
+    /// and the next checkpoint is a whole one.
+    ///
+    /// This makes no record. It must be repeated after the same chunk whenever the fork is replayed.
+    pub fn fork(&mut self, child: &Spec) {
+        self.recorder.lock().state.host.fork(child);
+        (self.id, self.owner.uid) = (child.id, child.uid.clone());
+        self.rebase();
+    }
+
+    /// The effects that have begun since the last call. At the first, those that have no answer yet.
+    pub fn watch_effects(&mut self) -> Vec<SentEffect> {
+        self.recorder.lock().state.host.net.watch_effects()
+    }
+}

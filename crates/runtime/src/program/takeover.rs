@@ -1,0 +1,125 @@
+//! The new code's part in an upgrade: it takes the state, and then each user's handshake.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use driftwood_http::Request;
+use driftwood_http::websocket::check_resumption;
+
+use super::Program;
+use super::call::{Call, is_about_state};
+use super::handover::Legacy;
+use crate::format;
+use crate::host::{Arrival, Carried};
+use crate::record::Record;
+use crate::recorder::Recorder;
+
+const UNUSABLE: &str = "what the old code's worker handed over is malformed";
+
+/// Gives a live program, which no anchor knows of yet, what a [`Handover`](super::Handover) got.
+pub struct Takeover {
+    /// Until the state has been accepted.
+    put: Option<Call>,
+    waiting: VecDeque<Carried>,
+    /// Handshakes that have no answer yet, each with its stream.
+    resuming: Vec<(Call, Request, Bytes)>,
+    /// Until all streams have been inherited.
+    predecessor: Option<Bytes>,
+}
+
+impl Takeover {
+    /// Begins by sending the guest the state.
+    pub fn begin(program: &mut Program, legacy: &[u8]) -> Result<Self, String> {
+        let Legacy { state, streams, predecessor } =
+            format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
+        Ok(Self {
+            put: Some(Call::about_state(&mut program.recorder.lock(), "PUT", Some(&state))),
+            waiting: streams.into(),
+            resuming: Vec::new(),
+            predecessor: Some(predecessor),
+        })
+    }
+
+    /// Whether every record has been made.
+    pub fn is_done(&self) -> bool {
+        self.predecessor.is_none()
+    }
+
+    /// Takes what steps it can after a slice, and may make records. An error says how the guest has
+    /// refused.
+    pub fn advance(&mut self, program: &mut Program) -> Result<(), String> {
+        let recorder = &mut *program.recorder.lock();
+        self.put_state(recorder)?;
+        if self.put.is_some() {
+            return Ok(());
+        }
+        self.read_handshakes(recorder)?;
+        self.send_handshakes(recorder)?;
+        let has_all = self.waiting.is_empty() && self.resuming.is_empty() && recorder.has_room();
+        match self.predecessor.take_if(|_| has_all) {
+            Some(predecessor) => admit(recorder, Record::Predecessor(&predecessor)),
+            None => Ok(()),
+        }
+    }
+
+    fn put_state(&mut self, recorder: &mut Recorder) -> Result<(), String> {
+        const PUT: &str = "`PUT /.driftwood/state`";
+        let Some(put) = &mut self.put else { return Ok(()) };
+        match put.head(recorder).map_err(|why| format!("{PUT} got no answer, as {why}"))? {
+            None => put.feed(recorder),
+            Some(head) if !is_about_state(&head) => {
+                let status = head.status;
+                return Err(format!(
+                    "it answered {PUT} with {status}, without `Driftwood-State: 1`"
+                ));
+            }
+            Some(head) if !(200..300).contains(&head.status) => {
+                let body = put.body(recorder).ok().flatten().unwrap_or_default();
+                let reason: String = String::from_utf8_lossy(&body).chars().take(300).collect();
+                return Err(format!("it answered {PUT} with {} {:?}", head.status, reason.trim()));
+            }
+            Some(_) => {
+                put.hang_up(recorder);
+                self.put = None;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_handshakes(&mut self, recorder: &mut Recorder) -> Result<(), String> {
+        while let Some(Carried { resumption, stream }) =
+            self.waiting.pop_front_if(|_| recorder.has_room())
+        {
+            let Some(resumption) = resumption else {
+                admit(
+                    recorder,
+                    Record::Network(Arrival::Inherit { call: None, carried: &stream }),
+                )?;
+                continue;
+            };
+            let (request, _) = Request::parse(&resumption).ok().flatten().ok_or(UNUSABLE)?;
+            self.resuming.push((Call::begin(recorder, resumption), request, stream));
+        }
+        Ok(())
+    }
+
+    fn read_handshakes(&mut self, recorder: &mut Recorder) -> Result<(), String> {
+        let refusal = |why| format!("it cannot go on with a user's WebSocket: {why}");
+        for (call, request, stream) in std::mem::take(&mut self.resuming) {
+            let head =
+                call.head(recorder).map_err(|why| refusal(format!("no answer came, as {why}")));
+            let Some(head) = head?.filter(|_| recorder.has_room()) else {
+                self.resuming.push((call, request, stream));
+                continue;
+            };
+            check_resumption(&request, &head).map_err(refusal)?;
+            let inherit = Arrival::Inherit { call: Some(call.key()), carried: &stream };
+            admit(recorder, Record::Network(inherit))?;
+        }
+        Ok(())
+    }
+}
+
+fn admit(recorder: &mut Recorder, record: Record<'_>) -> Result<(), String> {
+    recorder.admit(record).map_err(|_| UNUSABLE.to_owned())
+}

@@ -1,0 +1,94 @@
+//! How much of the cores a worker gets when they are short.
+//!
+//! The kernel shares them evenly. Among a hundred guests that each relay a token, one that must collect
+//! its garbage first would take half a second over 25 ms of work, while its user waited. Letting it go
+//! first costs the others little: they find more tokens when their turn comes, and relay them together.
+//!
+//! So a guest is favoured while it is being restored, and while it computes for longer than a time
+//! slice. The latter is rationed, and needs the right to raise a priority again (`RLIMIT_NICE`).
+
+use std::time::Duration;
+
+/// No higher than the executor, which carries every guest's events.
+const FAVOURED_NICENESS: i32 = 0;
+/// A ninth of that weight.
+pub const USUAL_NICENESS: i32 = 10;
+/// Not the idle class: a job holds locks that its own guest may wait for.
+pub const JOB_NICENESS: i32 = 15;
+
+/// A guest may be favoured for this long at a stretch, and for one part in this many of its time.
+const FAVOUR_MAX: Duration = Duration::from_millis(300);
+const TIME_PER_FAVOUR: u32 = 10;
+
+/// Times are the machine's uptime.
+#[derive(Default)]
+pub struct Priority {
+    state: State,
+    /// When all the favour that it has had will have been earned.
+    paid_off_at: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Restoring,
+    Usual,
+    /// It has been charged up to this time.
+    Favoured(Duration),
+    /// It gets no more favour before it has blocked.
+    Spent,
+}
+
+impl Priority {
+    /// The guest has gone live, or is taking too long to get there. It has input to catch up on.
+    pub fn handle_restored(&mut self, now: Duration) {
+        if let State::Restoring = self.state {
+            (self.state, self.paid_off_at) = (State::Favoured(now), now);
+        }
+    }
+
+    /// The niceness to change to after a time slice, if any.
+    pub fn poll_niceness(&mut self, now: Duration, is_computing: bool) -> Option<i32> {
+        let was_favoured = self.is_favoured();
+        if let State::Favoured(since) = self.state {
+            self.paid_off_at = self.paid_off_at.max(since) + (now - since) * TIME_PER_FAVOUR;
+        }
+        let has_credit = self.paid_off_at < now + FAVOUR_MAX * TIME_PER_FAVOUR;
+        self.state = match self.state {
+            State::Restoring => State::Restoring,
+            _ if !is_computing => State::Usual,
+            State::Usual | State::Favoured(_) if has_credit => State::Favoured(now),
+            _ => State::Spent,
+        };
+        let niceness = if was_favoured { USUAL_NICENESS } else { FAVOURED_NICENESS };
+        (self.is_favoured() != was_favoured).then_some(niceness)
+    }
+
+    fn is_favoured(&self) -> bool {
+        matches!(self.state, State::Restoring | State::Favoured(_))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For how many of 100,000 milliseconds a guest is favoured, if it computes for `busy` in every `period`.
+    fn favoured_ms(busy: u64, period: u64) -> usize {
+        let (mut priority, mut niceness) = (Priority::default(), FAVOURED_NICENESS);
+        priority.handle_restored(Duration::ZERO);
+        let is_favoured = |ms: &u64| {
+            let change = priority.poll_niceness(Duration::from_millis(*ms), ms % period < busy);
+            niceness = change.unwrap_or(niceness);
+            niceness == FAVOURED_NICENESS
+        };
+        (0..100_000).filter(is_favoured).count()
+    }
+
+    #[test]
+    fn an_occasional_computation_is_favoured_throughout_and_a_greedy_guest_seldom() {
+        assert_eq!(favoured_ms(100, 2_000), 5_000);
+        assert_eq!(favoured_ms(1, 1), 334);
+        assert!((10_000..10_400).contains(&favoured_ms(99, 100)));
+    }
+}

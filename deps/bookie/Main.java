@@ -1,0 +1,71 @@
+package driftwood;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.MetadataBookieDriver;
+import org.apache.bookkeeper.meta.MetadataDrivers;
+import org.apache.bookkeeper.meta.exceptions.MetadataException;
+import org.apache.bookkeeper.meta.zk.ZKMetadataBookieDriver;
+import org.apache.bookkeeper.stats.StatsLogger;
+import org.apache.zookeeper.KeeperException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a bookie that waits for ZooKeeper however long it takes, and keeps a companion running.
+ *
+ * <pre>
+ *   driftwood.Main SETTINGS_FILE [COMPANION ARGUMENT...]
+ * </pre>
+ */
+public final class Main {
+    private static final Logger LOG = LoggerFactory.getLogger(Main.class);
+    private static final long RESTART_PAUSE_MS = 1000;
+
+    public static void main(String[] args) {
+        MetadataDrivers.registerBookieDriver("zk", PatientDriver.class, true);
+        List<String> companion = List.of(args).subList(1, args.length);
+        if (!companion.isEmpty()) {
+            // The companion has itself killed when this thread ends, which is with the process.
+            Thread supervisor = new Thread(() -> keepRunning(companion), "companion");
+            supervisor.setDaemon(true);
+            supervisor.start();
+        }
+        org.apache.bookkeeper.server.Main.main(new String[] {"--conf", args[0]});
+    }
+
+    private static void keepRunning(List<String> command) {
+        try {
+            while (true) {
+                try {
+                    int status = new ProcessBuilder(command).inheritIO().start().waitFor();
+                    LOG.warn("{} ended with status {}, and is started again", command, status);
+                } catch (IOException error) {
+                    LOG.warn("cannot start {} for now: {}", command, error.toString());
+                }
+                Thread.sleep(RESTART_PAUSE_MS);
+            }
+        } catch (InterruptedException shutdown) {
+            // The process is ending.
+        }
+    }
+
+    /** BookKeeper's own retries everything but its first connection, which gets one session timeout. */
+    public static final class PatientDriver extends ZKMetadataBookieDriver {
+        @Override
+        public synchronized MetadataBookieDriver initialize(ServerConfiguration settings, StatsLogger stats)
+                throws MetadataException {
+            while (true) {
+                try {
+                    return super.initialize(settings, stats);
+                } catch (MetadataException error) {
+                    if (!(error.getCause() instanceof KeeperException.ConnectionLossException)) {
+                        throw error;
+                    }
+                    LOG.warn("the bookie is still waiting for the metadata nodes");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+"""Has the functions of `random` draw from the host, so that a fork does not repeat its parent's numbers.
+
+A program that seeds them, or asks for their state, wants numbers that repeat, and gets the stock
+generator from then on. This must be imported before any library takes its own references to them.
+"""
+
+import random
+
+_generator = random._inst
+
+
+def from_host():
+    """Called as a program starts. The generator's other methods are all made of these two."""
+    host = random.SystemRandom()
+    _generator.random, _generator.getrandbits = host.random, host.getrandbits
+
+
+def _from_memory():
+    """Returns whether that is a change."""
+    vars(_generator).pop("getrandbits", None)
+    return vars(_generator).pop("random", None) is not None
+
+
+def seed(a=None, version=2):
+    if a is not None:
+        _from_memory()
+    _generator.seed(a, version)
+
+
+def getstate():
+    if _from_memory():
+        _generator.seed()
+    return _generator.getstate()
+
+
+def setstate(state):
+    _from_memory()
+    _generator.setstate(state)
+
+
+class _Current:
+    """Calls whichever method the generator has by then. Like a built-in, it can be a class's attribute."""
+
+    def __init__(self, name):
+        self.__name__ = name
+
+    def __call__(self, *arguments):
+        return getattr(_generator, self.__name__)(*arguments)
+
+
+random.seed, random.getstate, random.setstate = seed, getstate, setstate
+random.random, random.getrandbits = _Current("random"), _Current("getrandbits")
