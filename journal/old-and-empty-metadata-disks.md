@@ -23,7 +23,7 @@ Before `driftwood node metadata` turns into ZooKeeper, it holds the client port 
 two things.
 
 1. **It commits a write through the other two.** Then both have all that it ever acknowledged. It
-   erases its own files, since a backup may be torn as well as old, and joins empty. It does vote
+   moves its own files to `set-aside/`, since a backup may be torn as well as old, and joins empty. It does vote
    in the moment before it has their copy, but it cannot win against either.
 2. **It finds another node waiting, with a disk no further on than its own.** It then has whatever
    that one has, so with the third node it has everything, whichever single disk is bad. The node

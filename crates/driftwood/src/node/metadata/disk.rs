@@ -68,16 +68,27 @@ impl Disk {
         Ok(())
     }
 
-    /// Removes all the files atomically, because ZooKeeper would take a subset for a valid history.
-    pub fn erase(&self) -> io::Result<()> {
-        let erased = self.dir.with_file_name("erased");
-        let or_absent = |outcome: io::Result<()>| match outcome {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        };
-        or_absent(fs::remove_dir_all(&erased))?;
-        or_absent(fs::rename(&self.dir, &erased))?;
-        or_absent(fs::remove_dir_all(&erased))
+    /// Moves all the files to a new directory beside them, and returns it unless there were none.
+    ///
+    /// They move atomically, because ZooKeeper would take a subset for a valid history. Nothing
+    /// deletes them, since they may turn out to be the last copy.
+    pub fn set_aside(&self) -> io::Result<Option<PathBuf>> {
+        if !self.dir.try_exists()? || fs::read_dir(&self.dir)?.next().is_none() {
+            return Ok(None);
+        }
+        let aside = self.new_aside_dir()?;
+        fs::rename(&self.dir, &aside)?;
+        aside.ancestors().take(3).try_for_each(|dir| File::open(dir)?.sync_all())?;
+        Ok(Some(aside))
+    }
+
+    fn new_aside_dir(&self) -> io::Result<PathBuf> {
+        let parent = self.dir.with_file_name("set-aside");
+        fs::create_dir_all(&parent)?;
+        let numbers = fs::read_dir(&parent)?.flatten();
+        let last = numbers.filter_map(|it| it.file_name().to_str()?.parse::<u32>().ok()).max();
+        let aside = parent.join((u64::from(last.unwrap_or(0)) + 1).to_string());
+        fs::create_dir(&aside).map(|()| aside)
     }
 
     /// The files named `prefix` and a zxid, oldest first.
@@ -158,6 +169,19 @@ mod tests {
             damaged[at] ^= 0x80;
             assert_eq!(last_zxid(&damaged[..]).unwrap(), Some(5));
         }
+    }
+
+    #[test]
+    fn every_disk_that_is_set_aside_is_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(dir.path());
+        let kept = ["1", "2"].map(|epoch| {
+            fs::create_dir(disk.dir()).unwrap();
+            fs::write(disk.dir().join("currentEpoch"), epoch).unwrap();
+            disk.set_aside().unwrap().unwrap().join("currentEpoch")
+        });
+        assert_eq!(kept.map(|file| fs::read_to_string(file).unwrap()), ["1", "2"]);
+        assert_eq!(disk.set_aside().unwrap(), None);
     }
 
     #[test]

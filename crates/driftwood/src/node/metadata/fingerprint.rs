@@ -117,7 +117,7 @@ mod tests {
         fingerprint.record(&disk).unwrap();
         fs::rename(disk.dir(), &aside).unwrap();
         fingerprint.record(&disk).unwrap();
-        disk.erase().unwrap();
+        disk.set_aside().unwrap();
         fs::rename(&aside, disk.dir()).unwrap();
         assert!(!fingerprint.matches(&disk));
     }

@@ -86,7 +86,9 @@ impl Args {
             match admission::wait(&mut *port, ensemble, disk.progress()?, security).await {
                 Admission::OthersServe => {
                     info!("the other two nodes have every write; taking a fresh copy from them");
-                    disk.erase()?;
+                    if let Some(aside) = disk.set_aside()? {
+                        info!("the old files are in {}, until you delete them", aside.display());
+                    }
                 }
                 Admission::AheadOf(peer) => info!("this disk has all that {peer} has"),
             }
