@@ -17,6 +17,7 @@ use rand::Rng;
 
 use super::Cluster;
 use super::goals::Goal;
+use super::program::Program;
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Conflict, Pending, Unavailable};
 use crate::view::{Fork, Refusal};
@@ -157,7 +158,7 @@ impl Cluster {
     /// The layers of `id` that its forks need, whether or not it still exists.
     pub(super) fn inherited_layers(&self, id: ProgramId) -> Option<BTreeSet<Layer>> {
         let forks = self.forks.0.get(&id)?.iter().map(|fork| &self.programs[fork]);
-        let records = forks.flat_map(|fork| fork.saved.iter().chain([&fork.record]));
+        let records = forks.flat_map(Program::records);
         let parents = records.filter_map(|record| record.history.parent());
         Some(parents.flat_map(|parent| &parent.checkpoint.layers).copied().collect())
     }

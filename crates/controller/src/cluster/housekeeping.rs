@@ -12,6 +12,7 @@ use std::time::Duration;
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId};
 
 use super::jobs::{Finding, Job, Layers};
+use super::program::Program;
 use super::{Cluster, Output};
 use crate::records::{BootRecord, Key, ProgramRecord};
 
@@ -194,7 +195,7 @@ impl Cluster {
     fn plan_logs(&mut self) {
         let mut closed = BTreeMap::<Boot, Vec<Range<Position>>>::new();
         let mut open = BTreeSet::new();
-        let records = self.programs.values().flat_map(|it| it.saved.iter().chain([&it.record]));
+        let records = self.programs.values().flat_map(Program::records);
         for span in records.flat_map(|record| record.history.spans()) {
             match span.to {
                 Some(_) => closed.entry(span.log).or_default().push(span.range()),

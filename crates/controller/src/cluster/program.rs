@@ -27,6 +27,8 @@ pub struct Program {
     pub record: ProgramRecord,
     /// As the metadata store holds it.
     pub saved: Option<ProgramRecord>,
+    /// As the commit in flight writes it.
+    pub saving: Option<ProgramRecord>,
     pub removed: bool,
     pub activity: Activity,
     pub recovery: Option<Recovery>,
@@ -73,6 +75,7 @@ impl Program {
             is_spec_dirty: true,
             record,
             saved: None,
+            saving: None,
             removed: false,
             activity: Activity::NotLive,
             recovery: None,
@@ -97,6 +100,11 @@ impl Program {
             activity,
             ..Self::new(spec, saved)
         }
+    }
+
+    /// Every record that the next leader might find, oldest first. What any of them names is needed.
+    pub fn records(&self) -> impl Iterator<Item = &ProgramRecord> {
+        self.saved.iter().chain(&self.saving).chain([&self.record])
     }
 
     pub fn is_live(&self) -> bool {

@@ -47,7 +47,8 @@ enum Copy {
     Format(FormatLevel),
     Keys(KeyRing),
     Boot(Boot, Option<BootRecord>),
-    Program(ProgramId, Option<ProgramRecord>),
+    /// The record is the program's `saving`, and there is none if it is being deleted.
+    Program(ProgramId),
     Access(ProgramId, Option<Access>),
     Unneeded,
 }
@@ -205,7 +206,8 @@ impl Cluster {
                     let value = record.map(|_| self.leader.encrypt(&program.spec));
                     writes.push(Write { path: spec_path(id), value });
                 }
-                (record.map(|it| encode(format, it)), Copy::Program(id, record.cloned()))
+                program.saving = record.cloned();
+                (record.map(|it| encode(format, it)), Copy::Program(id))
             }
             &Key::Access(id) => {
                 let access = self.accesses.wanted.get(&id);
@@ -229,10 +231,10 @@ impl Cluster {
             self.under_old_key.remove(&key);
             match copy {
                 Copy::Boot(boot, record) => membership_changed |= self.boot_saved(boot, record),
-                Copy::Program(id, Some(record)) => {
-                    retirements.extend(self.program_saved(id, record))
-                }
-                Copy::Program(id, None) => retirements.push(self.program_deleted(id)),
+                Copy::Program(id) => match self.program(id).saving.take() {
+                    Some(record) => retirements.extend(self.program_saved(id, record)),
+                    None => retirements.push(self.program_deleted(id)),
+                },
                 Copy::Access(id, access) => self.access_saved(id, access),
                 Copy::Format(level) => self.format_saved(level),
                 Copy::Keys(ring) => self.keys_saved(ring),

@@ -234,13 +234,15 @@ impl Cluster {
     /// Tells the standby, and any candidate, which layers a failover would start from. It does not wait for them to be
     /// saved: in a large fleet, a checkpoint is often superseded before its record is committed.
     ///
-    /// A next leader would start from the saved layers, so the standby keeps those too until then.
+    /// A next leader would start from the saved layers, or from those in the commit in flight, so the
+    /// standby keeps those too until then.
     pub(super) fn warm(&mut self, id: ProgramId) {
-        let Program { record, saved, .. } = &self.programs[&id];
+        let program @ Program { record, .. } = &self.programs[&id];
         let latest = &record.history.latest.checkpoint.layers;
         let Some(standby) = record.standby.filter(|_| !latest.is_empty()) else { return };
-        let saved = saved.iter().flat_map(|it| &it.history.latest.checkpoint.layers);
-        let layers = saved.filter(|it| !latest.contains(it)).chain(latest).copied();
+        let named = program.records().flat_map(|it| &it.history.latest.checkpoint.layers);
+        let older: BTreeSet<_> = named.filter(|it| !latest.contains(it)).collect();
+        let layers = older.into_iter().chain(latest).copied();
         let order = Order::Warm(id, layers.collect());
         if let Some(&candidate) = self.reviews.candidates.get(&id) {
             self.order(candidate, order.clone());

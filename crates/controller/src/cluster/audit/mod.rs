@@ -25,6 +25,7 @@ use driftwood_protocol::{Boot, Checkpoint, ModuleHash, Position, ProgramId};
 use self::object_states::ObjectStates;
 use self::schedule::Schedule;
 use super::Cluster;
+use super::program::Program;
 use crate::records::Key;
 use crate::view::Ending;
 
@@ -165,8 +166,7 @@ impl Cluster {
                 named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
             }
             Subject::Program(id) => {
-                let program = self.programs.get(id).into_iter();
-                let records = program.flat_map(|it| it.saved.iter().chain([&it.record]));
+                let records = self.programs.get(id).into_iter().flat_map(Program::records);
                 let layers = records.flat_map(|record| record.history.layers());
                 layers.map(|layer| Object::Layer(*id, *layer)).collect()
             }
