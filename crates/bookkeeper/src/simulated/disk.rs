@@ -26,8 +26,8 @@ pub enum Operation {
     Add { entry: Bytes, despite_fence: bool },
     /// Refuse later entries, and return the last.
     Fence,
-    /// Return consecutive entries.
-    Read { tag: u64, most: u32 },
+    /// Return consecutive entries: the first, and as many more as both limits allow.
+    Read { tag: u64, most: u32, most_bytes: u64 },
 }
 
 impl Request {
@@ -47,7 +47,11 @@ impl Request {
         let operation = match code {
             ADD => Operation::Add { entry, despite_fence: flags & FLAG_DESPITE_FENCE != 0 },
             READ_ONE => Operation::Fence,
-            READ_BATCH => Operation::Read { tag: frame.get_u64(), most: frame.get_u32() },
+            READ_BATCH => Operation::Read {
+                tag: frame.get_u64(),
+                most: frame.get_u32(),
+                most_bytes: frame.get_u64(),
+            },
             _ => panic!("a bookie was sent the unknown operation {code}"),
         };
         Some(Self { operation, code, ledger, entry_id })
@@ -84,7 +88,9 @@ impl<Time: Copy + Ord> Disk<Time> {
                 (OK, Vec::new())
             }
             Operation::Fence => self.fence(ledger, synced),
-            Operation::Read { tag, most } => self.read(ledger, entry_id, tag, most),
+            Operation::Read { tag, most, most_bytes } => {
+                self.read(ledger, entry_id, tag, most, most_bytes)
+            }
         };
         let mut response = vec![VERSION, code, 0, 0];
         response.put_u32(status);
@@ -116,10 +122,22 @@ impl<Time: Copy + Ord> Disk<Time> {
         last.map_or((NO_ENTRY, Vec::new()), |(_, (entry, _))| (OK, entry.to_vec()))
     }
 
-    fn read(&self, ledger: u64, first: u64, tag: u64, most: u32) -> (u32, Vec<u8>) {
+    fn read(
+        &self,
+        ledger: u64,
+        first: u64,
+        tag: u64,
+        most: u32,
+        most_bytes: u64,
+    ) -> (u32, Vec<u8>) {
         let mut batch = tag.to_be_bytes().to_vec();
         let found = (first..).take(most as usize).map_while(|id| self.entries.get(&(ledger, id)));
-        found.for_each(|(entry, _)| put_sized(&mut batch, entry));
+        for (index, (entry, _)) in found.enumerate() {
+            if index > 0 && (batch.len() + entry.len()) as u64 > most_bytes {
+                break;
+            }
+            put_sized(&mut batch, entry);
+        }
         (if self.entries.contains_key(&(ledger, first)) { OK } else { NO_ENTRY }, batch)
     }
 }
@@ -127,4 +145,24 @@ impl<Time: Copy + Ord> Disk<Time> {
 fn put_sized(out: &mut Vec<u8>, bytes: &[u8]) {
     out.put_u32(bytes.len().try_into().expect("frames are small"));
     out.put_slice(bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::proto::wire::Response;
+
+    #[test]
+    fn a_batch_stops_at_its_limit_in_bytes_but_always_has_one_entry() {
+        let mut disk = Disk::default();
+        disk.entries.extend((0..8).map(|id| ((1, id), (Bytes::from(vec![0; 1_000]), ()))));
+        let entries_within = |most_bytes| {
+            let operation = Operation::Read { tag: 0, most: 6, most_bytes };
+            let (request, mut out) =
+                (Request { operation, code: READ_BATCH, ledger: 1, entry_id: 0 }, Vec::new());
+            disk.answer(request, (), &mut out);
+            Response::take(&mut out[..].into()).unwrap().unwrap().entries.len()
+        };
+        assert_eq!([10, 3_500, 100_000].map(entries_within), [1, 3, 6]);
+    }
 }

@@ -73,21 +73,25 @@ impl Cluster {
 
     /// Verifying a copy and dropping another are two steps, and no cluster survives damage between
     /// them. So if the store's copy was verified after the others were made, and they are then
-    /// dropped, the damage is undone. If it was not, the cluster gets no such help.
+    /// dropped, the damage is undone before anybody can look again. If it was not, or if the cluster has
+    /// since tried to repair it, the cluster gets no such help.
     fn damage(self: &Arc<Self>, key: String, is_lost: bool) {
         let verified_at = self.objects.seen_sound_at(&key);
         let was_verified = self.cached_copies(&key).iter().all(|(_, since)| *since < verified_at);
         self.expect_revocations(&key);
         self.objects.damage(&key, is_lost);
+        if was_verified {
+            let (cluster, watched) = (Arc::downgrade(self), key.clone());
+            self.objects.undo_damage_when(&key, move || {
+                cluster.upgrade().is_some_and(|it| it.cached_copies(&watched).is_empty())
+            });
+        }
         let cluster = self.clone();
         tokio::spawn(async move {
             while cluster.objects.is_damaged(&key) {
                 let copies = cluster.cached_copies(&key);
                 if copies.is_empty() {
-                    if was_verified {
-                        cluster.objects.undo_damage(&key);
-                    }
-                    return;
+                    return cluster.objects.undo_due_damage();
                 }
                 cluster.note_if_out_of_reach(&copies);
                 sleep(WATCH_EVERY).await;

@@ -32,16 +32,25 @@ pub struct Objects {
 }
 
 /// The store's real state, which its clients are not told.
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct GroundTruth {
     /// What each object that is missing or corrupt ought to be.
     damaged: BTreeMap<String, Bytes>,
-    /// When each object was last written, or read while it was sound.
+    /// The damage that is to be undone, each with a test of whether it is time to.
+    undo_when: BTreeMap<String, Arc<dyn Fn() -> bool + Send + Sync>>,
+    written: BTreeSet<String>,
+    /// When each object was last read while it was sound. A write proves nothing.
     seen_sound_at: BTreeMap<String, Duration>,
     bad_writes_until: Duration,
     early_corruption_until: Duration,
     /// Layers that are to be damaged once they have been read.
     doomed: BTreeSet<String>,
+}
+
+impl fmt::Debug for GroundTruth {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.damaged.keys()).finish()
+    }
 }
 
 /// Direct access for the simulation, with no network delay or faults.
@@ -77,8 +86,18 @@ impl Objects {
         self.truth.lock().damaged.insert(key.to_owned(), sound);
     }
 
-    pub fn undo_damage(&self, key: &str) {
-        self.truth.lock().damaged.remove(key).into_iter().for_each(|sound| self.insert(key, sound));
+    /// No client sees the damage once `is_due` holds, unless the object has been written meanwhile.
+    pub fn undo_damage_when(&self, key: &str, is_due: impl Fn() -> bool + Send + Sync + 'static) {
+        self.truth.lock().undo_when.insert(key.to_owned(), Arc::new(is_due));
+    }
+
+    pub fn undo_due_damage(&self) {
+        let undo_when = self.truth.lock().undo_when.clone();
+        for (key, _) in undo_when.iter().filter(|(_, is_due)| is_due()) {
+            let mut truth = self.truth.lock();
+            truth.undo_when.remove(key);
+            truth.damaged.remove(key).into_iter().for_each(|sound| self.insert(key, sound));
+        }
     }
 
     pub fn is_damaged(&self, key: &str) -> bool {
@@ -112,7 +131,8 @@ impl Objects {
         if truth.damaged.remove(key).is_some() {
             tally("objects restored");
         }
-        let is_new = truth.seen_sound_at.insert(key.to_owned(), now()).is_none();
+        truth.undo_when.remove(key);
+        let is_new = truth.written.insert(key.to_owned());
         let is_new_layer = is_new && key.contains("layer");
         if is_new_layer && now() < truth.early_corruption_until && chance::one_in(3) {
             truth.doomed.insert(key.to_owned());
@@ -137,8 +157,12 @@ impl Objects {
         &self,
         work: impl FnOnce(&InMemory) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let bucket = self.bucket.clone();
-        let answer = self.service.call(move || work(&bucket)).await;
+        let this = self.clone();
+        let work = move || {
+            this.undo_due_damage();
+            work(&this.bucket)
+        };
+        let answer = self.service.call(work).await;
         answer.unwrap_or_else(|| Err(Error::Generic { store: "it", source: "no answer".into() }))
     }
 }
