@@ -20,7 +20,7 @@ trusted a successful `put`, however long ago.
 | Memory, to move | Nothing new: the destination has restored the program by then. |
 | An owner's files, when layers are merged | The metadata store to stop naming them. |
 | A standby's files, when layers are merged | Good copies of all the new ones, and the metadata store to name those. |
-| Either's files, when the program leaves or the executor restarts | Some executor to read the store's copies. |
+| Either's files, when the program leaves or the executor restarts | Some executor to read the store's copies, after any repair, and the program to run again. |
 | A draining executor | The same, and for the modules too. |
 | The fallback and its journal, when a program is idle | The layers that replace them to be read. |
 | The fallback, at the next checkpoint | [The new layer to be read back](#a-trap-takes-the-memory). And a checkpoint that is known to be damaged does not displace a good one. |
@@ -67,7 +67,7 @@ an executor runs two audits at most, and a program that is being restored is lef
 ## When nobody has a copy
 
 An executor that cannot restore a program no longer ends it. It says so, and the program waits with no owner
-while the controller asks every holder. If an executor is down, its disk may have the last copy. At first that wait ended a
+while the controller asks every holder, and in the end every executor. If an executor is down, its disk may have the last copy. At first that wait ended a
 minute after the last loss of an executor, so that users would not hang on a machine that had been retired. But that made a clock
 the judge: a reboot of two minutes turned a program that was whole into a `diverged` one, and closed its connections. Now it waits until every
 executor has said what it holds or has been forgotten, and `status` names them.

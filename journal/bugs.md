@@ -290,13 +290,11 @@ On an overloaded machine, `drain` never finished: [each round of the move was lo
 - One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
   which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
 - In one of four chaos runs on three starved cores, a program ended as diverged for want of a good copy of a layer, while the lab was corrupting the store's objects.
-  The logs fit [the race that cannot be closed](auditing-the-store.md): an executor dropped its copy once the store's was verified, and the program was restored before the lab had put
-  the object back. That is not proved. The program was being restored on the executor that had probably just dropped the copy, and keeping it until then would narrow the race.
+  The logs fit [the race that cannot be closed](auditing-the-store.md), which has [since been narrowed](bug-last-copy-discarded-for-an-unread-repair.md). That is not proved.
 - Two runs of `dirty-heaps` on one machine failed. In the one whose report survived, some users waited for over 30 s. The disk that all nodes shared had about 9 GB free when
   it was looked at, and may have filled. Two later runs, on a newer build, passed. The cause is not known.
 - While the store is out, three heaps that wait to be stored keep all other large heaps on their executor from being captured. Those programs then send no drafts, and would replay more.
 - `up --replace` fails during an election instead of waiting, as it did in 6 of 115 tries under faults. The old anchor goes on.
-- Layers that only a fresh fork names are not audited.
 - A standby with a full cache keeps up to two programs that it has no room for, though another might have.
 - A draft of up to 128 MB is checked on a thread that also carries the journal's traffic.
 - In one of three [surges](shedding-load.md#what-was-measured) at twice the cluster's capacity, an executor was evicted and users waited for over 30 s. Why it was is not known.

@@ -43,7 +43,3 @@ Single runs of `benchmarks/changes.py forks`, with the tests' build, on a shared
 
 The targets are 1 s and 100 ms for 100 forks, so both runs of 40 miss, and we have not found out how much of that is the machine's load. Every fork goes to the same executor, and each at once writes 50 MB to a store that here shares its disk
 with the journal. The run of 100 has not been made.
-
-## Still open
-
-The audit does not know of layers that only a fork names, so it does not repair them. The simulation leaves damage to stored objects out of its scenario for that reason.

@@ -15,6 +15,9 @@ use crate::mail::Outbox;
 use crate::modules::Modules;
 use crate::scheduler::{Scheduler, Work};
 
+/// How often one audit writes an object that the store does not keep.
+const WRITES_MAX: usize = 3;
+
 /// This executor's part in auditing the store.
 #[derive(Clone)]
 pub struct Auditor {
@@ -30,14 +33,12 @@ impl Auditor {
         objects: Vec<Object>,
         modules: &Modules,
     ) -> Vec<(Object, Condition)> {
-        let mut findings = Vec::new();
+        let (mut findings, mut has_failed) = (Vec::new(), false);
         for object in objects {
             // Each further try would keep the controller from asking an executor that is better placed.
-            let condition = match findings.last() {
-                Some((_, Condition::Unknown)) => Condition::Unknown,
-                _ => self.audit(&object, modules).await.unwrap_or(Condition::Unknown),
-            };
-            findings.push((object, condition));
+            let condition = if has_failed { None } else { self.audit(&object, modules).await.ok() };
+            has_failed = condition.is_none();
+            findings.push((object, condition.unwrap_or(Condition::Unknown)));
         }
         findings
     }
@@ -51,10 +52,9 @@ impl Auditor {
         let was_cached = self.cache.contains(&key);
         match (self.cache.verify(&key).await, self.download(object).await) {
             (_, Err(unread @ (Error::Unavailable(_) | Error::Unsupported(..)))) => Err(unread),
-            // The store's copy is overwritten only while there is another, and is then read again.
+            // The store's copy is overwritten only while there is another.
             (Some(_), Ok((stored, key_id))) if store.keys().is_old(key_id) => {
-                store.put(&key, stored).await?;
-                self.download(object).await.map(|_| Condition::Sound)
+                self.replace(object, stored, Condition::Sound).await
             }
             (None, Ok((stored, _))) if was_cached => {
                 self.cache.insert(&key, stored, Trust::Verified).await;
@@ -62,11 +62,30 @@ impl Auditor {
             }
             (_, Ok(_)) => Ok(Condition::Sound),
             (Some(local), Err(_)) => match self.sound(object, local).await {
-                Ok(local) => store.put(&key, local).await.map(|()| Condition::Restored),
+                Ok(local) => self.replace(object, local, Condition::Restored).await,
                 Err(_) => Ok(Condition::Damaged),
             },
             (None, Err(_)) => Ok(Condition::Damaged),
         }
+    }
+
+    /// Writes the store's copy, and returns `success` once that has been read back: the controller may
+    /// then have every other copy deleted. So it may after `Damaged`, which says that we have none.
+    async fn replace(
+        &self,
+        object: &Object,
+        good: Bytes,
+        success: Condition,
+    ) -> Result<Condition, Error> {
+        for _ in 0..WRITES_MAX {
+            self.cache.store().put(&object.key(), good.clone()).await?;
+            match self.download(object).await {
+                Err(Error::NotFound(_) | Error::Corrupt(_)) => {}
+                read => return read.map(|_| success),
+            }
+        }
+        self.report(object.clone());
+        Ok(Condition::Unknown)
     }
 
     /// Copies an object to this disk, unless it is there. The new copy is a good one.

@@ -28,11 +28,11 @@ pub enum Subject {
 pub enum Condition {
     /// Every byte was read and checked.
     Sound,
-    /// It was missing or corrupt, and has been written again from the executor's own copy.
+    /// It was missing or corrupt, and has been written again from the executor's own copy, and read back.
     Restored,
     /// It is missing or corrupt, and the executor has no good copy.
     Damaged,
-    /// The store did not answer.
+    /// The store did not answer, or did not keep what was written.
     Unknown,
 }
 

@@ -50,6 +50,7 @@ fn no_seed_breaks_a_promise() {
     for rarity in [
         "effects sent again",
         "objects restored",
+        "repairs spoilt",
         "keys retired",
         "excused: the server was down",
         "programs diverged",

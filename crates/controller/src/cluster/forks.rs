@@ -9,7 +9,9 @@
 //! The parent takes no part, and its record does not change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
+use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Incarnation, Order, Outcome};
 use driftwood_protocol::fork::{Parent, Rescue};
 use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, ProgramId};
@@ -43,6 +45,11 @@ impl Forks {
         if let Some(parent) = record.history.parent() {
             self.0.entry(parent.id).or_default().insert(id);
         }
+    }
+
+    /// The first program in `range` that has such forks. It may have been removed.
+    pub fn first_parent(&self, range: impl RangeBounds<ProgramId>) -> Option<ProgramId> {
+        self.0.range(range).next().map(|(&id, _)| id)
     }
 }
 
@@ -155,6 +162,12 @@ impl Cluster {
         Ok(self.launch(spec, record, owner))
     }
 
+    /// The programs that may need the layers of `id`: itself if it still exists, and its fresh forks.
+    pub(super) fn dependants(&self, id: ProgramId) -> impl Iterator<Item = &Program> {
+        let forks = self.forks.0.get(&id).into_iter().flatten().map(|fork| &self.programs[fork]);
+        self.programs.get(&id).into_iter().chain(forks)
+    }
+
     /// The layers of `id` that its forks need, whether or not it still exists.
     pub(super) fn inherited_layers(&self, id: ProgramId) -> Option<BTreeSet<Layer>> {
         let forks = self.forks.0.get(&id)?.iter().map(|fork| &self.programs[fork]);
@@ -168,11 +181,15 @@ impl Cluster {
         if new.is_some_and(|new| new.history.parent().is_some()) {
             return;
         }
+        let mut released = Vec::new();
         self.forks.0.retain(|&parent, forks| {
-            if forks.remove(&id) {
-                self.housekeeping.collect_soon(parent, self.now);
-            }
+            released.extend(forks.remove(&id).then_some(parent));
             !forks.is_empty()
         });
+        for parent in released {
+            self.housekeeping.collect_soon(parent, self.now);
+            self.audit.reconsider(Subject::Program(parent), self.now);
+            self.warm(parent);
+        }
     }
 }

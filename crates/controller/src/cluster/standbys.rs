@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use driftwood_protocol::audit::Subject;
+use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Order, Standby};
 use driftwood_protocol::{Boot, ProgramId};
 
@@ -235,14 +235,16 @@ impl Cluster {
     /// saved: in a large fleet, a checkpoint is often superseded before its record is committed.
     ///
     /// A next leader would start from the saved layers, or from those in the commit in flight, so the
-    /// standby keeps those too until then.
+    /// standby keeps those too until then. So it does those that only a fork names, unless they are lost.
     pub(super) fn warm(&mut self, id: ProgramId) {
-        let program @ Program { record, .. } = &self.programs[&id];
+        let Some(program @ Program { record, .. }) = self.programs.get(&id) else { return };
         let latest = &record.history.latest.checkpoint.layers;
         let Some(standby) = record.standby.filter(|_| !latest.is_empty()) else { return };
         let named = program.records().flat_map(|it| &it.history.latest.checkpoint.layers);
-        let older: BTreeSet<_> = named.filter(|it| !latest.contains(it)).collect();
-        let layers = older.into_iter().chain(latest).copied();
+        let mut older = self.inherited_layers(id).unwrap_or_default();
+        older.retain(|layer| !self.audit.is_lacked_by(standby, &Object::Layer(id, *layer)));
+        older.extend(named);
+        let layers = older.iter().filter(|it| !latest.contains(it)).chain(latest).copied();
         let order = Order::Warm(id, layers.collect());
         if let Some(&candidate) = self.reviews.candidates.get(&id) {
             self.order(candidate, order.clone());

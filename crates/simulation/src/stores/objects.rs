@@ -126,21 +126,24 @@ impl Objects {
         self.truth.lock().early_corruption_until = until;
     }
 
+    /// A store that has damaged an object once may do so again, so some repairs are bad writes too.
     fn handle_written(&self, key: &str) {
         let mut truth = self.truth.lock();
-        if truth.damaged.remove(key).is_some() {
-            tally("objects restored");
-        }
+        let is_repair = truth.damaged.remove(key).is_some();
         truth.undo_when.remove(key);
         let is_new = truth.written.insert(key.to_owned());
         let is_new_layer = is_new && key.contains("layer");
         if is_new_layer && now() < truth.early_corruption_until && chance::one_in(3) {
             truth.doomed.insert(key.to_owned());
         }
-        let is_at_risk = is_new_layer && now() < truth.bad_writes_until;
+        let is_at_risk = is_repair || (is_new_layer && now() < truth.bad_writes_until);
         drop(truth);
-        if is_at_risk && chance::one_in(3) {
+        let is_bad = is_at_risk && chance::one_in(3);
+        if is_bad {
             self.damage(key, chance::one_in(2));
+        }
+        if is_repair {
+            tally(if is_bad { "repairs spoilt" } else { "objects restored" });
         }
     }
 

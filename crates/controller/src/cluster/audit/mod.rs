@@ -58,6 +58,8 @@ struct AuditTask {
     /// Why the program could not be restored. It has no owner meanwhile.
     unrestorable: Option<String>,
     has_retried_fallback: bool,
+    /// A program is about to be given up, so every executor is asked, and not only the known holders.
+    asks_everybody: bool,
 }
 
 impl Audit {
@@ -120,6 +122,11 @@ impl Audit {
         damaged.any(|it| matches!(it, Object::Layer(_, layer) if checkpoint.layers.contains(layer)))
     }
 
+    /// Whether neither the store nor `executor` has a good copy of `object`.
+    pub fn is_lacked_by(&self, executor: Boot, object: &Object) -> bool {
+        self.tasks.get(&object.subject()).is_some_and(|it| it.states.is_lacked_by(executor, object))
+    }
+
     /// What the metadata store should hold for `subject`.
     pub fn damage_record(&self, subject: &Subject) -> Option<&Vec<Object>> {
         self.tasks.get(subject).map(|task| &task.recorded).filter(|it| !it.is_empty())
@@ -158,7 +165,7 @@ impl Cluster {
         }
     }
 
-    /// The objects of `subject` that the metadata store names, or is about to.
+    /// The objects of `subject` that the metadata store names, or is about to, even if only for a fork.
     pub(super) fn named(&self, subject: &Subject) -> BTreeSet<Object> {
         match subject {
             Subject::Module(module) => {
@@ -167,27 +174,49 @@ impl Cluster {
             }
             Subject::Program(id) => {
                 let records = self.programs.get(id).into_iter().flat_map(Program::records);
-                let layers = records.flat_map(|record| record.history.layers());
-                layers.map(|layer| Object::Layer(*id, *layer)).collect()
+                let mut layers = self.inherited_layers(*id).unwrap_or_default();
+                layers.extend(records.flat_map(|record| record.history.layers()));
+                layers.into_iter().map(|layer| Object::Layer(*id, layer)).collect()
             }
         }
     }
 
     /// The executors that may have copies of `subject`'s objects.
     fn holders(&self, subject: &Subject) -> Vec<Boot> {
-        let mut holders: Vec<_> = match subject {
-            Subject::Module(_) => self.executors.keys().copied().collect(),
-            Subject::Program(id) => {
-                let record = self.programs.get(id).map(|program| &program.record);
-                let keepers = record.into_iter().flat_map(|it| [it.owner(), it.standby]).flatten();
-                let task = self.audit.tasks.get(subject);
+        let task = self.audit.tasks.get(subject);
+        let mut holders: Vec<_> = match *subject {
+            Subject::Program(id) if !task.is_some_and(|it| it.asks_everybody) => {
+                let records = self.dependants(id).map(|program| &program.record);
+                let keepers = records.flat_map(|it| [it.owner(), it.standby]).flatten();
                 keepers
                     .chain(task.into_iter().flat_map(|it| it.states.former_holders().clone()))
                     .collect()
             }
+            _ => self.executors.keys().copied().collect(),
         };
         holders.retain(|boot| self.executors.get(boot).is_some_and(|it| it.eviction.is_none()));
         holders
+    }
+
+    /// Those of a program and its forks whose histories name a layer of it that is damaged.
+    fn harmed(&self, id: ProgramId) -> impl Iterator<Item = &Program> {
+        self.dependants(id).filter(move |program| {
+            let mut histories = program.records().map(|record| &record.history);
+            histories.any(|history| match program.spec.id == id {
+                true => history.lineages().any(|it| self.audit.is_damaged(id, &it.checkpoint)),
+                false => {
+                    history.parent().is_some_and(|it| self.audit.is_damaged(id, &it.checkpoint))
+                }
+            })
+        })
+    }
+
+    /// The layers of another program that a fork without a checkpoint of its own begins with.
+    fn parents_layers(&self, id: ProgramId) -> Vec<Object> {
+        let parent = self.programs.get(&id).and_then(|it| it.record.history.latest.parent.as_ref());
+        let layers =
+            parent.iter().flat_map(|it| it.checkpoint.layers.iter().map(|layer| (it.id, *layer)));
+        layers.map(|(parent, layer)| Object::Layer(parent, layer)).collect()
     }
 
     /// `executor` no longer needs its copies of `subject`. It may delete them once the store's
@@ -251,5 +280,8 @@ impl Cluster {
         let task = self.audit.open(subject, self.now);
         task.states.verify(named);
         task.unrestorable = Some(why);
+        for layer in self.parents_layers(id) {
+            self.audit.open(layer.subject(), self.now).states.verify([layer]);
+        }
     }
 }

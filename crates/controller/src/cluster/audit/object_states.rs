@@ -18,6 +18,8 @@ pub struct ObjectStates {
     /// Who has been asked in this round, and which of them has yet to answer.
     asked: BTreeSet<Boot>,
     awaited: Option<Boot>,
+    /// Damage that has come to light since that one was asked, and so perhaps since it looked.
+    found_meanwhile: BTreeSet<Object>,
 }
 
 impl ObjectStates {
@@ -30,6 +32,7 @@ impl ObjectStates {
         self.unverified.remove(&object);
         let is_new = !self.damaged.contains_key(&object);
         if is_new {
+            self.found_meanwhile.insert(object.clone());
             self.damaged.insert(object, BTreeSet::new());
             self.asked.clear();
         }
@@ -46,6 +49,7 @@ impl ObjectStates {
     pub fn ask(&mut self, executor: Boot) -> Vec<Object> {
         self.asked.insert(executor);
         self.awaited = Some(executor);
+        self.found_meanwhile.clear();
         self.damaged.keys().chain(&self.unverified).cloned().collect()
     }
 
@@ -55,6 +59,8 @@ impl ObjectStates {
         let mut repaired = 0;
         for (object, condition) in findings {
             match condition {
+                Condition::Sound | Condition::Restored
+                    if self.found_meanwhile.contains(&object) => {}
                 Condition::Sound | Condition::Restored => {
                     self.unverified.remove(&object);
                     let was_damaged = self.damaged.remove(&object).is_some();
@@ -109,6 +115,16 @@ impl ObjectStates {
 
     pub fn damaged(&self) -> impl DoubleEndedIterator<Item = &Object> {
         self.damaged.keys()
+    }
+
+    /// Whether the store's copy is damaged, or has yet to be read.
+    pub fn is_in_doubt(&self, object: &Object) -> bool {
+        self.unverified.contains(object) || self.damaged.contains_key(object)
+    }
+
+    /// Whether neither the store nor `executor` has a good copy.
+    pub fn is_lacked_by(&self, executor: Boot, object: &Object) -> bool {
+        self.damaged.get(object).is_some_and(|lacking| lacking.contains(&executor))
     }
 
     pub fn is_awaiting(&self) -> bool {

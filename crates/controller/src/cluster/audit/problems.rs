@@ -45,14 +45,16 @@ impl Cluster {
                     continue;
                 }
                 Subject::Module(_) => modules += 1,
-                Subject::Program(id) => match self.programs.get(id) {
+                &Subject::Program(id) => {
                     // One that has an owner may yet be saved from its memory or its fallback.
-                    Some(it) if is_lost && it.record.owner().is_none() => {
-                        lost_programs.push(&it.spec.name);
+                    let lost = self.harmed(id).filter(|it| is_lost && it.record.owner().is_none());
+                    let lost = Vec::from_iter(lost);
+                    lost.iter().for_each(|it| lost_programs.push(&it.spec.name));
+                    if !lost.is_empty() {
                         continue;
                     }
-                    _ => programs += 1,
-                },
+                    programs += 1;
+                }
             }
             objects += task.states.damaged().count();
         }

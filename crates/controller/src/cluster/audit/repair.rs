@@ -72,8 +72,11 @@ impl Cluster {
         self.save_damage(subject);
         for former_holder in self.audit_task(subject).states.poll_released() {
             self.progressed = true;
-            if let Subject::Program(id) = subject {
-                self.order(former_holder, Order::Discard(*id));
+            // Otherwise it keeps them, and reports them as leftovers again.
+            if let &Subject::Program(id) = subject
+                && self.dependants(id).all(|it| it.is_live() || it.record.outcome.is_some())
+            {
+                self.order(former_holder, Order::Discard(id));
             }
         }
 
@@ -81,11 +84,23 @@ impl Cluster {
         if states.is_awaiting() {
             return;
         }
-        if states.is_verified() && !states.is_damaged() {
-            return self.close_audit_task(subject);
+        let (is_verified, is_damaged) = (states.is_verified(), states.is_damaged());
+        if is_verified && self.awaits_parents_layers(subject) {
+            self.audit.open(subject.clone(), self.now + TICK);
+            return;
+        }
+        if is_verified {
+            self.resume_if_unharmed(subject);
+        }
+        if is_verified && !is_damaged {
+            // Resuming may have given it more to do.
+            if self.audit_task(subject).due_at.is_none() {
+                self.audit.tasks.remove(subject);
+            }
+            return;
         }
         // Mere verifying must not compete with the program's restore.
-        let must_yield = !states.is_damaged() && self.is_being_restored(subject);
+        let must_yield = !is_damaged && self.is_being_restored(subject);
         let is_busy = |it: &Boot| self.audit.asked[it].len() >= AUDITS_PER_EXECUTOR_MAX;
         match self.next_to_ask(subject) {
             Some(next) if must_yield || is_busy(&next) => {
@@ -124,19 +139,39 @@ impl Cluster {
         })
     }
 
-    /// The store has a good copy of all that was in doubt.
-    fn close_audit_task(&mut self, subject: &Subject) {
-        let task = self.audit.tasks.remove(subject).expect("it was open");
+    /// Whether this is a fork that could not be restored, and what it inherits is still in doubt.
+    fn awaits_parents_layers(&self, subject: &Subject) -> bool {
+        let &Subject::Program(id) = subject else { return false };
+        let is_in_doubt = |layer: &Object| {
+            self.audit.tasks.get(&layer.subject()).is_some_and(|it| it.states.is_in_doubt(layer))
+        };
+        self.parents_layers(id).iter().any(is_in_doubt) && self.is_unrestorable(id)
+    }
+
+    /// Does what has waited for the store to have a good copy of all the program's own layers.
+    fn resume_if_unharmed(&mut self, subject: &Subject) {
         let &Subject::Program(id) = subject else { return };
+        if self.harmed(id).any(|it| it.spec.id == id) {
+            return;
+        }
+        let task = self.audit_task(subject);
+        let (dropping_fallback, unrestorable) =
+            (task.dropping_fallback.take(), task.unrestorable.take());
+        task.has_retried_fallback = false;
         let Some(program) = self.programs.get_mut(&id) else { return };
         let latest = (program.incarnation(), program.record.history.latest.checkpoint.clone());
-        if task.dropping_fallback == Some(latest) && program.deferred.checkpoint.is_none() {
+        if dropping_fallback == Some(latest) && program.deferred.checkpoint.is_none() {
             program.deferred.drop_fallback = true;
             self.advance_history(id);
         }
-        if task.unrestorable.is_some() && self.awaits_repair(id) {
+        if unrestorable.is_some() && self.awaits_repair(id) {
             self.reassign(id, None);
         }
+    }
+
+    fn is_unrestorable(&self, id: ProgramId) -> bool {
+        let task = self.audit.tasks.get(&Subject::Program(id));
+        task.is_some_and(|it| it.unrestorable.is_some()) && self.awaits_repair(id)
     }
 
     /// An operator may have stopped it, and even retried it, since it was found to be unrestorable.
@@ -153,7 +188,8 @@ impl Cluster {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
                 self.do_without_files(id, is_lost);
-                is_lost && self.programs[&id].record.outcome.is_some()
+                self.do_without_inheritance(id, is_lost);
+                is_lost && self.harmed(id).all(|it| it.record.outcome.is_some())
             }
         };
         let pause = if is_final { LOST_ROUND_EVERY } else { ROUND_EVERY };
@@ -162,7 +198,8 @@ impl Cluster {
 
     /// No file has repaired the store, but the program's memory or its other lineage may.
     fn do_without_files(&mut self, id: ProgramId, is_lost: bool) {
-        let (subject, program) = (Subject::Program(id), &self.programs[&id]);
+        let Some(program) = self.programs.get(&id) else { return };
+        let subject = Subject::Program(id);
         let History { latest, fallback } = &program.record.history;
         let has_good_fallback =
             fallback.as_ref().is_some_and(|it| !self.audit.is_damaged(id, &it.checkpoint));
@@ -188,13 +225,45 @@ impl Cluster {
                 (task.unrestorable, task.has_retried_fallback) = (None, true);
                 self.reassign(id, None);
             }
-            (Some(_), None) if is_waiting && is_lost && self.unsearched_disks().is_empty() => {
-                let why = self.audit_task(&subject).unrestorable.take().unwrap_or_default();
-                let why = format!("no good copy of its checkpoint is left on any executor: {why}");
-                self.end_program(id, Outcome::Diverged(why));
+            (Some(_), None) if is_waiting && is_lost && self.is_on_no_disk(&subject) => {
+                self.end_as_lost(id);
             }
             _ => {}
         }
+    }
+
+    /// No file has repaired the store, and a fork that has not run yet has nothing else.
+    fn do_without_inheritance(&mut self, parent: ProgramId, is_lost: bool) {
+        let forks = self.harmed(parent).filter(|it| it.spec.id != parent);
+        let forks = Vec::from_iter(forks.map(|it| it.spec.id));
+        if !forks.is_empty() {
+            // The standby must not go on trying to download what is lost.
+            self.warm(parent);
+        }
+        for id in forks {
+            let is_waiting = self.is_unrestorable(id) && !self.parents_layers(id).is_empty();
+            if is_waiting && is_lost && self.is_on_no_disk(&Subject::Program(parent)) {
+                self.end_as_lost(id);
+            }
+        }
+    }
+
+    /// Whether every executor has looked in vain for the damaged objects. If not, they will all be
+    /// asked: files outlast the duty for which they were kept.
+    fn is_on_no_disk(&mut self, subject: &Subject) -> bool {
+        if !self.unsearched_disks().is_empty() {
+            return false;
+        }
+        self.audit_task(subject).asks_everybody = true;
+        let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
+        self.audit_task(subject).asks_everybody = !is_lost;
+        is_lost
+    }
+
+    fn end_as_lost(&mut self, id: ProgramId) {
+        let why = self.audit_task(&Subject::Program(id)).unrestorable.take().unwrap_or_default();
+        let why = format!("no good copy of its checkpoint is left on any executor: {why}");
+        self.end_program(id, Outcome::Diverged(why));
     }
 
     /// The executors that have not said what their disks hold, above all those that are down. Any of

@@ -1,5 +1,6 @@
 //! How damage is found: by listings, by the scrub, and by executors that fail to read an object.
 
+use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use driftwood_protocol::audit::{Object, Subject};
@@ -24,10 +25,18 @@ impl Cluster {
         };
         let modules =
             modules.into_iter().flat_map(|from| self.module_users.range((from, Unbounded)));
-        let programs = self.programs.range((programs, Unbounded));
-        let programs = programs.filter(|(_, it)| it.record.history.layers().next().is_some());
+        let first_with_layers = |from| {
+            let mut programs = self.programs.range((from, Unbounded));
+            let own = programs.find(|(_, it)| it.record.history.layers().next().is_some());
+            own.map(|(&id, _)| id)
+                .into_iter()
+                .chain(self.forks.first_parent((from, Unbounded)))
+                .min()
+        };
+        let programs =
+            successors(first_with_layers(programs), move |&id| first_with_layers(Excluded(id)));
         let modules = modules.map(|(module, _)| Subject::Module(module.clone()));
-        modules.chain(programs.map(|(&id, _)| Subject::Program(id)))
+        modules.chain(programs.map(Subject::Program))
     }
 
     /// What to look for is fixed before the listing begins. It was all stored by then, so whatever
