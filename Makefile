@@ -44,10 +44,10 @@ jars: .deps/jars/driftwood-plugins.jar
 		org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
 	touch $@
 
-.deps/jars/driftwood-plugins.jar: $(wildcard deps/bookie/*) .deps/jars/.complete
+.deps/jars/driftwood-plugins.jar: $(wildcard deps/bookie/* deps/zookeeper/*) .deps/jars/.complete
 	$(call need,javac,a JDK of version 17 or later)
 	rm -rf $@ .deps/classes
-	javac --release 17 -proc:none -classpath '$(@D)/*' -d .deps/classes deps/bookie/*.java
+	javac --release 17 -proc:none -classpath '$(@D)/*' -d .deps/classes deps/bookie/*.java deps/zookeeper/*.java
 	jar --create --file $@ -C .deps/classes .
 	rm -r .deps/classes
 

@@ -59,12 +59,12 @@ which was copied the moment after 200 writes, without what was still in its page
 was mounted in its place. All three nodes refused the witness, came back unaided, and had all 200.
 
 A related hazard is that ZooKeeper does not sync its first snapshot, and will not start if a power
-cut leaves only torn ones. The launcher removes those, and lets the log stand alone.
+cut leaves only torn ones. The launcher sets those aside, and lets the log stand alone.
 
 ## Limits
 
 - Exactly three nodes, and one bad disk at a time.
 - A virtual machine restored together with its memory never restarts, so nothing here notices.
-- The witness is evidence against accidents, not against root. It misses log files deleted by hand,
-  and, before Linux 6.8, a volume rolled back and mounted again with no reboot. Delete the witness
-  when doing either, or run without one.
+- The witness is evidence against accidents, not against root. Before Linux 6.8 it misses a volume
+  rolled back and mounted again with no reboot, but the server's [note of what it synced](bug-one-bad-block-on-a-metadata-node-lost-programs.md)
+  then shows the loss.

@@ -1,20 +1,22 @@
 //! Three real ZooKeeper servers, started by `driftwood node metadata`, under faults.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood::node::metadata::mode;
 use driftwood_metadata::contract::{self, put, read_number};
-use driftwood_metadata::{Error, Metadata, ZooKeeper};
+use driftwood_metadata::{Error, Expect, Metadata, ZooKeeper};
 use driftwood_net::Tcp;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
+const KEYS: usize = 20;
 const ALL: [usize; 3] = [0, 1, 2];
 
 struct Ensemble {
@@ -84,6 +86,66 @@ impl Ensemble {
     fn restore(&self, node: usize) {
         self.wipe(node);
         fs::rename(self.path(node, "backup"), self.path(node, "disk")).unwrap();
+    }
+
+    /// The node's files whose names start with `prefix`, oldest first.
+    fn files(&self, node: usize, prefix: &str) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.path(node, "disk").join("version-2")).unwrap().flatten();
+        let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(prefix));
+        let mut files: Vec<_> = files.map(|file| file.path()).collect();
+        files.sort();
+        files
+    }
+
+    /// Changes a file in place, as a disk would. `change` does not see the zeros at its end.
+    fn damage(file: &Path, change: impl FnOnce(&mut [u8])) {
+        let mut bytes = fs::read(file).unwrap();
+        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+        change(&mut bytes);
+        File::options().write(true).open(file).unwrap().write_all(&bytes).unwrap();
+    }
+
+    /// Writes keys that nothing overwrites, and restarts the leader, which it returns. They are then
+    /// the end of an epoch, in a log that is not that node's newest.
+    async fn leave_keys_in_an_older_log(&mut self) -> usize {
+        for key in 0..KEYS {
+            let key = format!("keys/{key}");
+            eventually("a key is written", async || {
+                let ops = vec![put(&key, "x".repeat(1000), Expect::Absent)];
+                matches!(self.client.commit(ops).await, Ok(_) | Err(Error::Conflict)).then_some(())
+            })
+            .await;
+        }
+        let [leader, ..] = self.roles().await;
+        self.kill(leader);
+        let older = self.files(leader, "log.");
+        self.write(1).await;
+        self.start(leader, &[]);
+        self.roles().await;
+        eventually("it has begun another log", async || {
+            self.write(1).await;
+            let newest = self.files(leader, "log.").pop().filter(|log| !older.contains(log))?;
+            fs::read(newest).ok()?.windows(5).any(|it| it == b"count").then_some(())
+        })
+        .await;
+        leader
+    }
+
+    async fn assert_is_refilled(&self, node: usize) {
+        self.roles().await;
+        let keys = eventually("it lists the keys as a follower", async || {
+            if mode(&Tcp, &self.addresses[node]).await? == "leader" {
+                // It is heard only through a follower, so make it one.
+                self.signal(node, Signal::STOP);
+                _ = self.client.get("count").await;
+                self.signal(node, Signal::CONT);
+            }
+            ZooKeeper::new([&self.addresses[node]]).unwrap().list("keys").await.ok()
+        });
+        assert_eq!(keys.await.len(), KEYS);
+        assert!(fs::read_to_string(self.path(node, "log")).unwrap().contains("disk is damaged"));
+        let kept = fs::read_dir(self.path(node, "disk").join("set-aside")).unwrap();
+        assert!(kept.flatten().any(|dir| dir.path().join("currentEpoch").exists()));
     }
 
     /// Waits until all three serve, and returns them, leader first.
@@ -301,6 +363,58 @@ async fn snapshots_that_never_reached_the_disk_are_not_missed() {
         ensemble.reboot(node);
         // The only one that is written so early without a sync.
         File::create(ensemble.path(node, "disk").join("version-2/snapshot.0")).unwrap();
+    }
+    ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.assert_all_have_everything().await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_bad_block_in_an_older_log_sets_its_disk_aside_and_is_refilled() {
+    let mut ensemble = Ensemble::new().await;
+    let node = ensemble.leave_keys_in_an_older_log().await;
+    ensemble.kill(node);
+    Ensemble::damage(&ensemble.files(node, "log.")[0], |log| {
+        let middle = log.len() / 2;
+        log.iter_mut().skip(middle).take(4096).for_each(|byte| *byte = 0);
+    });
+    ensemble.start(node, &[]);
+    ensemble.assert_is_refilled(node).await;
+}
+
+/// No checksum fails here, and no zxid shows that anything is missing.
+#[tokio::test]
+async fn after_a_power_cut_a_node_that_has_lost_an_older_log_is_refilled_by_the_other_two() {
+    let mut ensemble = Ensemble::new().await;
+    let node = ensemble.leave_keys_in_an_older_log().await;
+    ALL.into_iter().for_each(|node| ensemble.reboot(node));
+    let older_logs = ensemble.files(node, "log.").into_iter().rev().skip(1);
+    let lost = older_logs.chain(ensemble.files(node, "snapshot."));
+    lost.for_each(|file| fs::remove_file(file).unwrap());
+    ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.assert_is_refilled(node).await;
+    ensemble.assert_all_have_everything().await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_the_end_of_its_log_and_a_lagging_node_wait_for_the_third() {
+    a_bad_disk_and_a_lagging_node_wait_for_the_third(|ensemble, node| {
+        let log = ensemble.files(node, "log.").pop().unwrap();
+        Ensemble::damage(&log, |log| log.iter_mut().rev().take(1000).for_each(|byte| *byte = 0));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_write_that_a_power_cut_tore_on_all_three_nodes_is_no_damage() {
+    let mut ensemble = Ensemble::new().await;
+    ensemble.write(5).await;
+    ALL.into_iter().for_each(|node| ensemble.reboot(node));
+    // The start and the end of a record, without its middle.
+    let torn = [&77_u64.to_be_bytes()[..], &40_u32.to_be_bytes(), &[0; 40], b"B"].concat();
+    for log in ALL.into_iter().filter_map(|node| ensemble.files(node, "log.").pop()) {
+        let mut bytes = fs::read(&log).unwrap();
+        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        fs::write(log, [bytes, torn.clone()].concat()).unwrap();
     }
     ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
     ensemble.assert_all_have_everything().await;

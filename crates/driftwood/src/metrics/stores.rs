@@ -166,7 +166,9 @@ impl StoreProbe {
         };
         page.gauges("metadata_mode", "Leader, follower or waiting.", [([("mode", &mode)], 1)]);
         if mode == "waiting" {
-            return Some("its disk may be old, so it waits to hear from both other metadata nodes");
+            return Some(
+                "its disk is damaged or may be old, so it waits for both other metadata nodes",
+            );
         }
         // The leader takes no clients, and so gives no figures.
         let report = probe::ask(&*network, address, "mntr").await.unwrap_or_default();

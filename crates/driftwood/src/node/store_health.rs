@@ -19,6 +19,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::flags::Stores;
+use super::metadata::DAMAGED;
 use crate::security::Security;
 use crate::{ports, probe};
 
@@ -176,6 +177,13 @@ fn metadata_problems(reports: &[(String, Option<String>)]) -> Vec<String> {
     let is_leader_known =
         modeless == 1 && count("Mode: follower") > 0 && count("Mode: leader") == 0;
     let describe = |(name, report): &(String, Option<String>)| {
+        if let Some((_, damage)) = report.as_ref().and_then(|it| it.split_once(DAMAGED)) {
+            let damage = damage.trim_end();
+            return Some(format!(
+                "{name} has a damaged disk, and is refilled once both other metadata nodes are up: \
+                 {damage}"
+            ));
+        }
         let problem = match report {
             None => "is down: start it again, with an empty disk if its own is lost",
             _ if has_text(report, "Mode: waiting") => {

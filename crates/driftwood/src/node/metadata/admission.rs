@@ -10,6 +10,9 @@
 //!   on the first ground.
 //!
 //! The second is how a new ensemble starts, and how one restarts after a power cut.
+//!
+//! A node that knows its disk to be damaged may start only on the first. It counts as behind every
+//! disk that is not empty, since it is the one bad disk and the other two have everything.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -20,10 +23,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
+use super::check::Damage;
 use super::config::Ensemble;
 use super::disk::Progress;
 use crate::probe;
 use crate::security::Security;
+
+/// Follows `Mode: waiting` in the report of a node whose disk is damaged, and is followed by why.
+pub const DAMAGED: &str = "\nDamaged: ";
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
@@ -51,6 +58,13 @@ impl Rank {
         format!("Mode: waiting\nId: {id}\nEpoch: {epoch}\nZxid: {zxid:#x}\n")
     }
 
+    fn is_ahead_of(self, report: &str) -> bool {
+        match report.contains(DAMAGED) {
+            true => self.progress != Progress::default(),
+            false => Self::parse(report).is_some_and(|other| other < self),
+        }
+    }
+
     fn parse(report: &str) -> Option<Self> {
         let (id, rest) = report.strip_prefix("Mode: waiting\nId: ")?.split_once("\nEpoch: ")?;
         let (epoch, zxid) = rest.strip_suffix('\n')?.split_once("\nZxid: 0x")?;
@@ -63,18 +77,35 @@ impl Rank {
 pub(super) async fn wait(
     port: &mut dyn Listener,
     ensemble: &Ensemble,
-    progress: Progress,
+    progress: Result<Progress, &Damage>,
     security: &Security,
 ) -> Admission {
-    let rank = Rank { progress, id: ensemble.id() };
+    let rank = progress.map(|progress| Rank { progress, id: ensemble.id() });
     let [first, second] = ensemble.others();
     let network = &*security.server_network();
+    let (report, reminder) = match rank {
+        Ok(rank) => (
+            rank.report(),
+            format!(
+                "this disk may be old, so this node will not vote until {first} and {second} are both \
+                 up; if one is gone for good and this disk is sure to be current, add --trust-disk"
+            ),
+        ),
+        Err(damage) => {
+            let reminder = format!(
+                "this disk is damaged: {damage}; this node answers for nothing until {first} and \
+                 {second} are both up, and have refilled it"
+            );
+            warn!("{reminder}");
+            (format!("Mode: waiting{DAMAGED}{damage}\n"), reminder)
+        }
+    };
     tokio::select! {
         () = commit_through([&first, &second], security) => Admission::OthersServe,
-        () = find_behind(network, &first, rank) => Admission::AheadOf(first.clone()),
-        () = find_behind(network, &second, rank) => Admission::AheadOf(second.clone()),
-        never = answer(port, rank) => match never {},
-        never = remind(&first, &second) => match never {},
+        () = find_behind(network, &first, rank.ok()) => Admission::AheadOf(first.clone()),
+        () = find_behind(network, &second, rank.ok()) => Admission::AheadOf(second.clone()),
+        never = answer(port, &report) => match never {},
+        never = remind(&reminder) => match never {},
     }
 }
 
@@ -86,17 +117,17 @@ async fn commit_through(peers: [&String; 2], security: &Security) {
     while store.get("admission").await.is_err() {}
 }
 
-async fn find_behind(network: &dyn Network, peer: &str, own: Rank) {
+async fn find_behind(network: &dyn Network, peer: &str, own: Option<Rank>) {
+    let Some(own) = own else { return std::future::pending().await };
     loop {
-        let rank = probe::ask(network, peer, "srvr").await.and_then(|report| Rank::parse(&report));
-        if rank.is_some_and(|rank| rank < own) {
+        if probe::ask(network, peer, "srvr").await.is_some_and(|report| own.is_ahead_of(&report)) {
             return;
         }
         sleep(POLL_EVERY).await;
     }
 }
 
-async fn answer(port: &mut dyn Listener, rank: Rank) -> Infallible {
+async fn answer(port: &mut dyn Listener, report: &str) -> Infallible {
     loop {
         let Ok(mut socket) = port.accept().await else {
             sleep(POLL_EVERY).await;
@@ -107,7 +138,7 @@ async fn answer(port: &mut dyn Listener, rank: Rank) -> Infallible {
             let mut question = [0; 4];
             socket.reader.read_exact(&mut question).await?;
             if &question == b"srvr" {
-                socket.writer.write_all(rank.report().as_bytes()).await?;
+                socket.writer.write_all(report.as_bytes()).await?;
             }
             socket.writer.shutdown().await
         };
@@ -115,13 +146,10 @@ async fn answer(port: &mut dyn Listener, rank: Rank) -> Infallible {
     }
 }
 
-async fn remind(first: &str, second: &str) -> Infallible {
+async fn remind(reminder: &str) -> Infallible {
     loop {
         sleep(REMIND_EVERY).await;
-        warn!(
-            "this disk may be old, so this node will not vote until {first} and {second} are both \
-             up; if one is gone for good and this disk is sure to be current, add --trust-disk"
-        );
+        warn!("{reminder}");
     }
 }
 

@@ -30,6 +30,8 @@ snapSizeLimitInKb=131072
 autopurge.purgeInterval=1
 # The first snapshot is of an empty tree, and is not synced.
 snapshot.trust.empty=true
+# Catch followers up from memory only. A log may have gone bad since it was checked at the start.
+snapshotSizeFactor=-1
 ";
 
 const TLS_SETTINGS: &str = "\
@@ -174,7 +176,7 @@ pub(super) fn apply(
         .and_then(|()| fs::write(dir.join("myid"), ensemble.id().to_string()))
         .with_context(|| format!("cannot write ZooKeeper's settings in {}", dir.display()))?;
     java.args(scale.java_options).args(JAVA_OPTIONS).arg(format!("-Xmx{heap_mib}m"));
-    java.arg("org.apache.zookeeper.server.quorum.QuorumPeerMain").arg(settings);
+    java.arg("driftwood.MetadataServer").arg(settings);
     Ok(())
 }
 

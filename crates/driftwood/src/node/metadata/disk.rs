@@ -1,20 +1,18 @@
-//! ZooKeeper's files, read without starting it.
+//! A metadata node's directory.
 //!
 //! ```text
-//! currentEpoch     the last leader that this server synced with, in decimal
-//! snapshot.ZXID    the tree as of about ZXID (hex); a complete one ends with the string "/"
-//! log.ZXID         transactions from ZXID on: a 16-byte header, records, then zeros
-//!
-//! a record:  Adler-32 of body (8) │ length (4) │ body: session (8), xid (4), zxid (8), … │ 'B'
+//! version-2/currentEpoch     the last leader that this server synced with, in decimal
+//!           acceptedEpoch    the last that it promised to follow
+//!           snapshot.ZXID    the tree as of about ZXID (hex)
+//!           log.ZXID         transactions from ZXID on
+//! set-aside/N/               files that were taken out of use; only an operator deletes them
 //! ```
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind, Read};
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-const SNAPSHOT_END: [u8; 5] = *b"\0\0\0\x01/";
-const MAX_RECORD_BYTES: u32 = 16 << 20;
+use super::files::without_padding;
 
 /// How far a disk got, ordered as ZooKeeper orders votes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,35 +35,8 @@ impl Disk {
         &self.dir
     }
 
-    pub fn progress(&self) -> io::Result<Progress> {
-        let epoch = match fs::read_to_string(self.dir.join("currentEpoch")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => 0,
-            text => text?.trim().parse().unwrap_or(0),
-        };
-        let mut zxid = self.files("snapshot.")?.last().map_or(0, |(zxid, _)| *zxid);
-        // The newest log may have been cut off before its first record.
-        for (_, log) in self.files("log.")?.iter().rev() {
-            if let Some(last) = last_zxid(BufReader::new(File::open(log)?))? {
-                zxid = zxid.max(last);
-                break;
-            }
-        }
-        Ok(Progress { epoch, zxid })
-    }
-
-    /// ZooKeeper does not sync most snapshots, and refuses to start if a power cut has left it
-    /// with only torn ones, though its logs hold everything.
-    pub fn drop_torn_snapshots(&self) -> io::Result<()> {
-        for (_, path) in self.files("snapshot.")? {
-            let (file, mut end) = (File::open(&path)?, [0; SNAPSHOT_END.len()]);
-            if let Some(offset) = file.metadata()?.len().checked_sub(end.len() as u64) {
-                file.read_exact_at(&mut end, offset)?;
-            }
-            if end != SNAPSHOT_END {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(())
+    pub fn data_dir(&self) -> &Path {
+        self.dir.parent().expect("it was joined to one")
     }
 
     /// Moves all the files to a new directory beside them, and returns it unless there were none.
@@ -80,6 +51,22 @@ impl Disk {
         fs::rename(&self.dir, &aside)?;
         aside.ancestors().take(3).try_for_each(|dir| File::open(dir)?.sync_all())?;
         Ok(Some(aside))
+    }
+
+    /// Moves all but the first `keep_bytes` of a file to a new directory, and returns that.
+    pub fn set_aside_end(&self, file: &Path, keep_bytes: usize) -> io::Result<PathBuf> {
+        let aside = self.new_aside_dir()?;
+        let end = aside.join(file.file_name().unwrap_or_default());
+        if keep_bytes == 0 {
+            fs::rename(file, &end)?;
+            File::open(&self.dir)?.sync_all()?;
+        } else {
+            fs::write(&end, without_padding(&fs::read(file)?[keep_bytes..]))?;
+            File::open(&end)?.sync_all()?;
+            let file = File::options().write(true).open(file)?;
+            file.set_len(keep_bytes as u64).and_then(|()| file.sync_all())?;
+        }
+        Ok(aside)
     }
 
     fn new_aside_dir(&self) -> io::Result<PathBuf> {
@@ -111,65 +98,9 @@ impl Disk {
     }
 }
 
-/// The zxid of the last whole record.
-fn last_zxid(mut log: impl Read) -> io::Result<Option<u64>> {
-    io::copy(&mut log.by_ref().take(16), &mut io::sink())?;
-    let mut last = None;
-    loop {
-        match next_zxid(&mut log) {
-            Ok(Some(zxid)) => last = Some(zxid),
-            Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
-            Ok(None) | Err(_) => return Ok(last),
-        }
-    }
-}
-
-fn next_zxid(log: &mut impl Read) -> io::Result<Option<u64>> {
-    let checksum = u64::from_be_bytes(read(log)?);
-    let length = u32::from_be_bytes(read(log)?);
-    if length > MAX_RECORD_BYTES {
-        return Ok(None);
-    }
-    let mut body = vec![0; length as usize];
-    log.read_exact(&mut body)?;
-    if read(log)? != *b"B" || checksum != u64::from(adler2::adler32_slice(&body)) {
-        return Ok(None);
-    }
-    Ok(body.get(12..).and_then(<[u8]>::first_chunk).copied().map(u64::from_be_bytes))
-}
-
-fn read<const N: usize>(log: &mut impl Read) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    log.read_exact(&mut bytes).map(|()| bytes)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn log_of(zxids: &[u64]) -> Vec<u8> {
-        let mut log = vec![0; 16];
-        for zxid in zxids {
-            let body = [&[7; 12][..], &zxid.to_be_bytes(), &[7; 12]].concat();
-            log.extend(u64::from(adler2::adler32_slice(&body)).to_be_bytes());
-            log.extend(32_u32.to_be_bytes());
-            log.extend(body);
-            log.push(b'B');
-        }
-        log
-    }
-
-    #[test]
-    fn a_torn_or_damaged_record_does_not_count() {
-        let log = log_of(&[5, 6]);
-        assert_eq!(last_zxid(&[&log[..], &[0; 64]].concat()[..]).unwrap(), Some(6));
-        for at in log_of(&[5]).len()..log.len() {
-            assert_eq!(last_zxid(&log[..at]).unwrap(), Some(5));
-            let mut damaged = log.clone();
-            damaged[at] ^= 0x80;
-            assert_eq!(last_zxid(&damaged[..]).unwrap(), Some(5));
-        }
-    }
 
     #[test]
     fn every_disk_that_is_set_aside_is_kept() {
@@ -182,21 +113,5 @@ mod tests {
         });
         assert_eq!(kept.map(|file| fs::read_to_string(file).unwrap()), ["1", "2"]);
         assert_eq!(disk.set_aside().unwrap(), None);
-    }
-
-    #[test]
-    fn files_that_a_power_cut_left_empty_do_not_count() {
-        let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::new(dir.path());
-        assert_eq!(disk.progress().unwrap(), Progress::default());
-        fs::create_dir(disk.dir()).unwrap();
-        fs::write(disk.dir().join("currentEpoch"), "1").unwrap();
-        fs::write(disk.dir().join("snapshot.2"), SNAPSHOT_END).unwrap();
-        fs::write(disk.dir().join("log.f"), log_of(&[0xf, 0x10])).unwrap();
-        fs::write(disk.dir().join("log.11"), "").unwrap();
-        fs::write(disk.dir().join("snapshot.12"), "").unwrap();
-        disk.drop_torn_snapshots().unwrap();
-        assert_eq!(disk.progress().unwrap(), Progress { epoch: 1, zxid: 0x10 });
-        assert!(disk.dir().join("snapshot.2").exists());
     }
 }

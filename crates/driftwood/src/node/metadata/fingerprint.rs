@@ -5,6 +5,8 @@
 //! stamping their inodes. So each start leaves a new marker among ZooKeeper's files, and notes
 //! elsewhere the boot, the mount and the marker's inode. A false mismatch is harmless: the node
 //! merely waits for its peers.
+//!
+//! Beside that file, the running server notes what it has synced (`deps/zookeeper/MetadataServer.java`).
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -12,6 +14,7 @@ use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
+use super::check::{Sound, Written};
 use super::disk::Disk;
 
 /// `STATX_MNT_ID_UNIQUE`. Kernels before 6.8 ignore it, and give an id that a new mount may reuse.
@@ -27,18 +30,28 @@ impl DiskFingerprint {
         Self { path: path.to_owned() }
     }
 
-    pub fn record(&self, disk: &Disk) -> io::Result<()> {
+    /// The file in which the server notes what it has written.
+    pub fn note(&self) -> PathBuf {
+        self.path.with_added_extension("written")
+    }
+
+    pub fn record(&self, disk: &Disk, sound: Sound) -> io::Result<()> {
         fs::create_dir_all(disk.dir())?;
         fs::write(marker(disk), rand::random::<u64>().to_string())?;
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
+        fs::write(self.note(), note.as_flattened())?;
         fs::write(&self.path, describe(disk)?)
     }
 
-    pub fn matches(&self, disk: &Disk) -> bool {
-        let check = || -> io::Result<bool> {
-            Ok(fs::read_to_string(&self.path)? == describe(disk)? && logs_are_untouched(disk)?)
-        };
-        check().unwrap_or(false)
+    /// What the disk must hold, if it is the one that was recorded.
+    pub fn recognise(&self, disk: &Disk) -> Option<Written> {
+        let is_same = fs::read_to_string(&self.path).ok()? == describe(disk).ok()?;
+        let note = fs::read(self.note()).ok()?;
+        let (&[zxid, epoch], []) = note.as_chunks() else { return None };
+        let [synced_zxid, accepted_epoch] = [zxid, epoch].map(u64::from_be_bytes);
+        (is_same && logs_are_untouched(disk).ok()?)
+            .then_some(Written { synced_zxid, accepted_epoch })
     }
 }
 
@@ -85,11 +98,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::new(&dir.path().join("disk"));
         let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
-        fingerprint.record(&disk).unwrap();
+        fingerprint.record(&disk, Sound::default()).unwrap();
         let script = format!("set -e; log=disk/version-2/log.1; echo a >$log; {script}");
         let shell = Command::new("sh").args(["-c", &script]).current_dir(&dir).status();
         assert!(shell.unwrap().success());
-        fingerprint.matches(&disk)
+        fingerprint.recognise(&disk).is_some()
     }
 
     #[test]
@@ -114,11 +127,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (disk, aside) = (Disk::new(dir.path()), dir.path().join("aside"));
         let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
-        fingerprint.record(&disk).unwrap();
+        fingerprint.record(&disk, Sound::default()).unwrap();
         fs::rename(disk.dir(), &aside).unwrap();
-        fingerprint.record(&disk).unwrap();
+        fingerprint.record(&disk, Sound::default()).unwrap();
         disk.set_aside().unwrap();
         fs::rename(&aside, disk.dir()).unwrap();
-        assert!(!fingerprint.matches(&disk));
+        assert_eq!(fingerprint.recognise(&disk), None);
     }
 }

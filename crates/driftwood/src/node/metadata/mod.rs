@@ -1,13 +1,16 @@
-//! `driftwood node metadata`: a ZooKeeper server that is safe to start on an old or empty disk.
+//! `driftwood node metadata`: a ZooKeeper server that is safe to start on an old, empty or damaged disk.
 //!
 //! ZooKeeper believes whatever it finds on disk. A server that comes back with an old copy votes
 //! as if it had never acknowledged anything newer, and together with one lagging peer it elects a
 //! leader that lacks acknowledged writes. So ZooKeeper starts at once only if [`fingerprint`] shows
-//! the disk to be as it was left. Otherwise this process first waits for [`admission`].
+//! the disk to be as it was left. Otherwise this process first waits for [`admission`]. A disk that
+//! fails its [`check`] is never used.
 
 mod admission;
+mod check;
 mod config;
 mod disk;
+mod files;
 mod fingerprint;
 mod mode;
 
@@ -17,6 +20,8 @@ use anyhow::Context;
 use tracing::{info, warn};
 
 use self::admission::Admission;
+pub(super) use self::admission::DAMAGED;
+use self::check::Sound;
 use self::config::Ensemble;
 use self::disk::Disk;
 use self::fingerprint::DiskFingerprint;
@@ -24,6 +29,7 @@ pub use self::mode::mode;
 use super::server;
 use crate::commands::block_on;
 use crate::metrics::Server;
+use crate::report::failure;
 use crate::security::Security;
 use crate::{disk_space, servers};
 
@@ -60,7 +66,12 @@ impl Args {
         block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
         config::apply(&mut java, &ensemble, listen, self.heap_mib, security.tls(), &dir)?;
+        java.args(self.fingerprint().map(|fingerprint| fingerprint.note()));
         servers::exec(java)
+    }
+
+    fn fingerprint(&self) -> Option<DiskFingerprint> {
+        self.disk_fingerprint.as_deref().map(DiskFingerprint::new)
     }
 
     /// Returns when it is safe for ZooKeeper to vote with what is then on `disk`.
@@ -76,25 +87,48 @@ impl Args {
             .listen(&self.server.listen.to_string())
             .await
             .with_context(|| format!("cannot listen on {}", self.server.listen))?;
-        let fingerprint = self.disk_fingerprint.as_deref().map(DiskFingerprint::new);
-        disk.drop_torn_snapshots()?;
-        if self.trust_disk {
-            warn!("voting with an unverified disk, as told to");
-        } else if fingerprint.as_ref().is_some_and(|fingerprint| fingerprint.matches(disk)) {
-            info!("the disk is as this node left it");
-        } else {
-            match admission::wait(&mut *port, ensemble, disk.progress()?, security).await {
-                Admission::OthersServe => {
-                    info!("the other two nodes have every write; taking a fresh copy from them");
-                    if let Some(aside) = disk.set_aside()? {
-                        info!("the old files are in {}, until you delete them", aside.display());
+        let fingerprint = self.fingerprint();
+        let written = fingerprint.as_ref().and_then(|it| it.recognise(disk));
+        let sound = match check::check(disk, written.filter(|_| !self.trust_disk), self.heap_mib)? {
+            Ok(sound) if self.trust_disk => {
+                warn!("voting with an unverified disk, as told to");
+                sound
+            }
+            Err(damage) if self.trust_disk => {
+                return Err(failure(
+                    format!("this disk is damaged, and so cannot be trusted: {damage}"),
+                    "leave out --trust-disk, and the other two nodes refill it; if only one of them \
+                     has a sound disk, give this one an empty --dir",
+                ));
+            }
+            Ok(sound) if written.is_some() => {
+                info!("the disk is as this node left it");
+                sound
+            }
+            found => {
+                let progress = found.as_ref().map(|sound| sound.progress);
+                match admission::wait(&mut *port, ensemble, progress, security).await {
+                    Admission::OthersServe => {
+                        info!(
+                            "the other two nodes have every write; taking a fresh copy from them"
+                        );
+                        if let Some(aside) = disk.set_aside()? {
+                            info!(
+                                "the old files are in {}, until you delete them",
+                                aside.display()
+                            );
+                        }
+                        Sound::default()
+                    }
+                    Admission::AheadOf(peer) => {
+                        info!("this disk has all that {peer} has");
+                        found?
                     }
                 }
-                Admission::AheadOf(peer) => info!("this disk has all that {peer} has"),
             }
-        }
+        };
         fingerprint.map_or(Ok(()), |fingerprint| {
-            fingerprint.record(disk).context("cannot write --disk-fingerprint")
+            fingerprint.record(disk, sound).context("cannot write --disk-fingerprint")
         })
     }
 }

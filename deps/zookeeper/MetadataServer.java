@@ -1,0 +1,139 @@
+package driftwood;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+
+/**
+ * A ZooKeeper server that loads only {@link CheckedFiles}, and notes elsewhere what they must hold.
+ *
+ * <p>A log that has lost its last writes looks like one that never had them. The note tells the
+ * launcher which it is, for as long as the machine stays up, so it is never synced.
+ *
+ * <pre>
+ *   driftwood.MetadataServer SETTINGS_FILE [NOTE_FILE]
+ *
+ *   the note:   a zxid that is synced: i64 | the highest epoch that may have been accepted: i64
+ * </pre>
+ */
+public final class MetadataServer extends QuorumPeerMain {
+    private static final int ZXID_AT = 0;
+    private static final int EPOCH_AT = Long.BYTES;
+
+    private final RandomAccessFile note;
+
+    private MetadataServer(RandomAccessFile note) {
+        this.note = note;
+    }
+
+    public static void main(String[] args) {
+        try {
+            new MetadataServer(args.length > 1 ? new RandomAccessFile(args[1], "rw") : null)
+                    .initializeAndRun(new String[] {args[0]});
+        } catch (Exception error) {
+            error.printStackTrace();
+            System.exit(1);
+        }
+        System.exit(0);
+    }
+
+    @Override
+    protected QuorumPeer getQuorumPeer() throws SaslException {
+        return new QuorumPeer() {
+            @Override
+            public void setTxnFactory(FileTxnSnapLog plain) {
+                try {
+                    super.setTxnFactory(new NotedFiles(plain.getSnapDir().getParentFile()));
+                } catch (IOException error) {
+                    throw new UncheckedIOException(error);
+                }
+            }
+
+            @Override
+            public void setAcceptedEpoch(long epoch) throws IOException {
+                note(EPOCH_AT, epoch);
+                super.setAcceptedEpoch(epoch);
+            }
+        };
+    }
+
+    /** It does not use a channel, which an interrupt of the calling thread would close for good. */
+    private synchronized void note(int at, long value) throws IOException {
+        if (note != null) {
+            note.seek(at);
+            note.write(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+        }
+    }
+
+    private final class NotedFiles extends CheckedFiles {
+        /** The last zxid that was appended since the last sync, or 0. */
+        private volatile long unsynced;
+
+        NotedFiles(File dir) throws IOException {
+            super(dir);
+        }
+
+        /** The launcher has checked the files, but ZooKeeper loads them again after a truncation. */
+        @Override
+        public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) throws IOException {
+            try {
+                return super.restore(tree, sessions, listener);
+            } catch (IOException damage) {
+                System.err.println("error: this node's disk is damaged: " + damage.getMessage());
+                System.err.println("  help: start the node again, and the other two refill it");
+                Runtime.getRuntime().halt(DAMAGED);
+                throw damage;
+            }
+        }
+
+        @Override
+        public boolean append(Request request) throws IOException {
+            boolean isLogged = super.append(request);
+            if (isLogged) {
+                unsynced = request.getHdr().getZxid();
+            }
+            return isLogged;
+        }
+
+        @Override
+        public void commit() throws IOException {
+            long zxid = unsynced;
+            super.commit();
+            if (zxid != 0) {
+                unsynced = 0;
+                note(ZXID_AT, zxid);
+            }
+        }
+
+        @Override
+        public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
+            long zxid = tree.lastProcessedZxid;
+            File snapshot = super.save(tree, sessions, sync);
+            if (sync) {
+                note(ZXID_AT, zxid);
+            }
+            return snapshot;
+        }
+
+        @Override
+        public boolean truncateLog(long zxid) {
+            unsynced = 0;
+            try {
+                note(ZXID_AT, 0);
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+            return super.truncateLog(zxid);
+        }
+    }
+}
