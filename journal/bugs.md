@@ -294,7 +294,6 @@ On an overloaded machine, `drain` never finished: [each round of the move was lo
 - Two runs of `dirty-heaps` on one machine failed. In the one whose report survived, some users waited for over 30 s. The disk that all nodes shared had about 9 GB free when
   it was looked at, and may have filled. Two later runs, on a newer build, passed. The cause is not known.
 - While the store is out, three heaps that wait to be stored keep all other large heaps on their executor from being captured. Those programs then send no drafts, and would replay more.
-- `up --replace` fails during an election instead of waiting, as it did in 6 of 115 tries under faults. The old anchor goes on.
 - A standby with a full cache keeps up to two programs that it has no room for, though another might have.
 - A draft of up to 128 MB is checked on a thread that also carries the journal's traffic.
 - In one of three [surges](shedding-load.md#what-was-measured) at twice the cluster's capacity, an executor was evicted and users waited for over 30 s. Why it was is not known.

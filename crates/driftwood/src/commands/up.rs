@@ -54,7 +54,7 @@ impl Args {
         let dir = discovery.dir()?;
         let mut interrupted = std::pin::pin!(interruption()?);
         if let Some(name) = &self.replace {
-            let old = replace(discovery, name)?;
+            let old = replace(discovery, name).await?;
             tokio::select! {
                 () = until_gone(&old) => {}
                 () = interrupted => {}
@@ -137,10 +137,10 @@ fn find(discovery: &Discovery, name: &str) -> anyhow::Result<usize> {
     })
 }
 
-fn replace(discovery: &Discovery, name: &str) -> anyhow::Result<Node> {
+async fn replace(discovery: &Discovery, name: &str) -> anyhow::Result<Node> {
     let index = find(discovery, name)?;
     let locked = Locked::acquire(&discovery.dir()?)?;
-    locked.replace(&mut discovery.local()?, index)
+    locked.replace(&mut discovery.local()?, index).await
 }
 
 async fn until_gone(node: &Node) {

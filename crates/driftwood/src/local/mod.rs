@@ -133,7 +133,7 @@ impl Locked {
 
     /// Has a process of this binary take over from the anchor at `index`. Returns the old one, which
     /// may still be finishing handshakes.
-    pub fn replace(&self, cluster: &mut ClusterFile, index: usize) -> anyhow::Result<Node> {
+    pub async fn replace(&self, cluster: &mut ClusterFile, index: usize) -> anyhow::Result<Node> {
         let (old, mut new) = (cluster.nodes[index].clone(), cluster.nodes[index].clone());
         let name = &old.name;
         if old.role != Role::Anchor {
@@ -156,7 +156,14 @@ impl Locked {
         let mut started = process::spawn(command, &mut new, Lifetime::Detached)?;
         if !outcome.wait() {
             let tail = started.log_tail();
-            let what = format!("{name} was not replaced, and its old process goes on:{tail}");
+            // The old one may have died meanwhile, or have let go just before the new one did.
+            let what = match crate::node::anchor::is_serving(&old.dir).await {
+                true => format!("{name} was not replaced, and its old process goes on:{tail}"),
+                false => format!(
+                    "{name} was not replaced, and its old process does not answer:{tail}\n\
+                     help: if that has ended, so have its connections; start it again with --only"
+                ),
+            };
             return Err(failure(what, format!("its log is {}", old.log.display())));
         }
         started.release();

@@ -48,6 +48,8 @@ pub struct Started {
     /// As recorded in cluster.json.
     pub node: Node,
     child: Child,
+    /// Where the lines of the node's earlier processes end.
+    log_start: u64,
     released: bool,
 }
 
@@ -62,17 +64,17 @@ impl Started {
         self.child.try_wait().ok().flatten()
     }
 
-    /// The last lines of the node's log, indented.
+    /// The last lines that were logged since it was started, indented.
     pub fn log_tail(&self) -> String {
         let read = || -> io::Result<(u64, Vec<u8>)> {
             let (mut log, mut tail) = (File::open(&self.node.log)?, Vec::new());
-            let start = log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES);
+            let start = log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES).max(self.log_start);
             log.seek(SeekFrom::Start(start))?;
             log.take(LOG_TAIL_BYTES).read_to_end(&mut tail).map(|_| (start, tail))
         };
         let (start, tail) = read().unwrap_or_default();
         let tail = String::from_utf8_lossy(&tail);
-        let whole_lines = tail.lines().skip(usize::from(start > 0));
+        let whole_lines = tail.lines().skip(usize::from(start > self.log_start));
         whole_lines.flat_map(|line| ["\n  | ", line]).collect()
     }
 }
@@ -91,6 +93,7 @@ pub(super) fn spawn(
     node: &mut Node,
     lifetime: Lifetime,
 ) -> anyhow::Result<Started> {
+    let log_start = fs::metadata(&node.log).map_or(0, |log| log.len());
     let mut launch = || -> io::Result<Child> {
         DirBuilder::new().recursive(true).mode(0o700).create(&node.dir)?;
         let log = File::options().create(true).append(true).open(&node.log)?;
@@ -108,7 +111,7 @@ pub(super) fn spawn(
     let child = launch().with_context(|| format!("cannot start {}", node.name))?;
     node.pid = child.id();
     node.pid_started = inspect(node.pid).map_or(0, |(_, started)| started);
-    Ok(Started { node: node.clone(), child, released: false })
+    Ok(Started { node: node.clone(), child, log_start, released: false })
 }
 
 /// The variables with which `node`'s process was started.

@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 impl Args {
-    /// Returns once it is done, or has failed and changed nothing.
+    /// Returns once it is done, or has failed.
     pub fn run(self) -> anyhow::Result<()> {
         if self.command[0] != "anchor" {
             let pid = Pid::from_raw(self.pid.max(0)).context("that is no process")?;
@@ -39,7 +39,7 @@ impl Args {
         anchor.spawn().context("cannot start the new process")?;
         drop(anchor);
         if !outcome.wait() {
-            bail!("the new process has ended, and the old one goes on");
+            bail!("the new process has ended. Unless it had just taken over, the old one goes on");
         }
         Ok(())
     }

@@ -100,6 +100,40 @@ fn the_old_process_goes_on_when_the_new_one_fails_at_any_step() -> Result<()> {
     assert_unharmed(load)
 }
 
+/// Runs `up --replace` while no controller answers, and does `meanwhile` before one does again.
+fn replace_without_a_leader(
+    cluster: &Cluster,
+    meanwhile: impl FnOnce() -> Result<()>,
+) -> Result<Result<()>> {
+    let log = cluster.dir().join("logs/anchor-0.log");
+    let waits = || anyhow::Ok(std::fs::read_to_string(&log)?.matches("to lead").count());
+    let before = waits()?;
+    cluster.pause("controller-0")?;
+    std::thread::scope(|scope| {
+        let replacing = scope.spawn(|| cluster.replace("anchor-0"));
+        wait::until("the successor to wait", || Ok(waits()? > before || replacing.is_finished()))?;
+        meanwhile()?;
+        cluster.resume("controller-0")?;
+        Ok(replacing.join().expect("it does not panic"))
+    })
+}
+
+#[test]
+fn a_replacement_waits_for_a_leader_and_says_what_has_become_of_the_old_process() -> Result<()> {
+    let cluster = cluster().anchors(1).up()?;
+    replace_without_a_leader(&cluster, || Ok(()))??;
+
+    let mut replace = cluster.command();
+    replace.args(["up", "--detach", "--replace", "anchor-0"]).env("DRIFTWOOD_DOMAIN", "a.example");
+    let said = String::from_utf8(replace.output()?.stderr)?;
+    assert!(said.contains("its old process goes on") && !said.contains("handed over"), "{said}");
+
+    let failure = replace_without_a_leader(&cluster, || cluster.kill("anchor-0"))?;
+    let said = failure.expect_err("there was nothing to replace").to_string();
+    assert!(said.contains("its old process does not answer"), "{said}");
+    Ok(())
+}
+
 /// What systemd runs for `reload`. Returns whether it succeeded.
 fn reload(
     node: &driftwood_lab::Node,

@@ -2,6 +2,7 @@
 
 mod channel;
 mod succession;
+mod welcome;
 
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
@@ -14,14 +15,11 @@ use driftwood_anchor::{
     Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, Listeners, Membership, Options,
     OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Reserved, Trust, paced_runtime,
 };
-use driftwood_net::{Encoding, handshake};
-use driftwood_protocol::timeouts::CONTROL_DIAL_TIMEOUT;
-use driftwood_protocol::{Boot, FormatRange};
+use driftwood_protocol::Boot;
 use driftwood_tls::{Acceptor, Credentials};
-use futures::future::select_ok;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
 
+pub use self::succession::is_serving;
 use self::succession::{Incumbent, Ports, Predecessor};
 use super::flags::{Controllers, Identity};
 use super::reload;
@@ -109,7 +107,8 @@ impl Args {
         let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
         let (tls, trust) = self.certificates(security)?;
         let (predecessor, ports) = if self.replace {
-            self.check_welcome(security).await?;
+            let welcome = welcome::check(&*security.network(), &self.controllers.controllers).await;
+            welcome.context("cannot take over: no controller lets us in")?;
             Predecessor::call(dir).await.map(|(predecessor, ports)| (Some(predecessor), ports))?
         } else {
             (None, Ports::bind(dir, &self.listen, &self.link_listen, self.metrics.address())?)
@@ -158,20 +157,6 @@ impl Args {
             Ok(())
         })?;
         Ok(in_use)
-    }
-
-    /// A successor that the cluster would turn away, for its key or its formats, must find that out
-    /// before it has anybody's connection.
-    async fn check_welcome(&self, security: &Security) -> anyhow::Result<()> {
-        let network = &security.network();
-        let calls = self.controllers.controllers.iter().map(|address| {
-            let call = async move {
-                let socket = network.connect(address).await?;
-                handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await
-            };
-            Box::pin(async { timeout(CONTROL_DIAL_TIMEOUT, call).await? })
-        });
-        select_ok(calls).await.map(drop).context("cannot take over: no controller lets us in")
     }
 
     fn build(

@@ -39,7 +39,7 @@ use super::channel::{self, Channel, Step};
 use crate::report::{Help, failure};
 
 /// How long either process waits for the other while nobody is stalled.
-const PREPARATION_MAX: Duration = Duration::from_secs(20);
+pub const PREPARATION_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// What the cluster knows a boot by, and so cannot change with its process.
@@ -170,16 +170,7 @@ pub struct Predecessor {
 impl Predecessor {
     /// Asks the anchor that runs in `dir` for its listeners.
     pub async fn call(dir: &Path) -> anyhow::Result<(Self, Ports)> {
-        let mut channel = Channel::connect(dir)
-            .await
-            .with_context(|| format!("cannot reach an anchor in {}", dir.display()))
-            .help("only one that runs can be replaced; start one that has stopped")?;
-        let ask = async {
-            channel.send(Step::Request, &serde_json::to_vec(&FormatRange::SUPPORTED)?, &[]).await?;
-            channel.receive(Step::Offer).await
-        };
-        let answer = timeout(PREPARATION_MAX, ask).await.map_err(io::Error::from).flatten();
-        let (offer, listeners) = answer.context("the old process does not answer")?;
+        let (channel, offer, listeners) = request_offer(dir).await?;
         let offer: Offer = serde_json::from_slice(&offer)?;
         offer.formats.check(FormatLevel::NEWEST.min(offer.formats.newest))?.check()?;
 
@@ -236,6 +227,25 @@ impl Predecessor {
         });
         Ok(())
     }
+}
+
+/// Whether a process holds the anchor in `dir`. One that has let go makes no more offers.
+pub async fn is_serving(dir: &Path) -> bool {
+    request_offer(dir).await.is_ok()
+}
+
+async fn request_offer(dir: &Path) -> anyhow::Result<(Channel, Vec<u8>, Vec<OwnedFd>)> {
+    let mut channel = Channel::connect(dir)
+        .await
+        .with_context(|| format!("cannot reach an anchor in {}", dir.display()))
+        .help("only one that runs can be replaced; start one that has stopped")?;
+    let ask = async {
+        channel.send(Step::Request, &serde_json::to_vec(&FormatRange::SUPPORTED)?, &[]).await?;
+        channel.receive(Step::Offer).await
+    };
+    let answer = timeout(PREPARATION_MAX, ask).await.map_err(io::Error::from).flatten();
+    let (offer, listeners) = answer.context("the old process does not answer")?;
+    Ok((channel, offer, listeners))
 }
 
 /// Each time that a process with several threads doubles its table of descriptors, the kernel waits
