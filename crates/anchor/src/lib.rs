@@ -26,6 +26,7 @@ mod node;
 mod outside;
 mod relay;
 mod reserved;
+mod resolver;
 mod rhythm;
 mod scheduler;
 mod session;

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use driftwood_net::{Listener, Network, Socket};
 use parking_lot::Mutex;
-use tokio::net::lookup_host;
 
 use crate::OutsideTcp;
+use crate::resolver::Resolver;
 
 /// A `host:port` that no program may reach, or `*:port` for that port of every host.
 #[derive(Clone, Debug)]
@@ -25,20 +25,21 @@ impl FromStr for Reserved {
     fn from_str(text: &str) -> Result<Self, String> {
         let parts = text.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
         let (host, port) = parts.ok_or_else(|| format!("`{text}` is not HOST:PORT or *:PORT"))?;
-        Ok(Self { host: (host != "*").then(|| host.trim_matches(['[', ']']).to_owned()), port })
+        Ok(Self { host: (host != "*").then(|| host.to_owned()), port })
     }
 }
 
 impl Reserved {
-    async fn covers(&self, address: SocketAddr) -> bool {
+    async fn covers(&self, address: SocketAddr, resolver: &Resolver) -> bool {
         if address.port() != self.port {
             return false;
         }
         let Some(host) = &self.host else { return true };
         // Looked up each time, because nodes move. One that cannot be found could be anywhere.
-        let Ok(mut found) = lookup_host((&**host, self.port)).await else { return true };
+        let authority = format!("{host}:{}", self.port);
+        let Ok(found) = resolver.resolve(&authority, None).await else { return true };
         let ip = destination(address.ip());
-        found.any(|own| destination(own.ip()) == ip || (is_here(own.ip()) && is_here(ip)))
+        found.iter().any(|own| destination(own.ip()) == ip || (is_here(own.ip()) && is_here(ip)))
     }
 }
 
@@ -72,12 +73,13 @@ pub fn is_here(ip: IpAddr) -> bool {
 pub struct FilteredTcp {
     given: Vec<Reserved>,
     from_controller: Mutex<Arc<[Reserved]>>,
+    resolver: Resolver,
 }
 
 impl FilteredTcp {
     /// Avoids these for good, and whatever else the controller names later.
     pub fn new(given: Vec<Reserved>) -> Self {
-        Self { given, from_controller: Mutex::default() }
+        Self { given, from_controller: Mutex::default(), resolver: Resolver::default() }
     }
 
     pub(crate) fn set_cluster_ports(&self, ports: &[String]) {
@@ -88,11 +90,11 @@ impl FilteredTcp {
 #[async_trait]
 impl Network for FilteredTcp {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
-        let found: Vec<_> = lookup_host(address).await?.collect();
+        let found = self.resolver.resolve(address, None).await?;
         let from_controller = self.from_controller.lock().clone();
         for &to in &found {
             for reserved in self.given.iter().chain(&*from_controller) {
-                if reserved.covers(to).await {
+                if reserved.covers(to, &self.resolver).await {
                     tracing::warn!("refusing to dial {address}: {to} is the cluster's own");
                     return Err(io::ErrorKind::PermissionDenied.into());
                 }

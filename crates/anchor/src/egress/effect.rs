@@ -25,7 +25,7 @@ use super::children::{self, Handled};
 use super::request::{Grant, Outgoing};
 use super::secrets::Secrets;
 use super::upload::{SLICE_BYTES, Upload};
-use super::{log_failed_dial, log_refusal, upstreams};
+use super::{dial_once, log_refusal, upstreams};
 use crate::handover::Task;
 use crate::hub::Port;
 use crate::outside;
@@ -209,12 +209,11 @@ impl Attempt<'_> {
             return Some(idle);
         }
         loop {
-            let error = match upstreams.dial(self.rule).await {
+            let error = match dial_once(self.port, self.rule).await {
                 Ok(wire) => return Some(wire),
                 Err(error) => error,
             };
             *failures += 1;
-            log_failed_dial(self.port, self.rule, &error);
             if *failures >= DIALS_MAX || error.kind() == io::ErrorKind::PermissionDenied {
                 let notice = bad_gateway(format!("cannot connect to {to}: {error}"));
                 return self.explain(&notice, self.earlier_attempts(), info.for_head);

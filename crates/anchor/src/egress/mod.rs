@@ -24,6 +24,7 @@ pub use upstreams::Upstreams;
 use crate::handover::Task;
 use crate::hub::Port;
 use crate::relay;
+use crate::resolver::Asker;
 use crate::session::Session;
 use crate::wire::Wire;
 
@@ -54,10 +55,14 @@ async fn connect(port: &Port, rule: &EgressRule) -> Option<Wire> {
     tokio::select! {
         biased;
         () = port.until(|stream| stream.is_cut().then_some(())) => None,
-        dialled = port.hub.upstreams.dial(rule) => {
-            dialled.inspect_err(|error| log_failed_dial(port, rule, error)).ok()
-        }
+        dialled = dial_once(port, rule) => dialled.ok(),
     }
+}
+
+async fn dial_once(port: &Port, rule: &EgressRule) -> io::Result<Wire> {
+    let (program, app) = (port.with(|stream| stream.program()), port.app());
+    let dialled = port.hub.upstreams.dial(rule, Asker { program, app: &app }).await;
+    dialled.inspect_err(|error| log_failed_dial(port, rule, error))
 }
 
 fn log_failed_dial(port: &Port, rule: &EgressRule, error: &io::Error) {

@@ -5,9 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 
 use ipnet::IpNet;
-use tokio::net::lookup_host;
 
 use crate::reserved::{destination, is_here};
+use crate::resolver::{Asker, Resolver};
 
 /// From IANA's registries of special addresses, and Azure's address for its own services. Of IPv6,
 /// all but `2000::/3` is special, and `2001::/23` and `2002::/16` can tunnel to any IPv4 address.
@@ -18,8 +18,12 @@ const SPECIAL: &str = "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 168.63.129
 
 /// The public addresses of `host:port`. The caller must dial just these, since a second lookup could
 /// give another answer.
-pub async fn resolve(authority: &str) -> io::Result<Vec<SocketAddr>> {
-    let mut found: Vec<_> = lookup_host(authority).await?.collect();
+pub async fn resolve(
+    resolver: &Resolver,
+    authority: &str,
+    asker: Asker<'_>,
+) -> io::Result<Vec<SocketAddr>> {
+    let mut found = resolver.resolve(authority, Some(asker)).await?;
     found.retain(|address| is_public(address.ip()) && !is_here(address.ip()));
     if found.is_empty() {
         let problem = "it has no public address, and only a rule that names it may lead to another";
@@ -37,7 +41,14 @@ fn is_public(ip: IpAddr) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::ProgramId;
+
     use super::*;
+
+    async fn resolve(authority: &str) -> io::Result<Vec<SocketAddr>> {
+        let asker = Asker { program: ProgramId(1), app: "app" };
+        super::resolve(&Resolver::default(), authority, asker).await
+    }
 
     #[tokio::test]
     async fn no_spelling_of_a_private_address_resolves_and_public_ones_do() {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::pool::Pool;
 use super::public;
+use crate::resolver::{Asker, Resolver};
 use crate::wire::Wire;
 use crate::{Trust, outside};
 
@@ -22,6 +23,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Upstreams {
     network: Arc<dyn Network>,
     trust: Trust,
+    /// For the names that wildcards allow. The network looks up all others.
+    resolver: Resolver,
     idle: Mutex<Pool<Idle>>,
 }
 
@@ -33,14 +36,14 @@ struct Idle {
 
 impl Upstreams {
     pub fn new(network: Arc<dyn Network>, trust: Trust) -> Self {
-        Self { network, trust, idle: Mutex::new(Pool::new()) }
+        Self { network, trust, resolver: Resolver::default(), idle: Mutex::new(Pool::new()) }
     }
 
-    pub async fn dial(&self, rule: &EgressRule) -> io::Result<Wire> {
+    pub async fn dial(&self, rule: &EgressRule, asker: Asker<'_>) -> io::Result<Wire> {
         let (to, authority) = (&rule.to, rule.to.authority());
         let dial = async {
             let mut wire = Wire::plain(match rule.public_only {
-                true => self.connect_in_public(&authority).await?,
+                true => self.connect_in_public(&authority, asker).await?,
                 false => self.network.connect(&authority).await?,
             });
             if to.scheme.is_encrypted() {
@@ -51,9 +54,9 @@ impl Upstreams {
         timeout(CONNECT_TIMEOUT, dial).await?
     }
 
-    async fn connect_in_public(&self, authority: &str) -> io::Result<Socket> {
+    async fn connect_in_public(&self, authority: &str, asker: Asker<'_>) -> io::Result<Socket> {
         let mut outcome = Err(io::ErrorKind::NotFound.into());
-        for address in public::resolve(authority).await? {
+        for address in public::resolve(&self.resolver, authority, asker).await? {
             outcome = self.network.connect(&address.to_string()).await;
             if outcome.is_ok() {
                 break;
@@ -82,6 +85,7 @@ impl Upstreams {
     }
 
     pub fn close_idle(&self) {
+        self.resolver.forget_idle();
         let now = Instant::now();
         std::iter::from_fn(|| self.idle.lock().poll_expired(now)).for_each(|it| close(it.wire));
     }
@@ -131,7 +135,8 @@ mod tests {
         let upstreams = Upstreams::new(network.clone(), Trust::nobody());
         let rules = ["http://*", "http://10.0.0.2"].map(|to| EgressRule::new(to.parse().unwrap()));
         for host in ["0x1010101", "10.0.0.1", "10.0.0.2"] {
-            _ = upstreams.dial(&EgressRule::select(&rules, host, 80).next().unwrap()).await;
+            let rule = EgressRule::select(&rules, host, 80).next().unwrap();
+            _ = upstreams.dial(&rule, Asker { program: ProgramId(1), app: "app" }).await;
         }
         assert_eq!(*network.0.lock(), ["1.1.1.1:80", "10.0.0.2:80"]);
     }
