@@ -1,5 +1,7 @@
 //! The head of a request or a response, and the framing of the body that follows.
 
+use std::mem::MaybeUninit;
+
 use httparse::{Header, ParserConfig, Status};
 use serde::{Deserialize, Serialize};
 
@@ -21,17 +23,19 @@ pub struct Request {
 impl Request {
     /// The head at the start of `bytes` and its length, once it is all there.
     pub fn parse(bytes: &[u8]) -> Result<Option<(Self, usize)>, Malformed> {
-        let (bytes, mut room) = bounded(bytes);
-        let mut parsed = httparse::Request::new(&mut []);
-        let status = parsed.parse_with_uninit_headers(bytes, room.spare_capacity_mut());
-        let Some(length) = length_of(status, bytes)? else { return Ok(None) };
-        let request = Self {
-            method: parsed.method.unwrap_or_default().into(),
-            target: parsed.path.unwrap_or_default().into(),
-            minor_version: parsed.version.unwrap_or_default(),
-            headers: Headers::copy(parsed.headers),
-        };
-        Ok(Some((request, length)))
+        parse_bounded(bytes, |bytes, room| {
+            let mut parsed = httparse::Request::new(&mut []);
+            let Status::Complete(length) = parsed.parse_with_uninit_headers(bytes, room)? else {
+                return Ok(Status::Partial);
+            };
+            let request = Self {
+                method: parsed.method.unwrap_or_default().into(),
+                target: parsed.path.unwrap_or_default().into(),
+                minor_version: parsed.version.unwrap_or_default(),
+                headers: Headers::copy(parsed.headers),
+            };
+            Ok(Status::Complete((request, length)))
+        })
     }
 
     /// Refuses framing that two servers could read differently, which is how requests are smuggled.
@@ -78,21 +82,18 @@ pub struct Response {
 impl Response {
     /// The head at the start of `bytes` and its length, once it is all there.
     pub fn parse(bytes: &[u8]) -> Result<Option<(Self, usize)>, Malformed> {
-        let (bytes, mut room) = bounded(bytes);
-        let (config, mut parsed) = (ParserConfig::default(), httparse::Response::new(&mut []));
-        let status = config.parse_response_with_uninit_headers(
-            &mut parsed,
-            bytes,
-            room.spare_capacity_mut(),
-        );
-        let Some(length) = length_of(status, bytes)? else { return Ok(None) };
-        let response = Self {
-            minor_version: parsed.version.unwrap_or_default(),
-            status: parsed.code.unwrap_or_default(),
-            reason: parsed.reason.unwrap_or_default().into(),
-            headers: Headers::copy(parsed.headers),
-        };
-        Ok(Some((response, length)))
+        parse_bounded(bytes, |bytes, room| {
+            let (config, mut parsed) = (ParserConfig::default(), httparse::Response::new(&mut []));
+            let status = config.parse_response_with_uninit_headers(&mut parsed, bytes, room)?;
+            let Status::Complete(length) = status else { return Ok(Status::Partial) };
+            let response = Self {
+                minor_version: parsed.version.unwrap_or_default(),
+                status: parsed.code.unwrap_or_default(),
+                reason: parsed.reason.unwrap_or_default().into(),
+                headers: Headers::copy(parsed.headers),
+            };
+            Ok(Status::Complete((response, length)))
+        })
     }
 
     /// Whether the real answer is still to come.
@@ -119,17 +120,38 @@ impl Response {
     }
 }
 
-/// The bytes that a head may take up, and room for as many headers as they have lines.
-fn bounded(bytes: &[u8]) -> (&[u8], Vec<Header<'_>>) {
-    let bytes = &bytes[..bytes.len().min(HEAD_BYTES_MAX)];
-    (bytes, Vec::with_capacity(bytes.iter().filter(|byte| **byte == b'\n').count()))
+/// Whether to parse `bytes` again, if their first `seen_bytes` were not a whole head. Without this, a
+/// head that comes byte by byte costs the square of its length.
+pub fn may_have_ended(bytes: &[u8], seen_bytes: usize) -> bool {
+    /// What is not HTTP is refused at once, although it may have no empty line.
+    const ALWAYS_PARSED_BYTES: usize = 1024;
+    if seen_bytes < ALWAYS_PARSED_BYTES || bytes.len() >= HEAD_BYTES_MAX {
+        return true;
+    }
+    // Empty lines may come before a head. One that ends it follows a line that has something.
+    let new = &bytes[seen_bytes - "\r\n\r\n".len()..];
+    let new = &new[new.iter().take_while(|byte| b"\r\n".contains(byte)).count()..];
+    new.windows(2).any(|it| it == b"\n\n") || new.windows(3).any(|it| it == b"\n\r\n")
 }
 
-fn length_of(parsed: httparse::Result<usize>, bytes: &[u8]) -> Result<Option<usize>, Malformed> {
-    match parsed {
-        Ok(Status::Complete(length)) => Ok(Some(length)),
-        Ok(Status::Partial) if bytes.len() < HEAD_BYTES_MAX => Ok(None),
-        Ok(Status::Partial) => Err(Malformed::LONG_HEAD),
-        Err(_) => Err(Malformed("this is not HTTP/1.1")),
+/// Gives `parse` the bytes that a head may take up, and room for headers until it has enough. What
+/// follows the head is never looked at.
+fn parse_bounded<'a, T>(
+    bytes: &'a [u8],
+    parse: impl Fn(&'a [u8], &mut [MaybeUninit<Header<'a>>]) -> httparse::Result<T>,
+) -> Result<Option<T>, Malformed> {
+    let bytes = &bytes[..bytes.len().min(HEAD_BYTES_MAX)];
+    let mut room = Vec::with_capacity(32);
+    loop {
+        return match parse(bytes, room.spare_capacity_mut()) {
+            Ok(Status::Complete(head)) => Ok(Some(head)),
+            Ok(Status::Partial) if bytes.len() < HEAD_BYTES_MAX => Ok(None),
+            Ok(Status::Partial) => Err(Malformed::LONG_HEAD),
+            Err(httparse::Error::TooManyHeaders) => {
+                room = Vec::with_capacity(room.capacity() * 8);
+                continue;
+            }
+            Err(_) => Err(Malformed("this is not HTTP/1.1")),
+        };
     }
 }

@@ -13,13 +13,15 @@ mod body;
 mod head;
 mod headers;
 mod notice;
+mod reader;
 pub mod websocket;
 
 pub use body::{Body, Chunking};
-pub use head::{HEAD_BYTES_MAX, Request, Response};
+pub use head::{HEAD_BYTES_MAX, Request, Response, may_have_ended};
 pub use headers::Headers;
 pub use http::StatusCode;
 pub use notice::{Notice, Outcome};
+pub use reader::{INTERIM_BYTES_MAX, ResponseReader};
 
 /// The most that a program's request may have, head and body together. It is held whole in memory.
 pub const REQUEST_BYTES_MAX: usize = 64 << 20;

@@ -2,7 +2,7 @@
 //!
 //! The guest's connection is local and kept alive, so closing it cannot mark the end of a body.
 
-use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response};
+use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response, ResponseReader};
 use serde::{Deserialize, Serialize};
 
 /// What must be known of a request to read its answer.
@@ -24,12 +24,11 @@ pub struct Answer {
 impl Answer {
     /// Takes the final head off `received` once it is there, and returns it as the guest sees it.
     pub fn begin(
-        received: &mut Vec<u8>,
+        received: &mut ResponseReader,
         info: RequestInfo,
         earlier_attempts: Outcome,
     ) -> Result<Option<(Self, Vec<u8>)>, Malformed> {
-        while let Some((mut head, length)) = Response::parse(received)? {
-            received.drain(..length);
+        while let Some(mut head) = received.poll_head()? {
             if head.status == 101 {
                 return Err(Malformed("the server switched protocols unasked"));
             }

@@ -14,7 +14,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{Malformed, Notice, Outcome, StatusCode};
+use driftwood_http::{Malformed, Notice, Outcome, ResponseReader, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, Retry};
 use serde::{Deserialize, Serialize};
@@ -78,7 +78,7 @@ enum Stage {
 struct Question {
     upload: Upload,
     info: RequestInfo,
-    received: Vec<u8>,
+    received: ResponseReader,
 }
 
 impl Effect {
@@ -130,7 +130,11 @@ impl Attempt<'_> {
                         None => self.unless_cut(self.dial(*info, failures)).await?,
                     });
                     let upload = Upload::new(std::mem::take(request));
-                    Stage::Asking(Question { upload, info: *info, received: Vec::new() })
+                    Stage::Asking(Question {
+                        upload,
+                        info: *info,
+                        received: ResponseReader::default(),
+                    })
                 }
                 Stage::Asking(question) => self.unless_cut(self.ask(question, wire)).await?,
                 Stage::Answering { upload, answer } => self.finish(upload, answer, wire).await?,
@@ -226,7 +230,7 @@ impl Attempt<'_> {
         let (to, attempt, for_head) = (&self.rule.to, self.number, question.info.for_head);
         let error = match self.await_head(question, wire.as_mut()?).await {
             Some(Ok((mut answer, head))) => {
-                let after_head = Some(&question.received[..]);
+                let after_head = Some(question.received.rest());
                 let begun = self.port.with(|stream| {
                     stream.write(&head);
                     pass_on(&mut answer, after_head, stream)
@@ -284,7 +288,7 @@ impl Attempt<'_> {
     ) -> Poll<Head> {
         upload.advance(wire, self.port, cx);
         let read = outside::poll_read(wire, cx, |bytes| {
-            received.extend_from_slice(bytes);
+            received.push(bytes);
             bytes.len()
         });
         if ready!(read).map_err(AttemptError::Lost)? == 0 {

@@ -7,6 +7,8 @@ use driftwood_protocol::control::{Binding, BoundSecret, Secret};
 use driftwood_protocol::{EgressRule, Retry};
 use proptest::prelude::*;
 
+use driftwood_http::ResponseReader;
+
 use super::answer::{Answer, RequestInfo};
 use super::request::{Grant, Outgoing};
 use super::secrets::Secrets;
@@ -127,8 +129,8 @@ fn a_request_is_isolated_if_its_unread_body_could_pass_for_another_and_a_prompt_
 
 #[test]
 fn a_head_that_outgrows_the_limit_on_its_way_is_not_passed_on() {
-    let mut upstream =
-        format!("HTTP/1.1 204 OK\n{}\n", "a:\n".repeat(HEAD_BYTES_MAX / 4)).into_bytes();
+    let mut upstream = ResponseReader::default();
+    upstream.push(format!("HTTP/1.1 204 OK\n{}\n", "a:\n".repeat(HEAD_BYTES_MAX / 4)).as_bytes());
     let begun = Answer::begin(&mut upstream, RequestInfo::default(), Outcome::NotSent);
     assert_eq!(begun.err(), Some(Malformed::LONG_HEAD));
 }
@@ -136,10 +138,11 @@ fn a_head_that_outgrows_the_limit_on_its_way_is_not_passed_on() {
 /// What the guest reads if the server sends this and closes, and whether the connection was
 /// reusable.
 fn relay(response: &str, answers_head: bool, cut: usize) -> Option<(String, bool)> {
-    let mut received = response.as_bytes().to_vec();
+    let mut received = ResponseReader::default();
+    received.push(response.as_bytes());
     let info = RequestInfo { for_head: answers_head, ..RequestInfo::default() };
     let (mut answer, mut read) = Answer::begin(&mut received, info, Outcome::NotSent).ok()??;
-    for piece in received.chunks(cut) {
+    for piece in received.rest().chunks(cut) {
         answer.push(piece, |bytes| read.extend(bytes)).ok()?;
     }
     let reusable = answer.leaves_connection_reusable();

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_http::{Notice, Request, StatusCode};
+use driftwood_http::{Notice, Request, StatusCode, may_have_ended};
 use driftwood_net::{Listener, Socket, pre_auth};
 use driftwood_protocol::control::AnchorSettings;
 use driftwood_tls::{Acceptor, Records};
@@ -73,16 +73,16 @@ async fn secure(socket: Socket, tls: Option<Acceptor>) -> Option<Wire> {
 
 async fn attend(hub: &Arc<Hub>, mut visitor: Visitor, exit: Option<Exit>) -> io::Result<()> {
     let admission = tokio::select! {
-            biased;
-            () = hub.gate.until(Stage::HandedOver) => {
-                if let Some(exit) = exit {
-    _ = exit.send(visitor);
-    }
-                return Ok(());
+        biased;
+        () = hub.gate.until(Stage::HandedOver) => {
+            if let Some(exit) = exit {
+                _ = exit.send(visitor);
             }
-            admission = receive(hub, &mut visitor) => admission.ok(),
+            return Ok(());
+        }
+        admission = receive(hub, &mut visitor) => admission.ok(),
         () = sleep(IDLE_TIMEOUT) => None,
-        };
+    };
     let mut wire = visitor.wire;
     let Some(admission) = admission else { return close(wire).await };
     let answer = match admission {
@@ -111,7 +111,7 @@ enum Admission {
 async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Result<Admission, Notice>> {
     let (mut request, length) = loop {
         match Request::parse(&visitor.received) {
-            Ok(None) => outside::read_more(&mut visitor.wire, &mut visitor.received).await?,
+            Ok(None) => read_until_head_may_end(visitor).await?,
             Ok(Some(head)) => break head,
             Err(problem) => return Ok(Err(problem.into())),
         }
@@ -125,6 +125,16 @@ async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Result<Adm
         return Ok(Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)));
     };
     Ok(admit(hub, &settings, request, &visitor.received[length..]).await)
+}
+
+async fn read_until_head_may_end(Visitor { wire, received }: &mut Visitor) -> io::Result<()> {
+    loop {
+        let seen_bytes = received.len();
+        outside::read_more(wire, received).await?;
+        if may_have_ended(received, seen_bytes) {
+            return Ok(());
+        }
+    }
 }
 
 /// For a load balancer, which knows only the users' port.

@@ -14,7 +14,7 @@ mod pings;
 mod reuse;
 
 use driftwood_http::websocket::{self, frame};
-use driftwood_http::{Body, Malformed, Notice, Request, Response, StatusCode};
+use driftwood_http::{Body, Malformed, Notice, Request, ResponseReader, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use framer::Framer;
 use pings::{Piece, PingFilter};
@@ -56,7 +56,7 @@ enum Stage {
         asks_for_head: bool,
         /// What the client sent after asking for a WebSocket, if it did ask.
         early_frames: Option<Vec<u8>>,
-        answer: Vec<u8>,
+        answer: Box<ResponseReader>,
         next: Next,
     },
     Answering {
@@ -94,7 +94,7 @@ impl Session {
     ) -> Self {
         let next = (wants_reuse && !wants_websocket).then(Vec::new);
         let early_frames = wants_websocket.then(Vec::new);
-        let (site, asks_for_head, answer) = (Box::new(site), head.method == "HEAD", Vec::new());
+        let (site, asks_for_head, answer) = (Box::new(site), head.method == "HEAD", Box::default());
         let stage = Stage::Asking { site, request, asks_for_head, early_frames, answer, next };
         Self { stage, ..Self::raw() }
     }
@@ -144,7 +144,10 @@ impl Session {
     }
 
     /// Fills an empty outbox from the stream. Returns whether the stream may hold more.
+    ///
+    /// It takes one slice at most, even if none of that is for the peer: the anchor's lock is held.
     pub fn pull(&mut self, stream: &mut Stream) -> bool {
+        let mut has_pulled = false;
         while self.shutdown.is_none() {
             if let Stage::Answering { answer, next: Some(_), .. } = &self.stage
                 && answer.is_complete()
@@ -156,8 +159,9 @@ impl Session {
             match stream.output() {
                 Output::Pending => return false,
                 Output::Ended(ending) => self.shutdown = Some(self.finish(ending, stream)),
-                Output::Bytes(_) if !self.outbox.is_empty() => return true,
+                Output::Bytes(_) if has_pulled || !self.outbox.is_empty() => return true,
                 Output::Bytes(bytes) => {
+                    has_pulled = true;
                     let count = bytes.len().min(PULL_BYTES);
                     let handled = self.handle_output(&bytes[..count]);
                     stream.consume(count);
@@ -210,7 +214,7 @@ impl Session {
             }
             Stage::WebSocket(_, framer) => framer.push(bytes, &mut self.outbox),
             Stage::Asking { answer, .. } => {
-                answer.extend_from_slice(bytes);
+                answer.push(bytes);
                 return self.read_answer();
             }
         }
@@ -220,9 +224,8 @@ impl Session {
     fn read_answer(&mut self) -> Result<Vec<u8>, Malformed> {
         while let Stage::Asking { site, request, asks_for_head, early_frames, answer, next } =
             &mut self.stage
-            && let Some((mut head, length)) = Response::parse(answer)?
+            && let Some(mut head) = answer.poll_head()?
         {
-            answer.drain(..length);
             let (stage, early_frames) = match head.status {
                 100 => {
                     self.outbox.extend_from_slice(CONTINUE);
@@ -252,10 +255,10 @@ impl Session {
                 }
                 _ => return Err(Malformed("its status is below 100")),
             };
-            let rest = std::mem::take(answer);
+            let answer = std::mem::take(answer);
             self.outbox.extend(head.encode());
             self.stage = stage;
-            self.handle_output(&rest)?;
+            self.handle_output(answer.rest())?;
             return Ok(early_frames);
         }
         Ok(Vec::new())
@@ -273,7 +276,7 @@ impl Session {
     fn finish(&mut self, ending: Ending, stream: &Stream) -> Shutdown {
         let Ending::Broken(failure) = ending else {
             match &mut self.stage {
-                Stage::Asking { answer, .. } if !answer.is_empty() => {
+                Stage::Asking { answer, .. } if !answer.rest().is_empty() => {
                     return self.refuse_answer(Malformed("its head is cut short"));
                 }
                 Stage::WebSocket(_, framer) => framer.flush(&mut self.outbox),

@@ -13,6 +13,7 @@ use crate::rig::{Peer, Rig, SWITCHING};
 pub const HTTP: &str = "http://127.0.0.1";
 pub const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 const STREAMING: &str = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+const PROCESSING: &str = "HTTP/1.1 102 Processing\r\n\r\n";
 const IN_DOUBT: (String, Ending) = (String::new(), Ending::Broken(Failure::Unknown));
 
 pub fn open(executor: &mut Executor, rule: &EgressRule, attempt: u8) -> Serial {
@@ -99,6 +100,32 @@ async fn a_refusal_arrives_even_if_the_server_never_reads_the_body() {
     let refusal = "HTTP/1.1 413 No\r\nContent-Length: 0\r\n\r\n";
     upstream.write(refusal).await;
     assert_eq!(executor.read_to_end(serial).await, (refusal.into(), Ending::Clean));
+}
+
+#[tokio::test]
+async fn a_server_may_send_hours_of_interim_heads_but_not_a_flood() {
+    let rig = Rig::on_sockets().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    let serial = post(&mut executor, &rule);
+    let mut upstream = server.accept().await;
+    read_request(&mut upstream).await;
+    upstream.write(PROCESSING.repeat(36_000) + OK).await;
+    assert_eq!(executor.read_to_end(serial).await, (OK.into(), Ending::Clean));
+
+    let serial = post(&mut executor, &rule);
+    read_request(&mut upstream).await;
+    _ = upstream.0.writer.write_all((PROCESSING.repeat(40_000) + OK).as_bytes()).await;
+    expect_failure(&mut executor, serial, "1xx heads").await;
+}
+
+#[tokio::test]
+async fn a_program_that_floods_its_user_with_interim_heads_is_cut_off() {
+    let rig = Rig::on_sockets().await;
+    let (mut executor, mut user) = (rig.executor().await, rig.get().await);
+    let serial = executor.accept().await;
+    executor.write(serial, PROCESSING.repeat(40_000) + OK);
+    let head = executor.during(user.read_head()).await;
+    assert!(head.starts_with("HTTP/1.1 502"), "{head}");
 }
 
 #[tokio::test(start_paused = true)]
