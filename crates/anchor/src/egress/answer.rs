@@ -1,6 +1,7 @@
 //! Rewrites a server's response so that its own framing marks its end.
 //!
-//! The guest's connection is local and kept alive, so closing it cannot mark the end of a body.
+//! The guest's connection is local and kept alive, so closing it cannot mark the end of a body,
+//! except in HTTP/1.0.
 
 use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response, ResponseReader};
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,8 @@ pub struct RequestInfo {
     /// The method is `HEAD`, so the answer has no body, whatever its headers say.
     pub for_head: bool,
     pub with_body: bool,
+    /// The guest wrote it in HTTP/1.0, which has no chunks, and its connection ends with the answer.
+    pub in_http_1_0: bool,
     /// It must be the only request on its connection.
     pub in_isolation: bool,
 }
@@ -19,6 +22,18 @@ pub struct RequestInfo {
 pub struct Answer {
     body: Body,
     reusable: bool,
+    is_success: bool,
+    framing: Framing,
+}
+
+/// How the guest is given the body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Framing {
+    AsItCame,
+    /// In chunks, since it came with no end of its own.
+    Chunks,
+    /// Without chunks, up to the close, since the guest speaks HTTP/1.0.
+    Bare,
 }
 
 impl Answer {
@@ -36,7 +51,7 @@ impl Answer {
                 continue;
             }
             let body = head.body(info.for_head)?;
-            let reusable = may_reuse(&head, info);
+            let (reusable, is_success) = (may_reuse(&head, info), head.status < 300);
             // This error describes only this attempt, so mark the outcome as unknown. "Busy, try
             // again" may even mean that an earlier attempt is still being carried out.
             if head.status >= 400 && earlier_attempts == Outcome::Unknown {
@@ -44,30 +59,35 @@ impl Answer {
             }
             head.minor_version = 1;
             head.headers.remove_hop_by_hop();
-            if body == Body::UntilClose {
-                head.headers.add("Transfer-Encoding", "chunked");
-            }
+            let framing = reframe(&mut head, body, info)?;
             if !matches!(body, Body::Sized(_)) {
                 head.headers.remove("content-length");
             }
             // Rewriting may have made the head longer, and the runtime reads it with the same
             // limit.
             let head = Some(head.encode()).filter(|head| head.len() <= HEAD_BYTES_MAX);
-            return Ok(Some((Self { body, reusable }, head.ok_or(Malformed::LONG_HEAD)?)));
+            return Ok(Some((
+                Self { body, reusable, is_success, framing },
+                head.ok_or(Malformed::LONG_HEAD)?,
+            )));
         }
         Ok(None)
     }
 
     pub fn push(&mut self, bytes: &[u8], mut emit: impl FnMut(&[u8])) -> Result<(), Malformed> {
-        if self.body != Body::UntilClose {
-            let count = self.body.advance(bytes)?;
-            self.reusable &= count == bytes.len();
-            emit(&bytes[..count]);
-        } else if !bytes.is_empty() {
-            [format!("{:x}\r\n", bytes.len()).as_bytes(), bytes, b"\r\n"]
-                .into_iter()
-                .for_each(emit);
-        }
+        let count = match self.framing {
+            Framing::AsItCame => {
+                self.body.advance(bytes).inspect(|count| emit(&bytes[..*count]))?
+            }
+            Framing::Bare => self.body.decode(bytes, usize::MAX, emit)?,
+            Framing::Chunks if bytes.is_empty() => 0,
+            Framing::Chunks => {
+                let size = format!("{:x}\r\n", bytes.len());
+                [size.as_bytes(), bytes, b"\r\n"].into_iter().for_each(emit);
+                bytes.len()
+            }
+        };
+        self.reusable &= count == bytes.len();
         Ok(())
     }
 
@@ -77,7 +97,9 @@ impl Answer {
             return Err(Malformed("the answer was cut short"));
         }
         (self.body, self.reusable) = (Body::Sized(0), false);
-        emit(b"0\r\n\r\n");
+        if self.framing == Framing::Chunks {
+            emit(b"0\r\n\r\n");
+        }
         Ok(())
     }
 
@@ -85,9 +107,31 @@ impl Answer {
         self.body.is_complete()
     }
 
+    /// Whether the guest will take it to mean that the server has accepted the request.
+    pub fn is_success(&self) -> bool {
+        self.is_success
+    }
+
     /// Whether the connection can carry another request.
     pub fn leaves_connection_reusable(&self) -> bool {
         self.reusable && self.is_complete()
+    }
+}
+
+/// Chooses how the guest is given the body, and has `head` say so.
+fn reframe(head: &mut Response, body: Body, info: RequestInfo) -> Result<Framing, Malformed> {
+    if info.in_http_1_0 {
+        if head.headers.values("transfer-encoding").any(|it| !it.eq_ignore_ascii_case(b"chunked")) {
+            return Err(Malformed("HTTP/1.0 cannot carry its transfer coding"));
+        }
+        head.headers.remove("transfer-encoding");
+        head.headers.add("Connection", "close");
+        Ok(Framing::Bare)
+    } else if body == Body::UntilClose {
+        head.headers.add("Transfer-Encoding", "chunked");
+        Ok(Framing::Chunks)
+    } else {
+        Ok(Framing::AsItCame)
     }
 }
 

@@ -65,10 +65,7 @@ enum Stage {
         failures: u8,
     },
     Asking(Question),
-    Answering {
-        upload: Upload,
-        answer: Answer,
-    },
+    Answering(Reply),
     /// The attempt has failed, and the program is to make another after a pause.
     BackingOff,
 }
@@ -81,13 +78,23 @@ struct Question {
     received: ResponseReader,
 }
 
+/// An answer that has begun.
+#[derive(Clone, Serialize, Deserialize)]
+struct Reply {
+    upload: Upload,
+    answer: Answer,
+    /// `Some` if the server accepted the request before it had all of it. The bytes that complete the
+    /// answer then wait here until it has, so that a guest never takes a cut upload for a whole one.
+    held: Option<Vec<u8>>,
+}
+
 impl Effect {
     pub fn new(rule: EgressRule, key: String, attempt: u8) -> Self {
         Self { rule, attempt, stage: Stage::Receiving { key, outgoing: Box::default() } }
     }
 
     pub fn needs_socket(&self) -> bool {
-        matches!(self.stage, Stage::Asking(_) | Stage::Answering { .. })
+        matches!(self.stage, Stage::Asking(_) | Stage::Answering(_))
     }
 }
 
@@ -137,7 +144,7 @@ impl Attempt<'_> {
                     })
                 }
                 Stage::Asking(question) => self.unless_cut(self.ask(question, wire)).await?,
-                Stage::Answering { upload, answer } => self.finish(upload, answer, wire).await?,
+                Stage::Answering(reply) => self.finish(reply, wire).await?,
                 Stage::BackingOff => self.unless_cut(self.ask_for_another()).await?,
             };
         }
@@ -229,14 +236,13 @@ impl Attempt<'_> {
     async fn ask(&self, question: &mut Question, wire: &mut Option<Wire>) -> Option<Stage> {
         let (to, attempt, for_head) = (&self.rule.to, self.number, question.info.for_head);
         let error = match self.await_head(question, wire.as_mut()?).await {
-            Some(Ok((mut answer, head))) => {
-                let after_head = Some(question.received.rest());
-                let begun = self.port.with(|stream| {
-                    stream.write(&head);
-                    pass_on(&mut answer, after_head, stream)
-                });
+            Some(Ok((answer, head))) => {
                 let upload = std::mem::take(&mut question.upload);
-                return begun.is_ok().then_some(Stage::Answering { upload, answer });
+                let is_early = answer.is_success() && !upload.is_delivered(wire.as_ref()?);
+                let mut reply = Reply { upload, answer, held: is_early.then(Vec::new) };
+                let after_head = Some(question.received.rest());
+                let begun = self.port.with(|stream| reply.pass_on(&head, after_head, stream));
+                return begun.is_ok().then_some(Stage::Answering(reply));
             }
             Some(Err(AttemptError::Unreadable(problem))) => {
                 let message = format!("{to} gave an answer that cannot be passed on: {problem}");
@@ -302,18 +308,24 @@ impl Attempt<'_> {
         Poll::Pending
     }
 
-    async fn finish(
-        &self,
-        upload: &mut Upload,
-        answer: &mut Answer,
-        wire: &mut Option<Wire>,
-    ) -> Option<Stage> {
+    async fn finish(&self, reply: &mut Reply, wire: &mut Option<Wire>) -> Option<Stage> {
         let (open, read_ahead_bytes) = (wire.as_mut()?, self.port.read_ahead_bytes());
-        _ = poll_fn(|cx| {
-            upload.advance(open, self.port, cx);
-            self.poll_body(answer, open, read_ahead_bytes, cx)
-        })
-        .await;
+        let read = poll_fn(|cx| {
+            reply.upload.advance(open, self.port, cx);
+            self.poll_body(reply, open, read_ahead_bytes, cx)
+        });
+        read.await.ok()?;
+        let Reply { upload, answer, held } = reply;
+        if let Some(held) = held {
+            tokio::select! {
+                biased;
+                is_delivered = upload.deliver(open, self.port) => is_delivered.then_some(())?,
+                () = self.until_upload_is_abandoned() => return None,
+            }
+            if answer.is_complete() {
+                self.answer::<()>(held);
+            }
+        }
         // If the answer is incomplete, dropping the port ends its stream with an error.
         let (wire, repeatable) = (wire.take()?, self.rule.retry == Retry::Idempotent);
         if answer.leaves_connection_reusable() && upload.is_done() && repeatable {
@@ -325,9 +337,16 @@ impl Attempt<'_> {
         None
     }
 
+    async fn until_upload_is_abandoned(&self) {
+        self.port.until(|stream| (stream.demand(0) == Demand::Gone).then_some(())).await;
+        let is_closing = Output::Ended(Ending::Broken(Failure::AnchorLost));
+        let closing = self.port.until(|stream| (stream.output() == is_closing).then_some(()));
+        _ = timeout(ABANDONED_UPLOAD_TIMEOUT, closing).await;
+    }
+
     fn poll_body(
         &self,
-        answer: &mut Answer,
+        reply: &mut Reply,
         wire: &mut Wire,
         read_ahead_bytes: usize,
         cx: &mut Context<'_>,
@@ -338,6 +357,7 @@ impl Attempt<'_> {
         });
         for _ in 0..READS_PER_TURN {
             match demand {
+                _ if reply.answer.is_complete() => return Poll::Ready(Ok(())),
                 Demand::More => {}
                 Demand::Full => return Poll::Pending,
                 Demand::Gone => return Poll::Ready(Ok(())),
@@ -345,7 +365,7 @@ impl Attempt<'_> {
             let read = outside::poll_read(wire, cx, |bytes| {
                 let bytes = Some(bytes).filter(|bytes| !bytes.is_empty());
                 self.port.with(|stream| {
-                    pass_on(answer, bytes, stream).map(|()| stream.demand(read_ahead_bytes))
+                    reply.pass_on(&[], bytes, stream).map(|()| stream.demand(read_ahead_bytes))
                 })
             });
             demand = ready!(read)?.map_err(invalid)?;
@@ -391,20 +411,32 @@ impl Attempt<'_> {
 /// The start of an answer, and its head as the guest sees it.
 type Head = Result<(Answer, Vec<u8>), AttemptError>;
 
-/// Hands the program the next bytes of the body, or `None` once the server has closed.
-fn pass_on(
-    answer: &mut Answer,
-    bytes: Option<&[u8]>,
-    stream: &mut Stream,
-) -> Result<(), Malformed> {
-    match bytes {
-        Some(bytes) => answer.push(bytes, |bytes| stream.write(bytes))?,
-        None => answer.handle_close(|bytes| stream.write(bytes))?,
+impl Reply {
+    /// Hands the program `head` and the next bytes of the body, or `None` once the server has closed.
+    fn pass_on(
+        &mut self,
+        head: &[u8],
+        bytes: Option<&[u8]>,
+        stream: &mut Stream,
+    ) -> Result<(), Malformed> {
+        let mut emit = |bytes: &[u8]| match &mut self.held {
+            _ if bytes.is_empty() => {}
+            Some(held) => held.extend_from_slice(bytes),
+            None => stream.write(bytes),
+        };
+        emit(head);
+        match bytes {
+            Some(bytes) => self.answer.push(bytes, emit)?,
+            None if self.upload.has_failed() => return Err(Malformed("the connection was reset")),
+            None => self.answer.handle_close(emit)?,
+        }
+        match (&mut self.held, self.answer.is_complete()) {
+            (Some(held), false) => stream.write(&std::mem::take(held)),
+            (None, true) => stream.end(Ending::Clean),
+            (Some(_), true) | (None, false) => {}
+        }
+        Ok(())
     }
-    if answer.is_complete() {
-        stream.end(Ending::Clean);
-    }
-    Ok(())
 }
 
 fn bad_gateway(message: String) -> Notice {

@@ -38,6 +38,7 @@ pub struct Outgoing {
     scan: BodyScan,
     stage: Stage,
     asks_for_head: bool,
+    in_http_1_0: bool,
 }
 
 impl Outgoing {
@@ -71,6 +72,7 @@ impl Outgoing {
         let info = RequestInfo {
             for_head: self.asks_for_head,
             with_body: !bytes.is_empty(),
+            in_http_1_0: self.in_http_1_0,
             in_isolation,
         };
         // One plain length is the only framing that all servers read alike. Trailers are dropped.
@@ -94,6 +96,7 @@ impl Outgoing {
                 if let Some((request, length)) = Request::parse(&self.bytes)? {
                     let rest = std::mem::take(&mut self.bytes).split_off(length);
                     self.asks_for_head = request.method == "HEAD";
+                    self.in_http_1_0 = request.minor_version == 0;
                     let body = request.body()?;
                     self.stage = Stage::Body(grant.rewrite(request)?, body);
                     self.try_push(&rest, grant)?;

@@ -72,9 +72,9 @@ pub struct BodyScan {
 impl BodyScan {
     /// Takes the whole of the body so far, and looks at what is new.
     pub fn advance(&mut self, body: &[u8]) {
-        for end in memchr::memchr2_iter(b'\r', b'\n', &body[self.scanned..]) {
+        for end in memchr::memchr_iter(b'\n', &body[self.scanned..]) {
             let end = self.scanned + end;
-            self.has_request_line |= ends_like_request_line(&body[self.line_start..end]);
+            self.has_request_line |= may_hold_request_line(&body[self.line_start..end]);
             self.line_start = end + 1;
         }
         self.scanned = body.len();
@@ -84,7 +84,7 @@ impl BodyScan {
     pub fn needs_isolation(&self, method: &str, body: &[u8]) -> bool {
         match method {
             "POST" | "PUT" | "PATCH" => {
-                self.has_request_line || ends_like_request_line(&body[self.line_start..])
+                self.has_request_line || may_hold_request_line(&body[self.line_start..])
             }
             // Few handlers of these read a body at all.
             "GET" | "HEAD" | "DELETE" | "OPTIONS" => !body.is_empty(),
@@ -93,6 +93,11 @@ impl BodyScan {
             _ => true,
         }
     }
+}
+
+/// Some servers take a bare CR for the end of a line and others for a space, so any might hide one.
+fn may_hold_request_line(line: &[u8]) -> bool {
+    line.strip_suffix(b"\r").unwrap_or(line).contains(&b'\r') || ends_like_request_line(line)
 }
 
 /// As loosely as any server: it ends in `HTTP/1.1` or the like, or in HTTP/0.9's `GET /path`.

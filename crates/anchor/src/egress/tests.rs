@@ -118,6 +118,9 @@ fn a_request_is_isolated_if_its_unread_body_could_pass_for_another_and_a_prompt_
         ("PUT", b"a\nTRACE / http/01.1 \t\xa0\nX: ", true),
         ("POST", b"{}GET\x85/old\r\nHost: evil\r\n\r\n", true),
         ("POST", b"DELETE / HTTP/1.1", true),
+        ("POST", b"GET\r/admin\nHost: other.internal\nX: ", true),
+        ("POST", b"PUT / HTTP/1.1\rHost: other.internal\rX: ", true),
+        ("POST", b"--a\r\nContent-Type: text/plain\r\n\r\nhi\r\n--a--\r\n", false),
     ] {
         let head = format!("{method} / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
         for cut in [1, 7, 1000] {

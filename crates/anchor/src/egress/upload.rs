@@ -1,18 +1,23 @@
 //! Writes a request to its server.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::time::sleep;
 
 use crate::hub::Port;
 use crate::wire::Wire;
 
 /// How much of a prompt is copied or written before other tasks get a turn.
 pub const SLICE_BYTES: usize = 64 << 10;
+/// The kernel has no event for a send queue that has emptied.
+const QUEUE_POLL_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Upload {
@@ -32,6 +37,31 @@ impl Upload {
 
     pub fn is_done(&self) -> bool {
         self.has_succeeded == Some(true)
+    }
+
+    /// The kernel reports a reset once. If a write got that report, a read finds an ordinary end.
+    pub fn has_failed(&self) -> bool {
+        self.has_succeeded == Some(false)
+    }
+
+    /// Whether the server's machine has all of it, unless it has reset the connection.
+    pub fn is_delivered(&self, wire: &Wire) -> bool {
+        self.is_done() && wire.queued_bytes() == 0
+    }
+
+    /// Writes the rest, and returns whether it was all delivered. Cancel safe.
+    pub async fn deliver(&mut self, wire: &mut Wire, port: &Port) -> bool {
+        poll_fn(|cx| {
+            self.advance(wire, port, cx);
+            if self.is_over() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        while self.is_done() && !self.is_delivered(wire) {
+            sleep(QUEUE_POLL_EVERY).await;
+            // A reset empties the queue too.
+            self.has_succeeded = Some(wire.socket.writer.write(&[]).await.is_ok());
+        }
+        self.is_done()
     }
 
     /// Writes one slice, and has the task woken for the next. A failure is left for the reader to

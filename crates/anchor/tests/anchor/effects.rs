@@ -102,6 +102,69 @@ async fn a_refusal_arrives_even_if_the_server_never_reads_the_body() {
     assert_eq!(executor.read_to_end(serial).await, (refusal.into(), Ending::Clean));
 }
 
+/// Returns once the server has the head of a request with this long a body, and none of the body.
+async fn begin_upload(rig: &Rig, executor: &mut Executor, bytes: usize) -> (Serial, Peer) {
+    let (mut server, rule) = rig.server(HTTP).await;
+    let (serial, body) = (open(executor, &rule, 1), "x".repeat(bytes));
+    executor.write(serial, format!("PUT / HTTP/1.1\r\nContent-Length: {bytes}\r\n\r\n{body}"));
+    executor.end(serial);
+    let mut upstream = executor.during(server.accept()).await;
+    upstream.read_head().await;
+    (serial, upstream)
+}
+
+#[tokio::test]
+async fn a_server_that_accepts_a_request_before_reading_it_gets_all_of_it() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    for bytes in [1 << 20, 32 << 20] {
+        let (serial, mut upstream) = begin_upload(&rig, &mut executor, bytes).await;
+        upstream.write(OK).await;
+        executor.during(upstream.read(bytes)).await;
+        assert_eq!(executor.read_to_end(serial).await, (OK.into(), Ending::Clean));
+    }
+
+    // The guest is content with the status, and closes.
+    let (serial, mut upstream) = begin_upload(&rig, &mut executor, 32 << 20).await;
+    upstream.write(STREAMING).await;
+    executor.read_head(serial).await;
+    executor.close(serial);
+    executor.during(upstream.read(32 << 20)).await;
+}
+
+#[tokio::test]
+async fn an_answer_is_never_whole_if_a_reset_has_cut_it_or_the_request_that_it_accepted() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    for begun in [OK, "HTTP/1.1 200 OK\r\n\r\nhalf", "HTTP/1.1 500 Oh\r\n\r\nhalf"] {
+        let (serial, mut upstream) = begin_upload(&rig, &mut executor, 32 << 20).await;
+        upstream.write(begun).await;
+        if begun != OK {
+            executor.read_head(serial).await;
+        }
+        drop(upstream);
+        let (read, ending) = executor.read_to_end(serial).await;
+        assert!(ending != Ending::Clean && read != OK, "{begun}");
+    }
+}
+
+#[tokio::test]
+async fn a_guest_that_speaks_http_1_0_is_given_no_chunks() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    for answer in ["HTTP/1.1 200 OK\r\n\r\nhi", &format!("{STREAMING}2\r\nhi\r\n0\r\n\r\n")] {
+        let serial = open(&mut executor, &rule, 1);
+        executor.write(serial, "GET / HTTP/1.0\r\n\r\n");
+        executor.end(serial);
+        let mut upstream = server.accept().await;
+        upstream.read_head().await;
+        upstream.write(answer).await;
+        drop(upstream);
+        let expected = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nhi";
+        assert_eq!(executor.read_to_end(serial).await, (expected.into(), Ending::Clean));
+    }
+}
+
 #[tokio::test]
 async fn a_server_may_send_hours_of_interim_heads_but_not_a_flood() {
     let rig = Rig::on_sockets().await;
