@@ -105,6 +105,16 @@ fn check_rule(rule: &EgressRule, earlier: &[EgressRule]) -> Result<(), Refusal> 
             "keep one; only https:// with tls://, or http:// with tcp://, can share a host and port",
         ));
     }
+    // A guest looks `localhost` up as 127.0.0.1, so a connection could get the other name's rule.
+    let is_alias = |other: &EgressRule| {
+        let hosts = (&*other.to.host, &*to.host);
+        other.to.port == to.port
+            && matches!(hosts, ("localhost", "127.0.0.1") | ("127.0.0.1", "localhost"))
+    };
+    if earlier.iter().any(is_alias) {
+        let clash = format!("two egress rules name port {} of localhost and of 127.0.0.1", to.port);
+        return Err(invalid(clash).help("they are one host, so keep one of the names"));
+    }
     check_reach(rule, earlier)?;
     if !rule.headers.is_empty() && !to.scheme.carries_effects() {
         return Err(invalid(format!("{to} carries raw bytes, so it cannot have `headers`")));
@@ -249,6 +259,10 @@ mod tests {
             ("[[egress]]\nto = 'a:80'", "has no scheme"),
             ("[[egress]]\nto = 'http://a'\n[[egress]]\nto = 'http://a:80'", "two egress rules"),
             ("[[egress]]\nto = 'https://a'\n[[egress]]\nto = 'tcp://a:443'", "two egress rules"),
+            (
+                "[[egress]]\nto = 'http://127.0.0.1'\n[[egress]]\nto = 'http://LOCALHOST'",
+                "two egress",
+            ),
             ("[[egress]]\nto = 'tcp://a:1'\nheaders = { A = 'b' }", "raw bytes"),
             ("[[egress]]\nto = 'http://a'\nheaders = { A = \"b\\r\\nC: d\" }", "valid HTTP header"),
             ("[[egress]]\nto = 'http://a'\nheaders = { A = '${secrets.B}' }", "means nothing"),
