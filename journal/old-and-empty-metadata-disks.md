@@ -30,7 +30,7 @@ two things.
    left behind comes in later, by the first rule.
 
 The second rule needs no word from the third node, which may be running, waiting or absent. It also
-covers a first start, where all disks are empty and ids break the tie, so there is no bootstrap
+covers [a first start](bug-a-new-cluster-was-made-over-an-old-one.md), where all disks are empty and ids break the tie, so there is no bootstrap
 flag to leave on by mistake. Three empty nodes were all serving after 1.7 and 2.0 s (two runs, on a
 shared 32-core VM).
 

@@ -11,9 +11,9 @@ use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
 };
-use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
+use driftwood_protocol::{Boot, ClusterId, FormatRange, UnsupportedFormat};
 use driftwood_tls::Acceptor;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
@@ -90,6 +90,8 @@ impl Default for Options {
 /// An anchor's place in a cluster.
 #[derive(Clone, Debug)]
 pub struct Membership {
+    /// Its cluster. If it has none yet, it joins the first that it meets, and says so here.
+    pub cluster: watch::Sender<Option<ClusterId>>,
     /// Its name, which outlives its boots.
     pub name: String,
     /// The machines that tend to fail with it.
@@ -234,12 +236,18 @@ impl Anchor {
     /// Serves a cluster until it is evicted, or until `shutdown` and a short drain.
     pub async fn serve(
         mut self,
-        Membership { name, rack, controllers }: Membership,
+        Membership { cluster, name, rack, controllers }: Membership,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let role = Role::Anchor { link_address: self.link_address.clone(), url: self.url.clone() };
-        let hello =
-            Hello { name, rack, boot: self.hub.boot, role, formats: FormatRange::SUPPORTED };
+        let hello = Hello {
+            cluster: *cluster.borrow(),
+            name,
+            rack,
+            boot: self.hub.boot,
+            role,
+            formats: FormatRange::SUPPORTED,
+        };
         let uplink =
             Uplink { network: self.cluster.clone(), controllers, hello, log_progress: None };
         let hub = self.hub.clone();
@@ -260,7 +268,8 @@ impl Anchor {
                 () = uplink.run(vitals, reported, ordered) => {}
             }
         });
-        self.follow_orders(orders, |report| _ = reports.send(report), shutdown).await
+        let joined = |id| _ = cluster.send_replace(Some(id));
+        self.follow_orders(orders, |report| _ = reports.send(report), joined, shutdown).await
     }
 
     /// Serves with fixed settings and no controller, until `shutdown` and a short drain.
@@ -270,13 +279,14 @@ impl Anchor {
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         self.adopt(settings);
-        self.follow_orders(mpsc::channel(1).1, drop, shutdown).await
+        self.follow_orders(mpsc::channel(1).1, drop, drop, shutdown).await
     }
 
     async fn follow_orders(
         mut self,
         mut orders: mpsc::Receiver<UplinkEvent<AnchorOrder>>,
         report: impl Fn(AnchorReport),
+        joined: impl Fn(ClusterId),
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let mut shutdown = pin!(shutdown);
@@ -288,6 +298,7 @@ impl Anchor {
                 biased;
                 () = &mut shutdown => break,
                 Some(event) = orders.recv() => match self.once_open(event).await {
+                    UplinkEvent::Joined(cluster) => joined(cluster),
                     UplinkEvent::Connected => self.inquire(|_is_awaited| true, &report),
                     UplinkEvent::Disconnected => self.hub.switchboard().allow_unlisted(),
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),

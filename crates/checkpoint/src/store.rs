@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_encryption::{Keys, TRAILER_BYTES};
 use driftwood_image::Buffer;
-use driftwood_protocol::{KeyId, UnsupportedFormat};
+use driftwood_protocol::{ClusterId, KeyId, UnsupportedFormat};
 use driftwood_tls::Credentials;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 
 use crate::ledgers::is_lost;
 use crate::{backend, ciphertext};
@@ -30,6 +31,10 @@ const PARTS_AT_ONCE: usize = 4;
 
 /// The most that S3 takes in one request.
 const MAX_OBJECT_BYTES: usize = 5 << 30;
+
+/// The directory in which an empty object is named after the cluster that the store belongs to. It
+/// can be read without a data key, and two clusters that claim a store at once both leave a trace.
+const OWNERS: &str = "cluster";
 
 /// Why a store did not do as it was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,6 +79,8 @@ pub enum Error {
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
     keys: Keys,
+    /// Why it must not be used for now.
+    barred: Arc<Mutex<Option<String>>>,
 }
 
 impl Store {
@@ -97,7 +104,33 @@ impl Store {
 
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
-        Self { objects, keys }
+        Self { objects, keys, barred: Arc::default() }
+    }
+
+    /// The clusters that have claimed the store. There should be one.
+    pub async fn owners(&self) -> Result<Vec<ClusterId>, Error> {
+        let (mut listing, mut owners) = (self.objects.list(Some(&path(OWNERS)?)), Vec::new());
+        while let Some(object) = next(OWNERS, &mut listing).await? {
+            owners.extend(object.location.filename().and_then(|id| id.parse::<ClusterId>().ok()));
+        }
+        Ok(owners)
+    }
+
+    /// Adds `cluster` to those.
+    pub async fn claim(&self, cluster: ClusterId) -> Result<(), Error> {
+        let key = &format!("{OWNERS}/{cluster}");
+        within(TIMEOUT, key, self.objects.put(&path(key)?, Bytes::new().into())).await.map(drop)
+    }
+
+    /// While there is a `reason`, every call but those two is [unavailable](Error::Unavailable),
+    /// through this handle and its clones. Every cluster counts its programs from 1, so one that
+    /// used another's store would overwrite and delete its checkpoints.
+    pub fn bar(&self, reason: Option<String>) {
+        *self.barred.lock() = reason;
+    }
+
+    fn objects(&self, key: &str) -> Result<&dyn ObjectStore, Error> {
+        self.barred.lock().as_ref().map_or(Ok(&*self.objects), |why| Err(unavailable(key, why)))
     }
 
     /// What it encrypts and decrypts with.
@@ -110,7 +143,9 @@ impl Store {
         let write_key = self.keys.for_writing().map_err(|why| ciphertext::error(key, why))?;
         let contents = ciphertext::encrypt(&write_key, key, &contents).await?;
         let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        match within(TIMEOUT + upload, key, self.objects.put(&path(key)?, contents.into())).await {
+        match within(TIMEOUT + upload, key, self.objects(key)?.put(&path(key)?, contents.into()))
+            .await
+        {
             Err(Error::NotFound(_)) => Err(unavailable(key, "its bucket does not exist")),
             result => result.map(drop),
         }
@@ -130,13 +165,14 @@ impl Store {
     pub async fn key_id(&self, key: &str) -> Result<KeyId, Error> {
         let options = GetOptions::new().with_range(Some(GetRange::Suffix(TRAILER_BYTES as u64)));
         let path = path(key)?;
-        let read = async { self.objects.get_opts(&path, options).await?.bytes().await };
+        let objects = self.objects(key)?;
+        let read = async { objects.get_opts(&path, options).await?.bytes().await };
         let end = within(TIMEOUT, key, read).await?;
         self.keys.key_of(&end).map_err(|why| ciphertext::error(key, why))
     }
 
     async fn download(&self, key: &str) -> Result<Buffer, Error> {
-        let first = within(TIMEOUT, key, self.objects.get(&path(key)?)).await?;
+        let first = within(TIMEOUT, key, self.objects(key)?.get(&path(key)?)).await?;
         let meta = first.meta.clone();
         // Store nodes say here where the object is, so that it is looked up only once.
         let options = GetOptions::new().with_extensions(first.extensions.clone());
@@ -189,7 +225,7 @@ impl Store {
 
     /// Deletes an object, if it exists.
     pub async fn delete(&self, key: &str) -> Result<(), Error> {
-        match within(TIMEOUT, key, self.objects.delete(&path(key)?)).await {
+        match within(TIMEOUT, key, self.objects(key)?.delete(&path(key)?)).await {
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
         }
@@ -199,7 +235,7 @@ impl Store {
     pub async fn delete_all(&self, keys: &[String]) -> Result<(), Error> {
         let Some(first) = keys.first() else { return Ok(()) };
         let paths: Vec<_> = keys.iter().map(|key| path(key)).collect::<Result<_, _>>()?;
-        let mut outcomes = self.objects.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let mut outcomes = self.objects(first)?.delete_stream(stream::iter(paths).map(Ok).boxed());
         loop {
             match next(first, &mut outcomes).await {
                 Ok(Some(_)) | Err(Error::NotFound(_)) => {}
@@ -226,7 +262,7 @@ impl Store {
         is_wanted: fn(&ObjectMeta) -> bool,
     ) -> Result<Vec<String>, Error> {
         let directory = path(prefix.rsplit_once('/').map_or("", |(directory, _)| directory))?;
-        let mut listing = self.objects.list(Some(&directory));
+        let mut listing = self.objects(prefix)?.list(Some(&directory));
         let mut keys = Vec::new();
         while let Some(object) = next(prefix, &mut listing).await? {
             if object.location.as_ref().starts_with(prefix) && is_wanted(&object) {

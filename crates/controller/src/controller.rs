@@ -10,7 +10,7 @@ use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Listener, Network};
-use driftwood_protocol::FormatRange;
+use driftwood_protocol::{ClusterId, FormatRange};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
@@ -92,14 +92,16 @@ impl Controller {
 
     /// Runs for ever, unless the metadata store holds something that no leader could work with.
     /// Dropping the future ends all its tasks.
-    pub async fn run(mut self) -> Result<Infallible, Unreadable> {
+    ///
+    /// The caller has seen to it that the stores are those of the cluster `id`.
+    pub async fn run(mut self, id: ClusterId) -> Result<Infallible, Unreadable> {
         let contact = Contact {
             name: self.config.name.clone(),
             control_address: self.control_address(),
             api_url: self.config.api_url.clone(),
         };
         let (metadata, network) = (self.stores.metadata.clone(), self.config.network.clone());
-        let mut candidate = Candidate::new(contact, metadata, network, self.leadership.clone());
+        let mut candidate = Candidate::new(id, contact, metadata, network, self.leadership.clone());
         loop {
             let (mut writer, predecessor) = tokio::select! {
                 biased;
@@ -122,7 +124,7 @@ impl Controller {
             let cluster = Cluster::new(leader, records, self.clock.now());
             let network = self.config.network.clone();
             let mut leader_term =
-                LeaderTerm::new(cluster, writer, self.stores.clone(), network, self.clock);
+                LeaderTerm::new(id, cluster, writer, self.stores.clone(), network, self.clock);
             if let Some(predecessor) = predecessor {
                 leader_term.depose(predecessor.control_address);
             }

@@ -14,7 +14,7 @@ use driftwood_protocol::control::{Down, Greeting, Up};
 use driftwood_protocol::timeouts::{
     CONTROL_DIAL_TIMEOUT, FOLLOWER_CONTACT_MAX, LEASE_EXPIRES_AFTER, LEASE_POLL_EVERY,
 };
-use driftwood_protocol::{FormatLevel, FormatRange, Term};
+use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
@@ -26,6 +26,7 @@ use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
 use crate::{Leadership, Unreadable};
 
 pub struct Candidate {
+    cluster: ClusterId,
     contact: Contact,
     metadata: Arc<dyn Metadata>,
     network: Arc<dyn Network>,
@@ -82,12 +83,13 @@ impl LeaseWatch {
 
 impl Candidate {
     pub fn new(
+        cluster: ClusterId,
         contact: Contact,
         metadata: Arc<dyn Metadata>,
         network: Arc<dyn Network>,
         leadership: watch::Sender<Leadership>,
     ) -> Self {
-        Self { contact, metadata, network, leadership, may_reclaim: true }
+        Self { cluster, contact, metadata, network, leadership, may_reclaim: true }
     }
 
     /// Returns once we lead, with the controller that led before if that was another.
@@ -149,6 +151,7 @@ impl Candidate {
                 let reassured_at = lease_watch.reassured_at.clone();
                 lease_watch.watcher.spawn(watch_leader(
                     network,
+                    self.cluster,
                     control_address,
                     name,
                     reassured_at,
@@ -195,13 +198,14 @@ fn decode(found: &Versioned) -> Result<((Lease, Version), FormatLevel), Unreadab
 /// turn.
 async fn watch_leader(
     network: Arc<dyn Network>,
+    cluster: ClusterId,
     address: String,
     name: String,
     reassured_at: watch::Sender<Option<Instant>>,
 ) {
     let mut has_answered = false;
     loop {
-        match follow(&*network, &address, &name, &reassured_at).await {
+        match follow(&*network, cluster, &address, &name, &reassured_at).await {
             FollowOutcome::Answered => has_answered = true,
             FollowOutcome::Rejected if has_answered => return,
             FollowOutcome::Rejected | FollowOutcome::Unanswered => sleep(LEASE_POLL_EVERY).await,
@@ -218,6 +222,7 @@ enum FollowOutcome {
 /// Answers the leader's heartbeats for as long as they come.
 async fn follow(
     network: &dyn Network,
+    cluster: ClusterId,
     address: &str,
     name: &str,
     reassured_at: &watch::Sender<Option<Instant>>,
@@ -235,7 +240,7 @@ async fn follow(
         Ok(Err(_)) => return FollowOutcome::Rejected,
         Err(_) => return FollowOutcome::Unanswered,
     };
-    outbound.push(&Greeting::Follower(name.to_owned(), FormatRange::SUPPORTED));
+    outbound.push(&Greeting::Follower(cluster, name.to_owned(), FormatRange::SUPPORTED));
     let mut has_answered = false;
     loop {
         let heartbeat = async {
@@ -244,6 +249,9 @@ async fn follow(
         };
         match timeout(CONTROL_DIAL_TIMEOUT, heartbeat).await {
             Ok(Ok(Down::Message(()))) => _ = reassured_at.send_replace(Some(Instant::now())),
+            Ok(Ok(Down::Cluster(theirs))) if theirs == cluster => {}
+            // Our leader has left that address.
+            Ok(Ok(Down::Cluster(_))) => return FollowOutcome::Rejected,
             Ok(Ok(_)) => {
                 has_answered = true;
                 outbound.push(&Up::Message(()));

@@ -7,6 +7,7 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood::node::membership::marks;
 use driftwood::node::metadata::mode;
 use driftwood_metadata::contract::{self, put, read_number};
 use driftwood_metadata::{Error, Expect, Metadata, ZooKeeper};
@@ -146,6 +147,23 @@ impl Ensemble {
         assert!(fs::read_to_string(self.path(node, "log")).unwrap().contains("disk is damaged"));
         let kept = fs::read_dir(self.path(node, "disk").join("set-aside")).unwrap();
         assert!(kept.flatten().any(|dir| dir.path().join("currentEpoch").exists()));
+    }
+
+    fn cluster(&self, node: usize) -> String {
+        marks::read(&self.path(node, "disk").join("version-2")).unwrap()[0].to_string()
+    }
+
+    /// Leaves an empty mount point where the disk of a node was.
+    fn unmount(&mut self, node: usize) {
+        self.kill(node);
+        fs::rename(self.path(node, "disk"), self.path(node, "backup")).unwrap();
+    }
+
+    /// Waits for a node to end by itself, and returns its log.
+    async fn refusal(&mut self, node: usize) -> String {
+        let mut child = self.nodes[node].as_mut();
+        eventually("a node refuses", async || child.as_mut()?.try_wait().unwrap()).await;
+        fs::read_to_string(self.path(node, "log")).unwrap()
     }
 
     /// Waits until all three serve, and returns them, leader first.
@@ -417,5 +435,52 @@ async fn a_write_that_a_power_cut_tore_on_all_three_nodes_is_no_damage() {
         fs::write(log, [bytes, torn.clone()].concat()).unwrap();
     }
     ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.assert_all_have_everything().await;
+}
+
+#[tokio::test]
+async fn a_real_disk_is_left_alone_beside_nodes_that_came_up_without_theirs() {
+    let mut ensemble = Ensemble::new().await;
+    ensemble.write(5).await;
+    let real = ensemble.cluster(0);
+    ALL.into_iter().for_each(|node| ensemble.reboot(node));
+    ALL.into_iter().for_each(|node| ensemble.unmount(node));
+    ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.roles().await;
+    let blank = ensemble.cluster(0);
+
+    for node in ALL {
+        ensemble.kill(node);
+        ensemble.restore(node);
+        ensemble.start(node, &[]);
+        if node != 2 {
+            let log = ensemble.refusal(node).await;
+            assert!(log.lines().any(|line| line.contains(&real) && line.contains(&blank)), "{log}");
+        }
+    }
+    [0, 1].into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.assert_all_have_everything().await;
+}
+
+#[tokio::test]
+async fn empty_disks_neither_make_a_cluster_where_one_has_run_nor_outvote_the_real_ones() {
+    let mut ensemble = Ensemble::new().await;
+    ensemble.write(5).await;
+    // Only the other two have the last writes.
+    ensemble.kill(0);
+    ensemble.write(5).await;
+    ALL.into_iter().for_each(|node| ensemble.unmount(node));
+    ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
+    assert!(ensemble.refusal(2).await.contains("has run before"));
+
+    ensemble.kill(0);
+    ensemble.restore(0);
+    [0, 2].into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.assert_none_serves().await;
+    for node in [1, 2] {
+        ensemble.kill(node);
+        ensemble.restore(node);
+        ensemble.start(node, &[]);
+    }
     ensemble.assert_all_have_everything().await;
 }

@@ -118,7 +118,7 @@ impl Node {
             clock,
             links: Arc::default(),
             restorer: Arc::new(restorer),
-            senders: Senders::new(network.clone()),
+            senders: Senders::new(network.clone(), self.executor.cluster),
             outbox,
             jobs: Handle::current(),
         })
@@ -140,6 +140,7 @@ impl Node {
             network: executor.network.clone(),
             controllers: executor.controllers.clone(),
             hello: Hello {
+                cluster: Some(executor.cluster),
                 name,
                 rack,
                 boot,
@@ -190,7 +191,7 @@ impl Node {
         trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut lag = Duration::ZERO;
         let mut has_said_leaving = false;
-        loop {
+        while !supervisor.is_contradicted() {
             tokio::select! {
                 biased;
                 due = ticks.tick() => {
@@ -218,12 +219,13 @@ impl Node {
                 event = orders.recv() => match event {
                     Some(UplinkEvent::Connected) => has_said_leaving = false,
                     Some(UplinkEvent::Refused(mismatch)) => return BootEnd::Refused(mismatch),
-                    Some(UplinkEvent::Disconnected) => {}
+                    Some(UplinkEvent::Joined(_) | UplinkEvent::Disconnected) => {}
                     Some(UplinkEvent::Message(Order::Evicted)) | None => return BootEnd::Evicted,
                     Some(UplinkEvent::Message(Order::Dismissed)) => return BootEnd::Dismissed,
                     Some(UplinkEvent::Message(order)) => supervisor.handle_order(order),
                 },
             }
         }
+        BootEnd::Evicted
     }
 }

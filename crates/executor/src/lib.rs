@@ -55,7 +55,7 @@ use driftwood_checkpoint::Cache;
 use driftwood_encryption::Keys;
 use driftwood_journal::{Journal, LogWriter};
 use driftwood_net::{Listener, Network};
-use driftwood_protocol::{Boot, UnsupportedFormat};
+use driftwood_protocol::{Boot, ClusterId, UnsupportedFormat};
 use driftwood_runtime::{CodeGenerator, Engine};
 use driftwood_worker::Launcher;
 use tokio::time::sleep;
@@ -76,6 +76,8 @@ const JOIN_RETRY: Duration = Duration::from_millis(250);
 
 /// An executor, and everything that it depends on.
 pub struct Executor {
+    /// The cluster that its stores belong to. It obeys no other's controller.
+    pub cluster: ClusterId,
     /// Its name in the cluster.
     pub name: String,
     /// The machines that tend to fail with it.
@@ -128,7 +130,7 @@ impl Executor {
         let drafts = Arc::new(DraftStore::within(self.platform.memory()));
         let drafts_address =
             listener.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
-        let receive = listener.map(|it| drafts::receive(it.listener, drafts.clone()));
+        let receive = listener.map(|it| drafts::receive(it.listener, self.cluster, drafts.clone()));
         let _receiving = receive.map(tokio::spawn).map(AbortOnDropHandle::new);
         let templates = Templates::new(
             self.engine.clone(),

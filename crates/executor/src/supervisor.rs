@@ -11,7 +11,7 @@ use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals, micros,
 };
 use driftwood_protocol::link::{Retirement, ToAnchor};
-use driftwood_protocol::{Boot, History, ModuleHash, Offset, Page, Pages, ProgramId, Spec};
+use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -32,6 +32,8 @@ pub const TICK: Duration = Duration::from_millis(250);
 const PRELOAD_EVERY: Duration = Duration::from_secs(10);
 /// As many as the controller moves off an executor at a time.
 const LARGEST_MAX: usize = 8;
+/// Beyond this, the oldest programs go: they are the likeliest to have been removed long ago.
+const FORGOTTEN_MAX: usize = 1 << 20;
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
@@ -54,6 +56,9 @@ pub struct Supervisor {
     anchors: Anchors,
     roster: Roster,
     slots: BTreeMap<ProgramId, Slot>,
+    /// The last epoch that was started here, of each program that has no slot any more.
+    forgotten: BTreeMap<ProgramId, Epoch>,
+    is_contradicted: bool,
     drivers: Succession<ProgramId>,
     preparations: BTreeMap<ProgramId, Preparation>,
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
@@ -82,6 +87,8 @@ impl Supervisor {
             anchors: Anchors::default(),
             roster: Roster::default(),
             slots: BTreeMap::new(),
+            forgotten: BTreeMap::new(),
+            is_contradicted: false,
             drivers: Succession::new(),
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
@@ -129,6 +136,12 @@ impl Supervisor {
             // These end the boot, which is our owner's business.
             Order::Evicted | Order::Dismissed => {}
         }
+    }
+
+    /// Whether it was assigned an incarnation that it had forgotten. A second start would not know
+    /// what the first has written, so the boot must end: its log is then sealed, and replayed.
+    pub fn is_contradicted(&self) -> bool {
+        self.is_contradicted
     }
 
     pub fn handle_news(&mut self, news: News) {
@@ -232,6 +245,11 @@ impl Supervisor {
             Some(known) if known < id => self.forget(known),
             _ => {}
         }
+        if self.forgotten.get(&id.program).is_some_and(|&epoch| id.epoch <= epoch) {
+            tracing::error!(?id, "told to start an incarnation that has already run here");
+            self.is_contradicted = true;
+            return;
+        }
         let reports = self.roster.handle_assign(self.now(), id, assignment.history.clone());
         self.report(reports);
         self.pins.keep(id.program, assignment.history.layers().copied().collect());
@@ -266,6 +284,10 @@ impl Supervisor {
     fn forget(&mut self, id: Incarnation) {
         if self.slot(id).is_some() {
             self.slots.remove(&id.program);
+            self.forgotten.insert(id.program, id.epoch);
+            if self.forgotten.len() > FORGOTTEN_MAX {
+                self.forgotten.pop_first();
+            }
             self.ports.links.unregister(id.program);
             self.roster.handle_forget(id);
             self.pins.release(id.program);

@@ -32,6 +32,20 @@ impl Chains {
         Ok(self.load(log).await?.0)
     }
 
+    /// Whether the log has been created, and not deleted.
+    pub async fn is_live(&self, log: Boot) -> Result<bool, Error> {
+        Ok(self.metadata.get(&key(LIVE, log)).await?.is_some())
+    }
+
+    /// Keeps the writer of a log from linking any more ledgers, and returns its chain.
+    pub async fn freeze(&self, log: Boot) -> Result<Chain, Error> {
+        self.change(log, |chain, is_known| {
+            chain.freeze();
+            is_known.then_some(()).ok_or(Error::Absent(log))
+        })
+        .await
+    }
+
     /// The chains of all logs that have not been deleted.
     pub async fn list(&self) -> Result<Vec<(Boot, Chain)>, Error> {
         let parse = |(key, stored): (String, metadata::Versioned)| {
@@ -49,10 +63,20 @@ impl Chains {
         log: Boot,
         change: impl Fn(&mut Chain) -> Result<(), Error>,
     ) -> Result<Chain, Error> {
+        self.change(log, |chain, _| change(chain)).await
+    }
+
+    /// The same. `change` is also told whether the store knows the log at all.
+    async fn change(
+        &self,
+        log: Boot,
+        change: impl Fn(&mut Chain, bool) -> Result<(), Error>,
+    ) -> Result<Chain, Error> {
         loop {
             let (before, version) = self.load(log).await?;
             let mut chain = before.clone();
-            change(&mut chain)?;
+            // A deleted log has no live key, but is frozen.
+            change(&mut chain, version.is_some() || before.is_frozen())?;
             if chain == before {
                 return Ok(chain);
             }

@@ -22,6 +22,9 @@ pub enum Error {
     /// The log cannot be created, because it has had a writer.
     #[error("log {0} has already had a writer; join as a new boot")]
     Exists(Boot),
+    /// The metadata store has no such log. That says nothing of what was written to it.
+    #[error("log {0} is not in the metadata store")]
+    Absent(Boot),
     /// Entries were trimmed, or lie beyond the end of a sealed log. Trying again will not help.
     #[error("log {log} lacks positions {}..{}", .range.start, .range.end)]
     Missing {

@@ -80,8 +80,8 @@ impl Journal {
         self.format_level.send_replace(level);
     }
 
-    /// Creates a log, waiting out any outage. Fails if the log was ever sealed, even before it
-    /// existed, or has had a writer. Only the boot that `log` names may call this.
+    /// Creates a log, waiting out any outage. Fails if the log has been sealed, or has
+    /// had a writer. Only the boot that `log` names may call this.
     pub async fn create(&self, log: Boot) -> Result<LogWriter, Error> {
         LogWriter::create(self.clone(), log).await
     }
@@ -89,7 +89,8 @@ impl Journal {
     /// Ends a log for good, and returns the stretch at its end that can still be read.
     ///
     /// Every caller gets the same end. Whatever the writer was told is durable, or will yet be
-    /// told, lies before it. A log that was never created ends at 0, and now never can be.
+    /// told, lies before it. A log that the metadata store lacks is [`Error::Absent`], never empty:
+    /// its writer may have been given another store.
     pub async fn seal(&self, log: Boot) -> Result<Range<Position>, Error> {
         seal::seal(self, log).await
     }
@@ -129,7 +130,10 @@ impl Journal {
 
     /// Seals a log and deletes all its entries. It stays sealed.
     pub async fn delete(&self, log: Boot) -> Result<(), Error> {
-        self.seal(log).await?;
+        match self.seal(log).await {
+            Err(Error::Absent(_)) => return Ok(()),
+            sealed => sealed?,
+        };
         let chain = self.chains.get(log).await?;
         let mut ledgers = chain.unneeded(&[]);
         // The writer may have died between creating a ledger and linking it.
@@ -155,7 +159,12 @@ impl Journal {
         self.chains.forget(log).await
     }
 
-    /// Every log that has been created or sealed, and not deleted.
+    /// Whether the log has been created, and not deleted.
+    pub async fn has_log(&self, log: Boot) -> Result<bool, Error> {
+        self.chains.is_live(log).await
+    }
+
+    /// Every log that has been created, and not deleted.
     pub async fn logs(&self) -> Result<Vec<Boot>, Error> {
         Ok(self.chains.list().await?.into_iter().map(|(log, _)| log).collect())
     }

@@ -11,11 +11,7 @@ use crate::chain::Segment;
 use crate::{Error, Journal, LedgerId, Ledgers, header};
 
 pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error> {
-    let frozen = journal.chains.update(log, |chain| {
-        chain.freeze();
-        Ok(())
-    });
-    let chain = frozen.await?;
+    let chain = journal.chains.freeze(log).await?;
     if let Some(range) = chain.sealed_range() {
         return Ok(range);
     }
@@ -30,7 +26,9 @@ pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error
 
     let settled = journal.chains.update(log, |chain| {
         // It has been forgotten meanwhile, if it is not frozen.
-        chain.freeze();
+        if !chain.is_frozen() {
+            return Err(Error::Absent(log));
+        }
         chain.finish_fenced(&fenced);
         Ok(())
     });

@@ -11,7 +11,7 @@ use driftwood_protocol::timeouts::{
     ANCHOR_VITALS_EVERY, CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, HEARTBEAT_EVERY, LEADER_SILENCE_MAX,
     VITALS_EVERY,
 };
-use driftwood_protocol::{Term, UnsupportedFormat};
+use driftwood_protocol::{ClusterId, Term, UnsupportedFormat};
 use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,8 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 /// What an [`Uplink`] tells its node.
 #[derive(Debug)]
 pub enum UplinkEvent<M> {
+    /// Its `Hello` named no cluster, and it now belongs to this one. `Connected` follows.
+    Joined(ClusterId),
     /// It has found a leader. Reports made before now may have been lost.
     Connected,
     /// It has lost that leader, and is looking for one.
@@ -52,10 +54,18 @@ pub struct Uplink {
 
 /// A connection to a controller that has said that it leads.
 struct Leader {
+    cluster: ClusterId,
     term: Term,
     address: String,
     inbound: Inbound,
     outbound: Outbound,
+}
+
+/// What came of calling a controller.
+enum Answer {
+    Leads(Leader),
+    /// It leads this cluster, which is not ours.
+    Foreign(ClusterId),
 }
 
 /// What lasts from one connection to the next.
@@ -93,13 +103,13 @@ impl Uplink {
         &self,
         mut node: Node<R, M, impl FnMut() -> R>,
     ) {
-        let mut highest = Term::default();
+        let (mut hello, mut highest) = (self.hello.clone(), Term::default());
         loop {
             let discard = async { while node.reports.recv().await.is_some() {} };
             let found = tokio::select! {
                 biased;
                 () = discard => return,
-                found = self.find_leader::<M>(highest) => found,
+                found = self.find_leader::<M>(&hello, highest) => found,
             };
             let mut leader = match found {
                 Ok(leader) => leader,
@@ -109,6 +119,9 @@ impl Uplink {
                 }
             };
             highest = leader.term;
+            if hello.cluster.replace(leader.cluster).is_none() {
+                _ = node.events.send(UplinkEvent::Joined(leader.cluster)).await;
+            }
             tracing::info!(term = %leader.term, "connected to the leading controller");
             if node.events.send(UplinkEvent::Connected).await.is_err() {
                 return;
@@ -123,15 +136,31 @@ impl Uplink {
     }
 
     /// Calls every controller at once, so that one that is paused hides no other.
+    ///
+    /// A leader of another cluster is passed over. The mistake may be that controller's, and what
+    /// this node holds must then last until it is undone.
     async fn find_leader<M: DeserializeOwned>(
         &self,
+        hello: &Hello,
         at_least: Term,
     ) -> Result<Leader, UnsupportedFormat> {
         let calls = self.controllers.iter().map(|address| {
             Box::pin(async move {
+                let mut complained_of = None;
                 loop {
-                    match timeout(CONTROL_DIAL_TIMEOUT, self.connect::<M>(address)).await {
-                        Ok(Ok(leader)) if leader.term >= at_least => return Ok(leader),
+                    match timeout(CONTROL_DIAL_TIMEOUT, self.connect::<M>(hello, address)).await {
+                        Ok(Ok(Answer::Leads(leader))) if leader.term >= at_least => {
+                            return Ok(leader);
+                        }
+                        Ok(Ok(Answer::Foreign(theirs))) if complained_of != Some(theirs) => {
+                            complained_of = Some(theirs);
+                            let ours = hello.cluster.unwrap_or_default();
+                            tracing::error!(
+                                "this node belongs to cluster {ours}, but the controller at \
+                                 {address} leads cluster {theirs}; check --controllers, and the \
+                                 stores that both were given"
+                            );
+                        }
                         Ok(Err(error)) if let Some(it) = format_mismatch(&error) => return Err(it),
                         _ => sleep(CONTROL_REDIAL).await,
                     }
@@ -141,14 +170,25 @@ impl Uplink {
         futures::future::select_all(calls).await.0
     }
 
-    async fn connect<M: DeserializeOwned>(&self, address: &str) -> io::Result<Leader> {
+    async fn connect<M: DeserializeOwned>(
+        &self,
+        hello: &Hello,
+        address: &str,
+    ) -> io::Result<Answer> {
         let socket = self.network.connect(address).await?;
         let address = socket.peer.map_or(address.to_owned(), |peer| peer.to_string());
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Json, self.hello.formats).await?;
-        outbound.send(&Greeting::Node(self.hello.clone())).await?;
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Json, hello.formats).await?;
+        outbound.send(&Greeting::Node(hello.clone())).await?;
+        let Down::Cluster(cluster) = inbound.recv::<Down<M>>().await? else {
+            return Err(io::Error::other("the controller did not name its cluster"));
+        };
+        if hello.cluster.is_some_and(|ours| ours != cluster) {
+            return Ok(Answer::Foreign(cluster));
+        }
         match inbound.recv::<Down<M>>().await? {
-            Down::Leading(term) => Ok(Leader { term, address, inbound, outbound }),
+            Down::Leading(term) => {
+                Ok(Answer::Leads(Leader { cluster, term, address, inbound, outbound }))
+            }
             _ => Err(io::Error::other("the controller did not state its term")),
         }
     }
@@ -184,7 +224,7 @@ impl Uplink {
                 down = inbound.recv::<Down<M>>(), if undelivered.is_none() => {
                     silence = Duration::ZERO;
                     match down? {
-                        Down::Leading(_) => {}
+                        Down::Leading(_) | Down::Cluster(_) => {}
                         Down::Message(message) => undelivered = Some(message),
                         Down::Heartbeats(HeartbeatPath { key, are_arriving }) => {
                             node.recipient.send_replace(self.recipient(address, key));

@@ -23,8 +23,8 @@ pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
 use crate::upgrade::{NotUpgraded, Successor};
 use crate::{
-    Boot, Checkpoint, ClockShift, Epoch, FormatLevel, FormatRange, History, KeyProgress, KeyRing,
-    Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
+    Boot, Checkpoint, ClockShift, ClusterId, Epoch, FormatLevel, FormatRange, History, KeyProgress,
+    KeyRing, Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
 };
 
 /// The most ids, hashes or retirements in one message.
@@ -43,24 +43,39 @@ pub fn micros(duration: Duration) -> u64 {
 }
 
 /// The first message on a control connection, after a handshake in which the leader names only the
-/// cluster's format level. A controller that does not lead just hangs up.
+/// cluster's format level. A controller that does not lead just hangs up, and one of another cluster
+/// does so once it has [named its own](Down::Cluster).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
     /// From an executor or an anchor.
     Node(Hello),
     /// From a controller that waits for its turn, with its name. It answers every `Leading`, and the
     /// leader answers that with an empty message if its commits are going through.
-    Follower(String, FormatRange),
+    Follower(ClusterId, String, FormatRange),
     /// From the controller that has taken over.
-    Successor(Term),
-    /// From any node: some of the cluster's own ports. It disconnects once it has received
-    /// `Leading`.
+    Successor(ClusterId, Term),
+    /// From any node: some of the cluster's own ports. It disconnects once it has been
+    /// answered.
     Ports(Vec<String>),
+}
+
+impl Greeting {
+    /// The cluster that the caller belongs to, if it says.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        match self {
+            Self::Node(hello) => hello.cluster,
+            Self::Follower(cluster, ..) | Self::Successor(cluster, _) => Some(*cluster),
+            Self::Ports(_) => None,
+        }
+    }
 }
 
 /// Who an executor or an anchor is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
+    /// Its cluster. An anchor has no store to learn that from, so a new one has none, and then
+    /// belongs to the first that it meets.
+    pub cluster: Option<ClusterId>,
     /// The node's name, which outlives its boots.
     pub name: String,
     /// The machines that tend to fail with it.
@@ -101,12 +116,14 @@ pub enum Up<M> {
 /// What the leading controller sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down<M> {
-    /// It leads in this term. Sent first, then every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY). Nodes reject lower terms.
+    /// It leads in this term. Sent after `Cluster`, then every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY). Nodes reject lower terms.
     Leading(Term),
     /// An order, of the type that goes with the node's role.
     Message(M),
     /// To an executor, once it is admitted and whenever this changes.
     Heartbeats(HeartbeatPath),
+    /// It leads this cluster. Sent first. A node of another hangs up, and is told nothing more.
+    Cluster(ClusterId),
 }
 
 /// From the controller to an executor.

@@ -2,10 +2,12 @@
 //!
 //! ```text
 //!   owner                                  standby
-//!      ◀─ () ─────────────────────────────────     it is not paused, and takes drafts from this caller
+//!      ◀─ ClusterId ──────────────────────────     it is not paused, and takes drafts from this caller
 //!      ── Envelope ──────────────────────────▶
 //!      ── bytes ─────────────────────────────▶     in pieces, until the whole layer has come
 //! ```
+//!
+//! Every cluster counts its programs from 1, so an owner hangs up on a standby of another cluster.
 
 use serde::{Deserialize, Serialize};
 

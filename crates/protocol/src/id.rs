@@ -1,6 +1,7 @@
 //! Numbers that must never be mistaken for one another.
 
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,26 @@ counter! {
 number! {
     /// One life of a node, drawn at random when it joins. An executor's boot also names its log.
     Boot, "{:016x}"
+}
+
+number! {
+    /// A cluster, for life. It is drawn at random, and kept in every store and on every disk.
+    ClusterId, "{:016x}"
+}
+
+/// Text that is not a [`ClusterId`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} is not a cluster's id")]
+pub struct BadClusterId(String);
+
+impl FromStr for ClusterId {
+    type Err = BadClusterId;
+
+    /// Takes only what `Display` writes, so that an id which was cut short is not another one.
+    fn from_str(text: &str) -> Result<Self, BadClusterId> {
+        let id = u64::from_str_radix(text, 16).ok().map(Self);
+        id.filter(|id| id.to_string() == text).ok_or_else(|| BadClusterId(text.to_owned()))
+    }
 }
 
 number! {

@@ -13,6 +13,7 @@
 mod tunnel;
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use driftwood_tls::Connector;
 use futures::future::select_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::debug;
+use tracing::{debug, error};
 use zookeeper_client::{Client, Error, SessionId, SessionState};
 
 /// A request that takes longer is a reason to check on its server.
@@ -49,8 +50,38 @@ const SLOW_REDIAL: Duration = Duration::from_millis(300);
 static FOUND_SILENT: parking_lot::Mutex<BTreeMap<String, Instant>> =
     parking_lot::Mutex::new(BTreeMap::new());
 
+static REQUIREMENT: OnceLock<Requirement> = OnceLock::new();
+
+/// What a znode must hold, for an ensemble to be the one that this process works with.
+pub struct Requirement {
+    /// The znode.
+    pub path: String,
+    /// Says what is wrong with its data, or with its absence.
+    pub objection: Box<Objection>,
+}
+
+type Objection = dyn Fn(Option<&[u8]>) -> Option<String> + Send + Sync;
+
+impl Requirement {
+    /// From now on, no session of this process uses a server that fails it. A new session
+    /// remembers nothing of the last, so it would otherwise go on with whatever ensemble has come up
+    /// at the same addresses. Only the first call counts.
+    pub fn impose(self) {
+        _ = REQUIREMENT.set(self);
+    }
+
+    async fn check(&self, client: &Client) -> Result<Option<String>, Error> {
+        match client.get_data(&self.path).await {
+            Ok((data, _)) => Ok((self.objection)(Some(&data))),
+            Err(Error::NoNode) => Ok((self.objection)(None)),
+            Err(error) => Err(error),
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Connection {
+    has_met_requirement: bool,
     client: Client,
     server: String,
     since: Instant,
@@ -58,7 +89,9 @@ struct Connection {
 
 impl Connection {
     fn is_usable(&self) -> bool {
-        is_connected(&self.client) && FOUND_SILENT.lock().get(&self.server) < Some(&self.since)
+        is_connected(&self.client)
+            && self.has_met_requirement == REQUIREMENT.get().is_some()
+            && FOUND_SILENT.lock().get(&self.server) < Some(&self.since)
     }
 }
 
@@ -188,6 +221,7 @@ fn is_connected(client: &Client) -> bool {
 /// A server grants a session only through a quorum, so the first to do so is a good one.
 async fn dial(server: &str, tls: Option<&Connector>) -> Connection {
     let began = Instant::now();
+    let mut has_objected = false;
     loop {
         let connector = Client::connector()
             .with_session_timeout(SESSION_TIMEOUT)
@@ -200,7 +234,27 @@ async fn dial(server: &str, tls: Option<&Connector>) -> Connection {
         if let Ok(address) = address.inspect_err(|error| debug!(server, %error, "cannot connect"))
             && let Ok(Ok(client)) = timeout(DIAL_TIMEOUT, connector.connect(&address)).await
         {
-            return Connection { client, server: server.to_owned(), since: Instant::now() };
+            let requirement = REQUIREMENT.get();
+            let objection = match requirement {
+                Some(requirement) => timeout(DIAL_TIMEOUT, requirement.check(&client)).await,
+                None => Ok(Ok(None)),
+            };
+            match objection {
+                Ok(Ok(None)) => {
+                    let (server, since) = (server.to_owned(), Instant::now());
+                    return Connection {
+                        has_met_requirement: requirement.is_some(),
+                        client,
+                        server,
+                        since,
+                    };
+                }
+                Ok(Ok(Some(objection))) if !has_objected => {
+                    has_objected = true;
+                    error!("not using the metadata node at {server}: {objection}");
+                }
+                _ => {}
+            }
         }
         sleep(if began.elapsed() < ELECTION { FAST_REDIAL } else { SLOW_REDIAL }).await;
     }

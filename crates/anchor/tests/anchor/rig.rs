@@ -83,7 +83,12 @@ impl Rig {
         let link_address = anchor.link_address().to_owned();
 
         let controllers = vec![format!("127.0.0.1:{}", control.port())];
-        let membership = Membership { name: "anchor-0".into(), rack: "rack-0".into(), controllers };
+        let membership = Membership {
+            cluster: Default::default(),
+            name: "anchor-0".into(),
+            rack: "rack-0".into(),
+            controllers,
+        };
         let (terminate, terminated) = oneshot::channel();
         let anchor = tokio::spawn(anchor.serve(membership, async { _ = terminated.await }));
 
@@ -92,6 +97,7 @@ impl Rig {
                 .await
                 .unwrap();
         reports.recv::<Greeting>().await.unwrap();
+        outbound.push(&Down::<()>::Cluster(Default::default()));
         let (orders, mut unsent) = mpsc::unbounded_channel();
         orders.send(AnchorOrder::Settings(settings())).unwrap();
         let controller = tokio::spawn(async move {

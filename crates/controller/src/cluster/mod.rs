@@ -118,6 +118,8 @@ pub enum Input {
     /// Due every [`TICK`], once all else has been handled. Missed ones are not made up for.
     Tick,
     Connected(SessionId, Hello),
+    /// The answer to `FindLog`.
+    LogFound(SessionId),
     Report(SessionId, Report),
     /// A datagram, which is yet to be verified.
     Heartbeat(Heartbeat),
@@ -159,6 +161,8 @@ pub enum Output {
     Commit(FormatLevel, Vec<Write>),
     /// Seal this log, however long it takes.
     Seal(Boot),
+    /// Look for this log, for as long as the session lasts.
+    FindLog(SessionId, Boot),
     /// Dial this anchor's link address.
     Probe(Boot, String),
     Job(Job),
@@ -351,7 +355,14 @@ impl Cluster {
                 let (name, rack) = (record.hello.clone())
                     .map_or((owner.to_string(), String::new()), |hello| (hello.name, hello.rack));
                 let formats = FormatRange::only(self.leader.format);
-                self.add_node(&Hello { name, rack, boot: owner, role: Role::Executor, formats });
+                self.add_node(&Hello {
+                    cluster: None,
+                    name,
+                    rack,
+                    boot: owner,
+                    role: Role::Executor,
+                    formats,
+                });
                 half_evicted.insert(owner);
             }
             self.add_program(program);
@@ -369,6 +380,7 @@ impl Cluster {
         match input {
             Input::Tick => self.tick(),
             Input::Connected(session, hello) => self.handle_connected(session, hello),
+            Input::LogFound(session) => self.handle_log_found(session),
             Input::Report(session, report) => self.handle_report(session, report),
             Input::Heartbeat(heartbeat) => self.handle_heartbeat(&heartbeat),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),

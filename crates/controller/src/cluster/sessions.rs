@@ -20,6 +20,9 @@ const AWAIT_EXECUTORS_FOR: Duration = Duration::from_millis(500);
 pub struct Session {
     hello: Hello,
     state: SessionState,
+    /// Whether it is an executor whose log we have not seen. If it writes to a log that we cannot
+    /// seal, all that its programs confirm is lost at their next failover.
+    lacks_log: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,7 +41,15 @@ fn is_same_node(known: &BootRecord, hello: &Hello) -> bool {
 
 impl Cluster {
     pub(super) fn handle_connected(&mut self, session: SessionId, hello: Hello) {
-        self.sessions.insert(session, Session { hello, state: SessionState::Waiting });
+        let lacks_log = hello.role == Role::Executor && !self.boots.contains_key(&hello.boot);
+        if lacks_log {
+            self.outputs.push_back(Output::FindLog(session, hello.boot));
+        }
+        self.sessions.insert(session, Session { hello, state: SessionState::Waiting, lacks_log });
+    }
+
+    pub(super) fn handle_log_found(&mut self, session: SessionId) {
+        self.sessions.entry(session).and_modify(|session| session.lacks_log = false);
     }
 
     /// The boot at the other end of `session`, if it has been admitted.
@@ -50,7 +61,7 @@ impl Cluster {
     /// Tries to admit a session that waits. A boot that is not known yet must be `fit`.
     pub(super) fn admit(&mut self, session: SessionId, fit: bool) -> Option<Boot> {
         let waiting = self.sessions.get(&session).filter(|s| s.state == SessionState::Waiting)?;
-        let hello = waiting.hello.clone();
+        let (hello, fit) = (waiting.hello.clone(), fit && !waiting.lacks_log);
         if !self.is_compatible(hello.formats) {
             // Its next handshake tells it why.
             self.set_session_state(session, SessionState::Over);

@@ -186,7 +186,7 @@ impl Cluster {
     }
 
     fn node(&self, hello: &Hello) -> NodeView {
-        let Hello { name, rack, boot, role, formats } = hello;
+        let Hello { name, rack, boot, role, formats, .. } = hello;
         let role = if *role == Role::Executor { NodeRole::Executor } else { NodeRole::Anchor };
         let mut node = NodeView {
             rack: Some(rack.clone()),

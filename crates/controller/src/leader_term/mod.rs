@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Socket};
-use driftwood_protocol::Term;
 use driftwood_protocol::control::Down;
+use driftwood_protocol::{ClusterId, Term};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -53,6 +53,7 @@ enum Done {
 }
 
 pub struct LeaderTerm {
+    cluster_id: ClusterId,
     cluster: Cluster,
     term: Term,
     /// Moved into the commit's task while one is in flight.
@@ -70,6 +71,7 @@ pub struct LeaderTerm {
 
 impl LeaderTerm {
     pub fn new(
+        cluster_id: ClusterId,
         cluster: Cluster,
         writer: MetadataWriter,
         stores: Stores,
@@ -78,6 +80,7 @@ impl LeaderTerm {
     ) -> Self {
         let term = writer.term();
         Self {
+            cluster_id,
             cluster,
             term,
             writer: Some(writer),
@@ -96,7 +99,7 @@ impl LeaderTerm {
     /// Tells the previous leader that it has been replaced. If it cannot reach the metadata store,
     /// it would not find out, and its nodes would stay connected to it.
     pub fn depose(&mut self, control_address: String) {
-        let task = tasks::depose(self.network.clone(), control_address, self.term);
+        let task = tasks::depose(self.network.clone(), control_address, self.cluster_id, self.term);
         self.background.spawn(async move {
             task.await;
             Done::Nothing
@@ -193,11 +196,11 @@ impl LeaderTerm {
             return;
         }
         let (id, term) = (SessionId(self.next_id()), self.term);
-        let format = self.cluster.format_level();
+        let (cluster, format) = (self.cluster_id, self.cluster.format_level());
         let (sender, outgoing) = mpsc::unbounded_channel();
         self.sessions.insert(id, sender);
         self.background.spawn(async move {
-            let reason = session::run(id, term, format, socket, outgoing, &inbox).await;
+            let reason = session::run(id, cluster, term, format, socket, outgoing, &inbox).await;
             _ = inbox.send(Incoming::End(id, reason)).await;
             Done::Nothing
         });
@@ -242,6 +245,14 @@ impl LeaderTerm {
             Output::Seal(log) => {
                 let task = tasks::seal(self.stores.journal.clone(), log);
                 self.urgent.spawn(async move { Done::Input(Input::Sealed(log, task.await)) });
+            }
+            Output::FindLog(session, log) => {
+                let connection = self.sessions.get(&session).map(mpsc::UnboundedSender::downgrade);
+                let is_wanted = move || connection.as_ref().is_some_and(|it| it.strong_count() > 0);
+                let task = tasks::find_log(self.stores.journal.clone(), log, is_wanted);
+                self.background.spawn(async move {
+                    if task.await { Done::Input(Input::LogFound(session)) } else { Done::Nothing }
+                });
             }
             Output::Probe(anchor, address) => {
                 let task = tasks::is_refused(self.network.clone(), address);

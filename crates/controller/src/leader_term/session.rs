@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_net::{Encoding, Inbound, Network, Outbound, Socket, handshake};
 use driftwood_protocol::control::{AnchorOrder, Down, Greeting, Hello, Order, Role, Up};
 use driftwood_protocol::timeouts::{SESSION_SILENCE_MAX, VITALS_EVERY};
-use driftwood_protocol::{FormatLevel, FormatRange, Term};
+use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
@@ -24,7 +24,7 @@ fn role(greeting: &Greeting) -> Option<driftwood_tls::Role> {
         Greeting::Node(Hello { role: Role::Anchor { .. }, .. }) => {
             Some(driftwood_tls::Role::Anchor)
         }
-        Greeting::Follower(..) | Greeting::Successor(_) => Some(driftwood_tls::Role::Controller),
+        Greeting::Follower(..) | Greeting::Successor(..) => Some(driftwood_tls::Role::Controller),
         Greeting::Ports(_) => None,
     }
 }
@@ -63,6 +63,7 @@ pub enum AnyOrder {
 /// Returns when either end hangs up. Ours does so by closing `outgoing`.
 pub async fn run(
     id: SessionId,
+    cluster: ClusterId,
     term: Term,
     format: FormatLevel,
     socket: Socket,
@@ -75,16 +76,24 @@ pub async fn run(
             handshake(socket, Encoding::Json, FormatRange::only(format)).await?;
         io::Result::Ok((inbound.recv::<Greeting>().await?, inbound, outbound))
     };
-    let Ok(Ok((greeting, mut inbound, outbound))) = timeout(GREETING_TIMEOUT, greeted).await else {
+    let Ok(Ok((greeting, mut inbound, mut outbound))) = timeout(GREETING_TIMEOUT, greeted).await
+    else {
         return DisconnectReason::Deliberate;
     };
     if let Some(role) = role(&greeting).filter(|role| !roles.contains(*role)) {
         tracing::warn!("refusing a caller that acts as {role}: its certificate is for {roles}");
         return DisconnectReason::Deliberate;
     }
+    outbound.push(&Outgoing::Cluster(cluster));
+    // The caller complains, with both ids. It calls many times a second, so we do not.
+    if greeting.cluster().is_some_and(|theirs| theirs != cluster) {
+        _ = timeout(GREETING_TIMEOUT, outbound.flush()).await;
+        return DisconnectReason::Deliberate;
+    }
     let listen = async {
         match greeting {
             Greeting::Node(hello) => {
+                let hello = Hello { cluster: Some(cluster), ..hello };
                 let is_executor = hello.role == Role::Executor;
                 _ = inbox.send(Incoming::Input(Input::Connected(id, hello))).await;
                 if is_executor {
@@ -93,10 +102,10 @@ pub async fn run(
                     listen(inbound, inbox, |it| Incoming::Input(Input::AnchorReport(id, it))).await
                 }
             }
-            Greeting::Follower(name, formats) => {
+            Greeting::Follower(_, name, formats) => {
                 listen(inbound, inbox, |()| Incoming::Follower(id, name.clone(), formats)).await
             }
-            Greeting::Successor(successor) => {
+            Greeting::Successor(_, successor) => {
                 _ = inbox.send(Incoming::Successor(successor)).await;
                 DisconnectReason::Deliberate
             }

@@ -12,14 +12,16 @@ use driftwood_journal::Journal;
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Greeting;
-use driftwood_protocol::{Boot, FormatRange, ModuleHash, Position, ProgramId, Term};
+use driftwood_protocol::{Boot, ClusterId, FormatRange, ModuleHash, Position, ProgramId, Term};
 use tokio::time::{sleep, timeout};
 
 use crate::Stores;
 use crate::cluster::{Finding, Job, Layers};
+use crate::metadata_writer::CALL_TIMEOUT;
 
 const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAL_BACK_OFF: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
+const FIND_LOG_EVERY: Duration = Duration::from_millis(250);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
 const TRIAL_KEY: &str = "trial";
@@ -39,20 +41,37 @@ pub async fn seal(journal: Journal, log: Boot) -> Range<Position> {
     }
 }
 
+/// Looks for a log until it is found, or no longer wanted.
+pub async fn find_log(journal: Journal, log: Boot, is_wanted: impl Fn() -> bool) -> bool {
+    let mut has_complained = false;
+    while is_wanted() {
+        match timeout(CALL_TIMEOUT, journal.has_log(log)).await {
+            Ok(Ok(true)) => return true,
+            Ok(Ok(false)) if !std::mem::replace(&mut has_complained, true) => tracing::error!(
+                "an executor is kept out, as its log {log} is not in this metadata store; \
+                 check that both were given the same --metadata"
+            ),
+            _ => {}
+        }
+        sleep(FIND_LOG_EVERY).await;
+    }
+    false
+}
+
 pub async fn is_refused(network: Arc<dyn Network>, address: String) -> bool {
     let dialled = timeout(DIAL_TIMEOUT, network.connect(&address)).await;
     matches!(dialled, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// Keeps trying until the controller at `address` has been told, or is not there.
-pub async fn depose(network: Arc<dyn Network>, address: String, term: Term) {
+pub async fn depose(network: Arc<dyn Network>, address: String, cluster: ClusterId, term: Term) {
     loop {
         let tell = async {
             let socket = network.connect(&address).await?;
             // One that hangs up does not lead any more.
             let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await;
             let Ok((_, mut outbound)) = greeted else { return Ok(()) };
-            outbound.send(&Greeting::Successor(term)).await
+            outbound.send(&Greeting::Successor(cluster, term)).await
         };
         match timeout(DIAL_TIMEOUT, tell).await {
             Ok(Ok(())) => return,

@@ -10,7 +10,7 @@ use driftwood_net::UplinkEvent;
 use driftwood_protocol::control::Secret;
 use driftwood_protocol::{Boot, Epoch, FormatLevel, FormatRange, ModuleHash, ProgramId, fixtures};
 
-use crate::rig::{Rig, until};
+use crate::rig::{CLUSTER, Rig, until};
 
 const DIRECTORIES: [&str; 9] =
     ["cluster", "boots", "apps", "specs", "programs", "access", "damage", "logs", "deleted-logs"];
@@ -68,7 +68,10 @@ async fn a_controller_carries_on_with_the_programs_in_metadata_of_level_1() {
     }
     for fixture in fixtures::read_all("metadata") {
         let rig = Rig::new();
-        for (key, value) in fixture.lines().map(|line| line.split_once(' ').unwrap()) {
+        // The fixture has no ledgers to go with its chains.
+        drop(rig.journal.create(Boot(1)).await.unwrap());
+        let records = fixture.lines().filter(|line| !line.starts_with("logs/"));
+        for (key, value) in records.map(|line| line.split_once(' ').unwrap()) {
             let bytes = value.strip_prefix("0x").map(|digits| hex::decode(digits).unwrap());
             put(&rig, key, bytes.unwrap_or_else(|| value.into())).await;
         }
@@ -105,7 +108,7 @@ async fn older_and_newer_metadata_is_refused_and_left_as_it_was_even_without_a_l
             put(&rig, key, value).await;
             let before = contents(&rig).await;
 
-            let refusal = rig.bind("c0", "").await.0.run().await.unwrap_err().to_string();
+            let refusal = rig.bind("c0", "").await.0.run(CLUSTER).await.unwrap_err().to_string();
             assert!(refusal.contains(&complaint) && refusal.contains("help:"), "{refusal}");
             assert_eq!(contents(&rig).await, before);
         }
@@ -117,7 +120,8 @@ async fn a_node_that_cannot_read_the_clusters_level_is_told_so_and_does_not_join
     let rig = Rig::new();
     let controller = rig.controller("c0", "").await;
     for level in [FormatLevel::NEWEST.0 - 1, FormatLevel::NEWEST.0 + 1] {
-        let (_reports, mut events, _uplink) = rig.uplink(1, FormatRange::only(FormatLevel(level)));
+        let (_reports, mut events, _uplink) =
+            rig.uplink(CLUSTER, 1, FormatRange::only(FormatLevel(level)));
         let Some(UplinkEvent::Refused(why)) = events.recv().await else { panic!("it was let in") };
         assert_eq!(why.level, FormatLevel::NEWEST);
     }

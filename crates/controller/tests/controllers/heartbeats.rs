@@ -8,7 +8,7 @@ use driftwood_protocol::control::{Down, Greeting, Hello, Order, Report, Role, Se
 use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
 use driftwood_protocol::{Boot, FormatRange};
 
-use crate::rig::{Rig, until};
+use crate::rig::{CLUSTER, Rig, until};
 
 #[tokio::test]
 async fn a_heartbeat_reaches_the_leader_on_its_control_port_whatever_else_is_sent_there() {
@@ -21,18 +21,26 @@ async fn a_heartbeat_reaches_the_leader_on_its_control_port_whatever_else_is_sen
     };
     let controller = Controller::bind(config, rig.stores()).await.unwrap();
     let (address, handle) = (controller.control_address(), controller.handle());
-    tokio::spawn(controller.run());
+    tokio::spawn(controller.run(CLUSTER));
     until("it leads", async || matches!(*handle.leadership().borrow(), Leadership::Leading(_)))
         .await;
 
     let (boot, formats) = (Boot(1), FormatRange::SUPPORTED);
+    let _log = rig.journal.create(boot).await.unwrap();
     let socket = network.connect(&address).await.unwrap();
     let sender = network.datagram_sender(&socket.peer.unwrap().to_string()).unwrap();
     let (mut inbound, mut outbound) = handshake(socket, Encoding::Json, formats).await.unwrap();
-    let hello = Hello { name: "e0".into(), rack: "r0".into(), boot, role: Role::Executor, formats };
+    let hello = Hello {
+        cluster: Some(CLUSTER),
+        name: "e0".into(),
+        rack: "r0".into(),
+        boot,
+        role: Role::Executor,
+        formats,
+    };
     outbound.push(&Greeting::Node(hello));
-    outbound.send(&Up::Message(Report::Vitals(Vitals::default()))).await.unwrap();
     for _ in 0..600 {
+        outbound.send(&Up::Message(Report::Vitals(Vitals::default()))).await.unwrap();
         let Down::<Order>::Heartbeats(path) = inbound.recv().await.unwrap() else { continue };
         if path.are_arriving {
             return;

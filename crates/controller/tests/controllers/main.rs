@@ -5,4 +5,5 @@ mod fakes;
 mod formats;
 mod heartbeats;
 mod leadership;
+mod membership;
 mod rig;

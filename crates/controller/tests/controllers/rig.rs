@@ -10,7 +10,7 @@ use driftwood_metadata::Memory;
 use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::audit::Condition;
 use driftwood_protocol::control::{Hello, Order, Recovery, Report, Role, Status, Vitals};
-use driftwood_protocol::{Boot, FormatRange, Position};
+use driftwood_protocol::{Boot, ClusterId, FormatRange, Position};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
@@ -18,6 +18,8 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::fakes::{FaultyMetadata, MemoryNetwork};
+
+pub const CLUSTER: ClusterId = ClusterId(1);
 
 pub struct Rig {
     network: Arc<MemoryNetwork>,
@@ -83,7 +85,8 @@ impl Rig {
     pub async fn controller(&self, name: &str, api_url: &str) -> Running {
         let (controller, metadata) = self.bind(name, api_url).await;
         let handle = controller.handle();
-        let task = tokio::spawn(async move { panic!("{}", controller.run().await.unwrap_err()) });
+        let task =
+            tokio::spawn(async move { panic!("{}", controller.run(CLUSTER).await.unwrap_err()) });
         let running = Running { handle, metadata, task };
         until("it leads or follows", async || running.leads() || running.follows()).await;
         running
@@ -92,6 +95,7 @@ impl Rig {
     /// Connects the executor `e{boot}`, for as long as the set of tasks is kept.
     pub fn uplink(
         &self,
+        cluster: ClusterId,
         boot: u64,
         formats: FormatRange,
     ) -> (mpsc::UnboundedSender<Report>, mpsc::Receiver<UplinkEvent<Order>>, JoinSet<()>) {
@@ -100,6 +104,7 @@ impl Rig {
             network: self.network.clone(),
             controllers: vec!["c0:1".into(), "c1:1".into()],
             hello: Hello {
+                cluster: Some(cluster),
                 rack: name.clone(),
                 name,
                 boot: Boot(boot),
@@ -117,9 +122,10 @@ impl Rig {
 
     /// Starts the executor `e{boot}`.
     pub fn executor(&self, boot: u64) -> JoinHandle<()> {
-        let (reports, mut orders, uplink) = self.uplink(boot, FormatRange::SUPPORTED);
+        let (reports, mut orders, uplink) = self.uplink(CLUSTER, boot, FormatRange::SUPPORTED);
+        let journal = self.journal.clone();
         tokio::spawn(async move {
-            let _uplink = uplink;
+            let (_uplink, _log) = (uplink, journal.create(Boot(boot)).await);
             while let Some(event) = orders.recv().await {
                 let UplinkEvent::Message(order) = event else { continue };
                 answer(order).into_iter().for_each(|report| _ = reports.send(report));

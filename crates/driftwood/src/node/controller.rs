@@ -18,6 +18,7 @@ use rand::rngs::StdRng;
 
 use super::compiler::{CompileLimits, Compiler};
 use super::flags::{Identity, Stores, public_host};
+use super::membership::Joining;
 use super::shared_port;
 use super::store_health::StoreNodes;
 use crate::commands::assignment;
@@ -88,10 +89,11 @@ impl Args {
     }
 
     async fn serve(self, security: &Security, access: Access) -> anyhow::Result<()> {
+        let joining = Joining::begin(&self.identity.dir, &self.stores, security)?;
         let metadata = self.stores.open_metadata(security)?;
         let keys = Keys::new(StdRng::from_os_rng());
         let journal = self.stores.open_journal(metadata.clone(), security, &keys)?;
-        let store = self.stores.open_store(security, &keys)?;
+        let store = joining.guard(self.stores.open_store(security, &keys)?);
 
         // First, so that a controller whose own port is open can stand in for the others.
         let shared = self.shared_listen.map(shared_port::join);
@@ -109,7 +111,6 @@ impl Args {
         });
         let stores = driftwood_controller::Stores { metadata, journal, store, keys };
         tokio::spawn(super::heap::keep_trimmed());
-        tokio::spawn(stores.journal.clone().warm_up(rand::random()));
         let controller = Controller::bind(config, stores.clone()).await;
         let controller =
             controller.with_context(|| format!("cannot listen on {}", self.control_listen))?;
@@ -119,24 +120,35 @@ impl Args {
         let store_nodes = StoreNodes::new(&self.stores, &stores, names, security);
         self.metrics.serve(security, (controller.handle(), store_nodes.clone())).await?;
         let tls = security.tls().map(|tls| tls.connector().clone()).unwrap_or_default();
-        let router =
-            api::router(controller.handle(), stores, store_nodes, compiler, access.clone(), &tls);
+        let router = api::router(
+            controller.handle(),
+            stores.clone(),
+            store_nodes,
+            compiler,
+            access.clone(),
+            &tls,
+        );
         let serve_shared = async {
             let Some(port) = shared else { return pending().await };
             let port = security.for_anyone(Box::new(port.await.context("cannot share a port")?));
             match api::serve(port, router.clone(), access.clone()).await {}
         };
         let leader = (controller.handle(), controller.control_address());
+        // The API answers meanwhile, so that `status` can name the metadata nodes that are down.
+        let run = async {
+            let cluster = joining.join_or_found(&*stores.metadata, &stores.store).await?;
+            tokio::spawn(stores.journal.clone().warm_up(rand::random()));
+            // As a task it shares a thread with its sessions, which then need not wake this one.
+            let ended = tokio::spawn(controller.run(cluster)).await;
+            let Err(error) = ended.context("the controller has panicked")?;
+            Err(error.into())
+        };
         tokio::select! {
             never = ports::announce_with_stores(leader, self.ports(), &self.stores, security) => {
                 match never {}
             }
             failure = serve_shared => failure,
-            // As a task it shares a thread with its sessions, which then need not wake this one.
-            ended = tokio::spawn(controller.run()) => {
-                let Err(error) = ended.context("the controller has panicked")?;
-                Err(error.into())
-            }
+            failure = run => failure,
             never = api::serve(listener, router.clone(), access.clone()) => match never {},
         }
     }

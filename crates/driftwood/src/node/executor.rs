@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::Cache;
-use driftwood_controller::cluster_format;
 use driftwood_encryption::Keys;
 use driftwood_executor::{CheckpointLimits, DraftListener, Executor, Linux, Monitor, Platform};
 use driftwood_protocol::control::millis;
@@ -18,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::compiler::CompileLimits;
 use super::flags::{Controllers, Identity, Stores, public_host};
+use super::membership::Joining;
 use crate::logging::Logging;
 use crate::metrics::Metrics;
 use crate::ports;
@@ -79,42 +79,16 @@ impl Args {
             Arc::new(Linux::new(memory_limit).context("cannot start the executor's threads")?);
         let dir = self.identity.create_dir()?;
         let listener = self.listen_for_drafts(security).await?;
+        let joining = Joining::begin(&dir, &self.stores, security)?;
         let metadata = self.stores.open_metadata(security)?;
         let keys = Keys::new(StdRng::from_os_rng());
-        let executor = Executor {
-            name: self.identity.name,
-            rack: self.identity.rack,
-            controllers: self.controllers.controllers,
-            module_dir: Some(dir.join("modules")),
-            limits: CheckpointLimits {
-                sleep_after: Duration::from_millis(self.sleep_after_ms),
-                evict_above_percent: self.evict_above_percent,
-                ..CheckpointLimits::default()
-                    .within(Duration::from_millis(self.checkpoint_after_ms))
-            },
-            engine: Engine::new(),
-            compiler: Arc::new(self.compile_limits.compiler()),
-            journal: self.stores.open_journal(metadata.clone(), security, &keys)?,
-            cache: Cache::open(
-                dir.join("cache"),
-                self.stores.open_store(security, &keys)?,
-                u64::from(self.cache_gib) << 30,
-            ),
-            keys,
-            network: security.network(),
-            launcher: Arc::new(Processes {
-                command: Box::new(move || super::worker::command(&logging)),
-                dir: dir.join("modules"),
-                runtime: platform.io_runtime(),
-                room_bytes: platform.memory().room_bytes(),
-            }),
-            platform,
-            monitor: Monitor::default(),
-        };
-        self.metrics.serve(security, executor.monitor.clone()).await?;
+        let journal = self.stores.open_journal(metadata.clone(), security, &keys)?;
+        let store = joining.guard(self.stores.open_store(security, &keys)?);
+        let monitor = Monitor::default();
+        self.metrics.serve(security, monitor.clone()).await?;
         let own = self.listen.iter().flat_map(|listen| ports::address_aliases(listen, None));
         let own = own.chain(self.metrics.ports(None)).collect();
-        ports::announce(security.network(), executor.controllers.clone(), own);
+        ports::announce(security.network(), self.controllers.controllers.clone(), own);
 
         let leave = CancellationToken::new();
         let mut terminate = signal(SignalKind::terminate())?;
@@ -126,7 +100,35 @@ impl Args {
         };
         let run = async {
             // An executor creates its log in the metadata store before any controller could refuse it.
-            leave.run_until_cancelled(cluster_format(&*metadata)).await.transpose()?;
+            let joined = leave.run_until_cancelled(joining.join(&*metadata, &store)).await;
+            let Some(cluster) = joined.transpose()? else { return Ok(()) };
+            let executor = Executor {
+                cluster,
+                name: self.identity.name.clone(),
+                rack: self.identity.rack.clone(),
+                controllers: self.controllers.controllers.clone(),
+                module_dir: Some(dir.join("modules")),
+                limits: CheckpointLimits {
+                    sleep_after: Duration::from_millis(self.sleep_after_ms),
+                    evict_above_percent: self.evict_above_percent,
+                    ..CheckpointLimits::default()
+                        .within(Duration::from_millis(self.checkpoint_after_ms))
+                },
+                engine: Engine::new(),
+                compiler: Arc::new(self.compile_limits.compiler()),
+                journal,
+                cache: Cache::open(dir.join("cache"), store, u64::from(self.cache_gib) << 30),
+                keys,
+                network: security.network(),
+                launcher: Arc::new(Processes {
+                    command: Box::new(move || super::worker::command(&logging)),
+                    dir: dir.join("modules"),
+                    runtime: platform.io_runtime(),
+                    room_bytes: platform.memory().room_bytes(),
+                }),
+                platform,
+                monitor,
+            };
             anyhow::Ok(executor.run(listener, leave.clone()).await?)
         };
         tokio::select! {

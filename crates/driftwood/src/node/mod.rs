@@ -8,6 +8,7 @@ pub mod executor;
 pub mod flags;
 pub mod heap;
 mod journal;
+pub mod membership;
 pub mod metadata;
 mod reload;
 mod server;

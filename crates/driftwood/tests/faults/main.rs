@@ -14,6 +14,7 @@ mod effects;
 mod gate;
 mod memory;
 mod misbehaviour;
+mod mistakes;
 mod moves;
 mod partitions;
 mod replacements;

@@ -3,11 +3,12 @@
 use anyhow::{Context, Result};
 use driftwood::cluster_file::{ClusterFile, Role};
 use driftwood::commands::block_on;
+use driftwood::node::membership::marks;
 use driftwood_lab::{Load, Workload};
 use driftwood_net::{Encoding, MutualTls, Network, handshake};
 use driftwood_protocol::control::{self, Greeting, Hello};
 use driftwood_protocol::link::ToAnchor;
-use driftwood_protocol::{Boot, FormatRange};
+use driftwood_protocol::{Boot, ClusterId, FormatRange};
 use driftwood_tls::Credentials;
 use serde_json::Value;
 
@@ -20,14 +21,22 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     let file = file_of(&cluster)?;
     let key_of = |node: &str| Credentials::load(&cluster.dir().join("certs").join(node));
     let (anchor, executor) = (key_of("anchor-0")?, key_of("executor-0")?);
+    let id = marks::read(&cluster.node("controller-0")?.dir)?[0];
     let formats = FormatRange::SUPPORTED;
     let hello = |role| {
-        Greeting::Node(Hello { name: "spy".into(), rack: "r".into(), boot: Boot(1), role, formats })
+        Greeting::Node(Hello {
+            cluster: Some(id),
+            name: "spy".into(),
+            rack: "r".into(),
+            boot: Boot(1),
+            role,
+            formats,
+        })
     };
     let as_executor = hello(control::Role::Executor);
     let as_anchor =
         hello(control::Role::Anchor { link_address: "h:1".into(), url: "ws://h:2".into() });
-    let as_controller = &Greeting::Follower("spy".into(), formats);
+    let as_controller = &Greeting::Follower(id, "spy".into(), formats);
     let is_accepted = async |key: &Credentials, greeting: &Greeting| {
         let mut is_accepted = false;
         for controller in file.with_role(Role::Controller) {
@@ -45,7 +54,7 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
         let socket = MutualTls(key.clone()).connect(&standby).await?;
         let greeted = handshake(socket, Encoding::Compact, formats).await;
         let Ok((mut inbound, _outbound)) = greeted else { return Ok(false) };
-        anyhow::Ok(inbound.recv::<()>().await.is_ok())
+        anyhow::Ok(inbound.recv::<ClusterId>().await.is_ok())
     };
 
     block_on(async {

@@ -49,6 +49,7 @@ async fn pose_as_anchor(network: &dyn Network, controller: &str) -> Option<Secre
         handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await.ok()?;
     let role = control::Role::Anchor { link_address: "127.0.0.1:1".into(), url: "ws://x".into() };
     let hello = Hello {
+        cluster: None,
         name: "impostor".into(),
         rack: "r".into(),
         boot: Boot(rand::random()),

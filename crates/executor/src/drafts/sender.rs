@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::{FormatRange, Layer};
+use driftwood_protocol::{ClusterId, FormatRange, Layer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -22,6 +22,7 @@ const REDIAL: Duration = Duration::from_millis(500);
 /// The connections to standbys, each of which lasts while some [`Route`] leads over it.
 pub struct Senders {
     network: Arc<dyn Network>,
+    cluster: ClusterId,
     by_address: Mutex<BTreeMap<String, Weak<Sender>>>,
 }
 
@@ -55,8 +56,8 @@ struct Queue {
 }
 
 impl Senders {
-    pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, by_address: Mutex::default() }
+    pub fn new(network: Arc<dyn Network>, cluster: ClusterId) -> Self {
+        Self { network, cluster, by_address: Mutex::default() }
     }
 
     pub fn route(&self, sender: Incarnation, address: String) -> Route {
@@ -64,7 +65,9 @@ impl Senders {
         senders.retain(|_, connection| connection.strong_count() > 0);
         let connection = senders.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
             let shared = Arc::<Shared>::default();
-            let task = tokio::spawn(shared.clone().deliver(self.network.clone(), address.clone()));
+            let deliver =
+                shared.clone().deliver(self.network.clone(), self.cluster, address.clone());
+            let task = tokio::spawn(deliver);
             Arc::new(Sender { shared, _task: AbortOnDropHandle::new(task) })
         });
         senders.insert(address, Arc::downgrade(&connection));
@@ -96,9 +99,15 @@ impl Drop for Route {
 }
 
 impl Shared {
-    async fn deliver(self: Arc<Self>, network: Arc<dyn Network>, address: String) {
+    async fn deliver(
+        self: Arc<Self>,
+        network: Arc<dyn Network>,
+        cluster: ClusterId,
+        address: String,
+    ) {
         loop {
-            if let Ok(Ok((inbound, outbound))) = timeout(TIMEOUT, dial(&*network, &address)).await {
+            let dialled = timeout(TIMEOUT, dial(&*network, cluster, &address)).await;
+            if let Ok(Ok((inbound, outbound))) = dialled {
                 self.queue.lock().sent = Some(BTreeMap::new());
                 self.is_open.store(true, Ordering::Relaxed);
                 let Err(error) = self.carry(inbound, outbound).await;
@@ -142,10 +151,18 @@ impl Queue {
 }
 
 /// A paused executor still accepts connections, so one counts only once it has been answered.
-async fn dial(network: &dyn Network, address: &str) -> io::Result<(Inbound, Outbound)> {
+async fn dial(
+    network: &dyn Network,
+    ours: ClusterId,
+    address: &str,
+) -> io::Result<(Inbound, Outbound)> {
     let (mut inbound, outbound) =
         handshake(network.connect(address).await?, Encoding::Compact, FormatRange::SUPPORTED)
             .await?;
-    inbound.recv::<()>().await?;
+    let theirs: ClusterId = inbound.recv().await?;
+    if theirs != ours {
+        tracing::warn!("the standby at {address} belongs to cluster {theirs}, and not to {ours}");
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
     Ok((inbound, outbound))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use driftwood_net::pre_auth::PreAuthQueue;
 use driftwood_net::{Encoding, Inbound, Listener, Socket, handshake};
 use driftwood_protocol::control::{Incarnation, Memory};
-use driftwood_protocol::{Epoch, FormatRange, Layer, Lineage, ProgramId};
+use driftwood_protocol::{ClusterId, Epoch, FormatRange, Layer, Lineage, ProgramId};
 use driftwood_tls::Role;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -93,12 +93,16 @@ impl DraftStore {
 }
 
 /// Fills `store` with what owners send.
-pub async fn receive(listener: Box<dyn Listener>, store: Arc<DraftStore>) -> Infallible {
-    let greet = |socket: Socket| async {
+pub async fn receive(
+    listener: Box<dyn Listener>,
+    cluster: ClusterId,
+    store: Arc<DraftStore>,
+) -> Infallible {
+    let greet = move |socket: Socket| async move {
         socket.roles.contains(Role::Executor).then_some(())?;
         let (inbound, mut outbound) =
             handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.ok()?;
-        outbound.send(&()).await.ok()?;
+        outbound.send(&cluster).await.ok()?;
         Some((inbound, outbound))
     };
     let (mut arrivals, mut owners) = (PreAuthQueue::new(listener, greet), JoinSet::new());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Status};
-use driftwood_protocol::{Epoch, History, Position, ProgramId, Span, Spec};
+use driftwood_protocol::{Epoch, History, Page, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -192,4 +192,15 @@ fn last_block(layer: &[u8]) -> Range<usize> {
 
 fn find_last(bytes: &[u8], part: &[u8]) -> usize {
     bytes.windows(part.len()).rposition(|it| it == part).unwrap()
+}
+
+/// Its history does not say how much of the log is its own, so it would begin again without that.
+#[tokio::test(start_paused = true)]
+async fn an_incarnation_that_was_forgotten_is_not_started_again() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    assert_eq!(rig.during(user.ask(b'a')).await, b'a');
+    for items in [Vec::new(), vec![rig.program.clone()]] {
+        rig.order(Order::Sync(Page { items, is_first: true, is_last: true }));
+    }
+    rig.until_boot_ends().await;
 }

@@ -62,7 +62,14 @@ pub async fn appends_racing_several_sealers_all_lie_before_one_end(rig: Rig) {
     rig.assert_holds(0..range.end.0).await;
 }
 
-pub async fn a_log_sealed_before_it_exists_cannot_be_created(rig: Rig) {
+pub async fn an_absent_log_is_not_taken_for_an_empty_one(rig: Rig) {
+    assert_eq!(rig.journal.seal(rig.log).await, Err(Error::Absent(rig.log)));
+    rig.journal.delete(rig.log).await.unwrap();
+    assert_eq!(rig.journal.has_log(rig.log).await, Ok(false));
+}
+
+pub async fn a_log_sealed_before_it_has_a_ledger_cannot_be_created(rig: Rig) {
+    rig.journal.chains.register(rig.log).await.unwrap();
     assert_eq!(rig.journal.seal(rig.log).await, Ok(positions(0..0)));
     assert_eq!(rig.journal.create(rig.log).await.err(), Some(Error::Sealed(rig.log)));
     rig.journal.delete(rig.log).await.unwrap();

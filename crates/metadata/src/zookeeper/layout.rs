@@ -36,6 +36,11 @@ pub(super) fn key_path(key: &str) -> String {
     format!("{}/{name}", dir_path(dir))
 }
 
+/// The value in a key's data.
+pub(super) fn value(data: &[u8]) -> Option<&[u8]> {
+    data.get(4..)
+}
+
 pub(super) fn decode(data: Vec<u8>, stat: &Stat) -> Result<Versioned, Error> {
     let Some(generation) = data.first_chunk().copied().map(u32::from_be_bytes) else {
         return Err(Error::UnexpectedError(format!("a znode under {ROOT} is not Driftwood's")));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use driftwood_tls::Credentials;
-use driftwood_zookeeper::Session;
+use driftwood_zookeeper::{Requirement, Session};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 use zookeeper_client::{
@@ -41,6 +41,17 @@ impl ZooKeeper {
     #[must_use]
     pub fn with_tls(self, tls: Option<&Credentials>) -> Self {
         Self { session: self.session.with_tls(tls.map(|tls| tls.connector().clone())) }
+    }
+
+    /// Keeps every client in this process, of this crate or another, away from ensembles in which
+    /// `objection` finds fault with the value of `key`.
+    pub fn require(
+        key: &str,
+        objection: impl Fn(Option<&[u8]>) -> Option<String> + Send + Sync + 'static,
+    ) {
+        let objection =
+            Box::new(move |data: Option<&[u8]>| objection(data.and_then(layout::value)));
+        Requirement { path: layout::key_path(key), objection }.impose();
     }
 
     async fn client(&self, deadline: Instant) -> Result<Client, Error> {

@@ -43,7 +43,8 @@ impl Cluster {
             new(listeners, config, Options::default()).expect("its addresses are good")
         };
         let (name, controllers) = (host.to_string(), self.control_addresses());
-        let membership = Membership { name, rack: rack(host), controllers };
+        let membership =
+            Membership { cluster: Default::default(), name, rack: rack(host), controllers };
         let mut anchor = make(Anchor::on);
         loop {
             let old = anchor.handover();

@@ -9,6 +9,7 @@ use driftwood_encryption::Keys;
 use driftwood_executor::{DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
+use driftwood_protocol::ClusterId;
 use driftwood_runtime::World;
 use driftwood_worker::InProcess;
 use rand::SeedableRng;
@@ -20,6 +21,8 @@ use super::{Cluster, FLAWED_ARTIFACT_KEY, bookie_address, rack};
 use crate::guest::{self, BUILD};
 use crate::world::net::Tcp;
 use crate::world::{self, Host, chance, sleep};
+
+const CLUSTER: ClusterId = ClusterId(1);
 
 impl Cluster {
     /// Runs the node that belongs on `host`, until it exits.
@@ -59,6 +62,7 @@ impl Cluster {
         };
         let keys = no_keys();
         Executor {
+            cluster: CLUSTER,
             name: host.to_string(),
             rack: rack(host),
             controllers: self.control_addresses(),
@@ -108,7 +112,7 @@ impl Cluster {
         };
         let controller = Controller::bind(config, stores).await.expect("its address is free");
         self.on(host, |computer| computer.controller = Some(controller.handle()));
-        let Err(error) = controller.run().await;
+        let Err(error) = controller.run(CLUSTER).await;
         world::violate(error);
     }
 

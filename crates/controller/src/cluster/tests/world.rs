@@ -159,6 +159,7 @@ impl World {
         node.unread.clear();
         let hello = node.hello.clone();
         self.inputs.push_back(Input::Connected(session, hello));
+        self.inputs.push_back(Input::LogFound(session));
         self.heartbeat(name);
         self.run_until_idle();
     }
@@ -332,6 +333,7 @@ impl World {
             Output::Reply(request, reply) => _ = self.replies.insert(request, reply),
             Output::Commit(_, writes) => assert!(self.held_commit.replace(writes).is_none()),
             Output::Seal(log) => self.held_seals.push(log),
+            Output::FindLog(..) => {}
             Output::Probe(boot, _) => {
                 if self.nodes.values().all(|node| node.hello.boot != boot) {
                     self.inputs.push_back(Input::Refused(boot));

@@ -18,11 +18,12 @@ use driftwood_anchor::{
 use driftwood_protocol::Boot;
 use driftwood_tls::{Acceptor, Credentials};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 
 pub use self::succession::is_serving;
 use self::succession::{Incumbent, Ports, Predecessor};
 use super::flags::{Controllers, Identity};
-use super::reload;
+use super::{membership, reload};
 use crate::metrics::{self, Metrics};
 use crate::security::Security;
 use crate::{ports, replacement};
@@ -106,8 +107,10 @@ impl Args {
     async fn serve(self, dir: &Path, security: &Security) -> anyhow::Result<()> {
         let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
         let (tls, trust) = self.certificates(security)?;
+        let cluster = membership::recall(dir).first().copied();
         let (predecessor, ports) = if self.replace {
-            let welcome = welcome::check(&*security.network(), &self.controllers.controllers).await;
+            let controllers = &self.controllers.controllers;
+            let welcome = welcome::check(&*security.network(), controllers, cluster).await;
             welcome.context("cannot take over: no controller lets us in")?;
             Predecessor::call(dir).await.map(|(predecessor, ports)| (Some(predecessor), ports))?
         } else {
@@ -131,7 +134,14 @@ impl Args {
             [ports::address_aliases(&self.link_listen, advertise), self.metrics.ports(advertise)];
         ports::announce(security.network(), controllers.clone(), own.concat());
         let Identity { name, rack, .. } = self.identity;
-        let membership = Membership { name, rack, controllers };
+        let (cluster, mut joined) = watch::channel(cluster);
+        let dir = dir.to_owned();
+        tokio::spawn(async move {
+            if let Ok(Some(cluster)) = joined.wait_for(Option::is_some).await.map(|it| *it) {
+                tokio::task::spawn_blocking(move || membership::remember(&dir, cluster));
+            }
+        });
+        let membership = Membership { cluster, name, rack, controllers };
         tokio::select! {
             served = anchor.serve(membership, async { _ = terminate.recv().await }) => Ok(served?),
             () = Incumbent { handover, ports, boot, identity }.await_successor() => Ok(()),

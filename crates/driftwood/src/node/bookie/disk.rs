@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tempfile::NamedTempFile;
 
-use crate::report::failure;
+use crate::node::membership::Claim;
 
 pub(super) const JOURNAL: &str = "journal";
 pub(super) const LEDGERS: &str = "ledgers";
@@ -28,6 +28,17 @@ pub struct Disk(PathBuf);
 impl Disk {
     pub fn new(dir: &Path) -> Self {
         Self(dir.to_owned())
+    }
+
+    /// The clusters that its cookies name.
+    pub(in crate::node) fn claims(&self) -> Vec<Claim> {
+        let claim = |part| {
+            let cookie = fs::read_to_string(self.0.join(part).join("current").join(COOKIE)).ok()?;
+            let cluster = cookie.lines().find_map(|line| line.strip_prefix(CLUSTER_FIELD))?;
+            let place = format!("--dir {}", self.0.display());
+            Some(Claim { place, cluster: cluster.trim_matches('"').parse().ok()? })
+        };
+        [JOURNAL, LEDGERS].into_iter().filter_map(claim).collect()
     }
 
     /// Marks the disk as that of the bookie at `address` in `cluster`, and returns the mark.
@@ -43,13 +54,6 @@ impl Disk {
         for part in [JOURNAL, LEDGERS] {
             let dir = self.0.join(part).join("current");
             let found = fs::read_to_string(dir.join(COOKIE)).unwrap_or_default();
-            // The bookie would find none of its ledgers in the metadata, and delete them all.
-            if found.lines().any(|line| line.starts_with(CLUSTER_FIELD) && line != cluster_line) {
-                return Err(failure(
-                    "this disk belongs to another cluster",
-                    "check --metadata; to give up the entries on this disk, delete the directory",
-                ));
-            }
             if found != cookie {
                 stamp(&dir, &cookie).with_context(|| format!("cannot write {}", dir.display()))?;
             }
@@ -100,11 +104,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_disk_may_change_its_address_but_not_its_cluster() {
+    fn a_disk_may_change_its_address_and_still_names_its_cluster() {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::new(dir.path());
-        disk.claim("a:1", "ours").unwrap();
-        assert!(disk.claim("b:1", "ours").unwrap().contains("b:1"));
-        assert!(disk.claim("b:1", "theirs").unwrap_err().to_string().contains("another cluster"));
+        assert!(disk.claims().is_empty());
+        let ours = driftwood_protocol::ClusterId(7);
+        disk.claim("a:1", &ours.to_string()).unwrap();
+        assert!(disk.claim("b:1", &ours.to_string()).unwrap().contains("b:1"));
+        assert_eq!(Vec::from_iter(disk.claims().iter().map(|it| it.cluster)), [ours; 2]);
     }
 }

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 pub(super) use self::disk::Disk;
-use super::server;
+use super::{membership, server};
 use crate::commands::block_on;
 use crate::metrics::Server;
 use crate::report::failure;
@@ -112,7 +112,7 @@ impl Args {
                 room = disk_space::wait(&dir) => room?,
                 never = make_room(&catalog, &dir) => match never {},
             }
-            self.count_boot(&catalog, &address, &dir).await
+            self.count_boot(&catalog, &address, &dir, security).await
         };
         block_on(start).with_context(|| format!("cannot start BookKeeper in {}", dir.display()))?;
         Ok(Registered { args: self, java, catalog, host, dir, address })
@@ -146,10 +146,21 @@ impl Args {
         catalog: &ZooKeeper,
         address: &str,
         dir: &Path,
+        security: &Security,
     ) -> anyhow::Result<()> {
-        let proposal = format!("{:032x}", rand::random::<u128>());
-        let cluster = retry_forever(async || catalog.initialise(&proposal).await).await;
-        let cookie = Disk::new(dir).claim(address, &cluster)?;
+        let (disk, url) = (Disk::new(dir), &self.metadata);
+        let metadata = driftwood_metadata::open(url, security.tls())?;
+        // With another cluster's metadata, the bookie would find none of its ledgers listed.
+        let cluster = membership::join_or_found(&*metadata, url, &disk.claims(), security).await?;
+        let cluster = cluster.to_string();
+        let instance = retry_forever(async || catalog.initialise(&cluster).await).await;
+        if instance != cluster {
+            return Err(failure(
+                format!("the ledgers in {url} belong to cluster {instance}, and not to {cluster}"),
+                "a cluster needs metadata nodes of its own",
+            ));
+        }
+        let cookie = disk.claim(address, &cluster)?;
         retry_forever(async || {
             catalog.register_boot(address, &self.server.identity.rack, &cookie).await
         })

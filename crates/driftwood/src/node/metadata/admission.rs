@@ -9,32 +9,31 @@
 //!   has, so it and the third node have everything between them. The one left out follows later,
 //!   on the first ground.
 //!
-//! The second is how a new ensemble starts, and how one restarts after a power cut.
+//! The second is how a new ensemble starts, and how one restarts after a power cut. It is closed to a
+//! disk that was found empty in an old cluster: the node behind it is empty too, which makes two bad
+//! disks, and most likely two that are not mounted yet.
 //!
 //! A node that knows its disk to be damaged may start only on the first. It counts as behind every
 //! disk that is not empty, since it is the one bad disk and the other two have everything.
+//!
+//! Both grounds count only nodes of [the same cluster](super::identity).
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use driftwood_metadata::{Metadata, ZooKeeper};
-use driftwood_net::{Listener, Network};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use driftwood_protocol::ClusterId;
+use tokio::time::sleep;
 use tracing::warn;
 
 use super::check::Damage;
 use super::config::Ensemble;
 use super::disk::Progress;
-use crate::probe;
+use super::identity::{ask_peers, refuse_strangers};
+use super::peers::{POLL_EVERY, Peer, Rank};
 use crate::security::Security;
 
-/// Follows `Mode: waiting` in the report of a node whose disk is damaged, and is followed by why.
-pub const DAMAGED: &str = "\nDamaged: ";
-
-const POLL_EVERY: Duration = Duration::from_millis(50);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
-const QUERY_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The ground on which a node may vote.
 #[derive(Debug)]
@@ -43,73 +42,54 @@ pub(super) enum Admission {
     AheadOf(String),
 }
 
-/// Orders waiting nodes by how far their disks got. The id breaks ties, so that no two are ahead of
-/// each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    progress: Progress,
-    id: usize,
-}
-
-impl Rank {
-    /// Written like ZooKeeper's own answer to `srvr`, so one question suits a node in any state.
-    fn report(self) -> String {
-        let Self { progress: Progress { epoch, zxid }, id } = self;
-        format!("Mode: waiting\nId: {id}\nEpoch: {epoch}\nZxid: {zxid:#x}\n")
-    }
-
-    fn is_ahead_of(self, report: &str) -> bool {
-        match report.contains(DAMAGED) {
-            true => self.progress != Progress::default(),
-            false => Self::parse(report).is_some_and(|other| other < self),
-        }
-    }
-
-    fn parse(report: &str) -> Option<Self> {
-        let (id, rest) = report.strip_prefix("Mode: waiting\nId: ")?.split_once("\nEpoch: ")?;
-        let (epoch, zxid) = rest.strip_suffix('\n')?.split_once("\nZxid: 0x")?;
-        let (epoch, zxid) = (epoch.parse().ok()?, u64::from_str_radix(zxid, 16).ok()?);
-        Some(Self { progress: Progress { epoch, zxid }, id: id.parse().ok()? })
-    }
-}
-
-/// Waits, for ever if need be, telling whoever asks on `port` how far this node's disk got.
+/// Waits, for ever if need be. A damaged disk has no `rank`. `is_marked` says whether the disk itself
+/// names `cluster`.
 pub(super) async fn wait(
-    port: &mut dyn Listener,
     ensemble: &Ensemble,
-    progress: Result<Progress, &Damage>,
+    rank: Option<Rank>,
+    cluster: ClusterId,
+    is_marked: bool,
     security: &Security,
-) -> Admission {
-    let rank = progress.map(|progress| Rank { progress, id: ensemble.id() });
-    let [first, second] = ensemble.others();
+) -> anyhow::Result<Admission> {
     let network = &*security.server_network();
-    let (report, reminder) = match rank {
-        Ok(rank) => (
-            rank.report(),
-            format!(
-                "this disk may be old, so this node will not vote until {first} and {second} are both \
-                 up; if one is gone for good and this disk is sure to be current, add --trust-disk"
-            ),
-        ),
-        Err(damage) => {
-            let reminder = format!(
-                "this disk is damaged: {damage}; this node answers for nothing until {first} and \
-                 {second} are both up, and have refilled it"
-            );
-            warn!("{reminder}");
-            (format!("Mode: waiting{DAMAGED}{damage}\n"), reminder)
+    let others_serve = async {
+        loop {
+            commit_through(ensemble.others(), security).await;
+            if ask_peers(network, ensemble).await == [Some(Peer::Voting(cluster)); 2] {
+                return Admission::OthersServe;
+            }
+            sleep(POLL_EVERY).await;
+        }
+    };
+    let find_behind = async {
+        loop {
+            let peers = ask_peers(network, ensemble).await;
+            refuse_strangers(cluster, ensemble, peers)?;
+            // In a new cluster, the others learn the id only while all three wait.
+            let all_know = peers.iter().all(|peer| peer.and_then(Peer::cluster) == Some(cluster));
+            let is_ahead = |theirs: Option<Rank>| match (rank, theirs) {
+                (None, _) => false,
+                (Some(own), _) if own.progress > Progress::default() => theirs < rank,
+                (Some(own), theirs) => is_marked && all_know && theirs.is_some_and(|it| it < own),
+            };
+            for (address, peer) in ensemble.others().into_iter().zip(peers) {
+                if let Some(Peer::Waiting(theirs, Some(its))) = peer
+                    && its == cluster
+                    && is_ahead(theirs)
+                {
+                    return Ok(Admission::AheadOf(address));
+                }
+            }
+            sleep(POLL_EVERY).await;
         }
     };
     tokio::select! {
-        () = commit_through([&first, &second], security) => Admission::OthersServe,
-        () = find_behind(network, &first, rank.ok()) => Admission::AheadOf(first.clone()),
-        () = find_behind(network, &second, rank.ok()) => Admission::AheadOf(second.clone()),
-        never = answer(port, &report) => match never {},
-        never = remind(&reminder) => match never {},
+        admission = others_serve => Ok(admission),
+        admission = find_behind => admission,
     }
 }
 
-async fn commit_through(peers: [&String; 2], security: &Security) {
+async fn commit_through(peers: [String; 2], security: &Security) {
     let store = ZooKeeper::new(peers)
         .expect("the ensemble's addresses were checked")
         .with_tls(security.tls());
@@ -117,60 +97,22 @@ async fn commit_through(peers: [&String; 2], security: &Security) {
     while store.get("admission").await.is_err() {}
 }
 
-async fn find_behind(network: &dyn Network, peer: &str, own: Option<Rank>) {
-    let Some(own) = own else { return std::future::pending().await };
+pub(super) async fn remind(ensemble: &Ensemble, damage: Option<&Damage>) -> Infallible {
+    let [first, second] = ensemble.others();
     loop {
-        if probe::ask(network, peer, "srvr").await.is_some_and(|report| own.is_ahead_of(&report)) {
-            return;
+        if let Some(damage) = damage {
+            warn!(
+                "this disk is damaged: {damage}; this node answers for nothing until {first} and \
+                 {second} are both up, and have refilled it"
+            );
         }
-        sleep(POLL_EVERY).await;
-    }
-}
-
-async fn answer(port: &mut dyn Listener, report: &str) -> Infallible {
-    loop {
-        let Ok(mut socket) = port.accept().await else {
-            sleep(POLL_EVERY).await;
-            continue;
-        };
-        // ZooKeeper's clients come here too, and are hung up on.
-        let exchange = async {
-            let mut question = [0; 4];
-            socket.reader.read_exact(&mut question).await?;
-            if &question == b"srvr" {
-                socket.writer.write_all(report.as_bytes()).await?;
-            }
-            socket.writer.shutdown().await
-        };
-        let _ = timeout(QUERY_TIMEOUT, exchange).await;
-    }
-}
-
-async fn remind(reminder: &str) -> Infallible {
-    loop {
         sleep(REMIND_EVERY).await;
-        warn!("{reminder}");
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn rank(epoch: u64, zxid: u64, id: usize) -> Rank {
-        Rank { progress: Progress { epoch, zxid }, id }
-    }
-
-    #[test]
-    fn a_report_cut_short_is_not_taken_for_a_smaller_number() {
-        let report = rank(3, 0x3_0000_00ab, 2).report();
-        assert_eq!(Rank::parse(&report), Some(rank(3, 0x3_0000_00ab, 2)));
-        assert!((0..report.len()).all(|cut| Rank::parse(&report[..cut]).is_none()));
-    }
-
-    #[test]
-    fn a_later_epoch_beats_a_longer_log_as_it_does_in_an_election() {
-        assert!(rank(2, 0x1_0000_0005, 1) > rank(1, 0x1_0000_0009, 3));
-        assert!(rank(1, 0x1_0000_0009, 1) > rank(1, 0x1_0000_0005, 3));
+        if damage.is_none() {
+            warn!(
+                "this disk may be old, so this node will not vote until {first} and {second} are \
+                 both up; if one is gone for good and this disk is sure to be current, add \
+                 --trust-disk"
+            );
+        }
     }
 }

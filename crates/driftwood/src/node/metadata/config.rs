@@ -23,7 +23,7 @@ maxSessionTimeout=60000
 maxClientCnxns=0
 tcpKeepAlive=true
 admin.enableServer=false
-4lw.commands.whitelist=srvr,mntr,ruok
+4lw.commands.whitelist=srvr,mntr,ruok,envi
 
 preAllocSize=4096
 snapSizeLimitInKb=131072

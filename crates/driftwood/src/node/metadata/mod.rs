@@ -4,7 +4,7 @@
 //! as if it had never acknowledged anything newer, and together with one lagging peer it elects a
 //! leader that lacks acknowledged writes. So ZooKeeper starts at once only if [`fingerprint`] shows
 //! the disk to be as it was left. Otherwise this process first waits for [`admission`]. A disk that
-//! fails its [`check`] is never used.
+//! fails its [`check`] is never used, and no node starts beside one of another cluster ([`identity`]).
 
 mod admission;
 mod check;
@@ -12,20 +12,26 @@ mod config;
 mod disk;
 mod files;
 mod fingerprint;
+mod identity;
 mod mode;
+mod peers;
 
 use std::path::PathBuf;
 
 use anyhow::Context;
+use driftwood_net::Listener;
+use driftwood_protocol::ClusterId;
 use tracing::{info, warn};
 
 use self::admission::Admission;
-pub(super) use self::admission::DAMAGED;
-use self::check::Sound;
+use self::check::{Damage, Sound};
 use self::config::Ensemble;
-use self::disk::Disk;
+use self::disk::{Disk, Progress};
 use self::fingerprint::DiskFingerprint;
 pub use self::mode::mode;
+pub(super) use self::peers::DAMAGED;
+use self::peers::Rank;
+pub use self::peers::cluster_of;
 use super::server;
 use crate::commands::block_on;
 use crate::metrics::Server;
@@ -63,8 +69,9 @@ impl Args {
         let (mut java, dir) =
             self.server.prepare(&Server::Metadata { address: ensemble.own() }, security)?;
         block_on(disk_space::wait(&dir))?;
-        block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
+        let cluster = block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
+        java.arg(peers::java_option(cluster));
         config::apply(&mut java, &ensemble, listen, self.heap_mib, security.tls(), &dir)?;
         java.args(self.fingerprint().map(|fingerprint| fingerprint.note()));
         servers::exec(java)
@@ -74,13 +81,13 @@ impl Args {
         self.disk_fingerprint.as_deref().map(DiskFingerprint::new)
     }
 
-    /// Returns when it is safe for ZooKeeper to vote with what is then on `disk`.
+    /// Returns the cluster, once it is safe for ZooKeeper to vote with what is then on `disk`.
     async fn get_ready(
         &self,
         ensemble: &Ensemble,
         disk: &Disk,
         security: &Security,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<ClusterId> {
         // Holding the port also shows that no earlier ZooKeeper of this node is still running.
         let mut port = security
             .server_network()
@@ -89,7 +96,19 @@ impl Args {
             .with_context(|| format!("cannot listen on {}", self.server.listen))?;
         let fingerprint = self.fingerprint();
         let written = fingerprint.as_ref().and_then(|it| it.recognise(disk));
-        let sound = match check::check(disk, written.filter(|_| !self.trust_disk), self.heap_mib)? {
+        let found = check::check(disk, written.filter(|_| !self.trust_disk), self.heap_mib)?;
+        let rank = found.as_ref().map(|sound| Rank { progress: sound.progress, id: ensemble.id() });
+        let network = &*security.server_network();
+        let cluster = match identity::recall(disk)? {
+            Some(cluster) => cluster,
+            None => {
+                let is_empty = rank.is_ok_and(|rank| rank.progress == Progress::default());
+                let fingerprint = self.disk_fingerprint.as_deref();
+                let learn = identity::learn(network, ensemble, disk, is_empty, fingerprint);
+                waiting(&mut *port, ensemble, rank, None, learn).await?
+            }
+        };
+        let sound = match found {
             Ok(sound) if self.trust_disk => {
                 warn!("voting with an unverified disk, as told to");
                 sound
@@ -105,9 +124,10 @@ impl Args {
                 info!("the disk is as this node left it");
                 sound
             }
-            found => {
-                let progress = found.as_ref().map(|sound| sound.progress);
-                match admission::wait(&mut *port, ensemble, progress, security).await {
+            _ => {
+                let is_marked = identity::recall(disk)?.is_some();
+                let wait = admission::wait(ensemble, rank.ok(), cluster, is_marked, security);
+                match waiting(&mut *port, ensemble, rank, Some(cluster), wait).await? {
                     Admission::OthersServe => {
                         info!(
                             "the other two nodes have every write; taking a fresh copy from them"
@@ -127,8 +147,33 @@ impl Args {
                 }
             }
         };
-        fingerprint.map_or(Ok(()), |fingerprint| {
-            fingerprint.record(disk, sound).context("cannot write --disk-fingerprint")
-        })
+        // Peers that start at the same moment would otherwise wait for each other's answers.
+        drop(port);
+        identity::refuse_strangers(
+            cluster,
+            ensemble,
+            identity::ask_peers(network, ensemble).await,
+        )?;
+        identity::remember(disk, cluster)?;
+        if let Some(fingerprint) = fingerprint {
+            fingerprint.record(disk, sound).context("cannot write --disk-fingerprint")?;
+        }
+        Ok(cluster)
+    }
+}
+
+/// Until `wait` ends, tells peers and the operator that this node waits, and with what.
+async fn waiting<T>(
+    port: &mut dyn Listener,
+    ensemble: &Ensemble,
+    rank: Result<Rank, &Damage>,
+    cluster: Option<ClusterId>,
+    wait: impl Future<Output = T>,
+) -> T {
+    tokio::select! {
+        biased;
+        never = admission::remind(ensemble, rank.err()) => match never {},
+        outcome = wait => outcome,
+        never = peers::answer(port, rank, cluster) => match never {},
     }
 }

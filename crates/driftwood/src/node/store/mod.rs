@@ -11,7 +11,8 @@ use anyhow::Context;
 use driftwood_checkpoint::store_nodes;
 
 use self::collector::keep_collected;
-use super::bookie::{self, Tuning};
+use super::bookie::{self, Disk, Tuning};
+use super::membership;
 use crate::commands::block_on;
 use crate::disk_space::LEAST_FREE_BYTES;
 use crate::metrics::Server;
@@ -113,6 +114,7 @@ pub struct Repairer {
 impl Repairer {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
         self.companion.follow_server()?;
+        membership::stay_with(Disk::new(&self.dir).cluster()?.parse()?);
         let ledgers = store_nodes(&self.store, security.tls()).context("bad --store")?;
         let scrub_pause = Duration::from_millis(self.scrub.scrub_pause_ms);
         block_on(async {

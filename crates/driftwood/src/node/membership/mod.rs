@@ -1,0 +1,139 @@
+//! Which cluster a node, its disk and its stores belong to.
+//!
+//! ```text
+//!   the metadata store           the key `cluster/id`
+//!   S3, or the embedded store    an object `cluster/ID`
+//!   the embedded journal         a mark, as `marks` describes
+//!   a journal or store node      BookKeeper's instance id, in ZooKeeper and in the disk's cookie
+//!   any other node's disk        a mark
+//! ```
+//!
+//! The metadata store gets the id first, and is read last. So a place that names a cluster which the
+//! metadata store does not is a mistake, and never a race. It is refused before anything is written.
+
+pub mod marks;
+mod stores;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use driftwood_metadata::{Error, Expect, Metadata, Op, ZooKeeper};
+use driftwood_protocol::ClusterId;
+use tokio::time::sleep;
+use tracing::{debug, info, warn};
+
+pub(super) use self::stores::Joining;
+use crate::report::failure;
+use crate::security::Security;
+
+const KEY: &str = "cluster/id";
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A place that says which cluster it belongs to.
+pub(super) struct Claim {
+    pub place: String,
+    pub cluster: ClusterId,
+}
+
+impl Claim {
+    /// What is wrong, if the metadata store at `url` is that of `found`.
+    fn mismatch(&self, url: &str, found: Option<ClusterId>) -> Option<String> {
+        let Self { place, cluster } = self;
+        (found != Some(*cluster)).then(|| {
+            format!("{place} belongs to cluster {cluster}, but --metadata {url} {}", holds(found))
+        })
+    }
+}
+
+fn holds(found: Option<ClusterId>) -> String {
+    found.map_or("holds no cluster".to_owned(), |cluster| format!("holds cluster {cluster}"))
+}
+
+fn refuse_mismatch(claims: &[Claim], url: &str, found: Option<ClusterId>) -> anyhow::Result<()> {
+    claims.iter().find_map(|claim| claim.mismatch(url, found)).map_or(Ok(()), |mismatch| {
+        Err(failure(
+            mismatch,
+            "nothing has been changed: check the addresses and paths, and that every disk is \
+             mounted; to give a node to another cluster, delete its --dir",
+        ))
+    })
+}
+
+/// The cluster of a node whose disk is only a cache, and which so carries on if that is broken.
+pub(super) fn recall(dir: &Path) -> Vec<ClusterId> {
+    let found = marks::read(dir);
+    found.inspect_err(|error| warn!(%error, "cannot read {}", dir.display())).unwrap_or_default()
+}
+
+/// Marks such a disk.
+pub(super) fn remember(dir: &Path, cluster: ClusterId) {
+    info!(%cluster, "this node belongs to a cluster");
+    if let Err(error) = marks::write(dir, cluster) {
+        warn!(%error, "cannot create {}", marks::path(dir, cluster).display());
+    }
+}
+
+/// Returns the cluster whose metadata is at `url`, if all `claims` agree. If there is none, and
+/// nothing claims that there was, it makes one. It waits out any outage.
+pub(super) async fn join_or_found(
+    metadata: &dyn Metadata,
+    url: &str,
+    claims: &[Claim],
+    security: &Security,
+) -> anyhow::Result<ClusterId> {
+    loop {
+        let found = read_id(metadata).await?;
+        refuse_mismatch(claims, url, found)?;
+        if let Some(cluster) = found {
+            stay_with(cluster);
+            return Ok(cluster);
+        }
+        let value = new_id(url, security).await.to_string().into();
+        let put = Op::Put { key: KEY.to_owned(), value, expect: Expect::Absent };
+        if let Err(error) = metadata.commit(vec![put]).await {
+            debug!(%error, "the cluster's id was not written");
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Our own metadata nodes have drawn one already, since they need it before they can vote.
+async fn new_id(url: &str, security: &Security) -> ClusterId {
+    let network = security.server_network();
+    for address in url.strip_prefix("zk://").into_iter().flat_map(|servers| servers.split(',')) {
+        if let Some(cluster) = super::metadata::cluster_of(&*network, address).await {
+            return cluster;
+        }
+    }
+    ClusterId(rand::random())
+}
+
+async fn read_id(metadata: &dyn Metadata) -> anyhow::Result<Option<ClusterId>> {
+    let mut has_complained = false;
+    loop {
+        match metadata.get(KEY).await {
+            Ok(found) => {
+                let id = found.map(|it| String::from_utf8_lossy(&it.value).parse()).transpose();
+                return id.with_context(|| format!("cannot read `{KEY}` in the metadata store"));
+            }
+            Err(error @ Error::Unavailable(_)) if !has_complained => {
+                has_complained = true;
+                warn!(%error, "waiting for the metadata store");
+            }
+            Err(Error::Unavailable(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Metadata nodes can come back with other disks while this process runs, and the journal's URL or
+/// the store's can name those of another cluster.
+pub(super) fn stay_with(ours: ClusterId) {
+    ZooKeeper::require(KEY, move |value| {
+        let found = value.and_then(|value| String::from_utf8_lossy(value).parse().ok());
+        (found != Some(ours))
+            .then(|| format!("it {}, and this node belongs to cluster {ours}", holds(found)))
+    });
+}

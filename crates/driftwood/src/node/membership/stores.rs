@@ -1,0 +1,235 @@
+//! How a controller or an executor makes sure that its disk and its three stores are one cluster's.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use driftwood_checkpoint::Store;
+use driftwood_controller::cluster_format;
+use driftwood_encryption::Keys;
+use driftwood_metadata::Metadata;
+use driftwood_protocol::ClusterId;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+use super::{Claim, RETRY_PAUSE, join_or_found, marks, read_id, recall, refuse_mismatch, remember};
+use crate::node::flags::Stores;
+use crate::report::failure;
+use crate::security::Security;
+
+/// A node starts while the checkpoint store is down, and leaves it alone until it has answered.
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
+const ASK_STORE_EVERY: Duration = Duration::from_millis(200);
+/// A store that loses all its objects loses its claim too.
+const RENEW_CLAIM_EVERY: Duration = Duration::from_secs(10);
+
+/// A node that has yet to learn its cluster.
+pub struct Joining<'a> {
+    dir: &'a Path,
+    urls: &'a Stores,
+    security: &'a Security,
+}
+
+impl<'a> Joining<'a> {
+    /// Comes before the stores are opened, which would create a directory that is missing.
+    pub fn begin(dir: &'a Path, urls: &'a Stores, security: &'a Security) -> anyhow::Result<Self> {
+        let joining = Self { dir, urls, security };
+        let claims = joining.local_claims()?;
+        if directory(&urls.metadata).is_some_and(|dir| matches!(dir.try_exists(), Ok(false))) {
+            refuse_mismatch(&claims, &urls.metadata, None)?;
+        }
+        Ok(joining)
+    }
+
+    /// Bars `store`, which has just been opened, until it is known to be this cluster's.
+    pub fn guard(&self, store: Store) -> Store {
+        if self.needs_claim() {
+            store.bar(Some("it has yet to say which cluster it belongs to".to_owned()));
+        }
+        store
+    }
+
+    /// Waits for a controller to have made the cluster.
+    pub async fn join(&self, metadata: &dyn Metadata, store: &Store) -> anyhow::Result<ClusterId> {
+        loop {
+            let has_been_led = cluster_format(metadata).await?.is_some();
+            let claims = self.claims(store).await?;
+            let found = read_id(metadata).await?;
+            refuse_mismatch(&claims, &self.urls.metadata, found)?;
+            if let Some(cluster) = found.filter(|_| has_been_led) {
+                super::stay_with(cluster);
+                return self.settle(cluster, store, false).await;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// For a controller, which makes a new cluster if nothing shows an old one.
+    pub async fn join_or_found(
+        &self,
+        metadata: &dyn Metadata,
+        store: &Store,
+    ) -> anyhow::Result<ClusterId> {
+        let is_new = async || anyhow::Ok(cluster_format(metadata).await?.is_none());
+        let (url, mut was_new) = (&self.urls.metadata, is_new().await?);
+        let mut claims = self.claims(store).await?;
+        if was_new {
+            refuse_mismatch(&claims, url, read_id(metadata).await?)?;
+            let remains = self.find_remains(&mut claims).await?;
+            refuse_mismatch(&claims, url, read_id(metadata).await?)?;
+            // Another controller may have been quicker.
+            was_new = is_new().await?;
+            if let Some(place) = remains.filter(|_| was_new) {
+                return Err(failure(
+                    format!("{place} holds programs' data, but --metadata {url} knows of none"),
+                    "nothing has been changed: check the addresses and paths, and that every disk \
+                     is mounted; a new cluster needs empty stores",
+                ));
+            }
+        }
+        let cluster = join_or_found(metadata, url, &claims, self.security).await?;
+        if let Some(journal) = directory(&self.urls.journal).filter(|_| was_new) {
+            marks::write(journal, cluster)
+                .with_context(|| format!("cannot write to {}", journal.display()))?;
+        }
+        self.settle(cluster, store, true).await
+    }
+
+    async fn settle(
+        &self,
+        cluster: ClusterId,
+        store: &Store,
+        may_claim: bool,
+    ) -> anyhow::Result<ClusterId> {
+        // Unlike the checkpoint store, the journal cannot be filled again.
+        if let Some(journal) = directory(&self.urls.journal)
+            && !marks::read(journal)?.contains(&cluster)
+        {
+            let (url, mark) = (&self.urls.journal, marks::path(journal, cluster));
+            return Err(failure(
+                format!("--journal {url} is not the journal of cluster {cluster}"),
+                format!(
+                    "check the path, and that its disk is mounted; if only {} is lost, create it",
+                    mark.display()
+                ),
+            ));
+        }
+        remember(self.dir, cluster);
+        if self.needs_claim() {
+            let store = Ownership { store: store.clone(), cluster, may_claim };
+            _ = timeout(STORE_PATIENCE, store.check()).await;
+            tokio::spawn(store.watch());
+        }
+        Ok(cluster)
+    }
+
+    /// Store nodes are found through the metadata nodes, which are asked whose they are.
+    fn needs_claim(&self) -> bool {
+        !self.urls.store.starts_with("bk://")
+    }
+
+    fn local_claims(&self) -> anyhow::Result<Vec<Claim>> {
+        let mut claims = claims_of(format!("--dir {}", self.dir.display()), recall(self.dir));
+        if let Some(journal) = directory(&self.urls.journal) {
+            let place = format!("--journal {}", self.urls.journal);
+            let found = marks::read(journal).with_context(|| format!("cannot read {place}"))?;
+            claims.extend(claims_of(place, found));
+        }
+        Ok(claims)
+    }
+
+    async fn claims(&self, store: &Store) -> anyhow::Result<Vec<Claim>> {
+        let mut claims = self.local_claims()?;
+        if self.needs_claim()
+            && let Ok(Ok(owners)) = timeout(STORE_PATIENCE, store.owners()).await
+        {
+            claims.extend(claims_of(self.store_name(), owners));
+        }
+        Ok(claims)
+    }
+
+    /// A store in which there have been programs, whether or not it still says whose. This waits for
+    /// the checkpoint store to answer, and adds what it says to `claims`.
+    async fn find_remains(&self, claims: &mut Vec<Claim>) -> anyhow::Result<Option<String>> {
+        if self.needs_claim() {
+            // Unlike the node's own handle, this one is not barred.
+            let keys = Keys::new(StdRng::from_os_rng());
+            let store = self.urls.open_store(self.security, &keys)?;
+            let (owners, layers) = loop {
+                match tokio::try_join!(store.owners(), store.list("programs/")) {
+                    Ok(answers) => break answers,
+                    Err(error) => {
+                        warn!(%error, "a new cluster waits to see that its store is empty")
+                    }
+                }
+                sleep(STORE_PATIENCE).await;
+            };
+            claims.extend(claims_of(self.store_name(), owners));
+            if !layers.is_empty() {
+                return Ok(Some(self.store_name()));
+            }
+        }
+        let files = directory(&self.urls.journal).into_iter().flat_map(fs::read_dir).flatten();
+        let has_ledgers = files.flatten().any(|file| file.path().join("entries").exists());
+        Ok(has_ledgers.then(|| format!("--journal {}", self.urls.journal)))
+    }
+
+    fn store_name(&self) -> String {
+        format!("--store {}", self.urls.store)
+    }
+}
+
+fn directory(url: &str) -> Option<&Path> {
+    url.strip_prefix("file://").map(Path::new)
+}
+
+fn claims_of(place: String, clusters: Vec<ClusterId>) -> Vec<Claim> {
+    clusters.into_iter().map(|cluster| Claim { place: place.clone(), cluster }).collect()
+}
+
+/// Lets a node use the checkpoint store once that says that it is this cluster's, and no other's.
+struct Ownership {
+    store: Store,
+    cluster: ClusterId,
+    /// Only a controller may. An executor that is given a wrong, empty store would otherwise report
+    /// checkpoints that nobody else can find.
+    may_claim: bool,
+}
+
+impl Ownership {
+    async fn watch(self) {
+        let mut last_complaint = None;
+        loop {
+            let complaint = self.check().await.err();
+            if let Some(why) = complaint.as_ref().filter(|_| complaint != last_complaint) {
+                warn!("cannot tell that the checkpoint store is ours: {why}");
+            }
+            match (&complaint, self.may_claim) {
+                (None, false) => return,
+                (None, true) => sleep(RENEW_CLAIM_EVERY).await,
+                (Some(_), _) => sleep(ASK_STORE_EVERY).await,
+            }
+            last_complaint = complaint;
+        }
+    }
+
+    /// An outage changes nothing: what the store last said stands.
+    async fn check(&self) -> Result<(), String> {
+        let (store, ours) = (&self.store, self.cluster);
+        let mut owners = store.owners().await.map_err(|error| error.to_string())?;
+        if owners.is_empty() && self.may_claim {
+            store.claim(ours).await.map_err(|error| error.to_string())?;
+            owners = store.owners().await.map_err(|error| error.to_string())?;
+        }
+        let objection = match owners.iter().find(|owner| **owner != ours) {
+            Some(theirs) => Some(format!("it belongs to cluster {theirs}, and not to {ours}")),
+            None if owners.is_empty() => Some(format!("cluster {ours} has not claimed it")),
+            None => None,
+        };
+        store.bar(objection.clone());
+        objection.map_or(Ok(()), Err)
+    }
+}
