@@ -14,6 +14,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::ledgers::is_lost;
 use crate::{backend, ciphertext};
@@ -28,6 +29,9 @@ const SLOWEST_UPLOAD_BYTES_PER_MS: u64 = 1000;
 /// fetched in parts.
 pub(crate) const PART_BYTES: usize = 8 << 20;
 const PARTS_AT_ONCE: usize = 4;
+/// Across all of a node's downloads. The rest wait here, where no time limit runs, and not in the
+/// store's queues, where a rack's worth of restores would all time out together.
+const PARTS_IN_FLIGHT: usize = 32;
 
 /// The most that S3 takes in one request.
 const MAX_OBJECT_BYTES: usize = 5 << 30;
@@ -81,6 +85,7 @@ pub struct Store {
     keys: Keys,
     /// Why it must not be used for now.
     barred: Arc<Mutex<Option<String>>>,
+    parts: Arc<Semaphore>,
 }
 
 impl Store {
@@ -104,7 +109,8 @@ impl Store {
 
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
-        Self { objects, keys, barred: Arc::default() }
+        let parts = Arc::new(Semaphore::new(PARTS_IN_FLIGHT));
+        Self { objects, keys, barred: Arc::default(), parts }
     }
 
     /// The clusters that have claimed the store. There should be one.
@@ -172,6 +178,7 @@ impl Store {
     }
 
     async fn download(&self, key: &str) -> Result<Buffer, Error> {
+        let permit = self.admit_part().await;
         let first = within(TIMEOUT, key, self.objects(key)?.get(&path(key)?)).await?;
         let meta = first.meta.clone();
         // Store nodes say here where the object is, so that it is looked up only once.
@@ -181,7 +188,7 @@ impl Store {
         let mut contents = ciphertext::buffer(key, size)?;
 
         // The first response offers the whole object, and is abandoned after one part.
-        let mut first = Some(first);
+        let mut first = Some((first, permit));
         let mut parts = Vec::new();
         for (index, part) in contents.chunks_mut(PART_BYTES).enumerate() {
             parts.push(self.get_part(&meta, &options, first.take(), index * PART_BYTES, part));
@@ -190,21 +197,27 @@ impl Store {
         Ok(contents)
     }
 
+    async fn admit_part(&self) -> SemaphorePermit<'_> {
+        self.parts.acquire().await.expect("it is never closed")
+    }
+
     async fn get_part(
         &self,
         meta: &ObjectMeta,
         options: &GetOptions,
-        response: Option<GetResult>,
+        begun: Option<(GetResult, SemaphorePermit<'_>)>,
         offset: usize,
         mut part: &mut [u8],
     ) -> Result<(), Error> {
         let key = meta.location.as_ref();
         let range = offset as u64..(offset + part.len()) as u64;
-        let response = match response {
-            Some(response) => response,
+        let (response, _permit) = match begun {
+            Some(begun) => begun,
             None => {
+                let permit = self.admit_part().await;
                 let options = options.clone().with_range(Some(range.clone()));
-                within(TIMEOUT, key, self.objects.get_opts(&meta.location, options)).await?
+                let request = self.objects(key)?.get_opts(&meta.location, options);
+                (within(TIMEOUT, key, request).await?, permit)
             }
         };
         if (response.meta.size, &response.meta.e_tag) != (meta.size, &meta.e_tag) {

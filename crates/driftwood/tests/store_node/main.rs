@@ -1,5 +1,6 @@
 //! Real store nodes, with their disks lost, rolled back, corrupted and full.
 
+mod clients;
 mod full;
 mod rig;
 mod starting;

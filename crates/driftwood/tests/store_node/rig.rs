@@ -26,7 +26,7 @@ pub struct Rig {
     pub cluster: Cluster,
     pub store: Store,
     pub runtime: Runtime,
-    ledgers: NamedLedgers,
+    pub ledgers: NamedLedgers,
 }
 
 impl Rig {
@@ -45,6 +45,12 @@ impl Rig {
 
     pub fn new() -> Result<Self> {
         Self::up(builder().executors(1).anchors(1), "")
+    }
+
+    pub fn address(&self, node: &str) -> Result<String> {
+        let file = ClusterFile::read(self.cluster.dir())?.context("no cluster.json")?;
+        let mut nodes = file.with_role(cluster_file::Role::Store);
+        Ok(nodes.find(|it| it.name == node).context("no such store node")?.address(0))
     }
 
     pub fn put_all(&self, version: u8) -> Result<()> {

@@ -106,6 +106,7 @@ pub(super) fn apply(
         java.args(TLS_JAVA_OPTIONS);
         java.args(zookeeper_tls(tls).map(|(key, value)| format!("-Dzookeeper.ssl.{key}={value}")));
     }
+    particular.retain(|line| !tuning.settings.lines().any(|setting| key(setting) == key(line)));
     let ours = particular.iter().map(String::as_str).chain([""]);
     let ours = ours.chain(tuning.settings.lines()).chain([""]).chain(SETTINGS.lines());
     // BookKeeper would make a list of a key that appears twice.

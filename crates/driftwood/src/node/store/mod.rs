@@ -35,13 +35,12 @@ flushInterval=60000
 # Each thread waits for the disk, with one entry of 2 MiB.
 numAddWorkerThreads=8
 numReadWorkerThreads=8
-maxAddsInProgressLimit=64
-maxReadsInProgressLimit=128
 
-# A whole entry fits the first buffer that it is received into. A growing one is copied again and again.
-byteBufAllocatorSizeMin=4194304
-byteBufAllocatorSizeInitial=4194304
-byteBufAllocatorSizeMax=4194304
+# No thread waits for a client. The plug-in bounds the requests in progress, and so their memory.
+bookieAuthProviderFactoryClass=driftwood.Admission
+readWorkerThreadsThrottlingEnabled=false
+# Entries whose writers have hung up stay queued for as long as the disk hangs.
+maxPendingAddRequestsPerThread=24
 ";
 
 const JAVA_OPTIONS: &[&str] = &[
