@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -49,12 +50,15 @@ import org.apache.bookkeeper.stats.StatsLogger;
  *
  * <p>Nobody reads these ledgers before they are closed, so fences, keys and the last confirmed entry
  * are not kept.
+ *
+ * <p>Ledger 0 never exists. A read of it gives an I/O error while the disk fails its {@link DiskTest}.
  */
 public final class FilePerLedger implements LedgerStorage {
-    private static final int BLOCK_BYTES = 4096;
+    static final int BLOCK_BYTES = 4096;
     /** The client's largest payload, and a block for the headers. */
     private static final int SLOT_BYTES = (2 << 20) + BLOCK_BYTES;
     private static final int SIZE_BYTES = Integer.BYTES;
+    private static final long DISK_TEST_LEDGER = 0;
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
     private static final ThreadLocal<ByteBuffer> STAGING =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SLOT_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
@@ -68,6 +72,7 @@ public final class FilePerLedger implements LedgerStorage {
     private FileStore disk;
     private long reserveBytes;
     private ByteBufAllocator allocator;
+    private DiskTest diskTest;
 
     @Override
     public void initialize(ServerConfiguration settings, LedgerManager unused, LedgerDirsManager dirs,
@@ -81,6 +86,12 @@ public final class FilePerLedger implements LedgerStorage {
             forReading.add(ExtendedOpenOption.DIRECT);
             forWriting.add(ExtendedOpenOption.DIRECT);
         }
+        diskTest = new DiskTest(dir.resolve("disk-test"), forReading, forWriting, this::isFull);
+    }
+
+    @Override
+    public void start() {
+        diskTest.start();
     }
 
     @Override
@@ -91,13 +102,13 @@ public final class FilePerLedger implements LedgerStorage {
         if (id < 0 || id > Integer.MAX_VALUE || size > SLOT_BYTES - SIZE_BYTES) {
             throw new IOException("entry " + id + " of " + size + " bytes does not fit a slot");
         }
-        if (disk.getUsableSpace() < reserveBytes) {
+        if (isFull()) {
             throw new IOException("the disk is full");
         }
         ByteBuffer slot = STAGING.get().clear().putInt(size);
         entry.getBytes(start, slot.limit(SIZE_BYTES + size));
         slot.limit(wholeBlocks(slot.position())).put(ZEROS, 0, slot.remaining()).flip();
-        try (FileChannel file = FileChannel.open(path(ledger), forWriting)) {
+        try (Closeable watched = diskTest.watch(); FileChannel file = FileChannel.open(path(ledger), forWriting)) {
             // An earlier file of this ledger may have been synced, and deleted since.
             boolean isNew = file.size() == 0;
             while (slot.hasRemaining()) {
@@ -113,8 +124,12 @@ public final class FilePerLedger implements LedgerStorage {
 
     @Override
     public ByteBuf getEntry(long ledger, long id) throws IOException {
+        if (ledger == DISK_TEST_LEDGER) {
+            diskTest.check();
+            throw new Bookie.NoLedgerException(ledger);
+        }
         recent.putIfAbsent(ledger, false);
-        try (FileChannel file = FileChannel.open(path(ledger), forReading)) {
+        try (Closeable watched = diskTest.watch(); FileChannel file = FileChannel.open(path(ledger), forReading)) {
             ByteBuf entry = read(file, ledger, id);
             try {
                 // Repair takes a copy that it can read for a durable one, and the last process may
@@ -152,9 +167,10 @@ public final class FilePerLedger implements LedgerStorage {
         }
     }
 
+    /** A "no" is sent to the client as proof, so an I/O error must not give one. The read then reports it. */
     @Override
     public boolean ledgerExists(long ledger) {
-        return Files.exists(path(ledger));
+        return ledger == DISK_TEST_LEDGER || !Files.notExists(path(ledger));
     }
 
     /** The bookie caches something for each ledger until it hears that the ledger is deleted. */
@@ -169,6 +185,10 @@ public final class FilePerLedger implements LedgerStorage {
     @Override
     public void registerLedgerDeletionListener(LedgerDeletionListener listener) {
         listeners.add(listener);
+    }
+
+    private boolean isFull() throws IOException {
+        return disk.getUsableSpace() < reserveBytes;
     }
 
     private boolean allowsDirectIo() {
@@ -204,7 +224,6 @@ public final class FilePerLedger implements LedgerStorage {
 
     // Every entry is synced as it is added, so there is nothing to flush or to remember.
 
-    @Override public void start() {}
     @Override public void shutdown() {}
     @Override public void flush() {}
     @Override public void setCheckpointSource(CheckpointSource source) {}

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::connection::Connection;
 use crate::proto::entry::Entry;
 use crate::proto::recovery::ReadOutcome;
-use crate::proto::wire::{Frame, Priority, Request, Response, Status};
+use crate::proto::wire::{Frame, IO_ERROR, Priority, Request, Response, Status};
 use crate::{Address, LedgerId, Transport};
 
 /// The most entries that one read asks for.
@@ -145,6 +145,16 @@ async fn exchange(connection: &mut Connection, requests: &[Frame]) -> io::Result
     Ok(verdict.expect("there was a request"))
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("it answered {0:?}")]
+struct Refusal(Status);
+
 fn refusal(status: Status) -> io::Error {
-    io::Error::other(format!("it answered {status:?}"))
+    io::Error::other(Refusal(status))
+}
+
+/// Whether the bookie answered that its disk gave it an error.
+pub fn is_disk_error(error: &io::Error) -> bool {
+    let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(refusal, Some(Refusal(Status::Refused(IO_ERROR))))
 }

@@ -10,7 +10,7 @@ pub type Address = String;
 
 /// How often a bookie had been started. It rises after one process has died and before the next
 /// one serves, so while it stands still, the bookie has forgotten nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BootCount(pub i32);
 
 /// Names one write of a ledger's metadata.
@@ -31,8 +31,9 @@ pub struct Bookie {
 }
 
 impl Bookie {
-    pub(crate) fn is_registered(&self) -> bool {
-        self.state != BookieState::Unregistered
+    /// Whether its copies count, and it does its share of repair.
+    pub fn is_in_service(&self) -> bool {
+        matches!(self.state, BookieState::Writable | BookieState::ReadOnly)
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -49,6 +50,9 @@ pub enum BookieState {
     Unregistered,
     /// It serves what it has, but its disk is full.
     ReadOnly,
+    /// It is registered, but its disk gives errors or it has stopped answering. Only bookies of named
+    /// ledgers are ever found to be so.
+    Failing,
 }
 
 /// Bookies and ledger metadata. No call may wait for ever.

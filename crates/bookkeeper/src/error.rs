@@ -15,8 +15,8 @@ pub enum Error {
     /// it does not.
     #[error("no bookie has a good copy of ledger {0}")]
     Lost(LedgerId),
-    /// Only bookies that have left could have an entry of this named ledger.
-    #[error("the bookies that have ledger {0} are gone")]
+    /// Only bookies that have left, or whose disks give errors, could have an entry of this named ledger.
+    #[error("the bookies that have ledger {0} are gone, or cannot read it")]
     Stranded(LedgerId),
     /// The id is taken by a ledger with another label, or by one that has been closed.
     #[error("ledger {0} already exists")]

@@ -168,7 +168,7 @@ pub fn members_in_doubt(ledger: &Ledger, bookie_list: &[Bookie]) -> Vec<usize> {
     let copy_states = ledger.copy_states().unwrap_or_default();
     let has_intact_copy = |bookie: &Bookie, member: usize| {
         bookie.address == members[member]
-            && bookie.state != BookieState::Unregistered
+            && bookie.is_in_service()
             && copy_states[member] == CopyState::IntactDuring(bookie.boot)
     };
     (0..copy_states.len())

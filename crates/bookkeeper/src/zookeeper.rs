@@ -6,6 +6,7 @@
 //!            available/<address>             ephemeral, the bookie's own; or available/readonly/...
 //!            cookies/<address>               must match the file VERSION on the bookie's disk
 //!   /bookie-boots/<address>                  ours: the rack; the node's version is the boot count
+//!                                            and `\nfailing` follows while the bookie is
 //! ```
 //!
 //! This is BookKeeper's flat layout. The hierarchical one suits ids drawn from a counter; with ids
@@ -38,6 +39,7 @@ pub const AVAILABLE: &str = "/ledgers/available";
 const READ_ONLY: &str = "/ledgers/available/readonly";
 const COOKIES: &str = "/ledgers/cookies";
 const BOOTS: &str = "/bookie-boots";
+pub const FAILING_SUFFIX: &[u8] = b"\nfailing";
 const NAMED_ROOT: &str = "/named";
 const LAYOUT: &str = "2\norg.apache.bookkeeper.meta.FlatLedgerManagerFactory:1";
 pub const PERSISTENT: CreateOptions<'static> = CreateMode::Persistent.with_acls(Acls::anyone_all());
@@ -168,13 +170,15 @@ impl Catalog for ZooKeeper {
             let nodes = read_data(&zk, enrolled.iter().map(|it| boot_path(it))).await?;
             let mut bookies = Vec::new();
             for (address, node) in enrolled.into_iter().zip(nodes) {
-                let (rack, stat) = node.ok_or(ZkError::NoNode)?;
+                let (data, stat) = node.ok_or(ZkError::NoNode)?;
+                let rack = data.strip_suffix(FAILING_SUFFIX);
                 let state = match (read_only.contains(&address), writable.contains(&address)) {
+                    (false, false) => BookieState::Unregistered,
+                    _ if rack.is_some() => BookieState::Failing,
                     (true, _) => BookieState::ReadOnly,
                     (false, true) => BookieState::Writable,
-                    (false, false) => BookieState::Unregistered,
                 };
-                let rack = String::from_utf8_lossy(&rack).into_owned();
+                let rack = String::from_utf8_lossy(rack.unwrap_or(&data)).into_owned();
                 bookies.push(Bookie { address, rack, boot: BootCount(stat.version), state });
             }
             Ok(bookies)

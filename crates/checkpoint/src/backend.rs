@@ -21,13 +21,18 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Opened = Result<Arc<dyn ObjectStore>, Box<dyn Error>>;
 
-pub(crate) fn open(url: &str, tls: Option<&Credentials>) -> Opened {
+pub(crate) enum Backend {
+    StoreNodes(Arc<Ledgers>),
+    Other(Arc<dyn ObjectStore>),
+}
+
+pub(crate) fn open(url: &str, tls: Option<&Credentials>) -> Result<Backend, Box<dyn Error>> {
     match url.split_once("://") {
-        Some(("file", dir)) if !dir.is_empty() => files(dir),
-        Some(("s3", _)) => s3(&Url::parse(url)?, tls),
+        Some(("file", dir)) if !dir.is_empty() => files(dir).map(Backend::Other),
+        Some(("s3", _)) => s3(&Url::parse(url)?, tls).map(Backend::Other),
         Some(("bk", _)) => {
             let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
-            Ok(Arc::new(Ledgers(store_nodes(url, tls).ok_or(expected)?)))
+            Ok(Backend::StoreNodes(Arc::new(Ledgers(store_nodes(url, tls).ok_or(expected)?))))
         }
         _ => Err("expected file:///dir, bk://HOST:PORT,... or s3://bucket?endpoint=URL".into()),
     }

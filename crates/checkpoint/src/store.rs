@@ -16,7 +16,8 @@ use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, Obj
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::ledgers::is_lost;
+use crate::backend::Backend;
+use crate::ledgers::{Ledgers, is_lost};
 use crate::{backend, ciphertext};
 
 /// How long to wait for a response, or for the next part of one.
@@ -86,6 +87,8 @@ pub struct Store {
     /// Why it must not be used for now.
     barred: Arc<Mutex<Option<String>>>,
     parts: Arc<Semaphore>,
+    /// The same as `objects`, if that is the cluster's own store nodes.
+    store_nodes: Option<Arc<Ledgers>>,
 }
 
 impl Store {
@@ -98,7 +101,12 @@ impl Store {
     /// With `tls`, an `endpoint` may be a member of the cluster, and is shown that we are one.
     pub fn open(url: &str, tls: Option<&Credentials>, keys: Keys) -> Result<Self, Error> {
         backend::open(url, tls)
-            .map(|objects| Self::new(objects, keys))
+            .map(|backend| match backend {
+                Backend::StoreNodes(it) => {
+                    Self { store_nodes: Some(it.clone()), ..Self::new(it, keys) }
+                }
+                Backend::Other(objects) => Self::new(objects, keys),
+            })
             .map_err(|reason| Error::BadUrl { url: url.to_owned(), reason: reason.to_string() })
     }
 
@@ -110,7 +118,7 @@ impl Store {
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
         let parts = Arc::new(Semaphore::new(PARTS_IN_FLIGHT));
-        Self { objects, keys, barred: Arc::default(), parts }
+        Self { objects, keys, barred: Arc::default(), parts, store_nodes: None }
     }
 
     /// The clusters that have claimed the store. There should be one.
@@ -175,6 +183,13 @@ impl Store {
         let read = async { objects.get_opts(&path, options).await?.bytes().await };
         let end = within(TIMEOUT, key, read).await?;
         self.keys.key_of(&end).map_err(|why| ciphertext::error(key, why))
+    }
+
+    /// Whether store nodes have given up on an object that they cannot read. It is then worth writing
+    /// again, though a read is [`Error::Unavailable`], since a node that has it may yet return.
+    pub async fn is_given_up(&self, key: &str) -> bool {
+        let Some(ledgers) = &self.store_nodes else { return false };
+        matches!(ledgers.0.open(key).await, Ok(Some(ledger)) if ledger.is_lost())
     }
 
     async fn download(&self, key: &str) -> Result<Buffer, Error> {

@@ -51,7 +51,13 @@ impl Auditor {
         let (key, store) = (object.key(), self.cache.store());
         let was_cached = self.cache.contains(&key);
         match (self.cache.verify(&key).await, self.download(object).await) {
-            (_, Err(unread @ (Error::Unavailable(_) | Error::Unsupported(..)))) => Err(unread),
+            (_, Err(unread @ Error::Unsupported(..))) => Err(unread),
+            // What the store has given up on may be replaced, but is not known to be gone.
+            (local, Err(unread @ Error::Unavailable(_)))
+                if local.is_none() || !store.is_given_up(&key).await =>
+            {
+                Err(unread)
+            }
             // The store's copy is overwritten only while there is another.
             (Some(_), Ok((stored, key_id))) if store.keys().is_old(key_id) => {
                 self.replace(object, stored, Condition::Sound).await

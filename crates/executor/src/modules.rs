@@ -225,7 +225,9 @@ impl Modules {
                 let verified = self.blocking(hash, |it, hash| it.verify(hash, bytes)).await;
                 !matches!(verified, Err(CodeError::Unusable(_)))
             }
-            Err(error @ Error::Unavailable(_)) => return Err(error),
+            Err(error @ Error::Unavailable(_)) if !store.is_given_up(&key).await => {
+                return Err(error);
+            }
             Err(error) => matches!(error, Error::Unsupported(..)),
         };
         if !is_sound && let Some(Ok(ours)) = self.blocking(hash, Templates::read_from_disk).await {

@@ -8,7 +8,7 @@ use crate::repair::members_in_doubt;
 use crate::{Address, Bookie, LedgerId};
 
 /// Something to do to a ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Duty {
     /// Make this member's copy good, or else one on another bookie in its place.
     Restore(Address),
@@ -23,7 +23,7 @@ pub enum Duty {
 /// ledger is everybody's duty, so that whoever marked it on old news also takes the mark away.
 pub fn duties(address: &str, id: LedgerId, ledger: &Ledger, bookie_list: &[Bookie]) -> Vec<Duty> {
     let members = ledger.last_ensemble().1;
-    let present = bookie_list.iter().filter(|it| it.is_registered()).map(|it| &it.address);
+    let present = bookie_list.iter().filter(|it| it.is_in_service()).map(|it| &it.address);
     let present: Vec<_> = present.collect();
     let deputy = members.iter().find(|it| present.contains(it)).or(present.first().copied());
     let is_lost = ledger.has_no_known_copy();
@@ -39,7 +39,7 @@ pub fn duties(address: &str, id: LedgerId, ledger: &Ledger, bookie_list: &[Booki
 
 /// Whether the bookie at `address` is the one to spread this ledger, should it be crowded.
 pub fn is_spreader(address: &str, id: LedgerId, bookie_list: &[Bookie]) -> bool {
-    let present = bookie_list.iter().filter(|it| it.is_registered());
+    let present = bookie_list.iter().filter(|it| it.is_in_service());
     placement::rank(id, &[], present).next().is_some_and(|it| it.address == address)
 }
 
@@ -52,30 +52,45 @@ pub fn crowded_member(ledger: &Ledger, bookie_list: &[Bookie]) -> Option<usize> 
     crowded.filter(|_| bookie_list.iter().any(|bookie| !racks.contains(&&bookie.rack)))
 }
 
+/// How long a duty has been in vain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A bookie that fails it may only be restarting.
+    Recent,
+    /// Bookies that still fail it are done without. The copy is made elsewhere, and if none can be
+    /// read, the ledger counts as lost until one can, so that whoever has its contents writes them again.
+    Overdue,
+}
+
 /// The member whose copy `duty` is about, and the bookies on which to try for a good one, in turn.
 /// `None` if there is nothing left to do.
 pub fn targets<'a>(
     id: LedgerId,
     ledger: &Ledger,
     duty: &Duty,
+    urgency: Urgency,
     bookie_list: &'a [Bookie],
 ) -> Option<(usize, Vec<&'a Bookie>)> {
     let members = ledger.last_ensemble().1;
     let member = match duty {
-        Duty::Restore(address) => members.iter().position(|member| member == address)?,
+        Duty::Restore(address) => {
+            members_in_doubt(ledger, bookie_list).into_iter().find(|&it| members[it] == *address)?
+        }
         Duty::Spread => crowded_member(ledger, bookie_list)?,
     };
     let is_peer = |it: &&Bookie| members.contains(&it.address) && it.address != members[member];
     let peers: Vec<_> = bookie_list.iter().filter(is_peer).collect();
     let outsiders = bookie_list.iter().filter(|it| !members.contains(&it.address));
     let outsiders = placement::rank(id, &peers, outsiders.filter(|it| it.is_writable()));
-    let itself = bookie_list.iter().find(|it| it.address == members[member] && it.is_registered());
+    let itself = bookie_list.iter().find(|it| it.address == members[member] && it.is_in_service());
     let targets = match (duty, itself) {
         (Duty::Spread, _) => {
             let racks = BTreeSet::from_iter(peers.iter().map(|peer| &peer.rack));
             outsiders.filter(|it| !racks.contains(&it.rack)).collect()
         }
-        (Duty::Restore(_), Some(itself)) if itself.is_writable() => vec![itself],
+        (Duty::Restore(_), Some(itself)) if itself.is_writable() && urgency == Urgency::Recent => {
+            vec![itself]
+        }
         // A full bookie most likely has its copy still. Making another would fill the rest.
         (Duty::Restore(_), _) => itself.into_iter().chain(outsiders).collect(),
     };
@@ -91,7 +106,7 @@ mod tests {
     const ID: LedgerId = LedgerId::new(1);
 
     /// Bookies `a`, `b`, `c` and so on. Each is as it was (`.`), has restarted (`r`), has restarted
-    /// and is full (`f`), or is absent (`x`).
+    /// and is full (`f`), is absent (`x`), or has a disk that gives errors (`e`).
     fn bookies(states: &str, racks: &str) -> Vec<Bookie> {
         let bookie = |((address, state), rack): ((char, char), char)| Bookie {
             address: address.into(),
@@ -100,6 +115,7 @@ mod tests {
             state: match state {
                 'x' => BookieState::Unregistered,
                 'f' => BookieState::ReadOnly,
+                'e' => BookieState::Failing,
                 _ => BookieState::Writable,
             },
         };
@@ -123,7 +139,7 @@ mod tests {
 
     fn tried(duty: &Duty, states: &str, racks: &str) -> Option<String> {
         let bookie_list = bookies(states, racks);
-        let (_, targets) = targets(ID, &on_b_and_c(), duty, &bookie_list)?;
+        let (_, targets) = targets(ID, &on_b_and_c(), duty, Urgency::Recent, &bookie_list)?;
         Some(targets.iter().map(|it| &*it.address).collect())
     }
 
@@ -132,7 +148,7 @@ mod tests {
         let assignments = |states| assignments(&on_b_and_c(), &bookies(states, "123"));
         assert_eq!(assignments("r.."), "");
         assert_eq!(assignments(".rr"), "bb cc");
-        assert_eq!(assignments(".x."), "cb");
+        assert_eq!([assignments(".x."), assignments(".e.")], ["cb"; 2]);
         assert_eq!(assignments(".rx"), "bb bc");
         assert_eq!(assignments(".xx"), "ab ac");
     }
@@ -157,5 +173,6 @@ mod tests {
     fn a_copy_is_made_elsewhere_only_if_its_bookie_is_gone_or_is_full_and_lacks_it() {
         let tried = |states| tried(&Duty::Restore("b".into()), states, "3231").unwrap();
         assert_eq!([tried(".r.."), tried(".f.."), tried(".x..")], ["b", "bda", "da"]);
+        assert_eq!([tried(".e.."), tried(".x.e")], ["da", "a"]);
     }
 }

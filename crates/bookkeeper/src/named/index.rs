@@ -3,9 +3,10 @@
 //! ```text
 //!   /named/ids/<id % 256>/W<id>        ephemeral: the ledger is being written
 //!                         L<id>        the closed ledger's metadata, labelled with its name
-//!         /names/<hash>/<name>         id: u64 │ marks: u8, of which 1 is lost and 2 is crowded
+//!         /names/<hash>/<name>         id: u64 │ mark: u8, which is 0, 1 (lost), 2 (crowded) or 4 (damaged)
 //!                       <name>%lost    present while it is lost, so that a listing can tell
-//!         /crowded/<id>                present while it is crowded, so that it can be found
+//!         /lost/<id>                   its name; present while it has that mark, so that it can be found
+//!         /crowded/<id>, /damaged/<id> the same
 //!         /progress/<address>          see `progress.rs`
 //! ```
 //!
@@ -16,6 +17,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use async_trait::async_trait;
 use bytes::{Buf, Bytes};
 use futures::try_join;
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,16 +26,17 @@ use zookeeper_client::{
 };
 
 use super::Listed;
+use super::duties::crowded_member;
 use super::progress::PROGRESS;
 use crate::proto::ledger::Ledger;
 use crate::zookeeper::{
-    AVAILABLE, INSTANCE, PERSISTENT, applied, boot_path, if_exists, read_children, read_data,
+    AVAILABLE, FAILING_SUFFIX, INSTANCE, PERSISTENT, applied, boot_path, if_exists, read_children,
+    read_data,
 };
 use crate::{Bookie, Error, LedgerId, Version, ZooKeeper};
 
 const IDS: &str = "/ids";
 const NAMES: &str = "/names";
-const CROWDED: &str = "/crowded";
 pub const ID_BUCKETS: u64 = 256;
 /// With 400,000 names, a listing of one prefix returns about a hundred.
 const NAME_BUCKETS: u64 = 4096;
@@ -44,26 +47,117 @@ const NODES_PER_REQUEST: usize = 64;
 /// With 400,000 ledgers, this many buckets are 600 kB.
 const ID_BUCKETS_PER_REQUEST: usize = 16;
 
-/// What is wrong with a named ledger.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) struct Marks {
+/// What is wrong with a named ledger. It has at most one mark, the first that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
     /// No copy can be had. It is not deleted, since a disk that has one may yet come back.
-    pub is_lost: bool,
+    Lost = 1,
+    /// One of its copies is known to be missing, corrupt or unreadable.
+    Damaged = 4,
     /// Its copies are in fewer racks than they could be.
-    pub is_crowded: bool,
+    Crowded = 2,
+}
+
+impl Mark {
+    const ALL: [Self; 3] = [Self::Lost, Self::Damaged, Self::Crowded];
+
+    pub(super) fn of(ledger: &Ledger, bookie_list: &[Bookie]) -> Option<Self> {
+        Self::ALL.into_iter().find(|mark| match mark {
+            Self::Lost => ledger.has_no_known_copy(),
+            Self::Damaged => ledger.has_absent_copy(),
+            Self::Crowded => crowded_member(ledger, bookie_list).is_some(),
+        })
+    }
+
+    fn directory(self) -> &'static str {
+        match self {
+            Self::Lost => "/lost",
+            Self::Damaged => "/damaged",
+            Self::Crowded => "/crowded",
+        }
+    }
+}
+
+/// A ledger whose every copy is synced, and which is about to be given its name.
+pub(super) struct Publication<'a> {
+    /// It is reserved.
+    pub id: LedgerId,
+    /// Its label is the name.
+    pub ledger: &'a Ledger,
+    pub members: &'a [&'a Bookie],
+    pub mark: Option<Mark>,
+    /// Whether the ledger that the name means now may be deleted for it.
+    pub may_replace: bool,
+    /// It is reserved in the same transaction, which saves the next write one.
+    pub next: LedgerId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Published {
+    Yes,
+    /// The name means another ledger, which may not be replaced.
+    NameIsTaken,
+    /// The reservation has lapsed, or a member has restarted or is no longer in service.
+    Refused,
+}
+
+/// What writers, readers and repairers need of the index. No call waits for ever, and one that
+/// fails may have been applied.
+#[async_trait]
+pub(super) trait Index: Send + Sync + 'static {
+    /// Keeps bookies from collecting the entries of `id`, for as long as this session lasts.
+    async fn reserve(&self, id: LedgerId) -> Result<(), Error>;
+
+    /// Gives up the reservation of `id`, unless it has been published.
+    async fn release(&self, id: LedgerId) -> Result<(), Error>;
+
+    /// Gives a ledger its name. Since its members are checked, it starts out with no copy in doubt,
+    /// and repair has to look for those only when a bookie changes.
+    async fn publish(&self, publication: &Publication<'_>) -> Result<Published, Error>;
+
+    /// The ledger that `name` means, and its metadata.
+    async fn resolve(&self, name: &str) -> Result<Option<(LedgerId, Bytes)>, Error>;
+
+    async fn delete_names(&self, names: &[String]) -> Result<(), Error>;
+
+    /// Replaces a ledger's metadata and its mark together. Returns `false` if the metadata is no
+    /// longer at that version, or if `checked`, whose copy it vouches for, has restarted.
+    async fn update(
+        &self,
+        id: LedgerId,
+        before: &(Ledger, Version),
+        after: &Ledger,
+        checked: Option<&Bookie>,
+        mark: Option<Mark>,
+    ) -> Result<bool, Error>;
+
+    async fn marked(&self, mark: Mark) -> Result<Vec<LedgerId>, Error>;
+
+    async fn names(&self, prefix: &str) -> Result<Vec<Listed>, Error>;
+
+    /// The ledgers in one of the [`ID_BUCKETS`]. Those with unusable metadata are left out.
+    async fn ledgers_in(&self, bucket: u64) -> Result<Vec<(LedgerId, Ledger)>, Error>;
+
+    /// Says how many copies the repairer at `address` has left, of those that it found in doubt
+    /// while the bookies had this `fingerprint`.
+    async fn report(&self, address: &str, fingerprint: u64, left: usize) -> Result<(), Error>;
+
+    /// Takes a bookie out of service, or puts it back, unless it has restarted. Either counts as a
+    /// restart, since its disk may have forgotten anything.
+    async fn set_failing(&self, bookie: &Bookie, is_failing: bool) -> Result<(), Error>;
 }
 
 /// What a name means.
 #[derive(Clone, Copy)]
 struct Binding {
     id: LedgerId,
-    marks: Marks,
+    mark: Option<Mark>,
     version: i32,
 }
 
-impl ZooKeeper {
-    /// Keeps bookies from collecting the entries of `id`, for as long as this session lasts.
-    pub(super) async fn reserve(&self, id: LedgerId) -> Result<(), Error> {
+#[async_trait]
+impl Index for ZooKeeper {
+    async fn reserve(&self, id: LedgerId) -> Result<(), Error> {
         self.repeat(|zk| async move {
             match zk.create(&reservation_path(id), &[], &EPHEMERAL).await {
                 // Ids are random, so that was an earlier attempt.
@@ -74,26 +168,13 @@ impl ZooKeeper {
         .await
     }
 
-    /// Gives up the reservation of `id`, unless it has been published.
-    pub(super) async fn release(&self, id: LedgerId) -> Result<(), Error> {
+    async fn release(&self, id: LedgerId) -> Result<(), Error> {
         let path = &reservation_path(id);
         self.repeat(|zk| async move { if_exists(zk.delete(path, None).await).map(drop) }).await
     }
 
-    /// Makes the label of the reserved ledger `id` mean it, deletes the ledger that the name meant
-    /// before, and reserves `next`, which saves the next write a transaction.
-    ///
-    /// Returns `false` if the reservation has lapsed, or one of `members` has restarted or is no
-    /// longer registered. A ledger thus starts out with no copy in doubt, and repair has to look
-    /// for those only when a bookie changes.
-    pub(super) async fn publish(
-        &self,
-        id: LedgerId,
-        ledger: &Ledger,
-        members: &[&Bookie],
-        marks: Marks,
-        next: LedgerId,
-    ) -> Result<bool, Error> {
+    async fn publish(&self, publication: &Publication<'_>) -> Result<Published, Error> {
+        let Publication { id, ledger, members, mark, may_replace, next } = *publication;
         let (name, metadata) = (ledger.label().unwrap_or_default(), &ledger.encode());
         self.repeat(|zk| async move {
             // Nearly every name is new, so it is looked up only after a failure.
@@ -111,29 +192,30 @@ impl ZooKeeper {
                     unbind(&mut multi, name, before)?;
                 }
                 multi.add_create(&ledger_path(id), metadata, &PERSISTENT)?;
-                multi.add_create(&name_path(name), &encode(id, marks), &PERSISTENT)?;
-                change_marks(&mut multi, name, id, Marks::default(), marks)?;
+                multi.add_create(&name_path(name), &encode(id, mark), &PERSISTENT)?;
+                change_mark(&mut multi, name, id, None, mark)?;
                 let outcome = multi.commit().await;
                 let is_refused = matches!(
                     outcome,
                     Err(MultiWriteError::OperationFailed { index, .. }) if index < conditions
                 );
                 if applied(outcome)? {
-                    return Ok(true);
+                    return Ok(Published::Yes);
                 }
                 before = binding(&zk, name).await?;
-                // An earlier attempt may have been applied, and its answer lost.
-                let is_published = before.is_some_and(|before| before.id == id);
-                if is_published || is_refused {
-                    return Ok(is_published);
+                match before {
+                    // An earlier attempt was applied, and its answer lost.
+                    Some(before) if before.id == id => return Ok(Published::Yes),
+                    _ if is_refused => return Ok(Published::Refused),
+                    Some(_) if !may_replace => return Ok(Published::NameIsTaken),
+                    _ => {}
                 }
             }
         })
         .await
     }
 
-    /// The ledger that `name` means, and its metadata.
-    pub(super) async fn resolve(&self, name: &str) -> Result<Option<(LedgerId, Bytes)>, Error> {
+    async fn resolve(&self, name: &str) -> Result<Option<(LedgerId, Bytes)>, Error> {
         self.repeat(|zk| async move {
             loop {
                 let ((), found) = try_join!(zk.sync(NAMES), binding(&zk, name))?;
@@ -147,7 +229,7 @@ impl ZooKeeper {
         .await
     }
 
-    pub(super) async fn delete_names(&self, names: &[String]) -> Result<(), Error> {
+    async fn delete_names(&self, names: &[String]) -> Result<(), Error> {
         let names = Vec::from_iter(BTreeSet::from_iter(names));
         for names in names.chunks(NODES_PER_REQUEST) {
             self.repeat(|zk| async move {
@@ -170,21 +252,19 @@ impl ZooKeeper {
         Ok(())
     }
 
-    /// Replaces a ledger's metadata and its marks together. Returns `false` if the metadata is no
-    /// longer at `version`, or if `checked`, whose copy it vouches for, has restarted.
-    pub(super) async fn update(
+    async fn update(
         &self,
         id: LedgerId,
         (before, version): &(Ledger, Version),
         after: &Ledger,
         checked: Option<&Bookie>,
-        marks: Marks,
+        mark: Option<Mark>,
     ) -> Result<bool, Error> {
         let name = before.label().unwrap_or_default();
         self.repeat(|zk| async move {
             let found = binding(&zk, name).await?.filter(|found| found.id == id);
             let Some(found) = found else { return Ok(false) };
-            if before == after && found.marks == marks {
+            if before == after && found.mark == mark {
                 return Ok(true);
             }
             let mut multi = zk.new_multi_writer();
@@ -192,22 +272,88 @@ impl ZooKeeper {
                 multi.add_check_version(&boot_path(&bookie.address), bookie.boot.0)?;
             }
             multi.add_set_data(&ledger_path(id), &after.encode(), Some(version.0))?;
-            multi.add_set_data(&name_path(name), &encode(id, marks), Some(found.version))?;
-            change_marks(&mut multi, name, id, found.marks, marks)?;
+            multi.add_set_data(&name_path(name), &encode(id, mark), Some(found.version))?;
+            change_mark(&mut multi, name, id, found.mark, mark)?;
             applied(multi.commit().await)
         })
         .await
     }
 
-    pub(super) async fn crowded(&self) -> Result<Vec<LedgerId>, Error> {
-        let nodes = self.repeat(|zk| async move { if_exists(zk.list_children(CROWDED).await) });
-        Ok(nodes.await?.iter().flatten().filter_map(|node| parse_id(node)).collect())
+    async fn marked(&self, mark: Mark) -> Result<Vec<LedgerId>, Error> {
+        let list = |zk: Client| async move { if_exists(zk.list_children(mark.directory()).await) };
+        Ok(self.repeat(list).await?.iter().flatten().filter_map(|node| parse_id(node)).collect())
     }
 
-    /// How many named ledgers have their copies in fewer racks than they could.
-    pub async fn crowded_count(&self) -> Result<u32, Error> {
+    async fn names(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        let buckets: Vec<u64> = match group(prefix) {
+            Some(_) => vec![name_bucket(prefix)],
+            None => (0..NAME_BUCKETS).collect(),
+        };
+        let (prefix, mut names) = (escape(prefix), BTreeMap::new());
+        for buckets in buckets.chunks(NODES_PER_REQUEST) {
+            let listing = self.repeat(|zk| async move {
+                let paths = buckets.iter().map(|bucket| format!("{NAMES}/{bucket}"));
+                Ok(try_join!(zk.sync(NAMES), read_children(&zk, paths))?.1)
+            });
+            for nodes in listing.await? {
+                let unborn = || Error::Unavailable("no bookie has been started yet".into());
+                for node in nodes.ok_or_else(unborn)?.iter().filter(|it| it.starts_with(&prefix)) {
+                    let lost = node.strip_suffix(LOST_SUFFIX);
+                    *names.entry(unescape(lost.unwrap_or(node))).or_default() |= lost.is_some();
+                }
+            }
+        }
+        Ok(names.into_iter().map(|(name, is_lost)| Listed { name, is_lost }).collect())
+    }
+
+    async fn ledgers_in(&self, bucket: u64) -> Result<Vec<(LedgerId, Ledger)>, Error> {
         self.repeat(|zk| async move {
-            let ((), stat) = try_join!(zk.sync(IDS), zk.check_stat(CROWDED))?;
+            let dir = format!("{IDS}/{bucket}");
+            let ((), nodes) = try_join!(zk.sync(IDS), zk.list_children(&dir))?;
+            let ids = nodes.iter().filter_map(|node| parse_id(node.strip_prefix('L')?));
+            let (ids, mut ledgers) = (Vec::from_iter(ids), Vec::new());
+            for ids in ids.chunks(NODES_PER_REQUEST) {
+                let nodes = read_data(&zk, ids.iter().map(|&id| ledger_path(id))).await?;
+                let decode = |(&id, node): (_, Option<(Vec<u8>, _)>)| {
+                    Some((id, Ledger::decode(&node?.0).ok()?))
+                };
+                ledgers.extend(ids.iter().zip(nodes).filter_map(decode));
+            }
+            Ok(ledgers)
+        })
+        .await
+    }
+
+    async fn report(&self, address: &str, fingerprint: u64, left: usize) -> Result<(), Error> {
+        let path = &format!("{PROGRESS}/{address}");
+        let report = &[fingerprint, left as u64].map(u64::to_be_bytes).concat();
+        let write = |zk: Client| async move {
+            if if_exists(zk.set_data(path, report, None).await)?.is_none() {
+                zk.create(path, report, &PERSISTENT).await?;
+            }
+            Ok(())
+        };
+        self.repeat(write).await
+    }
+
+    async fn set_failing(&self, bookie: &Bookie, is_failing: bool) -> Result<(), Error> {
+        let suffix = if is_failing { FAILING_SUFFIX } else { &[] };
+        let data = &[bookie.rack.as_bytes(), suffix].concat();
+        self.repeat(|zk| async move {
+            match zk.set_data(&boot_path(&bookie.address), data, Some(bookie.boot.0)).await {
+                Ok(_) | Err(ZkError::BadVersion) => Ok(()),
+                Err(error) => Err(error),
+            }
+        })
+        .await
+    }
+}
+
+impl ZooKeeper {
+    /// How many named ledgers have `mark`.
+    pub async fn count_marked(&self, mark: Mark) -> Result<u32, Error> {
+        self.repeat(|zk| async move {
+            let ((), stat) = try_join!(zk.sync(IDS), zk.check_stat(mark.directory()))?;
             Ok(stat.map_or(0, |stat| stat.num_children.unsigned_abs()))
         })
         .await
@@ -244,54 +390,14 @@ impl ZooKeeper {
         let foreign = || Error::Unavailable("the metadata nodes are another cluster's".into());
         garbage.await?.ok_or_else(foreign)
     }
-
-    pub(super) async fn names(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        let buckets: Vec<u64> = match group(prefix) {
-            Some(_) => vec![name_bucket(prefix)],
-            None => (0..NAME_BUCKETS).collect(),
-        };
-        let (prefix, mut names) = (escape(prefix), BTreeMap::new());
-        for buckets in buckets.chunks(NODES_PER_REQUEST) {
-            let listing = self.repeat(|zk| async move {
-                let paths = buckets.iter().map(|bucket| format!("{NAMES}/{bucket}"));
-                Ok(try_join!(zk.sync(NAMES), read_children(&zk, paths))?.1)
-            });
-            for nodes in listing.await? {
-                let unborn = || Error::Unavailable("no bookie has been started yet".into());
-                for node in nodes.ok_or_else(unborn)?.iter().filter(|it| it.starts_with(&prefix)) {
-                    let lost = node.strip_suffix(LOST_SUFFIX);
-                    *names.entry(unescape(lost.unwrap_or(node))).or_default() |= lost.is_some();
-                }
-            }
-        }
-        Ok(names.into_iter().map(|(name, is_lost)| Listed { name, is_lost }).collect())
-    }
-
-    /// The ledgers in one of the [`ID_BUCKETS`]. Those with unusable metadata are left out.
-    pub(super) async fn ledgers_in(&self, bucket: u64) -> Result<Vec<(LedgerId, Ledger)>, Error> {
-        self.repeat(|zk| async move {
-            let dir = format!("{IDS}/{bucket}");
-            let ((), nodes) = try_join!(zk.sync(IDS), zk.list_children(&dir))?;
-            let ids = nodes.iter().filter_map(|node| parse_id(node.strip_prefix('L')?));
-            let (ids, mut ledgers) = (Vec::from_iter(ids), Vec::new());
-            for ids in ids.chunks(NODES_PER_REQUEST) {
-                let nodes = read_data(&zk, ids.iter().map(|&id| ledger_path(id))).await?;
-                let decode = |(&id, node): (_, Option<(Vec<u8>, _)>)| {
-                    Some((id, Ledger::decode(&node?.0).ok()?))
-                };
-                ledgers.extend(ids.iter().zip(nodes).filter_map(decode));
-            }
-            Ok(ledgers)
-        })
-        .await
-    }
 }
 
 /// The nodes that exist from the start and for good, parents first.
 pub fn directories() -> impl Iterator<Item = String> {
     let ids = (0..ID_BUCKETS).map(|bucket| format!("{IDS}/{bucket}"));
     let names = (0..NAME_BUCKETS).map(|bucket| format!("{NAMES}/{bucket}"));
-    [IDS, NAMES, CROWDED, PROGRESS].map(String::from).into_iter().chain(ids).chain(names)
+    let top = [IDS, NAMES, PROGRESS].into_iter().chain(Mark::ALL.map(Mark::directory));
+    top.map(String::from).chain(ids).chain(names)
 }
 
 pub fn ledger_path(id: LedgerId) -> String {
@@ -327,17 +433,17 @@ fn unescape(node: &str) -> String {
     node.replace("%2F", "/").replace("%25", "%")
 }
 
-fn encode(id: LedgerId, Marks { is_lost, is_crowded }: Marks) -> Vec<u8> {
-    [&id.bits().to_be_bytes()[..], &[u8::from(is_lost) | u8::from(is_crowded) << 1]].concat()
+fn encode(id: LedgerId, mark: Option<Mark>) -> Vec<u8> {
+    [&id.bits().to_be_bytes()[..], &[mark.map_or(0, |mark| mark as u8)]].concat()
 }
 
 fn decode(name: &str, (data, stat): (Vec<u8>, Stat)) -> Result<Binding, ZkError> {
     let mut data = &data[..];
-    let (Ok(id), Ok(marks)) = (data.try_get_u64(), data.try_get_u8()) else {
+    let (Ok(id), Ok(mark)) = (data.try_get_u64(), data.try_get_u8()) else {
         return Err(ZkError::UnexpectedError(format!("the node of `{name}` is damaged")));
     };
-    let marks = Marks { is_lost: marks & 1 != 0, is_crowded: marks & 2 != 0 };
-    Ok(Binding { id: LedgerId::new(id), marks, version: stat.version })
+    let mark = Mark::ALL.into_iter().find(|it| *it as u8 == mark);
+    Ok(Binding { id: LedgerId::new(id), mark, version: stat.version })
 }
 
 async fn binding(zk: &Client, name: &str) -> Result<Option<Binding>, ZkError> {
@@ -348,25 +454,27 @@ async fn binding(zk: &Client, name: &str) -> Result<Option<Binding>, ZkError> {
 fn unbind(multi: &mut MultiWriter<'_>, name: &str, binding: Binding) -> Result<(), ZkError> {
     multi.add_delete(&ledger_path(binding.id), None)?;
     multi.add_delete(&name_path(name), Some(binding.version))?;
-    change_marks(multi, name, binding.id, binding.marks, Marks::default())
+    change_mark(multi, name, binding.id, binding.mark, None)
 }
 
-/// Creates and deletes the nodes that mirror the marks.
-fn change_marks(
+/// Creates and deletes the nodes that mirror the mark.
+fn change_mark(
     multi: &mut MultiWriter<'_>,
     name: &str,
     id: LedgerId,
-    before: Marks,
-    after: Marks,
+    before: Option<Mark>,
+    after: Option<Mark>,
 ) -> Result<(), ZkError> {
-    for (path, change) in [
-        (name_path(name) + LOST_SUFFIX, (before.is_lost, after.is_lost)),
-        (format!("{CROWDED}/{id}"), (before.is_crowded, after.is_crowded)),
-    ] {
-        match change {
-            (false, true) => multi.add_create(&path, &[], &PERSISTENT)?,
-            (true, false) => multi.add_delete(&path, None)?,
-            _ => {}
+    let paths = |mark: Mark| {
+        let beside_name = (mark == Mark::Lost).then(|| name_path(name) + LOST_SUFFIX);
+        beside_name.into_iter().chain([format!("{}/{id}", mark.directory())])
+    };
+    if before != after {
+        for path in before.into_iter().flat_map(paths) {
+            multi.add_delete(&path, None)?;
+        }
+        for path in after.into_iter().flat_map(paths) {
+            multi.add_create(&path, name.as_bytes(), &PERSISTENT)?;
         }
     }
     Ok(())

@@ -9,18 +9,27 @@
 //! twice. So a bookie with an old or empty disk can only fail to have an entry, and the reader then
 //! asks another. Nothing is fenced or recovered, since nobody sees a ledger before it is closed.
 
+mod agenda;
 mod duties;
+mod health;
 pub(crate) mod index;
 mod progress;
 mod read;
 mod repair;
 mod repairer;
+#[cfg(test)]
+mod seeded;
 mod write;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
+pub use self::health::Health;
+use self::index::Index;
+pub use self::index::Mark;
 pub use self::progress::Backlog;
 pub use self::read::NamedLedger;
 use self::write::InFlight;
@@ -35,6 +44,9 @@ const ENTRY_BYTES: usize = 2 << 20;
 pub struct NamedLedgers {
     client: Client,
     catalog: Arc<ZooKeeper>,
+    /// The same, unless a test has put its own in its place.
+    index: Arc<dyn Index>,
+    random: Arc<Mutex<StdRng>>,
     copies: usize,
     in_flight: Arc<InFlight>,
     /// Reserved by earlier writes for later ones. There are no more than have ever run at once.
@@ -59,7 +71,8 @@ impl NamedLedgers {
         let catalog = Arc::new(catalog.for_named_ledgers());
         let client = Client::new(catalog.clone(), transport);
         let (in_flight, spare_ids) = Default::default();
-        Self { client, catalog, copies: Self::MIN_COPIES, in_flight, spare_ids }
+        let (index, random) = (catalog.clone(), Arc::new(StdRng::from_os_rng().into()));
+        Self { client, catalog, index, random, copies: Self::MIN_COPIES, in_flight, spare_ids }
     }
 
     /// Gives new ledgers this many copies; or `None` if that is too few.
@@ -81,11 +94,15 @@ impl NamedLedgers {
     ///
     /// It costs one request if `prefix` has two slashes, and otherwise a listing of all names.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        self.catalog.names(prefix).await
+        self.index.names(prefix).await
     }
 
     /// Deletes those of `names` that exist. Bookies free their space at their next collection.
     pub async fn delete(&self, names: &[String]) -> Result<(), Error> {
-        self.catalog.delete_names(names).await
+        self.index.delete_names(names).await
+    }
+
+    fn new_id(&self) -> LedgerId {
+        LedgerId::new(self.random.lock().random())
     }
 }

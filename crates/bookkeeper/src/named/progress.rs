@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use xxhash_rust::xxh3::Xxh3;
 use zookeeper_client::Client;
 
-use crate::zookeeper::{PERSISTENT, if_exists};
+use crate::zookeeper::if_exists;
 use crate::{Bookie, Catalog, Error, ZooKeeper};
 
 pub const PROGRESS: &str = "/progress";
@@ -27,7 +27,7 @@ pub enum Backlog {
 }
 
 impl ZooKeeper {
-    /// Every bookie of named ledgers, and its backlog. All copies are good once that is zero for each registered one.
+    /// Every bookie of named ledgers, and its backlog. All copies are good once that is zero for each one in service.
     pub async fn backlogs(&self) -> Result<Vec<(Bookie, Backlog)>, Error> {
         // A server that lags would show a bookie's last boot, and the reports that went with it.
         self.repeat(|zk| async move { zk.sync(PROGRESS).await }).await?;
@@ -44,31 +44,14 @@ impl ZooKeeper {
         };
         try_join_all(bookie_list.iter().map(backlog)).await
     }
-
-    pub(super) async fn report(
-        &self,
-        address: &str,
-        bookie_list: &[Bookie],
-        copies_left: usize,
-    ) -> Result<(), Error> {
-        let path = &format!("{PROGRESS}/{address}");
-        let report = &[fingerprint(bookie_list), copies_left as u64].map(u64::to_be_bytes).concat();
-        let write = |zk: Client| async move {
-            if if_exists(zk.set_data(path, report, None).await)?.is_none() {
-                zk.create(path, report, &PERSISTENT).await?;
-            }
-            Ok(())
-        };
-        self.repeat(write).await
-    }
 }
 
 /// Changes with all that can put a copy in doubt.
 pub fn fingerprint(bookie_list: &[Bookie]) -> u64 {
     let mut hash = Xxh3::new();
     for bookie @ Bookie { address, boot, .. } in bookie_list {
-        let is_registered = bookie.is_registered();
-        hash.update(format!("{address} {} {is_registered}\n", boot.0).as_bytes());
+        let is_in_service = bookie.is_in_service();
+        hash.update(format!("{address} {} {is_in_service}\n", boot.0).as_bytes());
     }
     hash.digest()
 }

@@ -1,17 +1,24 @@
 //! Reading a named ledger, and telling a lost one from one that cannot be reached.
 
+use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
+use tokio::time::timeout;
 
 use super::{ENTRY_BYTES, NamedLedgers};
+use crate::bookies::is_disk_error;
 use crate::proto::entry::Entry;
 use crate::proto::ledger::Ledger;
 use crate::proto::recovery::ReadOutcome;
 use crate::proto::wire::Priority;
-use crate::{Bookie, Catalog, Error, LedgerId};
+use crate::{Bookie, Error, LedgerId};
+
+/// For a bookie that is neither in service nor meant to have a copy. Its address may be long dead.
+const OUTSIDER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a name meant when it was looked up.
 #[derive(Clone)]
@@ -24,13 +31,27 @@ pub struct NamedLedger {
 impl NamedLedgers {
     /// Looks a name up. No bookie is asked.
     pub async fn open(&self, name: &str) -> Result<Option<NamedLedger>, Error> {
-        let Some((id, metadata)) = self.catalog.resolve(name).await? else { return Ok(None) };
+        let Some((id, metadata)) = self.index.resolve(name).await? else { return Ok(None) };
         let unusable = |reason| Error::Unusable { ledger: id, reason };
         let ledger = Ledger::decode(&metadata).map_err(unusable)?;
         Ok(Some(NamedLedger { owner: self.clone(), id, ledger }))
     }
 
+    /// Whether `bookie` gives an entry that matches its checksum.
+    pub(super) async fn has_entry(
+        &self,
+        bookie: &str,
+        id: LedgerId,
+        entry: u64,
+    ) -> io::Result<bool> {
+        let outcome =
+            self.client.bookies.read(bookie, id, entry..entry + 1, Priority::Bulk).await?;
+        Ok(matches!(outcome, ReadOutcome::Found(_)))
+    }
+
     /// One entry, from a member or else from any bookie that has kept a copy since it was one.
+    ///
+    /// Only a checksum or an answer that there is no such entry proves a copy bad.
     pub(super) async fn read_entry(
         &self,
         id: LedgerId,
@@ -42,23 +63,28 @@ impl NamedLedgers {
             Ok(mut found) => return found.pop().ok_or(Error::NoLedger(id)),
             Err(failure) => failure,
         };
-        let bookie_list = self.catalog.bookies().await?;
+        let bookie_list = client.catalog.bookies().await?;
         let is_member = |bookie: &Bookie| ledger.last_ensemble().1.contains(&bookie.address);
-        let ask = async |bookie: &Bookie| {
-            let answer = client.bookies.read(&bookie.address, id, wanted(), Priority::Bulk).await;
-            (bookie.is_registered(), answer)
-        };
         let mut answers = FuturesUnordered::new();
-        for bookie in bookie_list.iter().filter(|it| it.is_registered() || is_member(it)) {
-            answers.push(ask(bookie));
+        for bookie in &bookie_list {
+            let read = client.bookies.read(&bookie.address, id, wanted(), Priority::Bulk);
+            answers.push(async move {
+                if bookie.is_in_service() || is_member(bookie) {
+                    return (bookie, read.await);
+                }
+                let answer = timeout(OUTSIDER_TIMEOUT, read).await;
+                (bookie, answer.map_err(io::Error::from).flatten())
+            });
         }
         let (mut verdict, mut is_certain) = (Error::Lost(id), true);
-        while let Some((is_registered, answer)) = answers.next().await {
+        while let Some((bookie, answer)) = answers.next().await {
             match answer {
                 Ok(ReadOutcome::Found(mut found)) => return found.pop().ok_or(failure),
                 Ok(ReadOutcome::Missing | ReadOutcome::Damaged) => {}
-                Err(_) if is_registered => is_certain = false,
-                Err(_) => verdict = Error::Stranded(id),
+                Err(error) if is_disk_error(&error) => verdict = Error::Stranded(id),
+                Err(_) if bookie.is_in_service() => is_certain = false,
+                Err(_) if is_member(bookie) => verdict = Error::Stranded(id),
+                Err(_) => {}
             }
         }
         // Bookies are right to lack a ledger that has been deleted, and repair may have moved it.
@@ -67,6 +93,11 @@ impl NamedLedgers {
 }
 
 impl NamedLedger {
+    /// Whether repair has given up on finding a copy, for now.
+    pub fn is_lost(&self) -> bool {
+        self.ledger.has_no_known_copy()
+    }
+
     /// It differs for every write.
     pub fn id(&self) -> LedgerId {
         self.id

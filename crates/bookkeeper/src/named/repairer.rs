@@ -1,169 +1,160 @@
 //! What runs beside each bookie: it finds that bookie's duties and sees to them. So repair speeds up
 //! with the number of bookies, and a restarted one is checked without crossing the network.
+//!
+//! ```text
+//!   a change to any bookie ─▶ a count ──┐
+//!   the scrub, marked ledgers ──────────┴─▶ the agenda ─▶ repairs, and reports of what is left
+//! ```
+//!
+//! No change cancels a count or a repair that is under way, so both end however often bookies change.
 
 use std::convert::Infallible;
 use std::future::ready;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{debug, info, warn};
 
 use super::NamedLedgers;
-use super::duties::{Duty, duties, is_spreader};
-use super::index::ID_BUCKETS;
+use super::agenda::{Agenda, Attempt, Count, Task};
+use super::duties::{Duty, Urgency, duties, is_spreader};
+use super::index::{ID_BUCKETS, Mark};
 use super::progress::fingerprint;
-use super::repair::{IfStranded, Outcome};
-use crate::{Bookie, Catalog, Error, LedgerId};
+use super::repair::Outcome;
+use crate::{Bookie, Error};
 
 /// Bookies tend to start and stop together, so the list is read more often after a change.
 const UNSETTLED_PERIOD: Duration = Duration::from_secs(10);
 const UNSETTLED_POLL: Duration = Duration::from_millis(100);
 const SETTLED_POLL: Duration = Duration::from_secs(2);
+/// In a longer gap between two readings of the list, a bookie may have come and gone unseen.
+const LONGEST_POLL_GAP: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const REPORT_PERIOD: Duration = Duration::from_secs(1);
-/// How long a bookie may be unregistered before its copies are made again elsewhere. A restart or a
-/// ZooKeeper election should not set a whole disk moving.
-const ABSENCE_GRACE: Duration = Duration::from_secs(20);
+/// How long repairs go on before progress is reported, and newly due ones join them.
+const ROUND: Duration = Duration::from_secs(5);
 const BUCKETS_IN_FLIGHT: usize = 8;
 const REPAIRS_IN_FLIGHT: usize = 4;
 const SCRUB_BYTES_PER_MS: u64 = 8 << 10;
-/// How often crowded ledgers are looked for. Writers make them, with no change to any bookie.
-const SPREAD_PERIOD: Duration = Duration::from_secs(5);
-
-type Task = (LedgerId, Duty);
+/// How often marked ledgers are looked for. They come about with no change to any bookie.
+const MARKS_PERIOD: Duration = Duration::from_secs(5);
+/// The same for lost ones, for each of which every bookie is asked.
+const LOST_PERIOD: Duration = Duration::from_secs(30);
 
 impl NamedLedgers {
     /// Does, for ever, the duties of the bookie at `address`. It also reads that bookie's copies
     /// slowly for corruption, with `scrub_pause` before each pass.
     pub async fn keep_repaired(&self, address: &str, scrub_pause: Duration) -> Infallible {
+        let (bookie_list, changed, agenda, has_work) = Default::default();
+        let repairer = Repairer { ledgers: self, address, bookie_list, changed, agenda, has_work };
         tokio::select! {
-            never = self.follow_changes(address) => never,
-            never = self.keep_spread(address) => never,
-            never = self.keep_scrubbed(address, scrub_pause) => never,
+            biased;
+            never = self.keep_health_known(address) => never,
+            never = repairer.watch_bookies() => never,
+            never = repairer.keep_counting() => never,
+            never = repairer.keep_working() => never,
+            never = repairer.keep_spread() => never,
+            never = repairer.look_after(Mark::Damaged, MARKS_PERIOD) => never,
+            never = repairer.look_after(Mark::Lost, LOST_PERIOD) => never,
+            never = repairer.keep_scrubbed(scrub_pause) => never,
         }
     }
+}
 
-    /// Starts afresh whenever a bookie starts, leaves or returns.
-    async fn follow_changes(&self, address: &str) -> Infallible {
-        let mut bookie_list = self.next_change(&[]).await;
-        loop {
-            let work = async {
-                if is_registered(address, &bookie_list) {
-                    self.catch_up(address, &bookie_list).await;
-                }
-            };
-            let next = tokio::select! {
-                next = self.next_change(&bookie_list) => next,
-                () = work => self.next_change(&bookie_list).await,
-            };
-            bookie_list = next;
-        }
-    }
+struct Repairer<'a> {
+    ledgers: &'a NamedLedgers,
+    address: &'a str,
+    bookie_list: Mutex<Vec<Bookie>>,
+    /// A new count is needed.
+    changed: Notify,
+    agenda: Mutex<Agenda>,
+    has_work: Notify,
+}
 
-    async fn next_change(&self, known: &[Bookie]) -> Vec<Bookie> {
-        let began = Instant::now();
+impl Repairer<'_> {
+    async fn watch_bookies(&self) -> Infallible {
+        let (mut changed_at, mut read_at) = (Instant::now(), Instant::now());
         loop {
-            match self.catalog.bookies().await {
-                Ok(bookie_list) if fingerprint(&bookie_list) != fingerprint(known) => {
-                    return bookie_list;
-                }
-                Ok(_) => {}
-                Err(error) => debug!(%error, "cannot list the bookies"),
+            let bookie_list = retry(|| self.ledgers.client.catalog.bookies()).await;
+            let is_changed = fingerprint(&bookie_list) != fingerprint(&self.bookie_list.lock());
+            *self.bookie_list.lock() = bookie_list;
+            if is_changed || read_at.elapsed() > LONGEST_POLL_GAP {
+                changed_at = Instant::now();
+                self.changed.notify_one();
             }
-            let is_settled = began.elapsed() > UNSETTLED_PERIOD;
+            read_at = Instant::now();
+            let is_settled = changed_at.elapsed() > UNSETTLED_PERIOD;
             sleep(if is_settled { SETTLED_POLL } else { UNSETTLED_POLL }).await;
         }
     }
 
-    /// Returns once it has reported that none of its copies is in doubt.
-    async fn catch_up(&self, address: &str, bookie_list: &[Bookie]) {
-        let grace_ends = Instant::now() + ABSENCE_GRACE;
-        let mut left = retry(|| self.find_work(address, bookie_list)).await;
-        if !left.is_empty() {
-            info!(copies = left.len(), "checking the copies that are in doubt");
-        }
+    async fn keep_counting(&self) -> Infallible {
         loop {
-            retry(|| self.catalog.report(address, bookie_list, left.len())).await;
-            if left.is_empty() {
-                return;
+            self.changed.notified().await;
+            let bookie_list = self.bookie_list.lock().clone();
+            let mut count = Count::new(self.address, &bookie_list, Instant::now());
+            if bookie_list.iter().any(|it| it.address == self.address && it.is_in_service()) {
+                let read = |bucket| retry(move || self.ledgers.index.ledgers_in(bucket));
+                let mut buckets = stream::iter(0..ID_BUCKETS).map(read).buffered(BUCKETS_IN_FLIGHT);
+                while let Some(ledgers) = buckets.next().await {
+                    ledgers.iter().for_each(|(id, ledger)| count.add(*id, ledger));
+                }
             }
-            let is_grace_over = Instant::now() >= grace_ends;
-            let is_due = |(_, duty): &mut Task| match duty {
-                Duty::Restore(member) => is_grace_over || is_registered(member, bookie_list),
-                Duty::Spread => true,
-            };
-            let due: Vec<_> = left.extract_if(.., is_due).collect();
-            if due.is_empty() {
-                sleep_until(grace_ends).await;
-                continue;
-            }
-            let if_stranded = if is_grace_over { IfStranded::MarkLost } else { IfStranded::Wait };
-            let count = AtomicUsize::new(left.len() + due.len());
-            let failed = tokio::select! {
-                failed = self.repair_all(due, if_stranded, &count) => failed,
-                never = self.keep_reporting(address, bookie_list, &count) => match never {},
-            };
-            if !failed.is_empty() {
-                sleep(RETRY_PAUSE).await;
-            }
-            left.extend(failed);
+            self.agenda.lock().handle_count(count);
+            self.has_work.notify_one();
         }
     }
 
-    async fn find_work(&self, address: &str, bookie_list: &[Bookie]) -> Result<Vec<Task>, Error> {
-        let buckets = stream::iter(0..ID_BUCKETS).map(|bucket| self.catalog.ledgers_in(bucket));
-        let (mut buckets, mut work) = (buckets.buffer_unordered(BUCKETS_IN_FLIGHT), Vec::new());
-        while let Some(ledgers) = buckets.next().await {
-            for (id, ledger) in ledgers? {
-                let duties = duties(address, id, &ledger, bookie_list);
-                work.extend(duties.into_iter().map(|duty| (id, duty)));
+    async fn keep_working(&self) -> Infallible {
+        let mut reported = None;
+        loop {
+            let progress = self.agenda.lock().progress();
+            if let Some((fingerprint, left)) = progress.filter(|_| progress != reported) {
+                if left > 0 && reported.is_none_or(|(_, left)| left == 0) {
+                    info!(copies = left, "checking the copies that are in doubt");
+                }
+                retry(|| self.ledgers.index.report(self.address, fingerprint, left)).await;
+                reported = progress;
+            }
+            let next_due_at = self.agenda.lock().next_due_at();
+            match next_due_at {
+                Some(at) if at <= Instant::now() => self.work_for_a_round().await,
+                Some(at) => _ = timeout_at(at, self.has_work.notified()).await,
+                None => self.has_work.notified().await,
             }
         }
+    }
+
+    async fn work_for_a_round(&self) {
+        let began_at = Instant::now();
+        let mut due = self.agenda.lock().due(began_at);
         // After a power cut, two bookies that took a ledger at once would spoil each other's record.
-        work.shuffle(&mut rand::rng());
-        Ok(work)
-    }
-
-    /// Counts `left` down, and returns the tasks that failed.
-    async fn repair_all(
-        &self,
-        due: Vec<Task>,
-        if_stranded: IfStranded,
-        left: &AtomicUsize,
-    ) -> Vec<Task> {
-        let repair = async |(id, duty): Task| {
-            if self.repair(id, &duty, if_stranded).await == Outcome::Failed {
-                return Some((id, duty));
-            }
-            left.fetch_sub(1, Ordering::Relaxed);
-            None
+        due.shuffle(&mut *self.ledgers.random.lock());
+        let is_in_round =
+            |it: &Attempt| ready(began_at.elapsed() < ROUND && self.agenda.lock().is_current(it));
+        let attempt = |it: Attempt| async move {
+            let outcome = self.ledgers.repair(it.task.0, &it.task.1, it.urgency).await;
+            self.agenda.lock().handle_outcome(&it, outcome, Instant::now());
         };
-        let repairs = stream::iter(due).map(repair).buffer_unordered(REPAIRS_IN_FLIGHT);
-        repairs.filter_map(ready).collect().await
+        let due = stream::iter(due).take_while(is_in_round);
+        due.for_each_concurrent(REPAIRS_IN_FLIGHT, attempt).await;
     }
 
-    async fn keep_reporting(
-        &self,
-        address: &str,
-        bookie_list: &[Bookie],
-        left: &AtomicUsize,
-    ) -> Infallible {
-        loop {
-            sleep(REPORT_PERIOD).await;
-            _ = self.catalog.report(address, bookie_list, left.load(Ordering::Relaxed)).await;
-        }
+    fn add(&self, task: Task) {
+        self.agenda.lock().handle_damage(task, Instant::now());
+        self.has_work.notify_one();
     }
 
-    async fn keep_spread(&self, address: &str) -> Infallible {
+    async fn keep_spread(&self) -> Infallible {
         loop {
-            sleep(SPREAD_PERIOD).await;
-            for id in retry(|| self.catalog.crowded()).await {
-                let bookie_list = retry(|| self.client.bookie_list()).await;
-                if is_spreader(address, id, &bookie_list)
-                    && self.repair(id, &Duty::Spread, IfStranded::Wait).await != Outcome::Done
+            sleep(MARKS_PERIOD).await;
+            for id in retry(|| self.ledgers.index.marked(Mark::Crowded)).await {
+                if is_spreader(self.address, id, &self.bookie_list.lock())
+                    && self.ledgers.repair(id, &Duty::Spread, Urgency::Recent).await
+                        != Outcome::Done
                 {
                     // Most likely a rack is down, and the rest would fare no better.
                     sleep(RETRY_PAUSE).await;
@@ -172,19 +163,38 @@ impl NamedLedgers {
         }
     }
 
-    async fn keep_scrubbed(&self, address: &str, pause: Duration) -> Infallible {
-        let own_copy = Duty::Restore(address.to_owned());
+    async fn look_after(&self, mark: Mark, period: Duration) -> Infallible {
+        loop {
+            sleep(period).await;
+            for id in retry(|| self.ledgers.index.marked(mark)).await {
+                // A lost ledger is everybody's duty, but one of them is enough to try again.
+                if mark == Mark::Lost && !is_spreader(self.address, id, &self.bookie_list.lock()) {
+                    continue;
+                }
+                if let Ok((ledger, _)) = self.ledgers.client.ledger(id).await {
+                    let duties = duties(self.address, id, &ledger, &self.bookie_list.lock());
+                    duties.into_iter().for_each(|duty| self.add((id, duty)));
+                }
+            }
+        }
+    }
+
+    async fn keep_scrubbed(&self, pause: Duration) -> Infallible {
         loop {
             sleep(pause).await;
             for bucket in 0..ID_BUCKETS {
-                for (id, ledger) in retry(|| self.catalog.ledgers_in(bucket)).await {
-                    // Finding a lost ledger is left to catching up, which also remakes its other copies.
-                    let is_member = ledger.last_ensemble().1.iter().any(|it| it == address);
-                    if !is_member || ledger.has_no_known_copy() {
+                for (id, ledger) in retry(|| self.ledgers.index.ledgers_in(bucket)).await {
+                    if !ledger.last_ensemble().1.iter().any(|it| it == self.address) {
                         continue;
                     }
-                    if self.repair(id, &own_copy, IfStranded::Wait).await == Outcome::Failed {
-                        warn!(ledger = %id, "cannot check or repair this bookie's copy");
+                    // It waits for a bookie that does not answer, and so keeps its place.
+                    let scrub = async || match self.ledgers.scrub(id, self.address).await {
+                        Err(error @ Error::Unavailable(_)) => Err(error),
+                        outcome => Ok(outcome.unwrap_or(true)),
+                    };
+                    if !retry(scrub).await {
+                        warn!(name = ledger.label(), "this node's copy is bad");
+                        self.add((id, Duty::Restore(self.address.to_owned())));
                     }
                     sleep(Duration::from_millis(ledger.length() / SCRUB_BYTES_PER_MS)).await;
                 }
@@ -193,15 +203,11 @@ impl NamedLedgers {
     }
 }
 
-fn is_registered(address: &str, bookie_list: &[Bookie]) -> bool {
-    bookie_list.iter().any(|bookie| bookie.address == address && bookie.is_registered())
-}
-
 async fn retry<T, F: Future<Output = Result<T, Error>>>(request: impl Fn() -> F) -> T {
     loop {
         match request().await {
             Ok(answer) => return answer,
-            Err(error) => debug!(%error, "repair waits for ZooKeeper"),
+            Err(error) => debug!(%error, "repair has to wait"),
         }
         sleep(RETRY_PAUSE).await;
     }

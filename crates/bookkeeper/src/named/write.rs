@@ -1,6 +1,6 @@
 //! Writing a named ledger: all its entries to each of its bookies, and then its name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -11,13 +11,12 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::duties::crowded_member;
-use super::index::Marks;
+use super::index::{Index, Mark, Publication, Published};
 use super::{ENTRY_BYTES, NamedLedgers};
 use crate::proto::entry::Entry;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::placement;
-use crate::{Address, Bookie, BookieState, Error, LedgerId, ZooKeeper};
+use crate::{Address, Bookie, BookieState, Error, LedgerId};
 
 /// An old list of bookies costs a second attempt at worst, because publishing checks it.
 const BOOKIE_LIST_TTL: Duration = Duration::from_secs(5);
@@ -27,6 +26,8 @@ const ENTRIES_IN_FLIGHT: usize = 2;
 impl NamedLedgers {
     /// Makes `name` mean `contents`. On success every copy is synced, each on a bookie of its own,
     /// and in a rack of its own unless too few racks take writes, in which case it is moved later.
+    ///
+    /// What the name meant before is deleted, but only once every new copy has been read back.
     pub async fn write(&self, name: &str, contents: Bytes) -> Result<(), Error> {
         let (entries, spare_id) = (split(contents), self.spare_ids.lock().pop());
         let spare = spare_id.map(|id| self.reservation(id));
@@ -65,10 +66,19 @@ impl NamedLedgers {
         let states: Vec<_> = members.iter().map(|it| CopyState::IntactDuring(it.boot)).collect();
         let mut ledger = Ledger::new(name, addresses, &states);
         ledger.close(entries.len() as u64, entries.last().map_or(0, |last| last.length), |_| true);
-        let is_crowded = crowded_member(&ledger, &bookie_list).is_some();
-        let marks = Marks { is_crowded, ..Marks::default() };
-        let next = self.reservation(LedgerId::new(rand::random()));
-        if !self.catalog.publish(reservation.id, &ledger, &members, marks, next.id).await? {
+        // The list may be older than the first bookie of another rack.
+        let is_spread = BTreeSet::from_iter(members.iter().map(|it| &it.rack)).len() == self.copies;
+        let mark =
+            if is_spread { None } else { Mark::of(&ledger, &self.client.catalog.bookies().await?) };
+        let (id, next) = (reservation.id, self.reservation(self.new_id()));
+        let (ledger, members) = (&ledger, &members);
+        let new = Publication { id, ledger, members, mark, may_replace: false, next: next.id };
+        let mut published = self.index.publish(&new).await?;
+        if published == Published::NameIsTaken {
+            self.read_back(id, entries, members).await?;
+            published = self.index.publish(&Publication { may_replace: true, ..new }).await?;
+        }
+        if published != Published::Yes {
             let why = "a bookie restarted, or a ZooKeeper session ended, during the write";
             return Err(Error::Unavailable(why.into()));
         }
@@ -78,12 +88,12 @@ impl NamedLedgers {
     }
 
     async fn reserve(&self) -> Result<Reservation, Error> {
-        let reservation = self.reservation(LedgerId::new(rand::random()));
-        self.catalog.reserve(reservation.id).await.map(|()| reservation)
+        let reservation = self.reservation(self.new_id());
+        self.index.reserve(reservation.id).await.map(|()| reservation)
     }
 
     fn reservation(&self, id: LedgerId) -> Reservation {
-        Reservation { catalog: Some(self.catalog.clone()), id }
+        Reservation { index: Some(self.index.clone()), id }
     }
 
     /// Returns the bookies that have synced every entry. Each that fails is replaced by another.
@@ -140,6 +150,23 @@ impl NamedLedgers {
         stream::iter(writes).buffer_unordered(ENTRIES_IN_FLIGHT).try_collect().await
     }
 
+    async fn read_back(
+        &self,
+        id: LedgerId,
+        entries: &[Entry],
+        members: &[&Bookie],
+    ) -> Result<(), Error> {
+        for Bookie { address, .. } in members {
+            for entry in entries {
+                if !self.has_entry(address, id, entry.id).await.unwrap_or(false) {
+                    self.client.hedging.lock().suspect(address);
+                    return Err(self.too_few(&format!("{address} does not give its copy back")));
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn too_few(&self, why: &str) -> Error {
         let copies = self.copies;
         Error::Unavailable(format!("{copies} bookies must each take a copy, but {why}"))
@@ -174,24 +201,24 @@ impl InFlight {
 
 /// Lets bookies collect what a write left behind when it failed or was dropped.
 struct Reservation {
-    catalog: Option<Arc<ZooKeeper>>,
+    index: Option<Arc<dyn Index>>,
     id: LedgerId,
 }
 
 impl Reservation {
-    /// Leaves the id as it is in the catalog.
+    /// Leaves the id as it is in the index.
     fn keep(mut self) -> LedgerId {
-        self.catalog = None;
+        self.index = None;
         self.id
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        if let (Some(catalog), Ok(runtime)) = (self.catalog.take(), Handle::try_current()) {
+        if let (Some(index), Ok(runtime)) = (self.index.take(), Handle::try_current()) {
             let id = self.id;
             // If this fails, the session has been given up, which releases it as well.
-            runtime.spawn(async move { catalog.release(id).await });
+            runtime.spawn(async move { index.release(id).await });
         }
     }
 }
@@ -199,7 +226,7 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BootCount, Tcp};
+    use crate::{BootCount, Tcp, ZooKeeper};
 
     #[test]
     fn a_busy_or_failing_bookie_is_avoided_but_never_for_one_that_shares_a_rack() {

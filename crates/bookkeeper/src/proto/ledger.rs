@@ -26,7 +26,7 @@ const BOOTS: &str = "boots";
 pub struct Ledger(Format);
 
 /// How far a bookie can be believed when it says that it lacks an entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CopyState {
     /// As long as the bookie is in this boot, it has every entry that it acknowledged. If the
     /// ledger is closed, it has every entry.
@@ -158,6 +158,17 @@ impl Ledger {
     /// Puts every copy of one of our closed ledgers in doubt, until each has been checked again.
     pub fn doubt_all_copies(&mut self) {
         self.set_copy_states(&vec![CopyState::Absent; self.last_ensemble().1.len()]);
+    }
+
+    /// Puts one copy of one of our closed ledgers in doubt.
+    pub fn doubt_copy(&mut self, member: usize) {
+        let mut copy_states = self.copy_states().expect("only our own ledgers are repaired");
+        copy_states[member] = CopyState::Absent;
+        self.set_copy_states(&copy_states);
+    }
+
+    pub fn has_absent_copy(&self) -> bool {
+        self.copy_states().is_some_and(|states| states.contains(&CopyState::Absent))
     }
 
     pub fn has_no_known_copy(&self) -> bool {

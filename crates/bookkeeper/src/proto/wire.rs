@@ -35,6 +35,7 @@ const FLAG_HIGH_PRIORITY: u16 = 4;
 pub const OK: u32 = 0;
 pub const NO_LEDGER: u32 = 1;
 pub const NO_ENTRY: u32 = 2;
+pub const IO_ERROR: u32 = 101;
 pub const FENCED: u32 = 104;
 /// The key of a ledger with no password: the SHA-1 of "ledger".
 pub const KEY: [u8; 20] =

@@ -138,6 +138,7 @@ impl StoreProbe {
         match state {
             _ if answers != Ok(true) => Some(NO_ANSWER),
             Some(BookieState::ReadOnly) => Some("it is read-only until its disk has more room"),
+            Some(BookieState::Failing) => Some("it is out of service until its disk works again"),
             Some(BookieState::Unregistered) => Some("it is not registered with the metadata nodes"),
             // A bookie serves on while the metadata nodes are down.
             Some(BookieState::Writable) | None => None,

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_bookkeeper::{
-    Backlog, Bookie, BookieState, COPIES, Catalog, NamedLedgers, ZooKeeper, serves, transport,
+    Backlog, Bookie, BookieState, COPIES, Catalog, Health, Mark, NamedLedgers, ZooKeeper, serves,
+    transport,
 };
 use driftwood_checkpoint::{Error, Store};
 use driftwood_controller::api::StoreHealth;
@@ -128,27 +129,35 @@ impl StoreNodes {
 
     async fn ask_store_nodes(&self, ledgers: &NamedLedgers) -> Vec<String> {
         let catalog = ledgers.catalog();
-        // In this order, since catching up can leave an object crowded.
-        let read =
-            async { Some((catalog.backlogs().await.ok()?, catalog.crowded_count().await.ok()?)) };
-        let Ok(Some((backlogs, crowded))) = timeout(TIMEOUT, read).await else {
+        // In this order, since catching up can leave an object damaged, and repairing it, crowded.
+        let read = async {
+            let count = async |mark| catalog.count_marked(mark).await.ok();
+            let backlogs = catalog.backlogs().await.ok()?;
+            Some((backlogs, count(Mark::Damaged).await?, count(Mark::Crowded).await?))
+        };
+        let Ok(Some((backlogs, damaged, crowded))) = timeout(TIMEOUT, read).await else {
             let why = "the checkpoints' copies cannot be counted until the metadata store answers";
             return vec![why.into()];
         };
         let ask = async |(bookie, backlog): (Bookie, Backlog)| StoreNode {
             name: self.name("store", &bookie.address),
-            answers: self.answers(&bookie).await,
+            health: timeout(TIMEOUT, ledgers.health(&bookie.address))
+                .await
+                .unwrap_or(Health::Silent),
             state: bookie.state,
             backlog,
         };
         let nodes = join_all(backlogs.into_iter().map(ask)).await;
+        let damaged = (damaged > 0).then(|| {
+            format!("objects have a bad copy, which is being replaced: {damaged}; leave the store nodes up")
+        });
         let crowded = (crowded > 0).then(|| {
             format!(
                 "objects have two copies in one rack: {crowded}; they move once a store node in \
                  another rack takes writes"
             )
         });
-        store_problems(&nodes, ledgers.copies()).into_iter().chain(crowded).collect()
+        store_problems(&nodes, ledgers.copies()).into_iter().chain(damaged).chain(crowded).collect()
     }
 
     async fn ask_store(&self) -> Vec<String> {
@@ -209,6 +218,9 @@ fn bookie_problem(
         (false, BookieState::Unregistered, None) if writable >= COPIES => return None,
         (false, ..) => "is down: start it again, with an empty disk if its own is lost".into(),
         (true, BookieState::ReadOnly, _) => "is read-only: make room on its disk".into(),
+        (true, BookieState::Failing, _) => {
+            "is out of service until it has worked for some seconds".into()
+        }
         (true, BookieState::Unregistered, _) => {
             "has not registered with the metadata nodes yet".into()
         }
@@ -222,19 +234,25 @@ fn bookie_problem(
 /// What is known of one store node.
 struct StoreNode {
     name: String,
-    answers: bool,
+    health: Health,
     state: BookieState,
     backlog: Backlog,
 }
 
 /// `copies` is how many a new object gets. One node more is needed to go on when one is lost.
 fn store_problems(nodes: &[StoreNode], copies: usize) -> Vec<String> {
-    let is_registered = |node: &&StoreNode| node.state != BookieState::Unregistered;
-    let is_repaired = nodes.iter().filter(is_registered).all(|it| it.backlog == Backlog::Copies(0));
-    let writable =
-        nodes.iter().filter(|it| it.answers && it.state == BookieState::Writable).count();
+    let is_in_service =
+        |node: &&StoreNode| matches!(node.state, BookieState::Writable | BookieState::ReadOnly);
+    let is_repaired = nodes.iter().filter(is_in_service).all(|it| it.backlog == Backlog::Copies(0));
+    let writable = nodes
+        .iter()
+        .filter(|it| it.health == Health::Sound && it.state == BookieState::Writable)
+        .count();
     let describe = |node: &StoreNode| {
-        let problem = match (node.answers, node.state, node.backlog) {
+        let problem = match (node.health != Health::Silent, node.state, node.backlog) {
+            _ if node.health == Health::DiskFails => {
+                "cannot write or read its disk: see its log, and replace the disk".to_owned()
+            }
             // It has been replaced: others hold all that it did.
             (false, BookieState::Unregistered, _) if is_repaired && writable > copies => {
                 return None;
@@ -286,7 +304,7 @@ mod tests {
         let is_problem = |backlogs: &[Backlog]| {
             let node = |answers, state, backlog| StoreNode {
                 name: if answers { "alive" } else { "dead" }.into(),
-                answers,
+                health: if answers { Health::Sound } else { Health::Silent },
                 state,
                 backlog,
             };

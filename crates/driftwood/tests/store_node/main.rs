@@ -2,7 +2,9 @@
 
 mod clients;
 mod full;
+mod repair;
 mod rig;
+mod seeded;
 mod starting;
 mod syncs;
 

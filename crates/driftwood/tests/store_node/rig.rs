@@ -109,9 +109,28 @@ impl Rig {
         self.cluster.restart(node)
     }
 
+    pub fn files_dir(&self, node: &str) -> Result<PathBuf> {
+        Ok(self.cluster.node(node)?.dir.join("ledgers/current/files"))
+    }
+
+    /// Where `node` would have its copy of an object.
+    pub fn file_of(&self, node: &str, key: &str) -> Result<PathBuf> {
+        let ledger = wait::for_value("the index", wait::TIMEOUT, || {
+            Ok(self.runtime.block_on(self.ledgers.open(key)).ok())
+        })?;
+        Ok(self.files_dir(node)?.join(ledger.context("no such object")?.id().to_string()))
+    }
+
+    /// One of the objects of [`put_all`](Self::put_all) that `node` has a copy of.
+    pub fn key_on(&self, node: &str) -> Result<String> {
+        let is_there = |key: &String| self.file_of(node, key).is_ok_and(|file| file.exists());
+        (0..OBJECTS).map(key).find(is_there).context("the node has no object")
+    }
+
     pub fn files(&self, node: &str) -> Result<Vec<PathBuf>> {
-        let dir = self.cluster.node(node)?.dir.join("ledgers/current/files");
-        Ok(fs::read_dir(dir)?.flatten().map(|file| file.path()).collect())
+        let dir = self.files_dir(node)?;
+        let files = fs::read_dir(dir)?.flatten().map(|file| file.path());
+        Ok(files.filter(|file| !file.ends_with("disk-test")).collect())
     }
 
     /// For each ledger that any of `nodes` has a file of, how many of them do.

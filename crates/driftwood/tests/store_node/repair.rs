@@ -1,0 +1,84 @@
+//! Nodes that are of no use and do not simply go away, and what must be repaired without them.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use driftwood_checkpoint::Error;
+use driftwood_controller::view::Inspection;
+use driftwood_lab::{Load, Range, Workload, wait};
+
+use crate::rig::{NODES, OBJECTS, Rig, builder, key};
+
+#[test]
+fn a_running_node_whose_disk_gives_only_errors_is_reported_and_repaired_around() -> Result<()> {
+    let (rig, [dead, others @ ..]) = (Rig::new()?, NODES);
+    rig.put_all(0)?;
+    rig.await_green()?;
+    // With a file in the directory's place, every read and write fails, and none as "no such file".
+    let dir = rig.files_dir(dead)?;
+    fs::rename(&dir, dir.with_extension("dead"))?;
+    fs::write(&dir, "")?;
+    rig.await_problem("store-0 cannot write or read its disk")?;
+    wait::until("the copies to be made", || Ok(rig.copy_counts(&others)? == [2; OBJECTS]))?;
+    rig.await_problem("store-0 cannot write or read its disk")?;
+
+    // What may be on that disk is not said to be gone.
+    let kept = fs::read_dir(dir.with_extension("dead"))?.flatten().map(|file| file.file_name());
+    let kept: Vec<_> = kept.collect();
+    let is_kept = |n: &usize| {
+        rig.file_of(dead, &key(*n)).is_ok_and(|file| kept.iter().any(|name| file.ends_with(name)))
+    };
+    let n = (0..OBJECTS).find(is_kept).context("the node had no object")?;
+    for node in others {
+        fs::remove_file(rig.file_of(node, &key(n))?)?;
+    }
+    assert!(matches!(rig.get(n), Err(Error::Unavailable(_))));
+    rig.put_all(0)?;
+
+    fs::remove_file(&dir)?;
+    fs::create_dir(&dir)?;
+    rig.await_green()?;
+    rig.cluster.kill(others[0])?;
+    rig.assert_all(0)
+}
+
+#[test]
+fn a_node_that_hangs_on_one_file_is_reported() -> Result<()> {
+    let rig = Rig::up(
+        builder().executors(1).anchors(1).set("DRIFTWOOD_STORE_SCRUB_PAUSE_MS", "200"),
+        "",
+    )?;
+    rig.put_all(0)?;
+    // Opening a pipe waits for its other end.
+    let pipe = rig.files_dir(NODES[0])?.with_file_name("pipe");
+    ensure!(Command::new("mkfifo").arg(&pipe).status()?.success());
+    fs::rename(pipe, rig.file_of(NODES[0], &rig.key_on(NODES[0])?)?)?;
+    rig.await_problem("store-0 cannot write or read its disk")
+}
+
+#[test]
+fn a_layer_whose_last_copy_is_on_a_node_that_never_returns_is_put_back_by_an_executor() -> Result<()>
+{
+    let rig = Rig::up(builder().set("DRIFTWOOD_SLEEP_AFTER_MS", "2000"), "")?;
+    let silent = Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(1) };
+    let load = Load::start(&rig.cluster, silent)?;
+    let name = load.program(0);
+    wait::until("the program to sleep", || Ok(rig.cluster.program(&name)?.state == "sleeping"))?;
+    rig.await_green()?;
+    let inspection: Inspection =
+        serde_json::from_str(&rig.cluster.cli(&["inspect", &name, "--json"])?)?;
+    let layer = *inspection.history.latest.checkpoint.layers.last().context("no checkpoint")?;
+    let key = layer.key(driftwood_protocol::ProgramId(1));
+    let has_it = |node: &&str| rig.file_of(node, &key).is_ok_and(|file| file.exists());
+    let holders: Vec<_> = NODES.into_iter().filter(has_it).collect();
+
+    rig.cluster.kill(holders[0])?;
+    rig.replace_disk(holders[1])?;
+    wait::until("the layer to be put back", || {
+        Ok(NODES.into_iter().filter(|node| *node != holders[0]).all(|node| has_it(&node)))
+    })?;
+    rig.cluster.restart(holders[0])?;
+    rig.await_green()?;
+    load.finish().map(drop)
+}
