@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Incarnation, Report, Standby, Status};
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::{
@@ -90,7 +91,7 @@ impl Outbox {
 
     /// Sends a report once. It is lost if there is no leader just now.
     pub fn report(&self, report: Report) {
-        _ = self.reports.send(report);
+        _ = self.reports.send(report.clipped());
     }
 
     /// Reports a replay that is thrown away because it diverged or met damaged state. Even if the

@@ -5,6 +5,7 @@
 
 pub mod audit;
 mod binding;
+pub mod clip;
 pub mod control;
 pub mod drafts;
 pub mod egress;
@@ -23,6 +24,7 @@ pub mod sabotage;
 mod secret;
 mod spec;
 pub mod stream;
+pub mod text;
 pub mod timeouts;
 pub mod upgrade;
 

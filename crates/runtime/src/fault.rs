@@ -1,6 +1,9 @@
 //! Errors that end an incarnation, or that make a module unusable.
 
 use driftwood_protocol::UnsupportedFormat;
+use wasmtime::WasmBacktrace;
+
+use crate::backtrace;
 
 /// Why an incarnation cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,7 +44,10 @@ pub enum Fault {
 
 impl Fault {
     pub(crate) fn host(error: wasmtime::Error) -> Self {
-        Self::Host(format!("{error:#}"))
+        Self::Host(match error.downcast_ref::<WasmBacktrace>() {
+            Some(place) => format!("{}\n{}", error.root_cause(), backtrace::describe(place)),
+            None => format!("{error:#}"),
+        })
     }
 }
 

@@ -13,13 +13,13 @@ use driftwood_image::{Image, Snapshot, Tracker};
 use parking_lot::Mutex;
 use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrace};
 
-use crate::Fault;
 use crate::engine::{Code, RESERVED_BYTES};
 use crate::format::{convert, stored};
 use crate::limits::{Exceeded, Limits, NoRoom, check_memory};
 use crate::module::{ENTRY, MEMORY};
 use crate::preview2::Misuse;
 use crate::recorder::{Attempt, Import, Recorder, State};
+use crate::{Fault, backtrace};
 
 /// What host functions find in the store.
 pub(crate) struct Context {
@@ -275,7 +275,7 @@ fn fault_of(error: wasmtime::Error) -> Fault {
         .or_else(|| error.downcast_ref().map(Exceeded::to_string))
         .or_else(|| error.downcast_ref().map(Misuse::to_string));
     let Some(reason) = reason else { return Fault::host(error) };
-    let backtrace = error.downcast_ref::<WasmBacktrace>().map(WasmBacktrace::to_string);
+    let backtrace = error.downcast_ref::<WasmBacktrace>().map(backtrace::describe);
     Fault::Trap { reason, backtrace: backtrace.unwrap_or_default() }
 }
 

@@ -12,6 +12,7 @@
 //! chunks and checkpoints are kept, when they become durable, or how frames reach an anchor.
 
 mod artifact;
+mod backtrace;
 mod checkpoint;
 mod chunk;
 mod edits;

@@ -4,6 +4,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use driftwood_protocol::clip::Clip;
 use tokio::time::{Sleep, sleep};
 
 use crate::watchdog::{PROBE_EVERY, Watchdog};
@@ -63,7 +64,7 @@ impl Worker {
 
     /// Sends what is queued, and waits for its next event.
     pub fn poll_recv(&mut self, cx: &mut Context<'_>) -> Poll<Result<Event, Lost>> {
-        if let Poll::Ready(event) = self.connection.poll_event(cx)? {
+        if let Poll::Ready(event) = self.connection.poll_event(cx)?.map(Event::clipped) {
             match event {
                 Event::Status(status) => self.status = status,
                 Event::Crashed(message) => return Poll::Ready(Err(Lost::Crashed(message))),

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image::Source;
+use driftwood_protocol::clip::{CONSOLE_BYTES_MAX, Clip};
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::link::{Holdings, Seen};
 use driftwood_protocol::stream::Summary;
@@ -166,6 +167,20 @@ pub enum Event {
     Crashed(String),
     /// Ends the answer to every batch of commands.
     Status(Status),
+}
+
+impl Clip for Event {
+    fn clip(&mut self) {
+        match self {
+            Self::Failed(Failure { text, .. }) | Self::Crashed(text) => text.clip(),
+            Self::HandedOver(Err(why)) => why.clip(),
+            Self::Console(_, bytes) => bytes.truncate(CONSOLE_BYTES_MAX),
+            Self::Streams(streams) => streams.clip(),
+            Self::Effects(effects, _) => effects.clip(),
+            // The rest go to no controller, and whatever takes them has room for a whole event.
+            _ => {}
+        }
+    }
 }
 
 /// What a worker is doing.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{
     ASSIGNMENTS_MAX, ClusterInfo, Hello, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
 };
@@ -182,7 +183,7 @@ impl Cluster {
         };
         self.detector.handle_report(boot);
         self.handle_sign_of_life(boot);
-        match report {
+        match report.clipped() {
             Report::Vitals(vitals) => self.handle_vitals(boot, vitals),
             Report::Status(incarnation, status) if self.is_current(boot, incarnation) => {
                 self.handle_status(boot, incarnation.program, status);

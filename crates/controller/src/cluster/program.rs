@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Assignment, Incarnation, Order, Outcome, Recovery, Status};
 use driftwood_protocol::{
     Boot, Checkpoint, ClockShift, History, Lineage, ModuleHash, Position, ProgramId, Spec,
@@ -17,7 +18,6 @@ use crate::records::{Key, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
 
 const PAST_INCARNATIONS_MAX: usize = 8;
-const OUTCOME_BYTES_MAX: usize = 16 << 10;
 
 pub struct Program {
     pub spec: Arc<Spec>,
@@ -226,9 +226,7 @@ impl Cluster {
     pub(super) fn end_program(&mut self, id: ProgramId, mut outcome: Outcome) {
         self.abandon_replica(id);
         self.unassigned.remove(&id);
-        if let Outcome::Failed(text) | Outcome::Diverged(text) = &mut outcome {
-            text.truncate(text.floor_char_boundary(OUTCOME_BYTES_MAX));
-        }
+        outcome.clip();
         let first_line = |text: &str| text.lines().next().unwrap_or_default().to_owned();
         let text = match &outcome {
             Outcome::Exited(code) => format!("exited with code {code}"),

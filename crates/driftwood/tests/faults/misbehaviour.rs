@@ -3,9 +3,9 @@
 use std::process::Command;
 
 use anyhow::Result;
-use driftwood_lab::{Hostiles, Load, Options, Workload, guest};
+use driftwood_lab::{Hostiles, Load, Options, Workload, guest, wait};
 
-use crate::cluster;
+use crate::{cluster, deploy_wasm, inspect};
 
 /// Also holds the record and its audit to each other: as it is it passes, and with a line cut it fails.
 #[test]
@@ -57,4 +57,32 @@ fn hostile_guests_harm_no_neighbour_through_a_failover_and_a_drain_and_can_be_st
     load.wait_until_served()?;
     hostiles.finish()?;
     load.finish().map(drop)
+}
+
+/// The first backtrace would be too long for the connection to the controller, once it was JSON, and
+/// the second for the worker's own channel.
+#[test]
+fn a_guest_that_traps_in_functions_with_huge_names_fails_at_once_and_alone() -> Result<()> {
+    let cluster = cluster().executors(1).up()?;
+    for (app, function) in [("escapes", r"\01".repeat(190_000)), ("long", "f".repeat(300_000))] {
+        let module = format!(
+            r#"(module (memory (export "memory") 1)
+                (func $down (@name "{function}") (param i32)
+                    (if (local.get 0) (then (call $down (i32.sub (local.get 0) (i32.const 1)))))
+                    unreachable)
+                (func (export "_start") (call $down (i32.const 60))))"#
+        );
+        deploy_wasm(&cluster, app, &wat::parse_str(module)?, "")?;
+        // It may have failed before this returns.
+        _ = cluster.command().args(["start", app, "--name", app]).output()?;
+        wait::until("a verdict or a second try", || {
+            let program = cluster.program(app)?;
+            Ok(program.state == "failed" || program.epoch > 1)
+        })?;
+        let program = cluster.program(app)?;
+        assert_eq!((&*program.state, program.epoch), ("failed", 1));
+        let outcome = serde_json::to_string(&inspect(&cluster, app)?.program.outcome)?;
+        assert!(outcome.contains("unreachable") && outcome.contains("  19: "), "{outcome:.999}");
+    }
+    Ok(())
 }

@@ -2,11 +2,11 @@
 
 use bytes::{Buf, BytesMut};
 use driftwood_protocol::Offset;
+use driftwood_protocol::clip::CONSOLE_BYTES_MAX;
 
 use crate::format::{convert, stored};
 
-/// How much of its latest output a program keeps.
-const RING_BYTES: usize = 256 << 10;
+const RING_BYTES: usize = CONSOLE_BYTES_MAX;
 
 /// One of the two standard output streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 
+use driftwood_protocol::text::excerpt;
 use driftwood_runtime::{Code, Engine, World};
 use driftwood_sandbox::{Channel, Limits, Wait, be_nice, confine, fork_on_request, parent_channel};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
@@ -46,7 +47,7 @@ pub unsafe fn serve() -> io::Result<()> {
     match catch_unwind(AssertUnwindSafe(|| work(&mut channel, engine, code))) {
         Ok(Err(error)) if is_hang_up(&error) => Ok(()),
         Ok(Err(error)) => Err(error),
-        Err(panic) => channel.send(&Event::Crashed(message_of(&*panic).into())),
+        Err(panic) => channel.send(&Event::Crashed(excerpt(message_of(&*panic)))),
     }
 }
 

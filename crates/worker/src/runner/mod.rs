@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image::{Backing, Corrupt, Image, Layer, Precopy, Prefetch, Snapshot, Source};
+use driftwood_protocol::clip::Clip;
 use driftwood_protocol::fork::EFFECTS_LISTED_MAX;
 use driftwood_protocol::{FormatLevel, Spec};
 use driftwood_runtime::{Code, Fault, Program, World};
@@ -171,7 +172,7 @@ impl Runner {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.outbox.events.pop_front()
+        self.outbox.events.pop_front().map(Event::clipped)
     }
 
     /// A job to run. Its result must be [handed back](Self::handle_done).

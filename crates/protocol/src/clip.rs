@@ -1,0 +1,145 @@
+//! Cuts what came from a guest or a worker down to what a message and a record can hold.
+//!
+//! A worker clips its events so that they fit its channel. Its executor clips them again, since a guest
+//! may have taken the worker over, and clips its own reports, which also quote stored state. The
+//! controller clips those once more, as it is the one that stores them.
+
+use crate::control::{Outcome, Report, Status};
+use crate::fork::{EFFECTS_LISTED_MAX, Rescue, SentEffect};
+use crate::stream::Summary;
+use crate::text::{excerpt, label};
+use crate::upgrade::NotUpgraded;
+
+/// How much of its latest output a program keeps, and so the most that is sent at once.
+pub const CONSOLE_BYTES_MAX: usize = 256 << 10;
+/// The most streams that are listed, which is more than a program can have.
+pub const STREAMS_LISTED_MAX: usize = 1_024;
+
+/// A value whose size somebody who is not trusted has a say in.
+pub trait Clip {
+    /// Leaves it as it is, unless some text or list in it is over its limit.
+    fn clip(&mut self);
+
+    /// The same, by value.
+    #[must_use]
+    fn clipped(mut self) -> Self
+    where
+        Self: Sized,
+    {
+        self.clip();
+        self
+    }
+}
+
+impl Clip for String {
+    fn clip(&mut self) {
+        *self = excerpt(&self);
+    }
+}
+
+impl Clip for Vec<Summary> {
+    fn clip(&mut self) {
+        self.truncate(STREAMS_LISTED_MAX);
+        for Summary { to, key, .. } in self {
+            to.iter_mut().chain(key).for_each(|text| *text = label(&text));
+        }
+    }
+}
+
+impl Clip for Vec<SentEffect> {
+    fn clip(&mut self) {
+        self.truncate(EFFECTS_LISTED_MAX);
+        for SentEffect { key, method, url } in self {
+            [key, method, url].into_iter().for_each(|text| *text = label(&text));
+        }
+    }
+}
+
+impl Clip for NotUpgraded {
+    fn clip(&mut self) {
+        let (Self::NoHandler(why) | Self::Busy(why) | Self::Refused(why) | Self::Interrupted(why)) =
+            self;
+        why.clip();
+    }
+}
+
+impl Clip for Outcome {
+    fn clip(&mut self) {
+        match self {
+            Self::Failed(why) | Self::Diverged(why) => why.clip(),
+            Self::Exited(_) | Self::Stopped => {}
+        }
+    }
+}
+
+impl Clip for Status {
+    fn clip(&mut self) {
+        match self {
+            Self::SlowReplay(text)
+            | Self::GivenUp(_, text)
+            | Self::Unreadable(_, text)
+            | Self::Unrestorable(_, text) => text.clip(),
+            Self::Ended(_, outcome) => outcome.clip(),
+            Self::Restoring
+            | Self::Running(_)
+            | Self::Sleeping
+            | Self::Released(_)
+            | Self::Upgraded(..)
+            | Self::NoRoom(..) => {}
+        }
+    }
+}
+
+impl Clip for Report {
+    fn clip(&mut self) {
+        match self {
+            Self::Status(_, status) => status.clip(),
+            Self::Prepared(_, Err(why))
+            | Self::Rescued(_, Err(why))
+            | Self::Diverged(_, why)
+            | Self::RefusedCode(_, why) => why.clip(),
+            Self::NotUpgraded(_, _, why) => why.clip(),
+            Self::Rescued(_, Ok((_, Rescue { effects, .. }))) => effects.clip(),
+            Self::Console { bytes, .. } => bytes.truncate(CONSOLE_BYTES_MAX),
+            Self::Streams { streams, .. } => streams.clip(),
+            // The rest are numbers, and lists that the executor bounds.
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::Incarnation;
+    use crate::{Checkpoint, Epoch, ModuleHash, Offset, Position, ProgramId};
+
+    #[test]
+    fn no_report_is_near_the_limit_of_a_message_once_it_is_clipped() {
+        let (id, at) = (Incarnation { program: ProgramId(1), epoch: Epoch(1) }, Position(0));
+        let (text, name) = (|| "\"\x01".repeat(1 << 20), || "\"".repeat(4 << 10));
+        let (to, key) = (Some(name()), Some(name()));
+        let stream = Summary { anchor: None, to, key, received_bytes: 0, sent_bytes: 0 };
+        let effect = SentEffect { key: name(), method: name(), url: name() };
+        let rescue = Rescue { chunks: 0, effects: vec![effect; 2_000], unlisted_effects: 0 };
+        for report in [
+            Report::Status(id, Status::SlowReplay(text())),
+            Report::Status(id, Status::GivenUp(at, text())),
+            Report::Status(id, Status::Unreadable(at, text())),
+            Report::Status(id, Status::Unrestorable(at, text())),
+            Report::Status(id, Status::Ended(at, Outcome::Failed(text()))),
+            Report::Status(id, Status::Ended(at, Outcome::Diverged(text()))),
+            Report::Prepared(id, Err(text())),
+            Report::NotUpgraded(id, String::new(), NotUpgraded::Refused(text())),
+            Report::Rescued(0, Err(text())),
+            Report::Rescued(0, Ok((Checkpoint::default(), rescue))),
+            Report::Diverged(id, text()),
+            Report::RefusedCode(ModuleHash(String::new()), text()),
+            Report::Console { request: 0, from: Offset(0), bytes: vec![255; 4 << 20] },
+            Report::Streams { request: 0, streams: vec![stream; 4_000] },
+        ] {
+            let json = serde_json::to_string(&report.clipped()).unwrap();
+            assert!(json.len() < 3 << 20, "{json:.100}");
+        }
+    }
+}
