@@ -68,6 +68,8 @@ pub enum News {
     LongComputation(Incarnation, Position, u64),
     /// It has taken a sleeper over without waking it.
     Adopted(Incarnation, ClockShift),
+    /// It has ended without writing a record. Its last status follows.
+    WroteNothing(Incarnation),
     /// A replay has long been computing at this place. It is repeated while that lasts, because the
     /// replay may have begun as a replica, before the program was assigned here.
     SlowReplay(ProgramId, String),

@@ -25,6 +25,7 @@ struct Entry {
     computation: Option<(Position, u64)>,
     /// Set if it took a sleeper over, until the history says so.
     adoption: Option<ClockShift>,
+    wrote_nothing: bool,
     /// When to ask again for whatever is not confirmed, or else for the fallback to be dropped.
     ask_at: Duration,
 }
@@ -76,6 +77,7 @@ impl Roster {
             unconfirmed: None,
             computation: None,
             adoption: None,
+            wrote_nothing: false,
             ask_at: now,
         });
         self.handle_saved(now, id, history);
@@ -83,6 +85,7 @@ impl Roster {
         entry
             .checkpointed(id)
             .into_iter()
+            .chain(entry.wrote_nothing.then_some(Report::WroteNothing(id)))
             .chain([Report::Status(id, entry.status.clone())])
             .collect()
     }
@@ -103,6 +106,11 @@ impl Roster {
     pub fn handle_status(&mut self, id: Incarnation, status: Status) -> Option<Report> {
         self.entries.get_mut(&id)?.status = status.clone();
         Some(Report::Status(id, status))
+    }
+
+    pub fn handle_wrote_nothing(&mut self, id: Incarnation) -> Option<Report> {
+        self.entries.get_mut(&id)?.wrote_nothing = true;
+        Some(Report::WroteNothing(id))
     }
 
     pub fn handle_slow_replay(&mut self, program: ProgramId, place: String) -> Option<Report> {

@@ -155,6 +155,7 @@ impl Supervisor {
                 return self.roster.handle_long_computation(now, id, at, chunks);
             }
             News::Adopted(id, shift) => self.roster.handle_adoption(now, id, shift),
+            News::WroteNothing(id) => self.roster.handle_wrote_nothing(id),
             News::SlowReplay(program, place) => self.roster.handle_slow_replay(program, place),
             News::ModuleLoaded => return self.report_modules(),
             News::Link(anchor) => {

@@ -293,6 +293,9 @@ pub enum Report {
     LongComputation(Incarnation, Position),
     /// It has taken over a sleeper without waking it. [Adopt](History::adopt) that. Answered by `Saved`.
     Adopted(Incarnation, ClockShift),
+    /// It has ended without writing a record, so its span can be [dropped](History::drop_empty_span).
+    /// Sent just before its last status.
+    WroteNothing(Incarnation),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
     /// The upgrade to the spec with this `uid` is off, and the old code goes on.

@@ -225,11 +225,27 @@ impl History {
     /// Drops the spans of earlier incarnations, which the running one has found to hold no record
     /// after the latest checkpoint. Their logs can then be deleted.
     pub fn adopt(&mut self, shift: ClockShift) {
-        let Lineage { spans, clock_shift, .. } = &mut self.latest;
+        let Lineage { checkpoint, spans, clock_shift, .. } = &mut self.latest;
         // If there are none, the checkpoint is the running incarnation's own, or this has been done.
-        if spans.first().is_some_and(|span| span.epoch < shift.epoch) {
-            spans.retain(|span| span.epoch >= shift.epoch);
-            *clock_shift = Some(shift);
+        if spans.first().is_none_or(|span| span.epoch >= shift.epoch) {
+            return;
+        }
+        spans.retain(|span| span.epoch >= shift.epoch);
+        *clock_shift = Some(shift);
+        // The fallback needs the records that led to that checkpoint, and none that came after it.
+        if let (Some(fallback), Some(top)) = (&mut self.fallback, checkpoint.layers.last()) {
+            fallback.spans.retain(|span| span.epoch <= top.epoch || span.epoch >= shift.epoch);
+            fallback.clock_shift = Some(shift);
+        }
+    }
+
+    /// Drops the span of an incarnation that has ended without writing a record, unless the span
+    /// tells for how long the program slept there.
+    pub fn drop_empty_span(&mut self, epoch: Epoch) {
+        for Lineage { spans, clock_shift, .. } in self.lineages_mut() {
+            if clock_shift.is_none_or(|shift| shift.epoch != epoch) {
+                spans.retain(|span| span.epoch != epoch);
+            }
         }
     }
 
@@ -330,6 +346,27 @@ mod tests {
             history.close(Position(0)..Position(end), Watermarks::default());
             assert_eq!(ranges(&history.latest), [(10, Some(30)), (30, Some(30))]);
         }
+    }
+
+    #[test]
+    fn a_sleeper_that_goes_from_owner_to_owner_keeps_only_the_spans_with_records_or_its_clock() {
+        let mut history = History::default();
+        history.open(Epoch(1), Boot(1), Position(0));
+        history.advance(checkpoint(1, 1), Position(10));
+        history.close(Position(0)..Position(20), Watermarks::default());
+        for epoch in (2..=9).map(Epoch) {
+            history.open(epoch, Boot(2), Position(0));
+            // The others fail before they have seen that it is asleep.
+            if epoch.0 % 4 == 0 {
+                history.adopt(ClockShift { epoch, ns: 5 });
+            }
+            history.close(Position(0)..Position(20), Watermarks::default());
+            history.drop_empty_span(epoch);
+        }
+        let epochs = |it: &Lineage| Vec::from_iter(it.spans.iter().map(|span| span.epoch.0));
+        assert_eq!(Vec::from_iter(history.lineages().map(epochs)), [vec![8], vec![1, 8]]);
+        let shift = Some(ClockShift { epoch: Epoch(8), ns: 5 });
+        assert!(history.lineages().all(|lineage| lineage.clock_shift == shift));
     }
 
     #[test]

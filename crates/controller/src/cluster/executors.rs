@@ -204,9 +204,10 @@ impl Cluster {
                 self.handle_drop_fallback(incarnation);
             }
             Report::LongComputation(incarnation, at) if self.is_current(boot, incarnation) => {
-                let watermarks = self.executors[&boot].vitals.watermarks;
-                self.program(incarnation.program).record.history.split(at, watermarks);
-                self.save_history(incarnation.program, boot);
+                self.split_span(incarnation.program, boot, at);
+            }
+            Report::WroteNothing(incarnation) if self.is_current(boot, incarnation) => {
+                self.program(incarnation.program).wrote_nothing = true;
             }
             Report::NotUpgraded(incarnation, uid, why) if self.is_current(boot, incarnation) => {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
@@ -217,6 +218,7 @@ impl Cluster {
             | Report::NotUpgraded(..)
             | Report::Checkpointed { .. }
             | Report::Adopted(..)
+            | Report::WroteNothing(_)
             | Report::DropFallback(_)
             | Report::LongComputation(..) => {}
             Report::Prepared(incarnation, result) => {

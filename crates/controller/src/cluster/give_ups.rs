@@ -12,22 +12,46 @@ use driftwood_protocol::{Boot, Position, ProgramId};
 use super::Cluster;
 use super::moves::{BACK_OFF, PlacementFailure};
 use super::problems::Names;
-use super::program::Program;
+use super::program::{Activity, Program};
 use crate::view::Ending;
 
 const BACK_OFF_MAX: Duration = Duration::from_secs(8);
 /// One or two workers may have been killed by an operator, or for a neighbour's sake.
 const REPORTED_FROM: u32 = 3;
+/// After so many, that the program has run between two of them no longer ends the back-off.
+const FORGIVEN_MAX: u32 = 8;
+/// A sleeper is taken over without being loaded, so at first its sleep shows nothing. Whatever it could
+/// not be woken for comes again as soon as it has attached to its anchors.
+const SLEPT_WELL_AFTER: Duration = Duration::from_secs(10);
 
-/// What executors have made of a program since it last stored a checkpoint or slept.
+/// Each incarnation that writes a record adds a span to each lineage, and only a checkpoint drops those.
+/// From so many on, the next incarnation must wait, and the wait doubles with every so many more. A
+/// thousand more would take centuries, so a program's record always fits in a commit.
+const SPANS_WITHOUT_WAIT: usize = 512;
+const SPANS_PER_DOUBLING: usize = 32;
+
+/// What executors have made of a program since it last stored a checkpoint or slept well.
 #[derive(Default)]
 pub struct GiveUps {
     /// Who has given it up. This begins afresh once everybody has.
     by: BTreeSet<Boot>,
     count: u32,
-    /// How many of those were since it last ran for a while.
+    /// How many tries have failed since it last ran for a while.
     in_a_row: u32,
     last_reason: String,
+    next_try_at: Duration,
+    asleep_since: Option<Duration>,
+}
+
+impl GiveUps {
+    fn are_over(&self, now: Duration) -> bool {
+        self.asleep_since.is_some_and(|since| now >= since + SLEPT_WELL_AFTER)
+    }
+
+    fn back_off(&mut self, now: Duration) {
+        self.next_try_at = now + BACK_OFF_MAX.min(BACK_OFF * self.in_a_row);
+        self.in_a_row = self.in_a_row.saturating_add(1);
+    }
 }
 
 impl Program {
@@ -36,8 +60,22 @@ impl Program {
     }
 
     /// Why it was last given up, if that keeps happening.
-    pub fn why_given_up(&self) -> Option<&str> {
-        self.give_ups.as_ref().filter(|it| it.count >= REPORTED_FROM).map(|it| &*it.last_reason)
+    pub fn why_given_up(&self, now: Duration) -> Option<&str> {
+        let give_ups = self.give_ups.as_ref().filter(|it| !it.are_over(now))?;
+        (give_ups.count >= REPORTED_FROM).then_some(&give_ups.last_reason)
+    }
+
+    /// The earliest time for its next incarnation.
+    pub fn next_try_at(&self) -> Duration {
+        let after_give_up = self.give_ups.as_ref().map(|it| it.next_try_at);
+        after_give_up.max(self.next_span_at()).unwrap_or_default()
+    }
+
+    /// It follows from the record alone, so it holds for every leader and every way to lose an owner.
+    fn next_span_at(&self) -> Option<Duration> {
+        let excess = self.record.history.spans().count().checked_sub(SPANS_WITHOUT_WAIT)?;
+        let wait = BACK_OFF_MAX * (1 << (excess / SPANS_PER_DOUBLING).min(31));
+        Some(Duration::from_millis(self.record.past.last()?.ended_at_ms) + wait)
     }
 }
 
@@ -45,7 +83,7 @@ impl Cluster {
     pub(super) fn handle_given_up(&mut self, owner: Boot, id: ProgramId, at: Position, why: &str) {
         let (now, program) = (self.now, &self.programs[&id]);
         let has_failed_just_now = program.placement_failure.iter().any(|it| it.is_fresh(now));
-        let has_run = program.is_live() && !has_failed_just_now;
+        let has_run = program.activity == Activity::Running && !has_failed_just_now;
         let (name, is_stopping) = (program.spec.name.clone(), program.record.stopping);
         self.close_released(owner, id, at, Ending::GivenUp);
         // The audit reports that, and the program should go on as soon as the module is back.
@@ -54,12 +92,14 @@ impl Cluster {
         }
 
         let mut give_ups = self.program(id).give_ups.take().unwrap_or_default();
-        give_ups.in_a_row = if has_run { 1 } else { give_ups.in_a_row.saturating_add(1) };
+        if has_run && give_ups.count < FORGIVEN_MAX {
+            give_ups.in_a_row = 0;
+        }
+        give_ups.back_off(now);
         give_ups.by.insert(owner);
         if self.executors.iter().all(|(boot, it)| !it.is_eligible() || give_ups.by.contains(boot)) {
             give_ups.by.clear();
         }
-        let delay = BACK_OFF_MAX.min(BACK_OFF * (give_ups.in_a_row - 1));
         let why = why.lines().next().unwrap_or_default();
         let text = format!("{} could not run it: {why}", self.executors[&owner].name);
         (give_ups.count, give_ups.last_reason) = (give_ups.count.saturating_add(1), text.clone());
@@ -67,21 +107,47 @@ impl Cluster {
         let program = self.program(id);
         program.give_ups = Some(give_ups);
         program.placement_failure = Some(PlacementFailure { at: now, executor: owner, text });
-        if delay.is_zero() || is_stopping {
-            self.reassign(id, Some(owner));
-        } else {
-            self.reassign_after(id, delay);
+        self.reassign(id, Some(owner));
+    }
+
+    /// Counts a try that has failed in a way that somebody else reports.
+    pub(super) fn back_off(&mut self, id: ProgramId) {
+        let now = self.now;
+        self.program(id).give_ups.get_or_insert_default().back_off(now);
+    }
+
+    /// Called whenever the program's activity may change.
+    pub(super) fn note_sleep(&mut self, id: ProgramId, is_asleep: bool) {
+        let (now, give_ups) = (self.now, &mut self.program(id).give_ups);
+        give_ups.take_if(|it| it.are_over(now));
+        if let Some(it) = give_ups {
+            it.asleep_since = is_asleep.then(|| it.asleep_since.unwrap_or(now));
         }
     }
 
     pub(super) fn give_up_problem(&self) -> Option<String> {
         let programs = self.programs.values();
-        let mut given_up = programs.filter_map(|it| Some((&it.spec.name, it.why_given_up()?)));
+        let mut given_up =
+            programs.filter_map(|it| Some((&it.spec.name, it.why_given_up(self.now)?)));
         let (name, why) = given_up.next()?;
         let others = Names::from_iter(given_up.map(|(name, _)| name)).list();
         Some(format!(
             "{name} keeps losing its worker or failing to get one, and last {why}; see that \
              executor's log, or `driftwood stop {name}`{}",
+            others.map(|names| format!("; the same goes for {names}")).unwrap_or_default()
+        ))
+    }
+
+    pub(super) fn long_history_problem(&self) -> Option<String> {
+        let unassigned = self.unassigned.keys().map(|id| &self.programs[id]);
+        let mut waiting = unassigned
+            .filter_map(|it| Some((&it.spec.name, it.next_span_at()?.checked_sub(self.now)?)));
+        let (name, wait) = waiting.next()?;
+        let others = Names::from_iter(waiting.map(|(name, _)| name)).list();
+        Some(format!(
+            "{name} has been restored hundreds of times without reaching a checkpoint, so its next \
+             try waits for {} s; see `driftwood events`{}",
+            wait.as_secs(),
             others.map(|names| format!("; the same goes for {names}")).unwrap_or_default()
         ))
     }

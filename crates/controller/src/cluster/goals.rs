@@ -164,7 +164,7 @@ impl Cluster {
     }
 
     pub(super) fn describe(&self, program: &Program) -> String {
-        let why = program.why_given_up().map(|why| format!("; {why}")).unwrap_or_default();
+        let why = program.why_given_up(self.now).map(|why| format!("; {why}")).unwrap_or_default();
         format!("`{}` is still {}{why}", program.spec.name, self.state(program))
     }
 

@@ -67,6 +67,10 @@ impl Cluster {
         if self.programs[&id].record.stopping {
             return self.end_program(id, Outcome::Stopped);
         }
+        let wait = self.programs[&id].next_try_at().saturating_sub(self.now);
+        if !wait.is_zero() {
+            return self.reassign_after(id, wait);
+        }
         let target = self.failover_target(id, avoid).or_else(|| self.last_resort(id));
         match target.filter(|_| !self.awaits_more_executors()) {
             Some(target) => self.begin_incarnation(id, target),

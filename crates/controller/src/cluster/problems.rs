@@ -43,7 +43,12 @@ impl Cluster {
                 self.under_old_key.len()
             )
         });
-        outage.into_iter().chain(unreadable).chain(old_key).collect()
+        outage
+            .into_iter()
+            .chain(unreadable)
+            .chain(old_key)
+            .chain(self.oversized_records())
+            .collect()
     }
 
     fn executor_problems(&self) -> Vec<String> {
@@ -125,8 +130,13 @@ impl Cluster {
         let unwell = by_state.into_iter().filter_map(|(state, names)| {
             names.programs_are(&format!("{state}: {}", advice(state)?))
         });
-        let causes =
-            [unassigned, self.compatibility_problem(), self.give_up_problem(), self.slow_replays()];
+        let causes = [
+            unassigned,
+            self.compatibility_problem(),
+            self.give_up_problem(),
+            self.long_history_problem(),
+            self.slow_replays(),
+        ];
         let unprotected = unprotected.programs_are("without a standby, until one has been chosen");
         causes
             .into_iter()

@@ -18,6 +18,8 @@ use crate::records::{Key, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
 
 const PAST_INCARNATIONS_MAX: usize = 8;
+/// Only a checkpoint undoes splits, and there is none while the store is down.
+const SPANS_TO_SPLIT_MAX: usize = 128;
 
 pub struct Program {
     pub spec: Arc<Spec>,
@@ -34,6 +36,8 @@ pub struct Program {
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, as its owner last said.
     pub slow_replay: Option<String>,
+    /// Whether its owner has said that the current incarnation has ended with no record.
+    pub wrote_nothing: bool,
     pub replica: Option<Replica>,
     /// Why `Release` was sent. It cannot be taken back.
     pub releasing: Option<Ending>,
@@ -80,6 +84,7 @@ impl Program {
             activity: Activity::NotLive,
             recovery: None,
             slow_replay: None,
+            wrote_nothing: false,
             replica: None,
             releasing: None,
             upgrade: None,
@@ -210,6 +215,7 @@ impl Cluster {
         count_down(&mut self.rack_loads, &rack);
         self.preparing.remove(&id);
         self.settle_upgrade(id, owner);
+        self.note_sleep(id, false);
 
         let program = self.program(id);
         program.activity = Activity::NotLive;
@@ -217,6 +223,9 @@ impl Cluster {
         program.deferred = Deferred::default();
         let ProgramRecord { epoch, history, past, .. } = &mut program.record;
         history.close(kept, watermarks);
+        if std::mem::take(&mut program.wrote_nothing) {
+            history.drop_empty_span(*epoch);
+        }
         past.push(PastIncarnation { epoch: *epoch, executor: name, ended_at_ms, ending });
         past.drain(..past.len().saturating_sub(PAST_INCARNATIONS_MAX));
         self.unsaved.urgently(Key::Program(id));
@@ -271,6 +280,7 @@ impl Cluster {
     pub(super) fn handle_status(&mut self, owner: Boot, id: ProgramId, status: Status) {
         self.progressed = true;
         self.program(id).slow_replay = None;
+        self.note_sleep(id, status == Status::Sleeping);
         match status {
             Status::Restoring => self.program(id).activity = Activity::NotLive,
             Status::SlowReplay(place) => {
@@ -281,10 +291,7 @@ impl Cluster {
                 self.program(id).recovery = Some(recovery);
                 self.went_live(owner, id, Activity::Running);
             }
-            Status::Sleeping => {
-                self.program(id).give_ups = None;
-                self.went_live(owner, id, Activity::Sleeping);
-            }
+            Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),
             Status::Upgraded(at, successor) => self.handle_upgraded(owner, id, at, successor),
             Status::GivenUp(at, why) => self.handle_given_up(owner, id, at, &why),
@@ -342,6 +349,16 @@ impl Cluster {
             self.program(id).give_ups = None;
             self.warm(id);
         }
+    }
+
+    /// A split that is refused only keeps the owner's log from being trimmed.
+    pub(super) fn split_span(&mut self, id: ProgramId, owner: Boot, at: Position) {
+        let watermarks = self.executors[&owner].vitals.watermarks;
+        let history = &mut self.program(id).record.history;
+        if history.spans().count() < SPANS_TO_SPLIT_MAX {
+            history.split(at, watermarks);
+        }
+        self.save_history(id, owner);
     }
 
     /// The owner is sent `Saved` even if nothing has changed.

@@ -13,15 +13,19 @@ use driftwood_protocol::link::Retirement;
 use driftwood_protocol::timeouts::{FOLLOWER_CONTACT_MAX, LEASE_CONFIRM_EVERY, LEASE_RENEW_EVERY};
 use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
 
+use super::problems::Names;
 use super::{Cluster, Output};
 use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, spec_path};
 
-/// Leaves room for the last record, which may exceed this limit, and for the lease.
+/// Leaves room for the lease.
+const COMMIT_BYTES_MAX: usize = MAX_COMMIT_BYTES - (16 << 10);
+/// A commit takes no further record once it has so many bytes.
 const URGENT_BYTES: usize = MAX_COMMIT_BYTES / 2;
 const ROUTINE_BYTES: usize = 64 << 10;
 /// A commit costs the metadata nodes about the same whether it has one record or twenty.
 const ROUTINE_EVERY: Duration = Duration::from_millis(500);
-const WRITE_OVERHEAD_BYTES: usize = 400;
+/// With the longest key.
+const WRITE_OVERHEAD_BYTES: usize = 544;
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Unsaved {
@@ -32,6 +36,8 @@ pub struct Unsaved {
     /// Routine keys wait their turn, so that they come in batches.
     routine_is_due: bool,
     routine_turn_at: Duration,
+    /// Records that no commit has room for. Each is tried again when it next changes.
+    oversized: BTreeSet<Key>,
     lease_is_due: bool,
     in_flight: Option<Vec<(Key, Copy)>>,
     last_begun_at: Duration,
@@ -61,6 +67,7 @@ impl Unsaved {
             routine_order: VecDeque::new(),
             routine_is_due: false,
             routine_turn_at: now,
+            oversized: BTreeSet::new(),
             lease_is_due: false,
             in_flight: None,
             last_begun_at: now,
@@ -91,6 +98,7 @@ impl Unsaved {
     pub fn contains(&self, key: &Key) -> bool {
         self.urgent.contains(key)
             || self.routine.contains(key)
+            || self.oversized.contains(key)
             || self.in_flight.iter().flatten().any(|(flying, _)| flying == key)
     }
 
@@ -172,13 +180,46 @@ impl Cluster {
             let start = writes.len();
             let copy = self.write(&key, &mut writes);
             let sizes = writes[start..].iter().map(|w| w.value.as_ref().map_or(0, |v| v.len()));
-            bytes += sizes.map(|size| size + WRITE_OVERHEAD_BYTES).sum::<usize>();
+            let size = sizes.map(|size| size + WRITE_OVERHEAD_BYTES).sum::<usize>();
+            self.unsaved.oversized.remove(&key);
+            if bytes + size > COMMIT_BYTES_MAX {
+                self.put_back(key, &writes.split_off(start), size);
+                break;
+            }
+            bytes += size;
             copies.push((key, copy));
         }
         self.unsaved.in_flight = Some(copies);
         (self.unsaved.last_begun_at, self.unsaved.lease_is_due) = (self.now, false);
         self.unsaved.begun += 1;
         self.outputs.push_back(Output::Commit(self.leader.format, writes));
+    }
+
+    /// Leaves out a record that does not fit. The store would refuse the whole commit, and so depose
+    /// one leader after another.
+    fn put_back(&mut self, key: Key, writes: &[Write], bytes: usize) {
+        if let Key::Program(id) = key {
+            self.program(id).is_spec_dirty = writes.iter().any(|it| it.path == spec_path(id));
+        }
+        if bytes > COMMIT_BYTES_MAX {
+            tracing::error!(
+                path = key.path(),
+                bytes,
+                "a record is too large to save; this is a bug"
+            );
+            self.unsaved.oversized.insert(key);
+        } else {
+            self.unsaved.urgently(key);
+        }
+    }
+
+    pub(super) fn oversized_records(&self) -> Option<String> {
+        let paths = Vec::from_iter(self.unsaved.oversized.iter().map(Key::path));
+        Some(format!(
+            "the metadata store has no room in one commit for {}, which stays as it was last saved: \
+             this is a bug, so please report it",
+            Names::from_iter(&paths).list()?
+        ))
     }
 
     fn write(&mut self, key: &Key, writes: &mut Vec<Write>) -> Copy {

@@ -275,6 +275,8 @@ impl Cluster {
         if self.programs[&id].record.stopping {
             return self.reassign(id, owner);
         }
+        // The audit may find nothing wrong, time after time.
+        self.back_off(id);
         let subject = Subject::Program(id);
         let named = self.named(&subject);
         let task = self.audit.open(subject, self.now);

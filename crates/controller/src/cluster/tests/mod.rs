@@ -7,6 +7,7 @@ mod chaos;
 mod commands;
 mod failover;
 mod format_level;
+mod give_ups;
 mod heartbeats;
 mod housekeeping;
 mod keys;

@@ -120,6 +120,9 @@ impl Incarnation {
                 Status::Ended(at, outcome)
             }
         };
+        if !self.has_written {
+            self.tell(News::WroteNothing(self.id));
+        }
         self.tell(News::Status(self.id, status));
     }
 

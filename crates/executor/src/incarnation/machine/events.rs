@@ -39,6 +39,7 @@ impl Incarnation {
                 self.actions.push_back(Action::Append(chunks, records));
                 self.actions.extend(is_instalment.then_some(Action::Sync(Awaiting::RateLimiter)));
                 self.usage.chunks += 1;
+                self.has_written = true;
             }
             Event::Frame(.., frame) if !is_granted(&self.spec, &frame) => {
                 let why = "its worker asked for egress that the manifest does not grant";

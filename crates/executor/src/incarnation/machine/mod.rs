@@ -104,6 +104,8 @@ pub struct Incarnation {
     /// Operators' questions that have no answer yet, oldest first.
     queries: VecDeque<(u64, Query)>,
     usage: Usage,
+    /// Whether it has added a chunk to the log.
+    has_written: bool,
     /// When the worker was given input that it has not answered, and how soon the answer is wanted.
     asked: Option<(Duration, Urgency)>,
     actions: VecDeque<Action>,
@@ -133,6 +135,7 @@ impl Incarnation {
             limiter: RateLimiter::default(),
             queries: VecDeque::new(),
             usage: Usage::default(),
+            has_written: false,
             asked: None,
         }
     }
