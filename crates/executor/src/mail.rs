@@ -37,6 +37,7 @@ pub enum Mail {
         anchor: Boot,
         epoch: Epoch,
         seen: Vec<Seen>,
+        opened: u64,
     },
     Anchors(Anchors),
     FormatLevel(FormatLevel),

@@ -4,7 +4,7 @@
 //!   executor                                anchor
 //!      ── Hello ──────────────────────────────▶     closes unless it is that boot, or if the executor's was sealed
 //!      ── Attach { program, epoch, holdings } ▶     ignored if it has seen a higher epoch
-//!      ◀─ Attached { program, epoch, seen } ───     then resends whatever `holdings` lacks
+//!      ◀─ Attached { epoch, seen, opened } ────     then resends whatever `holdings` lacks
 //!      ◀─ Frame ──────────────────────────────▶     the program resends whatever `seen` lacks
 //! ```
 //!
@@ -72,6 +72,9 @@ pub enum FromAnchor {
         /// What peers have really seen: every stream that the anchor still holds and that the
         /// program knows of. Those in `holdings` that it has forgotten get a `Reset` next.
         seen: Vec<Seen>,
+        /// The highest egress serial that the program has ever opened there. A replay that has not
+        /// come so far has lost a connection or an effect, even if that stream is long gone.
+        opened: u64,
     },
     /// A frame of one of an attached program's streams.
     Frame(ProgramId, Serial, Frame),

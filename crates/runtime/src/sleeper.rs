@@ -52,6 +52,11 @@ impl Sleeper {
         self.streams.holdings(anchor)
     }
 
+    /// The highest egress serial that it has used at an anchor.
+    pub fn opened_at(&self, anchor: Boot) -> u64 {
+        self.streams.opened_at(anchor)
+    }
+
     /// If the anchor has seen exactly what the program has said, the acknowledgements that may have
     /// been lost with a link. If not, only the program can say more, or find that it has diverged.
     pub fn resync(&self, anchor: Boot, seen: &[Seen]) -> Option<Vec<(StreamId, Frame)>> {

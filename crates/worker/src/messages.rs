@@ -49,7 +49,14 @@ pub enum Command {
     /// The living anchors. The program attaches on each link that is new.
     Anchors(Anchors),
     /// An anchor has answered that.
-    Attached(Boot, Vec<Seen>),
+    Attached {
+        /// Which.
+        anchor: Boot,
+        /// The streams that it still holds.
+        seen: Vec<Seen>,
+        /// The highest egress serial that it has been asked to open.
+        opened: u64,
+    },
     /// End replay. The guest's clock goes on from where its last live incarnation's stopped.
     GoLive {
         /// That incarnation's uptime by then.

@@ -38,7 +38,8 @@ impl Switchboard {
             .filter(|(serial, _)| !is_new(**serial))
             .map(|(&serial, slot)| Seen { serial, progress: self.streams[slot.0].progress() })
             .collect();
-        self.links.notify(link, FromAnchor::Attached { program: id, epoch, seen });
+        let attached = FromAnchor::Attached { program: id, epoch, seen, opened: egress_watermark };
+        self.links.notify(link, attached);
 
         for &serial in held.keys().filter(|serial| !ours.contains_key(serial)) {
             let open_is_yet_to_come = matches!(serial, Serial::Egress(n) if n > egress_watermark);

@@ -58,7 +58,7 @@ fn received(board: &mut Switchboard, link: LinkId) -> Vec<FromAnchor> {
 }
 
 fn attached(epoch: u64, seen: &[Seen]) -> FromAnchor {
-    FromAnchor::Attached { program: PROGRAM, epoch: Epoch(epoch), seen: seen.to_vec() }
+    FromAnchor::Attached { program: PROGRAM, epoch: Epoch(epoch), seen: seen.to_vec(), opened: 0 }
 }
 
 fn on(serial: Serial, frame: Frame) -> FromAnchor {

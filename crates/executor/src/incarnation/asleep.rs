@@ -12,19 +12,22 @@ use driftwood_runtime::Sleeper;
 use driftwood_worker::Anchors;
 
 use super::action::Action;
+use super::attempts::Attempts;
 use crate::mail::Urgency;
 
 pub struct Asleep {
     pub sleeper: Box<Sleeper>,
     /// From our uptime to that of the incarnation that was last live, which the sleeper's times are in.
     pub shift: ClockShift,
+    /// The ways to rebuild it, unless it has run here. They lead only to the start of this incarnation.
+    pub attempts: Option<Box<Attempts>>,
     /// The anchors that have answered our attach on their present link.
     attached: BTreeSet<Boot>,
 }
 
 impl Asleep {
-    pub fn new(sleeper: Box<Sleeper>, shift: ClockShift) -> Self {
-        Self { sleeper, shift, attached: BTreeSet::new() }
+    pub fn new(sleeper: Box<Sleeper>, shift: ClockShift, attempts: Option<Box<Attempts>>) -> Self {
+        Self { sleeper, shift, attempts, attached: BTreeSet::new() }
     }
 
     /// When its next timer is due.
@@ -58,14 +61,15 @@ impl Asleep {
     }
 
     /// Returns the frames that may have been lost with the last link, or `None` if the anchor lacks
-    /// something that only the program can say.
+    /// something that only the program can say, or has seen more than it has said.
     pub fn handle_attached(
         &mut self,
         anchor: Boot,
         seen: &[Seen],
+        opened: u64,
     ) -> Option<Vec<(StreamId, Frame)>> {
         self.attached.insert(anchor);
-        self.sleeper.resync(anchor, seen)
+        self.sleeper.resync(anchor, seen).filter(|_| opened <= self.sleeper.opened_at(anchor))
     }
 
     /// Whether the frame would be news to the program.

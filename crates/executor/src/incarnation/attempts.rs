@@ -5,11 +5,13 @@
 //! ```
 //!
 //! The fallback goes first if the store is down, and only that is on this disk.
+//!
+//! A sleeper is taken over without being loaded, so its attempt is not over until it has been woken.
 
 use std::collections::VecDeque;
 
 use driftwood_protocol::control::Outcome;
-use driftwood_protocol::{History, Lineage};
+use driftwood_protocol::{ClockShift, History, Lineage};
 
 use super::action::{End, Source};
 use crate::restore::RestoreError;
@@ -22,6 +24,8 @@ pub struct Attempts {
     failures: Vec<String>,
     /// Whether a lineage failed for want of a layer, which an audit may yet find.
     awaits_repair: bool,
+    /// Set if the program has slept here.
+    pub clock_shift: Option<ClockShift>,
 }
 
 impl Attempts {
@@ -32,12 +36,22 @@ impl Attempts {
             use_drafts: true,
             failures: Vec::new(),
             awaits_repair: false,
+            clock_shift: None,
         }
     }
 
     /// Whether the latest lineage is being tried, and nothing has gone wrong.
     pub fn is_first(&self) -> bool {
         self.is_first
+    }
+
+    /// Forgets the spans that the controller is told to, because their logs may then be deleted.
+    pub fn adopt(&mut self, shift: ClockShift) {
+        let mut lineages = std::mem::take(&mut self.lineages).into_iter();
+        let latest = lineages.next().expect("one is being tried");
+        let mut history = History { latest, fallback: lineages.next() };
+        history.adopt(shift);
+        self.lineages = Self::new(history).lineages;
     }
 
     pub fn source(&self) -> Source {

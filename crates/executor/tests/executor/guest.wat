@@ -3,8 +3,8 @@
 ;;   f  fill 16 MiB             r  say the last byte of that      x  say "x", and exit
 ;;   q  say "q", compute, and exit without another host call
 ;;   l  loop for ever, if it was given arguments
-;;   t  wait for an hour
-;; It echoes the others, but for `b` and `r`, once it has done so.
+;;   t  wait for an hour        n  send a request, and say nothing
+;; It echoes the others, but for `b`, `n` and `r`, once it has done so.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
@@ -42,6 +42,10 @@
         (i32.const 1) (i32.const 8))
       (then (call $await_user))))
 
+  (func $request
+    (drop (call $connect (i32.const 192) (i32.const 11) (i32.const 16)))
+    (call $send (i32.load (i32.const 16)) (i32.const 128) (i32.const 18)))
+
   (func $compute (local $round i32) (local $sum i64)
     (loop $next
       (local.set $sum (i64.add (i64.mul (local.get $sum) (local.get $sum)) (i64.const 3)))
@@ -61,9 +65,8 @@
       (if (i32.eq (local.get $byte) (i32.const 0x62))
         (then (call $send (global.get $user) (i32.const 1024) (i32.const 40004)) (br $next)))
       (if (i32.eq (local.get $byte) (i32.const 0x63)) (then (call $compute)))
-      (if (i32.eq (local.get $byte) (i32.const 0x65))
-        (then (drop (call $connect (i32.const 192) (i32.const 11) (i32.const 16)))
-          (call $send (i32.load (i32.const 16)) (i32.const 128) (i32.const 18))))
+      (if (i32.eq (local.get $byte) (i32.const 0x65)) (then (call $request)))
+      (if (i32.eq (local.get $byte) (i32.const 0x6e)) (then (call $request) (br $next)))
       (if (i32.eq (local.get $byte) (i32.const 0x66))
         (then (drop (memory.grow (i32.const 256)))
           (memory.fill (i32.const 65536) (i32.const 0x66) (i32.const 0x100_0000))))

@@ -1,9 +1,12 @@
 //! What wakes a sleeper, and what does not.
 
-use driftwood_protocol::control::{Report, Status};
+use std::sync::Arc;
+
+use driftwood_protocol::control::{Outcome, Report, Status};
+use driftwood_protocol::{History, ModuleHash, Position};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::rig::{MINUTE, Rig};
+use crate::rig::{MINUTE, PROGRAM, Rig};
 
 #[tokio::test(start_paused = true)]
 async fn a_sleeper_sleeps_through_broken_links() {
@@ -57,4 +60,81 @@ async fn a_sleepers_timer_counts_its_time_with_every_owner_and_not_the_time_betw
 
     assert_eq!(rig.during(user.hear()).await, b't');
     assert_eq!(began.elapsed().as_secs() / 60, 60 + 12);
+}
+
+/// Waits for the program to sleep. Returns what its history would be if its log ended there.
+async fn history_at_sleep(rig: &mut Rig) -> History {
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let mut history = rig.program.history.clone();
+    history.close(Position(0)..rig.vitals.durable, rig.vitals.watermarks);
+    history
+}
+
+/// Gives the program to a new incarnation with that `history`, which must find that it has diverged.
+async fn verdict_with(rig: &mut Rig, history: History) -> String {
+    rig.release().await;
+    rig.program.history = history;
+    rig.assign();
+    let is_last =
+        |it: &Report| matches!(it, Report::Status(_, Status::Ended(..) | Status::GivenUp(..)));
+    match timeout(MINUTE, rig.until(is_last)).await {
+        Ok(Report::Status(_, Status::Ended(_, Outcome::Diverged(why)))) => why,
+        other => panic!("there is no verdict: {other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_that_has_lost_what_it_said_is_tried_from_its_fallback_and_is_then_diverged() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let history = history_at_sleep(&mut rig).await;
+    assert_eq!(user.ask(b'a').await, b'a');
+    let why = verdict_with(&mut rig, history).await;
+    assert!(why.contains("from the checkpoint before"), "{why}");
+    rig.during(user.until_closed()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_that_has_lost_only_an_effect_is_diverged_too() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let history = history_at_sleep(&mut rig).await;
+    user.say(b'n').await;
+    let _unanswered = rig.server.accept().await.unwrap();
+    let why = verdict_with(&mut rig, history).await;
+    assert!(why.contains("only 0 were opened") && why.contains("checkpoint before"), "{why}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_whose_checkpoint_is_lost_wakes_from_its_fallback_with_its_clock() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let began = Instant::now();
+    user.say(b't').await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    rig.release().await;
+    rig.assign();
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let top = rig.program.history.latest.checkpoint.layers.last().unwrap().key(PROGRAM);
+    rig.cache.store().delete(&top).await.unwrap();
+    rig.cache.retain(&top, |_| false);
+
+    assert_eq!(timeout(120 * MINUTE, rig.during(user.hear())).await, Ok(b't'));
+    assert_eq!(began.elapsed().as_secs() / 60, 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_incarnation_that_has_written_nothing_leaves_no_span() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    rig.release().await;
+    let (spec, history) = (rig.program.spec.clone(), rig.program.history.clone());
+    Arc::make_mut(&mut rig.program.spec).module = ModuleHash("missing".into());
+    for _ in 0..3 {
+        rig.assign();
+        rig.until_status(|status| matches!(status, Status::GivenUp(..))).await;
+    }
+    assert_eq!(rig.program.history, history);
+
+    rig.program.spec = spec;
+    rig.assign();
+    assert_eq!(rig.during(user.ask(b'a')).await, b'a');
+    rig.release().await;
+    assert_eq!(rig.program.history.latest.spans.last().unwrap().epoch, rig.program.epoch);
 }

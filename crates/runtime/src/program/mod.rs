@@ -144,6 +144,11 @@ impl Program {
         self.recorder.lock().state.host.net.streams.holdings(anchor)
     }
 
+    /// The highest egress serial that it has used at an anchor.
+    pub fn opened_at(&self, anchor: Boot) -> u64 {
+        self.recorder.lock().state.host.net.streams.opened_at(anchor)
+    }
+
     /// Checks what an anchor has received against this program's output, and sends again whatever
     /// the anchor lacks.
     pub fn resync(&mut self, anchor: Boot, seen: &[Seen]) -> Result<(), Fault> {

@@ -1,10 +1,11 @@
 //! A program that has been replayed: it agrees with its anchors, goes live, and runs on their input.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{Frame, Serial, StreamId};
+use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
 
 use super::Outbox;
@@ -17,6 +18,8 @@ const LEGACY_PIECE_BYTES: usize = 1 << 20;
 
 pub struct Live {
     attachments: Attachments,
+    /// The highest egress serial at each anchor, when the program last attached there.
+    opened: BTreeMap<Boot, u64>,
     phase: Phase,
     capture: Option<Capture>,
     handover: Option<Box<Handover>>,
@@ -49,6 +52,7 @@ impl Live {
         }
         Self {
             attachments,
+            opened: BTreeMap::new(),
             phase: Phase::Agreeing,
             capture: None,
             handover: None,
@@ -65,7 +69,8 @@ impl Live {
     ) -> Result<(), Fault> {
         match command {
             Command::Anchors(anchors) => self.handle_anchors(anchors, program, outbox),
-            Command::Attached(anchor, seen) => {
+            Command::Attached { anchor, seen, opened } => {
+                self.check_opened(anchor, opened, program)?;
                 program.resync(anchor, &seen)?;
                 self.attachments.handle_attached(anchor);
             }
@@ -155,8 +160,22 @@ impl Live {
         program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
     }
 
+    /// What the program has opened since it attached must not pass for what the anchor saw before.
+    fn check_opened(&self, anchor: Boot, theirs: u64, program: &Program) -> Result<(), Fault> {
+        let ours = self.opened.get(&anchor).copied().unwrap_or_else(|| program.opened_at(anchor));
+        if theirs <= ours {
+            return Ok(());
+        }
+        Err(Fault::Diverged {
+            call: program.calls(),
+            expected: format!("to agree with what anchor {anchor} saw"),
+            actual: format!("it has dialled {theirs} streams, and only {ours} were opened"),
+        })
+    }
+
     fn handle_anchors(&mut self, anchors: Anchors, program: &Program, outbox: &mut Outbox) {
         for (anchor, link) in self.attachments.handle_anchors(anchors) {
+            self.opened.insert(anchor, program.opened_at(anchor));
             outbox.events.push_back(Event::Attach(anchor, link, program.attach(anchor)));
         }
         // What came over a link that has gone will come again over the next.

@@ -51,8 +51,8 @@ enum State {
 /// Why a program is being rebuilt.
 enum Origin {
     Assignment(Box<Attempts>),
-    /// It slept here, with its clock this far from ours.
-    Sleep(ClockShift),
+    /// It slept here, with its clock this far from ours. See [`Asleep::attempts`].
+    Sleep(ClockShift, Option<Box<Attempts>>),
 }
 
 struct Agreeing {
@@ -231,8 +231,8 @@ impl Incarnation {
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
         match mail {
             Mail::Frame(stream, frame, urgency) => self.handle_frame(now, stream, frame, urgency),
-            Mail::Attached { anchor, epoch, seen } if epoch == self.id.epoch => {
-                self.handle_attached(anchor, seen);
+            Mail::Attached { anchor, epoch, seen, opened } if epoch == self.id.epoch => {
+                self.handle_attached(anchor, seen, opened);
             }
             // It was meant for an earlier incarnation.
             Mail::Attached { .. } => {}
@@ -279,11 +279,13 @@ impl Incarnation {
         }
     }
 
-    fn handle_attached(&mut self, anchor: Boot, seen: Vec<Seen>) {
+    fn handle_attached(&mut self, anchor: Boot, seen: Vec<Seen>, opened: u64) {
         let State::Asleep(asleep) = &mut self.state else {
-            return self.command(Command::Attached(anchor, seen));
+            return self.command(Command::Attached { anchor, seen, opened });
         };
-        let Some(frames) = asleep.handle_attached(anchor, &seen) else { return self.wake() };
+        let Some(frames) = asleep.handle_attached(anchor, &seen, opened) else {
+            return self.wake();
+        };
         let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link) else { return };
         self.actions.extend(frames.into_iter().map(|(stream, frame)| {
             let frame = ToAnchor::Frame(self.id.program, stream.serial, frame);

@@ -10,6 +10,7 @@ use driftwood_worker::{Activity, Anchors, Command};
 use super::{Agreeing, Incarnation, Live, Origin, State};
 use crate::incarnation::action::{Action, End, Source};
 use crate::incarnation::asleep::Asleep;
+use crate::incarnation::attempts::Attempts;
 use crate::incarnation::checkpointer::Checkpointer;
 use crate::incarnation::policy::Policy;
 use crate::layers::LayerError;
@@ -49,7 +50,7 @@ impl Incarnation {
             Err(error) => return self.try_again(now, origin, error),
         };
         let has_drafts = !drafts.is_empty();
-        if let Origin::Assignment(attempts) = &origin {
+        if let Origin::Assignment(_) = &origin {
             self.usage.chunks = chunks;
             let mut policy = Policy::new(self.limits, tail, now);
             if is_fresh_fork {
@@ -58,10 +59,13 @@ impl Incarnation {
             let mut checkpointer = Checkpointer::new(self.id, policy, checkpoint, drafts);
             self.lost_layer.into_iter().for_each(|layer| checkpointer.handle_loss(layer));
             self.checkpointer = Some(Box::new(checkpointer));
-            if let Some(sleeper) = sleeper {
-                return self.adopt(now, sleeper, stopped_at, attempts.is_first());
-            }
         }
+        let origin = match (origin, sleeper) {
+            (Origin::Assignment(attempts), Some(sleeper)) => {
+                return self.adopt(now, sleeper, stopped_at, attempts);
+            }
+            (origin, _) => origin,
+        };
         let agreeing = Agreeing { origin, began_at: now, stopped_at, has_drafts, recovery };
         self.state = State::Agreeing(Box::new(agreeing));
         self.command(Command::FormatLevel(self.format_level));
@@ -88,9 +92,14 @@ impl Incarnation {
         tracing::warn!(%error, "the program cannot be rebuilt in this way");
         let mut attempts = match (origin, &error) {
             (Origin::Assignment(attempts), _) => attempts,
+            (Origin::Sleep(_, Some(attempts)), _) => {
+                self.usage.chunks = 0;
+                self.tell(News::Status(self.id, Status::Restoring));
+                attempts
+            }
             (_, NoRoom(bytes)) => return self.begin_end(now, End::NoRoom(*bytes)),
-            // A sleeper's next incarnation has the same checkpoint to try, and the fallback too.
-            (Origin::Sleep(_), _) => return self.begin_end(now, End::GivenUp(error.to_string())),
+            // The fallback leads through this incarnation's own records, so only the next can try it.
+            (Origin::Sleep(..), _) => return self.begin_end(now, End::GivenUp(error.to_string())),
         };
         if let Diverged { why, .. } | Missing(why) | Damaged(why) = &error {
             self.actions.push_back(Action::Revoke(why.clone()));
@@ -108,10 +117,11 @@ impl Incarnation {
         let State::Agreeing(agreeing) = &self.state else { return };
         let Agreeing { ref origin, began_at, stopped_at, mut recovery, .. } = **agreeing;
         recovery.attach_us = micros(now - began_at);
-        let stopped_at = match origin {
-            Origin::Assignment(_) => stopped_at,
-            Origin::Sleep(shift) => Some(shift.apply(now)),
+        let shift = match origin {
+            Origin::Assignment(attempts) => attempts.clock_shift,
+            Origin::Sleep(shift, _) => Some(*shift),
         };
+        let stopped_at = shift.map(|shift| shift.apply(now)).or(stopped_at);
         let recovery = Some(Box::new(recovery));
         self.state =
             State::Live(Live { activity: Activity::Busy, cpu: None, recovery, linger: None });
@@ -128,14 +138,16 @@ impl Incarnation {
         now: Duration,
         sleeper: Box<Sleeper>,
         stopped_at: Option<Duration>,
-        is_latest: bool,
+        mut attempts: Box<Attempts>,
     ) {
         let theirs = stopped_at.unwrap_or_default().max(sleeper.uptime());
-        let shift = ClockShift::between(self.id.epoch, now, theirs);
-        if is_latest {
+        let shift =
+            *attempts.clock_shift.get_or_insert(ClockShift::between(self.id.epoch, now, theirs));
+        if attempts.is_first() {
+            attempts.adopt(shift);
             self.tell(News::Adopted(self.id, shift));
         }
-        let asleep = Asleep::new(sleeper, shift);
+        let asleep = Asleep::new(sleeper, shift, Some(attempts));
         let is_needed = asleep.is_affected_by(&self.anchors)
             || asleep.deadline().is_some_and(|at| at <= now)
             || self.checkpointer.as_ref().is_some_and(|it| it.is_lost())
@@ -160,7 +172,8 @@ impl Incarnation {
             self.checkpointing(|it, _| it.handle_secured(now, checkpoint, outcome, chunks));
         if let (Some(true), Ok(Some(sleeper)), None) = (may_sleep, sleeper, &self.upgrade) {
             self.drop_worker();
-            self.fall_asleep(Asleep::new(sleeper, ClockShift::between(self.id.epoch, now, now)));
+            let shift = ClockShift::between(self.id.epoch, now, now);
+            self.fall_asleep(Asleep::new(sleeper, shift, None));
         }
     }
 
@@ -174,8 +187,8 @@ impl Incarnation {
     }
 
     pub(super) fn wake(&mut self) {
-        let State::Asleep(asleep) = &self.state else { return };
-        self.state = State::Restoring(Origin::Sleep(asleep.shift));
+        let State::Asleep(asleep) = &mut self.state else { return };
+        self.state = State::Restoring(Origin::Sleep(asleep.shift, asleep.attempts.take()));
         self.actions.push_back(Action::Restore(Source::Sleep(self.checkpoint())));
     }
 

@@ -6,13 +6,12 @@ use driftwood_protocol::link::{Holdings, Seen};
 use driftwood_protocol::stream::{Progress, Summary};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
-use super::Streams;
+use super::{Serials, Streams};
 use crate::host::net::stream::Place;
 
 pub(crate) struct RestingStreams {
     placed: BTreeMap<StreamId, Resting>,
-    /// The highest ingress serial that it has admitted from each anchor.
-    accepted: BTreeMap<Boot, u64>,
+    serials: BTreeMap<Boot, Serials>,
     pub awaits_route: bool,
     pub summaries: Vec<Summary>,
 }
@@ -30,7 +29,6 @@ impl Streams {
     pub fn into_resting(mut self) -> RestingStreams {
         let summaries = self.summaries();
         let awaits_route = self.all.values().any(|it| matches!(it.place, Place::Unrouted { .. }));
-        let accepted = self.serials.iter().map(|(anchor, it)| (*anchor, it.ingress)).collect();
         let placed = self.placed.iter().filter_map(|(id, key)| {
             let stream = self.all.get_mut(key)?;
             let resting = Resting {
@@ -41,7 +39,7 @@ impl Streams {
             };
             Some((*id, resting))
         });
-        RestingStreams { placed: placed.collect(), accepted, awaits_route, summaries }
+        RestingStreams { placed: placed.collect(), serials: self.serials, awaits_route, summaries }
     }
 }
 
@@ -77,8 +75,12 @@ impl RestingStreams {
         }
     }
 
+    pub fn opened_at(&self, anchor: Boot) -> u64 {
+        self.serials.get(&anchor).map_or(0, |it| it.egress)
+    }
+
     fn accepted(&self, anchor: Boot) -> u64 {
-        self.accepted.get(&anchor).copied().unwrap_or_default()
+        self.serials.get(&anchor).map_or(0, |it| it.ingress)
     }
 
     fn at(&self, anchor: Boot) -> impl Iterator<Item = (&StreamId, &Resting)> {
