@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use bytes::{Buf, Bytes};
-use driftwood_image::Source;
+use driftwood_image::{Corrupt, Source};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -33,7 +33,8 @@ const DOWNLOADS_MAX: usize = 2;
 /// or wiped only makes the cache miss.
 ///
 /// Any copy may be the last good one, so none is evicted. A full cache takes no more until some have
-/// been discarded with [`Cache::retain`].
+/// been discarded with [`Cache::retain`]. For the same reason a copy is deleted as bad only on
+/// [proof](Corrupt::is_damage). One that cannot be read just now is a miss, and stays.
 #[derive(Clone)]
 pub struct Cache {
     store: Store,
@@ -59,16 +60,17 @@ struct Copy {
 }
 
 impl Copy {
-    fn intact(key: &str, copy: Self) -> Option<Bytes> {
-        copy.object.read_all().ok().filter(|object| checksum(key, object) == copy.checksum)
+    fn intact(key: &str, copy: Self) -> Result<Bytes, Corrupt> {
+        let object = copy.object.read_all()?;
+        if checksum(key, &object) == copy.checksum { Ok(object) } else { Err(Corrupt::Checksum) }
     }
 }
 
 struct Local {
     disk: Box<dyn Disk>,
     inventory: Mutex<Inventory>,
-    /// Keys found on disk at the start, whose files a power cut may have corrupted.
-    inherited: Mutex<BTreeSet<String>>,
+    /// Keys whose files could not be read, or were found at the start, perhaps after a power cut.
+    doubtful: Mutex<BTreeSet<String>>,
     /// Keys that have been discarded, but whose files are still there.
     discarded: Mutex<Vec<String>>,
     /// Keys being written or downloaded.
@@ -87,7 +89,7 @@ impl Cache {
         let local = Local {
             disk: Box::new(disk),
             inventory: Mutex::new(Inventory::new(budget_bytes)),
-            inherited: Mutex::default(),
+            doubtful: Mutex::default(),
             discarded: Mutex::default(),
             busy: Mutex::default(),
             downloads: Semaphore::new(DOWNLOADS_MAX),
@@ -98,7 +100,7 @@ impl Cache {
         });
         for (key, bytes) in found {
             local.inventory.lock().insert(&key, bytes);
-            local.inherited.lock().insert(key);
+            local.doubtful.lock().insert(key);
         }
         Self { store, local: (budget_bytes > 0).then(|| Arc::new(local)) }
     }
@@ -150,7 +152,8 @@ impl Cache {
         }
     }
 
-    /// The local copy, if every byte of it is intact now. One that is not is discarded.
+    /// The local copy, if every byte of it is intact now. One that is damaged is discarded, so if the
+    /// cache still [contains](Self::contains) it, it could not be read and may be good.
     pub async fn verify(&self, key: &str) -> Option<Bytes> {
         let local = self.local.as_ref()?;
         let _guard = local.lock_key(key).await;
@@ -161,11 +164,11 @@ impl Cache {
     }
 
     /// The local copies of objects that have checksums of their own, which `open` checks in place of
-    /// the cache's, on a blocking thread. A copy that it refuses is discarded.
+    /// the cache's, on a blocking thread. A copy that it finds damaged is discarded.
     pub async fn open_copies<T: Send + 'static>(
         &self,
         keys: &[String],
-        open: fn(Source, Trust) -> Option<T>,
+        open: fn(Source, Trust) -> Result<T, Corrupt>,
     ) -> Vec<Option<T>> {
         self.read(keys, Trust::Verified, move |_, copy| open(copy.object, copy.trust)).await
     }
@@ -216,6 +219,7 @@ impl Cache {
     pub fn retain(&self, prefix: &str, keep: impl Fn(&str) -> bool) {
         if let Some(local) = &self.local {
             let unwanted = local.inventory.lock().retain(prefix, keep);
+            unwanted.iter().for_each(|key| _ = local.doubtful.lock().remove(key));
             local.discarded.lock().extend(unwanted);
         }
     }
@@ -244,7 +248,7 @@ impl Cache {
         &self,
         keys: &[String],
         at_best: Trust,
-        accept: impl Fn(&str, Copy) -> Option<T> + Send + 'static,
+        accept: impl Fn(&str, Copy) -> Result<T, Corrupt> + Send + 'static,
     ) -> Vec<Option<T>> {
         let Some(local) = &self.local else { return keys.iter().map(|_| None).collect() };
         let mut held = Vec::new();
@@ -300,33 +304,41 @@ impl Local {
         &self,
         key: &str,
         at_best: Trust,
-        accept: impl FnOnce(&str, Copy) -> Option<T>,
+        accept: impl FnOnce(&str, Copy) -> Result<T, Corrupt>,
     ) -> Option<T> {
         let verified = self.inventory.lock().verified(key).filter(|_| at_best == Trust::Verified);
-        let accepted = self.disk.read(key, verified).ok().and_then(|(file, trust)| {
-            let bytes = file.size().checked_sub(CHECKSUM_BYTES)?;
-            let checksum = file.read(bytes..file.size()).ok()?.get_u64_le();
+        let read = || {
+            let (file, trust) = self.disk.read(key, verified)?;
+            let bytes = file.size().checked_sub(CHECKSUM_BYTES).ok_or(Corrupt::Checksum)?;
+            let checksum = file.read(bytes..file.size())?.get_u64_le();
             accept(key, Copy { object: file.truncated(bytes), trust, checksum })
-        });
-        if accepted.is_none() {
-            tracing::warn!(key, "a cached copy is damaged or gone; using the store's");
+        };
+        read().map_err(|error| self.handle_failed_read(key, &error)).ok()
+    }
+
+    fn handle_failed_read(&self, key: &str, error: &Corrupt) {
+        if error.is_damage() {
+            tracing::warn!(key, %error, "a cached copy is damaged or gone; using the store's");
             self.discard(key);
+        } else {
+            tracing::warn!(key, %error, "a cached copy cannot be read just now, and is kept");
+            self.doubtful.lock().insert(key.to_owned());
         }
-        accepted
     }
 
     fn holds(&self, key: &str) -> bool {
         if !self.inventory.lock().contains(key) {
             return false;
         }
-        if self.inherited.lock().remove(key) {
+        if self.doubtful.lock().remove(key) || !self.disk.exists(key) {
             return self.read(key, Trust::Unknown, Copy::intact).is_some();
         }
-        self.disk.exists(key)
+        true
     }
 
     /// Owns the key's lock, so that it is held until the write ends even if the caller gives up.
     fn write(&self, key: &str, object: Bytes, trust: Trust, _key_lock: OwnedMutexGuard<()>) {
+        let had_copy = self.inventory.lock().contains(key);
         if !self.inventory.lock().admit(key, (object.len() + CHECKSUM_BYTES) as u64) {
             return;
         }
@@ -334,11 +346,14 @@ impl Local {
             // It was discarded meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),
             Ok(stamp) => {
+                self.doubtful.lock().remove(key);
                 self.inventory.lock().set_verified(key, stamp.filter(|_| trust == Trust::Verified));
             }
             Err(error) => {
                 tracing::warn!(key, %error, "cannot write to the checkpoint cache");
-                self.discard(key);
+                if !had_copy {
+                    self.discard(key);
+                }
             }
         }
     }

@@ -23,7 +23,8 @@ pub trait Disk: Send + Sync + 'static {
     /// A file's contents, which are [`Trust::Verified`] if it still has the stamp `verified`.
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)>;
 
-    /// Replaces a file with `parts` in a row. Contents that have been read do not change.
+    /// Replaces a file with `parts` in a row. Contents that have been read do not change, and nor
+    /// does the file if this fails.
     fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>>;
 
     /// Blocks while much that has been written has yet to reach the device.

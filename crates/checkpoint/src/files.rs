@@ -37,7 +37,7 @@ impl Disk for Files {
         tokio::task::spawn_blocking(job);
     }
 
-    /// Also clears away unfinished files.
+    /// Also clears away unfinished files. Trouble with one file must not hide the others.
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         fs::create_dir_all(&self.dir)?;
         let mut found = Vec::new();
@@ -45,10 +45,10 @@ impl Disk for Files {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             if name.starts_with(UNFINISHED) {
-                fs::remove_file(entry.path())?;
+                _ = fs::remove_file(entry.path());
             } else {
                 let key = percent_decode_str(&name).decode_utf8_lossy().into_owned();
-                found.push((key, entry.metadata()?.len()));
+                found.push((key, entry.metadata().map_or(0, |it| it.len())));
             }
         }
         Ok(found)

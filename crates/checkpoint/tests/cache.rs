@@ -10,7 +10,7 @@ use driftwood_checkpoint::object_store::memory::InMemory;
 use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStore};
 use driftwood_checkpoint::{Cache, Error, Store, Trust};
 use driftwood_encryption::Keys;
-use driftwood_image::Source;
+use driftwood_image::{Corrupt, Source};
 use tempfile::{TempDir, tempdir};
 
 const KEY: &str = "programs/1/base.layer";
@@ -21,7 +21,7 @@ fn is_sound(object: Bytes) -> bool {
 }
 
 async fn trust(cache: &Cache) -> Option<Trust> {
-    cache.open_copies(&[KEY.to_owned()], |_, trust| Some(trust)).await[0]
+    cache.open_copies(&[KEY.to_owned()], |_, trust| Ok(trust)).await[0]
 }
 
 async fn warmed() -> (TempDir, Store, Cache) {
@@ -66,9 +66,43 @@ async fn a_copy_that_its_reader_refuses_is_discarded() {
     let (_dir, _, cache) = warmed().await;
     cache.insert("spoiled", "nonsense".into(), Trust::Unknown).await;
     let keys = [KEY, "absent", "spoiled"].map(String::from);
-    let open = |object: Source, _| object.read_all().ok().filter(|object| *object == OBJECT);
+    let open = |object: Source, _| {
+        Some(object.read_all()?).filter(|it| *it == OBJECT).ok_or(Corrupt::Index)
+    };
     assert_eq!(cache.open_copies(&keys, open).await, [Some(OBJECT), None, None]);
     assert!(!cache.contains("spoiled"));
+}
+
+#[tokio::test]
+async fn a_copy_that_can_be_neither_opened_nor_replaced_for_a_while_is_kept() {
+    let (dir, store, _) = warmed().await;
+    let (outer, real) = (tempdir().unwrap(), dir.path());
+    let link = outer.path().join("cache");
+    let point_at = |target: &Path| {
+        _ = fs::remove_file(&link);
+        std::os::unix::fs::symlink(target, &link).unwrap();
+    };
+    point_at(real);
+    let cache = Cache::open(&link, store.clone(), 1000);
+
+    // Every call now fails with an error that says nothing of the file, as when descriptors run out.
+    point_at(&link);
+    assert_eq!((cache.verify(KEY).await, trust(&cache).await), (None, None));
+    assert_eq!(cache.get(KEY).await, Ok(OBJECT));
+    cache.warm(KEY, is_sound).await.unwrap();
+    store.delete(KEY).await.unwrap();
+    assert_eq!(cache.warm(KEY, is_sound).await, Err(Error::NotFound(KEY.into())));
+
+    point_at(real);
+    assert_eq!(cache.get(KEY).await, Ok(OBJECT));
+}
+
+#[tokio::test]
+async fn a_copy_that_its_reader_could_not_read_is_kept() {
+    let (_dir, _, cache) = warmed().await;
+    let open = |_, _| Err::<(), _>(Corrupt::Unreadable(std::io::ErrorKind::OutOfMemory));
+    assert_eq!(cache.open_copies(&[KEY.to_owned()], open).await, [None]);
+    assert_eq!(cache.verify(KEY).await, Some(OBJECT));
 }
 
 #[tokio::test]

@@ -71,6 +71,11 @@ impl Auditor {
                 Ok(local) => self.replace(object, local, Condition::Restored).await,
                 Err(_) => Ok(Condition::Damaged),
             },
+            // This disk's copy could not be read, and may be the last good one.
+            (None, Err(_)) if self.cache.contains(&key) => {
+                self.report(object.clone());
+                Ok(Condition::Unknown)
+            }
             (None, Err(_)) => Ok(Condition::Damaged),
         }
     }

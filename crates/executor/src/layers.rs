@@ -34,13 +34,12 @@ pub enum LayerError {
 }
 
 impl LayerError {
-    /// Whether the store has lost or damaged the layer, rather than being down or too new for us.
+    /// Whether the store has lost or damaged the layer, rather than that it cannot be read here and now.
     pub fn is_damage(&self) -> bool {
-        !matches!(
-            self,
-            Self::Store(Error::Unavailable(_) | Error::Unsupported(..))
-                | Self::Corrupt(Corrupt::Unsupported(_))
-        )
+        match self {
+            Self::Store(error) => !matches!(error, Error::Unavailable(_) | Error::Unsupported(..)),
+            Self::Corrupt(corrupt) => corrupt.is_damage(),
+        }
     }
 }
 
@@ -89,7 +88,14 @@ impl Layers {
 
     async fn download(&self, program: ProgramId, layer: Layer) -> Result<image::Layer, LayerError> {
         let key = layer.key(program);
-        let object = retry(&self.meters, || self.cache.store().get(&key)).await?;
+        // A copy on this disk that could not be read may be readable before the store is back.
+        let get = || async {
+            match self.cache.contains(&key) {
+                true => self.cache.get(&key).await,
+                false => self.cache.store().get(&key).await,
+            }
+        };
+        let object = retry(&self.meters, get).await?;
         let open = move || {
             let mut spool = Spool::default();
             spool.extend(&object);
@@ -147,8 +153,8 @@ impl Layers {
         }
         // The worker reads the indexes, so we need not.
         let verify = |source: Source, trust| match trust {
-            Trust::Verified => Some(source),
-            Trust::Unknown => image::Layer::open(source.clone()).ok().map(|_| source),
+            Trust::Verified => Ok(source),
+            Trust::Unknown => image::Layer::open(source.clone()).map(|_| source),
         };
         self.cache.open_copies(&keys, verify).await.into_iter().collect()
     }
@@ -311,10 +317,10 @@ fn merge(drafts: &[Draft]) -> Result<Bytes, Corrupt> {
     }
 }
 
-fn open(source: Source, trust: Trust) -> Option<image::Layer> {
+fn open(source: Source, trust: Trust) -> Result<image::Layer, Corrupt> {
     match trust {
-        Trust::Verified => image::Layer::reopen(source).ok(),
-        Trust::Unknown => image::Layer::open(source).ok(),
+        Trust::Verified => image::Layer::reopen(source),
+        Trust::Unknown => image::Layer::open(source),
     }
 }
 

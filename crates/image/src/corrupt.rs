@@ -18,6 +18,8 @@ pub enum Corrupt {
     Index,
     #[error("the layer's file cannot be read: {0}")]
     Unreadable(io::ErrorKind),
+    #[error("the file does not match its checksum")]
+    Checksum,
     #[error("the block at byte {offset} of the layer is damaged")]
     Block { offset: usize },
     #[error("the layer's checksum is right, but {0}")]
@@ -28,6 +30,20 @@ pub enum Corrupt {
     BrokenChain { index: usize },
     #[error("the image is of a memory of {image_bytes} bytes, but was given one of {bytes}")]
     WrongMemory { image_bytes: usize, bytes: usize },
+}
+
+impl Corrupt {
+    /// Whether this proves the bytes bad. They may be sound if this build or this machine could not
+    /// read them, as for want of a descriptor.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Unsupported(_) => false,
+            Self::Unreadable(kind) => {
+                matches!(kind, io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+            }
+            _ => true,
+        }
+    }
 }
 
 impl From<io::Error> for Corrupt {

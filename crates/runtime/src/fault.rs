@@ -57,7 +57,8 @@ impl From<driftwood_image::Corrupt> for Fault {
             driftwood_image::Corrupt::Unsupported(format) => {
                 Self::Unsupported("checkpoint", format)
             }
-            _ => Self::Corrupt(corrupt.to_string()),
+            _ if corrupt.is_damage() => Self::Corrupt(corrupt.to_string()),
+            _ => Self::Host(corrupt.to_string()),
         }
     }
 }

@@ -74,7 +74,8 @@ impl From<LayerError> for RestoreError {
             LayerError::Store(why @ driftwood_checkpoint::Error::Unsupported(..)) => {
                 Self::Unsupported(why.to_string())
             }
-            _ => Self::Damaged(error.to_string()),
+            _ if error.is_damage() => Self::Damaged(error.to_string()),
+            _ => Self::Host(error.to_string()),
         }
     }
 }

@@ -103,7 +103,7 @@ impl Bench<'_> {
     fn restore(&self, program: usize) -> Restored {
         let started = Instant::now();
         let keys = (0..LAYERS).map(|layer| format!("{}/{layer}", program % COPIES));
-        let (keys, open): (Vec<_>, _) = (keys.collect(), |bytes, _| Layer::open(bytes).ok());
+        let (keys, open): (Vec<_>, _) = (keys.collect(), |bytes, _| Layer::open(bytes));
         let layers = self.runtime.block_on(self.cache.open_copies(&keys, open));
         let image = Image::chain(layers.into_iter().flatten().collect()).unwrap();
         let verified = started.elapsed();
