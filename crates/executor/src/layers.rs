@@ -11,6 +11,7 @@ use driftwood_protocol::audit::Object;
 use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::audit::Auditor;
@@ -23,6 +24,8 @@ use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
 /// tried after that. Should it never succeed, `driftwood replay` prints the same text.
 const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONSOLE_KEPT_FOR: Duration = Duration::from_hours(1);
+/// A layer is in memory twice while it is downloaded, so a program's larger ones take turns.
+const ONE_AT_A_TIME_BYTES: u64 = 64 << 20;
 
 /// Why part of a checkpoint cannot be had.
 #[derive(Debug, thiserror::Error)]
@@ -73,7 +76,12 @@ impl Layers {
             true => Some(self.scheduler.admit(Work::Download).await),
             false => None,
         };
+        let turn = &Mutex::new(());
         let layers = layers.iter().zip(copies).map(|(layer, copy)| async move {
+            let _turn = match copy.is_none() && layer.bytes > ONE_AT_A_TIME_BYTES {
+                true => Some(turn.lock().await),
+                false => None,
+            };
             match copy {
                 Some(copy) => Ok(copy),
                 None => self.download(program, *layer).await.inspect_err(|error| {

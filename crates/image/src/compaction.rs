@@ -8,8 +8,11 @@
 /// The longest chain that is left alone.
 const MAX_LAYERS: usize = 48;
 
-/// A chain this short is not merged into a new base, however many bytes it has.
+/// A chain this short is not merged into a new base...
 const SHORT_CHAIN_LAYERS: usize = 5;
+/// ...unless it is over so many times the memory. A restore from the store holds all of it, and one
+/// more layer or the guest itself, and an executor may have only four times a guest's memory.
+const SHORT_CHAIN_MEMORIES: u64 = 2;
 
 /// This many obsolete bytes are not worth a new base, however small the memory.
 const SLACK_BYTES: u64 = 4 << 20;
@@ -26,8 +29,11 @@ pub fn compaction(sizes: &[u64], memory_bytes: usize) -> Option<usize> {
     // A heap that was built over several layers makes the chain much larger than any one of them,
     // although merging would reclaim nothing. Text compresses to a little over half.
     let limit_bytes = bulk_bytes.saturating_add(bulk_bytes / 2).max(memory_bytes as u64 / 5 * 3);
-    let too_large = total_bytes(sizes) > limit_bytes.saturating_add(SLACK_BYTES);
-    if too_large && sizes.len() > SHORT_CHAIN_LAYERS {
+    let limit_bytes = match sizes.len() {
+        ..=SHORT_CHAIN_LAYERS => limit_bytes.max(SHORT_CHAIN_MEMORIES * memory_bytes as u64),
+        _ => limit_bytes,
+    };
+    if total_bytes(sizes) > limit_bytes.saturating_add(SLACK_BYTES) {
         return Some(0);
     }
     if sizes.len() <= MAX_LAYERS {
@@ -96,6 +102,18 @@ mod tests {
         assert_eq!(compaction(&sizes, MEMORY_BYTES), None);
         sizes.extend([BASE_BYTES / 5; 8]);
         assert_eq!(compaction(&sizes, MEMORY_BYTES), Some(0));
+    }
+
+    #[test]
+    fn a_heap_that_is_rewritten_for_each_checkpoint_is_never_there_more_than_twice() {
+        let (memory_bytes, mut sizes) = (4 << 30, Vec::new());
+        for _ in 0..10 {
+            sizes.push(memory_bytes as u64);
+            if let Some(from) = compaction(&sizes, memory_bytes) {
+                sizes.truncate(from + 1);
+            }
+            assert!(sizes.len() <= 2, "{sizes:?}");
+        }
     }
 
     proptest! {

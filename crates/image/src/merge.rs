@@ -12,6 +12,8 @@ use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source};
 const WORST_PAGE_BYTES: usize = PAGE_BYTES + 128;
 /// More than the preamble, the header and the trailer.
 const FIXED_BYTES: usize = 128;
+/// Dead slots can make a layer a third larger than its memory, and no store takes over 5 GiB.
+const DEAD_SLOTS_UP_TO_BYTES: usize = 3 << 30;
 
 /// Returns one layer that can stand in any chain in place of `layers`, which need not begin with
 /// a base. It needs memory for its result and little else.
@@ -25,7 +27,7 @@ pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
 
     let (mut pages, mut kept_bytes) = (0, 0);
     for (block, _) in plan.iter() {
-        if is_worth_keeping(block) {
+        if is_worth_keeping(block, header.memory_bytes) {
             kept_bytes += block.stored.len() + size_of::<Block>();
         } else {
             pages += block.live().count();
@@ -35,7 +37,7 @@ pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
     let mut writer = Writer::new(Buffer::with_capacity(capacity));
     let (mut inflater, mut buffer) = (Inflater::new(), Vec::new());
     for (block, layer) in plan.iter() {
-        if is_worth_keeping(block) {
+        if is_worth_keeping(block, header.memory_bytes) {
             writer.push_block(block, layer.read_into(block.stored.clone(), &mut buffer)?);
             continue;
         }
@@ -48,6 +50,19 @@ pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
 }
 
 /// Copying a block is far cheaper than recompressing it, and worth a few dead slots.
-fn is_worth_keeping(block: &Block) -> bool {
-    !block.is_zeros() && block.live().count() * 4 >= BLOCK_PAGES * 3
+fn is_worth_keeping(block: &Block, memory_bytes: usize) -> bool {
+    let quarters_live = if memory_bytes <= DEAD_SLOTS_UP_TO_BYTES { 3 } else { 4 };
+    !block.is_zeros() && block.live().count() * 4 >= BLOCK_PAGES * quarters_live
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block::DEAD;
+
+    #[test]
+    fn the_largest_memory_is_merged_without_dead_slots() {
+        let block = Block { stored: 0..100, checksum: 0, slots: 4, pages: [1, 2, 3, DEAD] };
+        assert!(is_worth_keeping(&block, 1 << 30) && !is_worth_keeping(&block, 4 << 30));
+    }
 }

@@ -1,4 +1,4 @@
-//! Messages over a Unix socket: a length as four little-endian bytes, then that much postcard.
+//! Messages over a Unix socket: a length as eight little-endian bytes, then that much postcard.
 //!
 //! Both ends are the same executable, so the encoding needs no version. A file travels as
 //! `SCM_RIGHTS` with the first byte of its message, and so never arrives later than that does.
@@ -23,7 +23,8 @@ use tokio::io::unix::AsyncFd;
 
 use crate::descriptor::{self, Files};
 
-const LENGTH_BYTES: usize = 4;
+/// A layer that could not be put in a file travels as bytes, and may have over 4 GiB.
+const LENGTH_BYTES: usize = 8;
 /// What each buffer shrinks back to. Most messages are a few hundred bytes.
 const BUFFER_BYTES: usize = 16 << 10;
 /// A read this short shows that a burst of long messages is over.
@@ -93,8 +94,8 @@ impl Channel {
         bytes.extend([0; LENGTH_BYTES]);
         descriptor::lend(&mut held, || postcard::to_io(message, &mut *bytes).map(drop))
             .expect("messages are plain data");
-        let length = u32::try_from(bytes.len() - start - LENGTH_BYTES);
-        bytes[start..][..LENGTH_BYTES].copy_from_slice(&length.unwrap_or(u32::MAX).to_le_bytes());
+        let length = (bytes.len() - start - LENGTH_BYTES) as u64;
+        bytes[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
         assert!(held.len() <= 1, "a message may hold only one file");
         files.extend(held.pop_front().map(|file| (start, file)));
     }
@@ -191,7 +192,7 @@ impl Inbox {
         let Some((length, rest)) = unread.split_first_chunk::<LENGTH_BYTES>() else {
             return Ok(None);
         };
-        let length = u32::from_le_bytes(*length) as usize;
+        let length = usize::try_from(u64::from_le_bytes(*length)).unwrap_or(usize::MAX);
         if length > self.message_bytes_max {
             return Err(io::Error::other(format!("a message of {length} bytes is too long")));
         }

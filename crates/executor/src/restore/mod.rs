@@ -14,6 +14,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftwood_image::Layer;
 use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, micros};
 use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
@@ -40,6 +41,7 @@ const SPAN_COST: Duration = Duration::from_millis(40);
 /// A replica with this much to replay before the newest draft starts again from there. That loses the
 /// memory that it has loaded, which costs less.
 const FAR_BEHIND: Duration = Duration::from_secs(1);
+const REPLAY_BATCH_BYTES: usize = 4 << 20;
 
 /// Where the parts of a program's past come from.
 pub struct Restorer {
@@ -342,11 +344,14 @@ impl Restorer {
         let (started, mut ticket) =
             (Instant::now(), Some(self.scheduler.admit(Work::Restore).await));
         let worker = replica.worker.as_mut().expect("it has been loaded");
-        let chunks = chunks.into_iter().map(|(position, chunk)| (position, chunk.records));
-        worker.send(Command::Replay(chunks.collect()));
+        let mut batches = batches(chunks).into_iter();
+        worker.send(Command::Replay(batches.next().unwrap_or_default()));
         loop {
             match worker.recv().await? {
-                Event::Replayed => break,
+                Event::Replayed => match batches.next() {
+                    Some(batch) => worker.send(Command::Replay(batch)),
+                    None => break,
+                },
                 Event::SlowReplay { position, calls } => {
                     // It may never end, so other work must not wait for it.
                     ticket.take();
@@ -380,6 +385,20 @@ impl Restorer {
     }
 }
 
+/// A worker holds several copies of a command, within a limit that is meant for its guest.
+fn batches(chunks: Vec<(Position, Chunk)>) -> Vec<Vec<(Position, Bytes)>> {
+    let (mut batches, mut bytes) = (vec![Vec::new()], 0);
+    for (position, Chunk { records, .. }) in chunks {
+        if bytes >= REPLAY_BATCH_BYTES {
+            batches.push(Vec::new());
+            bytes = 0;
+        }
+        bytes += records.len();
+        batches.last_mut().expect("there is one from the start").push((position, records));
+    }
+    batches
+}
+
 fn failed(failure: &Failure, place: &str, replica: &Replica) -> Failed {
     let error = RestoreError::new(failure, place, replica.has_drafts());
     Failed { error, is_corrupt: failure.kind == FailureKind::Corrupt }
@@ -395,5 +414,22 @@ impl Stopwatch {
 
     fn lap_us(&mut self) -> u64 {
         micros(std::mem::replace(self, Self::start()).0.elapsed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::ProgramId;
+
+    use super::*;
+
+    #[test]
+    fn a_long_tail_reaches_a_worker_in_order_and_a_little_at_a_time() {
+        let incarnation = Incarnation { program: ProgramId(1), epoch: Epoch(1) };
+        let records = Bytes::from(vec![0; 500_000]);
+        let chunk = |sequence| Chunk { incarnation, sequence, records: records.clone() };
+        let batches = batches((0..10_000).map(|it| (Position(it), chunk(it))).collect());
+        assert!(batches.iter().all(|batch| (1..=9).contains(&batch.len())));
+        assert!(batches.iter().flatten().map(|(position, _)| position.0).eq(0..10_000));
     }
 }
