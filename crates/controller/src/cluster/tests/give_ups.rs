@@ -2,7 +2,7 @@ use driftwood_protocol::control::{Report, Status};
 use driftwood_protocol::{Checkpoint, Epoch, Layer, Position};
 
 use super::world::*;
-use crate::cluster::{Command, TICK};
+use crate::cluster::TICK;
 use crate::view::ProgramState;
 
 /// Has the owner of `p0` say that it is as `before` says, and then give it up, if it has an owner.
@@ -67,6 +67,7 @@ fn long_computations_during_an_outage_of_the_store_add_only_so_many_spans() {
     for at in 1_000..2_000 {
         world.report("e0", Report::LongComputation(world.incarnation("p0"), Position(at)));
     }
+    world.pass(secs(2));
     assert!((2..=128).contains(&spans(&world)), "{} spans", spans(&world));
 }
 
@@ -84,6 +85,7 @@ fn a_record_that_fits_in_no_commit_holds_up_no_other() {
     world.kill(&[&world.owner("p1")]);
     world.pass(secs(2));
     assert_eq!(world.state("p1"), ProgramState::Running);
-    world.command(Command::Stop("p0".into())).unwrap();
+    (30_000..30_002).for_each(|serial| _ = world.checkpoint("p0", &[serial]));
+    world.pass(secs(2));
     assert!(!world.has_problem("no room in one commit"));
 }
