@@ -26,7 +26,7 @@ Going through the places where a function can resume showed three cases that the
   all their work there. An awaited or returned thenable is now bound first.
 - **A generator runs in the context of whoever calls `next`,** which LangChain relies on. A plain `yield` therefore restores nothing.
 
-Two gaps remain, in which code sees the context of the job before it: a thenable that is passed to a promise's `resolve`, and
-a generator whose `next` was called again before the last call had settled.
+A function also puts back the context that it found, when it is suspended or ends. It did not at first, and
+[one request ran in another's context](bug-typescript-request-sees-another-context.md).
 
 Node.js is the oracle. `tests/languages/typescript/platform` runs on both, and the outputs must be equal.

@@ -2,14 +2,21 @@
 //
 // - The engine has no hook on `await`, so each async function saves the current context (see
 //   guest/context.js) in `__saved` before it is suspended, and puts it back wherever it can resume.
+//   It keeps the one that it found there in `__outer`, and puts that back when it stops running.
+// - A promise's `resolve` may be given a thenable, so `new Promise` has its executor wrapped.
 // - A regular expression that may have `\p{…}` in it is made by guest/regexp.js.
 // - An `import()` that the bundler could not follow goes to the table of built-in modules.
 
 import { parse } from "acorn";
 
-const SAVE = "__saved = __driftwood.context";
+/** The last arguments of `suspend`. */
+const SAVE = "__saved = __driftwood.context, __outer, __outer = null";
+const RESUME = "__outer = __driftwood.resume(__saved), __saved = null";
 /** For the places that are reached both on resuming and in the ordinary way. */
-const RESTORE = "if (__saved) __driftwood.context = __saved, __saved = null;";
+const RESTORE = `if (__saved) ${RESUME};`;
+const LEAVE = "if (__outer) __driftwood.context = __outer;";
+/** The last argument of `iterate`. */
+const ITERATING = "() => __saved = __driftwood.resumedContext(__saved)";
 
 /** Returns `{ at, removed, text }`s, in order. */
 export function findEdits(source, { usesContext }) {
@@ -17,14 +24,14 @@ export function findEdits(source, { usesContext }) {
   const insert = (at, text, removed = 0) => void edits.push({ at, removed, text });
   const surround = (start, before, inner, end, after) => (insert(start, before), inner(), insert(end, after));
 
-  /** `labelled` is where the labels of a statement start. */
-  function visit(node, isAsync, labelled) {
-    const children = () => visitChildren(node, isAsync, node.type === "LabeledStatement" ? (labelled ?? node.start) : undefined);
+  /** `owner` is the async function whose own code this is, if any. `labelled` is where the labels of a statement start. */
+  function visit(node, owner, labelled) {
+    const children = () => visitChildren(node, owner, node.type === "LabeledStatement" ? (labelled ?? node.start) : undefined);
     switch (node.type) {
       case "ArrowFunctionExpression":
       case "FunctionDeclaration":
       case "FunctionExpression":
-        return node.async && usesContext ? visitAsyncFunction(node) : visitChildren(node, false);
+        return node.async && usesContext ? visitAsyncFunction(node) : visitChildren(node, null);
       case "Literal":
         if (!/\\p\{/i.test(node.regex?.pattern)) return;
         return insert(node.start, ` __driftwood.RegExp(${JSON.stringify(node.regex.pattern)}, "${node.regex.flags}")`, node.raw.length);
@@ -32,66 +39,96 @@ export function findEdits(source, { usesContext }) {
       case "NewExpression":
         // The bundler renames any variable that would hide the global.
         if (node.callee.name === "RegExp") insert(node.callee.start, "__driftwood.");
+        else if (usesContext && mayMakePromise(node)) {
+          surround(node.callee.start, " (__driftwood.constructorFor(", () => visit(node.callee, owner), node.callee.end, "))");
+          return visit(node.arguments[0], owner);
+        }
         return children();
       case "ImportExpression":
         insert(node.start, "__driftwood.");
         return children();
     }
-    if (!isAsync) return children();
+    if (!owner) return children();
     switch (node.type) {
       case "AwaitExpression":
-        insert(node.start, "__driftwood.resume(");
-        return surround(node.start + "await".length, " __driftwood.carry(", children, node.end, `, ${SAVE}), __saved, __saved = null)`);
-      case "YieldExpression":
-        // `next` resumes a plain `yield` at once, and in its caller's context.
-        insert(node.start, node.delegate ? "__driftwood.resume(" : "__driftwood.first(");
-        if (!node.argument) return insert(node.end, ` void (${SAVE}), __saved = null)`);
-        return surround(node.argument.start, " __driftwood.first(", children, node.end, `, ${SAVE}), __saved, __saved = null)`);
+        insert(node.start, "__driftwood.first(");
+        return surround(node.start + "await".length, " __driftwood.suspend(", children, node.end, `, ${SAVE}), ${RESUME})`);
+      case "YieldExpression": {
+        insert(node.start, "__driftwood.first(");
+        if (!node.argument) return insert(node.end, ` __driftwood.suspend(void 0, ${SAVE}), ${RESUME})`);
+        const [before, after] = node.delegate ? ["__driftwood.iterate(", `, ${ITERATING})`] : ["", ""];
+        return surround(node.argument.start, ` __driftwood.suspend(${before}`, children, node.end, `${after}, ${SAVE}), ${RESUME})`);
+      }
       case "ReturnStatement":
-        return node.argument && visitResult(node.argument);
+        return node.argument && visitResult(node.argument, owner);
       case "TryStatement":
         if (node.handler) insert(node.handler.body.start + 1, RESTORE);
         if (node.finalizer) insert(node.finalizer.start + 1, RESTORE);
         return children();
       case "ForOfStatement":
-        return node.await ? visitForAwait(node, labelled ?? node.start) : children();
+        return node.await ? visitForAwait(node, owner, labelled ?? node.start) : children();
       default:
         return children();
     }
   }
 
-  function visitChildren(node, isAsync, labelled) {
+  function visitChildren(node, owner, labelled) {
     for (const key in node) {
       const value = node[key];
-      if (Array.isArray(value)) for (const child of value) child && visit(child, isAsync);
-      else if (typeof value?.type === "string") visit(value, isAsync, labelled);
+      if (Array.isArray(value)) for (const child of value) child && visit(child, owner);
+      else if (typeof value?.type === "string") visit(value, owner, labelled);
     }
   }
 
-  function visitAsyncFunction({ params, body }) {
-    for (const parameter of params) visit(parameter, false);
-    if (body.type !== "BlockStatement") return surround(body.start, "{ let __saved; return ", () => visitResult(body), body.end, " }");
-    insert(body.start + 1, "let __saved;");
-    visit(body, true);
+  function visitAsyncFunction(node) {
+    const { params, body } = node;
+    for (const parameter of params) visit(parameter, null);
+    const [before, after] = ["let __saved, __outer; try {", `} finally { ${LEAVE} }`];
+    if (body.type !== "BlockStatement") return surround(body.start, `{ ${before} return `, () => visitResult(body, node), body.end, ` ${after} }`);
+    // In a block, a function cannot share its name with another or with a `var`. So such a function
+    // is made a `var` too, by an assignment at the top from the name that it is given instead.
+    const declared = body.body.filter(({ type }) => type === "FunctionDeclaration").map(({ id }) => id);
+    const variables = declared.length > 0 ? variablesOf(body) : [];
+    const clashes = declared.filter((id) => variables.includes(id.name) || declared.some((other) => other !== id && other.name === id.name));
+    insert(body.start + 1, before + clashes.map(({ name, start }) => `var ${name} = ${name}$${start};`).join(""));
+    for (const { start, end } of clashes) insert(end, `$${start}`);
+    visit(body, node);
+    insert(body.end - 1, after);
   }
 
-  /** A result that is a thenable has its `then` called later. */
-  function visitResult(value) {
-    surround(value.start, " __driftwood.carry((", () => visit(value, true), value.end, "))");
+  /** A result that is a thenable has its `then` called later. A generator awaits its result. */
+  function visitResult(value, owner) {
+    const [before, after] = owner.generator ? [" __driftwood.suspend((", `), ${SAVE})`] : [" __driftwood.carry((", "))"];
+    surround(value.start, before, () => visit(value, owner), value.end, after);
   }
 
   /** The loop awaits before each pass of its body, and once more as it ends in any way. */
-  function visitForAwait({ left, right, body, end }, start) {
+  function visitForAwait({ left, right, body, end }, owner, start) {
     insert(start, "try { ");
-    visit(left, true);
-    surround(right.start, " __driftwood.first(", () => visit(right, true), right.end, `, ${SAVE})`);
-    surround(body.start, `{ ${RESTORE} try { `, () => visit(body, true), body.end, ` } finally { ${RESTORE} ${SAVE} } }`);
+    visit(left, owner);
+    surround(right.start, " __driftwood.suspend(__driftwood.iterate(", () => visit(right, owner), right.end, `, ${ITERATING}), ${SAVE})`);
+    const pause = `__driftwood.suspend(void 0, ${SAVE})`;
+    surround(body.start, `{ ${RESTORE} try { `, () => visit(body, owner), body.end, ` } finally { ${RESTORE} ${pause} } }`);
     insert(end, ` } finally { ${RESTORE} }`);
   }
 
-  visit(parse(source, { ecmaVersion: "latest", sourceType: "module", preserveParens: true }), false);
+  visit(parse(source, { ecmaVersion: "latest", sourceType: "module", preserveParens: true }), null);
   // The sort is stable, which keeps edits at one place properly nested.
   return edits.sort((one, other) => one.at - other.at);
+}
+
+/** Code that a compiler has lowered for old engines knows `Promise` by another name. */
+function mayMakePromise({ type, callee, arguments: args }) {
+  return type === "NewExpression" && args.length === 1 && (callee.name === "Promise" || /FunctionExpression$/.test(args[0].type));
+}
+
+/** Every name that a `var` in a function's body may declare, and perhaps some more. */
+function variablesOf(node, isDeclared = false) {
+  if (node.type === "Identifier") return isDeclared ? [node.name] : [];
+  if (/Function/.test(node.type)) return [];
+  if (node.kind === "var") return node.declarations.flatMap(({ id }) => variablesOf(id, true));
+  const children = Object.values(node).flat().filter((child) => typeof child?.type === "string");
+  return children.flatMap((child) => variablesOf(child, isDeclared));
 }
 
 export function applyEdits(source, edits) {

@@ -3,21 +3,44 @@
 // A context is a map from storages to values, and is never changed. Whatever runs later takes along
 // the one that was current when it was set up: async functions because the build rewrites them (see
 // build/rewrite.js), and callbacks because the functions that take them are wrapped here.
+//
+// Whatever sets a context puts the old one back when it stops running. So a job that nothing here
+// knows of finds no context, and never that of the job before it.
 
 const ROOT = new Map();
+const ITERATOR_METHODS = ["next", "return", "throw"];
 const STREAM_CALLBACKS = ["start", "pull", "cancel", "transform", "flush", "write", "close", "abort"];
 
 /** Stays false, which saves the wrapping, unless the project mentions `async_hooks`. */
 export let isCarried = false;
 
+/** Whether a call of an async generator's `next`, `return` or `throw` is on the stack. */
+let isDriven = false;
+
+// What rewritten code calls.
 Object.assign(__driftwood, {
   context: ROOT,
   first: (value) => value,
   carry: (value) => value,
-  resume(value, context) {
-    __driftwood.context = context;
-    return value;
+  constructorFor: (Class) => Class,
+  iterate: (iterable) => iterable,
+
+  /** `outer` is what `resume` returned, if the function has been suspended before. */
+  suspend(value, _saved, outer) {
+    const carried = __driftwood.carry(value);
+    if (outer) __driftwood.context = outer;
+    return carried;
   },
+
+  /** Returns the context to put back. A generator that its caller resumes runs in the caller's. */
+  resume(saved) {
+    if (isDriven) return null;
+    const outer = __driftwood.context;
+    __driftwood.context = saved;
+    return outer;
+  },
+
+  resumedContext: (saved) => (isDriven ? __driftwood.context : saved),
 });
 
 export const currentContext = () => __driftwood.context;
@@ -47,30 +70,103 @@ export function bindContext(callback) {
 
 export function carryContextIntoCallbacks() {
   isCarried = true;
-  const { then } = Promise.prototype;
-  Promise.prototype.then = function (onFulfilled, onRejected) {
-    return then.call(this, bindContext(onFulfilled), bindContext(onRejected));
+  Object.assign(__driftwood, { carry, constructorFor: (Class) => (Class === Promise ? CarryingPromise : Class), iterate });
+
+  const { then, finally: andFinally } = Promise.prototype;
+  const { resolve, try: attempt, withResolvers } = Promise;
+  Object.assign(Promise.prototype, {
+    then(onFulfilled, onRejected) {
+      return then.call(this, bindContext(carryResult(onFulfilled)), bindContext(carryResult(onRejected)));
+    },
+    finally(callback) {
+      return andFinally.call(this, carryResult(callback));
+    },
+  });
+  // `all`, `race` and the like call `resolve`.
+  Object.assign(Promise, {
+    resolve(value) {
+      return resolve.call(this, value?.constructor === this ? value : carry(value));
+    },
+    try(callback, ...args) {
+      return attempt.call(this, carryResult(callback), ...args);
+    },
+    withResolvers() {
+      const resolvers = withResolvers.call(this);
+      return { ...resolvers, resolve: carryInto(resolvers.resolve) };
+    },
+  });
+
+  const { fromAsync } = Array;
+  Array.fromAsync = function (items, map, receiver) {
+    const context = currentContext();
+    return fromAsync.call(this, iterate(items, () => context), bindContext(carryResult(map)), receiver);
   };
 
-  // The engine calls a thenable from a job of its own, and lazy queries do all their work there.
-  __driftwood.carry = (value) =>
-    typeof value?.then === "function" && value.constructor !== Promise ? { then: bindContext(value.then.bind(value)) } : value;
-
-  // `throw` runs a generator's `catch`, which changes the context, on its caller's stack.
   const generators = Object.getPrototypeOf(async function* () {}).prototype;
-  const throwInto = generators.throw;
-  generators.throw = function (...args) {
-    return inContext(currentContext(), throwInto, this, args);
-  };
+  for (const name of ITERATOR_METHODS) {
+    const original = generators[name];
+    generators[name] = function (...args) {
+      const wasDriven = isDriven;
+      isDriven = true;
+      try {
+        return inContext(currentContext(), original, this, args);
+      } finally {
+        isDriven = wasDriven;
+      }
+    };
+  }
 
   for (const name of ["ReadableStream", "TransformStream", "WritableStream"]) globalThis[name] = withBoundCallbacks(globalThis[name]);
+}
+
+/** The engine calls a thenable from a job of its own, and lazy queries do all their work there. */
+function carry(value) {
+  try {
+    const then = value?.then;
+    if (typeof then !== "function" || value.constructor === Promise) return value;
+    return { then: bindContext((resolve, reject) => then.call(value, carryInto(resolve), reject)) };
+  } catch {
+    // The engine will make a rejection of it.
+    return value;
+  }
+}
+
+function carryResult(callback) {
+  if (typeof callback !== "function") return callback;
+  return function (...args) {
+    return carry(Reflect.apply(callback, this, args));
+  };
+}
+
+/** As in Node.js, a thenable that settles a promise runs in the context in which that was made. */
+function carryInto(resolve) {
+  return bindContext((value) => resolve(carry(value)));
+}
+
+function CarryingPromise(executor) {
+  const carrying = typeof executor === "function" ? (resolve, reject) => executor(carryInto(resolve), reject) : executor;
+  return Reflect.construct(Promise, [carrying]);
+}
+
+/** For a `for await` or a `yield*`, which call their iterator after they have left their context. */
+function iterate(iterable, contextOf) {
+  const key = [Symbol.asyncIterator, Symbol.iterator].find((key) => iterable?.[key]);
+  if (!key) return iterable;
+  const iterator = iterable[key]();
+  // The engine awaits an async iterator's steps, and a plain one's values.
+  const carryStep = key === Symbol.asyncIterator ? carry : ({ done, value }) => ({ done, value: carry(value) });
+  const bound = {};
+  for (const name of ITERATOR_METHODS) {
+    if (iterator[name]) bound[name] = (...args) => inContext(contextOf(), () => carryStep(iterator[name](...args)), undefined, []);
+  }
+  return { [key]: () => bound };
 }
 
 /** A stream's callbacks run in the context in which the stream was made. */
 function withBoundCallbacks(Stream) {
   const bindAll = (source) => {
     const names = STREAM_CALLBACKS.filter((name) => typeof source[name] === "function");
-    return Object.create(source, Object.fromEntries(names.map((name) => [name, { value: bindContext(source[name].bind(source)) }])));
+    return Object.create(source, Object.fromEntries(names.map((name) => [name, { value: bindContext(carryResult(source[name].bind(source))) }])));
   };
   const Wrapped = new Proxy(Stream, {
     construct: (_, [source, ...rest], target) =>

@@ -6,7 +6,7 @@
 
 // The first three fill in `__driftwood`, which the rest may call while they are being imported.
 import "./regexp.js";
-import { carryContextIntoCallbacks } from "./context.js";
+import { carryContextIntoCallbacks, enterContext } from "./context.js";
 import { requireModule } from "./node/modules.js";
 import "./globals.js";
 
@@ -28,7 +28,9 @@ export const run = {
     beginTask();
     try {
       loadScript();
-      await runProject(__driftwood, requireModule, script.code);
+      const running = runProject(__driftwood, requireModule, script.code);
+      enterContext();
+      await running;
     } catch (error) {
       report(error);
       process.exit(1);

@@ -52,6 +52,40 @@ concurrently("thenables", async (look) => {
   await (async () => lazy)();
   look();
 });
+concurrently("thenables that the engine is handed", async (look) => {
+  const lazy = { then: (resolve) => (look(), resolve(1)) };
+  const ways = [
+    () => sleep(1).then(() => lazy),
+    () => Promise.reject().catch(() => lazy),
+    () => sleep(1).finally(() => lazy),
+    () => Promise.resolve(lazy),
+    () => Promise.all([lazy, lazy]),
+    () => new Promise((resolve) => setTimeout(resolve, 1, lazy)),
+    () => ((Alias) => new Alias((resolve) => resolve(lazy)))(Promise),
+    () => Promise.resolve({ then: (resolve) => resolve(lazy) }),
+    () => (async function* () { yield lazy; })().next(),
+    async () => { for await (const _ of [lazy, lazy]) look(); },
+  ];
+  for (const way of ways) await way();
+});
+concurrently("generators that are asked ahead", async (look) => {
+  const numbers = count(look);
+  await Promise.all([numbers.next(), numbers.next(), numbers.return()]);
+  async function* returning() {
+    try {
+      return sleep(1);
+    } finally {
+      look();
+    }
+  }
+  await returning().next();
+});
+concurrently("functions that share a name", async (look) => {
+  var first = [twice(), await null, look()];
+  function twice() {}
+  function twice() { look(); }
+  function first() {}
+});
 concurrently("for await", async (look) => {
   outer: for await (const _ of count(look)) {
     for await (const number of count(look)) if ((look(), number === 2)) continue outer;
@@ -94,6 +128,26 @@ probe("context of a generator is its caller's", async () => {
   })();
   const steps = [await storage.run(1, () => stores.next()), await storage.run(2, () => stores.next())];
   return [steps, storage.run(3, () => (stores.throw(0), storage.getStore()))];
+});
+
+probe("context of a delegating generator is its caller's", async () => {
+  async function* stores() {
+    for (const _ of [1, 2]) yield storage.getStore();
+  }
+  const outer = (async function* () {
+    yield* stores();
+    yield storage.getStore();
+  })();
+  return [await storage.run(1, () => outer.next()), await storage.run(2, () => outer.next()), await storage.run(3, () => outer.next())];
+});
+
+probe("context is not left to the next job", async () => {
+  // The build cannot rewrite this.
+  const unseen = new Function("ready, look", "return (async () => (await ready, look()))()");
+  const ready = sleep(1);
+  const others = [async () => void (await ready), async () => (await ready, await sleep(1)), async () => { for await (const _ of [ready, ready]); }];
+  const seen = others.map((other) => (storage.run("another's", other), unseen(ready, () => storage.getStore())));
+  return Promise.all(seen);
 });
 
 probe("context that is entered", async () => {
