@@ -235,7 +235,7 @@ The first was found by an independent review, and the others [while fixing it](f
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| Concurrent traces ran together, and LangGraph neither streamed nor paused. | There was no `AsyncLocalStorage`, and packages' builds for browsers do without. | [It follows `await`](async-context.md): `contexts_built_in_modules_and_text_behave_as_in_node` |
+| Concurrent traces ran together, and LangGraph neither streamed nor paused. | There was no `AsyncLocalStorage`, and packages' builds for browsers do without. | [It follows `await`](async-context.md): `web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node` |
 | `toLocaleString` ignored `timeZone`, and `localeCompare` put `B` before `a`. | The engine has no locale data, and does not say so. | [The right answer, or an exception](node-modules.md): the same test, and the next. |
 | A rejection that nobody handled vanished, and errors named no line of the author's. | The engine reports rejections only at the end, and saw only the bundle. | `what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line` |
 | An upload of 2 MB took a second, and `request.signal` never fired. | `serve` ignored `Expect: 100-continue`, which curl waits a second for, and read nothing after the request. | `a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave` |
@@ -300,7 +300,6 @@ On an overloaded machine, `drain` never finished: [each round of the move was lo
 - A soak of 36 minutes, with 92 faults, broke no promise. Journal nodes' disks stayed at 107 to 114 MB, so the 62 MB an hour that a review saw did not recur, and
   ZooKeeper's node count levelled off. These had not yet: store nodes' disks (0.8 to 2.1 GB), journal nodes' memory (152 to 216 MB), a controller's (5 to 31 MB), some
   executors' memory and disks, and metadata nodes' disks, which are purged once an hour. Only a longer soak can tell which of them leak.
-- JavaScript [keeps a few bytes](interpreters-memory.md) for each `FormData`.
 
 ## A reset that the lab made itself
 

@@ -24,8 +24,15 @@ function dropLogging(bindings) {
   return replace(bindings, /^ *_debugLog\('\[Instruction[^;]*;$/gm, "", "the bindings' logging");
 }
 
+/** The bindings have a realm of their own, whose arrays are no `Uint8Array`s to the project. */
+function giveProjectsArrays(bindings) {
+  const theirs = /new Uint8Array\(\$memory\.buffer\.slice\((ptr\d+), \1 \+ (len\d+) \* 1\)\)/g;
+  const ours = "new contentGlobal.Uint8Array(new Uint8Array($$memory.buffer, $1, $2))";
+  return replace(bindings, theirs, ours, "the bytes that the host returns");
+}
+
 /** Returns the generated bindings with every repair made. */
 export async function repairBindings(bindings) {
   const script = (name) => readFile(new URL(name, import.meta.url), "utf8");
-  return [dropLogging(freeArguments(bindings)), await script("rejections.js"), await script("collector.js")].join("\n");
+  return [giveProjectsArrays(dropLogging(freeArguments(bindings))), await script("rejections.js"), await script("collector.js")].join("\n");
 }

@@ -2,6 +2,7 @@
 
 import * as ingress from "driftwood:host/ingress@0.1.0";
 
+import { concat } from "./bytes.js";
 import { cancelTask, scheduleTask } from "./lifetime.js";
 
 const PIECE_BYTES = 64 << 10;
@@ -11,13 +12,6 @@ const MAX_LINE_BYTES = 64 << 10;
 export function when(event, callback) {
   ingress.tieNextTimer(event);
   return scheduleTask(callback, 0);
-}
-
-export function concat(parts) {
-  if (parts.length === 1) return parts[0];
-  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
-  parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
-  return whole;
 }
 
 export class Connection {
@@ -77,7 +71,7 @@ export class Connection {
       if (this.#unread.length > MAX_LINE_BYTES) throw new RangeError("a line of HTTP is too long");
       this.#unread = concat([this.#unread, await this.#receiveMore()]);
     }
-    return String.fromCharCode(...(await this.read(this.#unread.indexOf(10) + 1))).trimEnd();
+    return String.fromCharCode(...(await this.read(this.#unread.indexOf(10) + 1))).replace(/\r?\n$/, "");
   }
 
   /** Keeps `bytes` until they are sent. Does nothing once the connection is closing or broken. */

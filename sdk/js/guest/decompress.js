@@ -1,6 +1,7 @@
 // Undoes an answer's `Content-Encoding`.
 
-import { concat } from "./connection.js";
+import { concat } from "./bytes.js";
+import { bodyDecoder } from "./compression.js";
 
 /** As the standard says, a body with an encoding that we do not know is passed on as it is. */
 export function decompress(body, encodings) {
@@ -11,9 +12,9 @@ export function decompress(body, encodings) {
 
 const DECODERS = {
   br: brotli,
-  deflate: () => new DecompressionStream("deflate"),
-  gzip: () => new DecompressionStream("gzip"),
-  "x-gzip": () => new DecompressionStream("gzip"),
+  deflate: () => bodyDecoder("deflate"),
+  gzip: () => bodyDecoder("gzip"),
+  "x-gzip": () => bodyDecoder("gzip"),
   zstd() {
     throw new TypeError("its answer is compressed with zstd; leave that out of Accept-Encoding");
   },
@@ -24,6 +25,6 @@ function brotli() {
   const parts = [];
   return new TransformStream({
     transform: (part) => void parts.push(part),
-    flush: (output) => output.enqueue(require("brotli/decompress").decompress(concat(parts))),
+    flush: (output) => void (parts.length > 0 && output.enqueue(require("brotli/decompress").decompress(concat(parts)))),
   });
 }

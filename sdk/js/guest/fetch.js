@@ -7,26 +7,26 @@ import { when } from "./connection.js";
 import { decompress } from "./decompress.js";
 import { cancelTask } from "./lifetime.js";
 import { Request } from "./request.js";
+import { BODILESS, describe, REDIRECTS, Response } from "./response.js";
 
 const MAX_REDIRECTS = 20;
-const REDIRECTS = [301, 302, 303, 307, 308];
-const BODILESS = [204, 205, 304];
 const BODY_HEADERS = ["content-type", "content-encoding", "content-language", "content-location"];
 
 /** Reading this far ahead finishes most answers whose body the project never looks at. */
 const PIECES_AHEAD = 4;
 
 export async function fetch(input, init) {
+  if (init?.integrity) throw new TypeError("`integrity` is not supported on Driftwood");
   const request = new Request(input, init);
   const { method, signal, redirect } = request;
-  const body = new Uint8Array(await request.arrayBuffer());
+  const body = await request.bytes();
   let attempt = { method, url: new URL(request.url), headers: request.headers, body };
   for (let redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
     const response = await new Answer(attempt, signal).response();
     const location = REDIRECTS.includes(response.status) && response.headers.get("location");
     if (!location || redirect === "manual") {
       attempt.url.hash = "";
-      return Object.defineProperties(response, { url: { value: attempt.url.href }, redirected: { value: redirects > 0 } });
+      return describe(response, { type: "basic", url: attempt.url.href, redirected: redirects > 0 });
     }
     await response.body?.cancel();
     if (redirect === "error") break;
@@ -37,7 +37,7 @@ export async function fetch(input, init) {
 
 function redirected({ method, url: from, headers: original, body }, status, url) {
   const headers = new Headers(original);
-  if (url.origin !== from.origin) for (const name of ["authorization", "cookie"]) headers.delete(name);
+  if (url.origin !== from.origin) for (const name of ["authorization", "cookie", "proxy-authorization"]) headers.delete(name);
   const becomesGet = status === 303 ? method !== "HEAD" : status < 303 && method === "POST";
   if (!becomesGet) return { method, url, headers, body };
   for (const name of BODY_HEADERS) headers.delete(name);
@@ -80,7 +80,7 @@ class Answer {
     const encodings = headers.filter(([name]) => name.toLowerCase() === "content-encoding").map(([, value]) => value);
     const hasBody = this.#method !== "HEAD" && !BODILESS.includes(status);
     if (!hasBody) this.#close();
-    return new Response(hasBody ? decompress(this.#body(), encodings.join()) : null, { status, statusText, headers });
+    return describe(new Response(hasBody ? decompress(this.#body(), encodings.join()) : null, { headers }), { status, statusText });
   }
 
   #body() {

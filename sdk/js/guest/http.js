@@ -1,10 +1,12 @@
 // HTTP/1.1 on a connection, for `serve`, WebSocket handshakes and `node:http`.
 
-import { concat } from "./connection.js";
+import { concat } from "./bytes.js";
 
 const MAX_FIELDS = 1000;
 
 const latin1 = (text) => Uint8Array.from(text, (character) => character.charCodeAt(0));
+/** `trim` would also take the byte 0xa0, in which many characters of UTF-8 end. */
+const trimmed = (text) => text.match(/[^ \t](.*[^ \t])?/s)?.[0] ?? "";
 const LINE_END = latin1("\r\n");
 export const LAST_CHUNK = latin1("0\r\n\r\n");
 
@@ -14,7 +16,7 @@ export async function readHead(connection) {
   const fields = [];
   for (let line; (line = await connection.readLine()); ) {
     const colon = line.indexOf(":");
-    if (fields.push([line.slice(0, colon), line.slice(colon + 1).trim()]) > MAX_FIELDS) throw new RangeError("too many headers");
+    if (fields.push([line.slice(0, colon), trimmed(line.slice(colon + 1))]) > MAX_FIELDS) throw new RangeError("too many headers");
   }
   return { line: [first, second, rest.join(" ")], fields, headers: new Headers(fields) };
 }

@@ -1,7 +1,7 @@
 // The program's tasks, and its end when it has nothing left to wait for, as in Node.js.
 //
 // The engine ends it when `run` returns, and traps if it runs out of work before that, so the work
-// in progress has to be counted here.
+// in progress, and the tasks that could finish it, have to be counted here.
 
 import { enterContext } from "./context.js";
 import { reportRejections } from "./report.js";
@@ -13,21 +13,37 @@ const { setTimeout: setEngineTimer, clearTimeout: clearEngineTimer } = globalThi
 
 /** Timers, connections, and the promises of requests and reads. */
 const busy = new Set();
+/** The ids of the tasks that have yet to run. */
+const tasks = new Set();
+/** Until `whenIdle` is called, the project is still in its top level. Node.js has a code for that. */
+let handleStuck = () => {
+  console.error("The program has nothing left to wait for, and an `await` at its top level has not returned.");
+  process.exit(13);
+};
 let handleIdle;
 let isCheckScheduled = false;
 
+/** Counts the tasks that have begun. */
+export let taskNumber = 0;
+
 /** Runs `callback` as a task of its own, which does not keep the program alive. Returns an id. */
 export function scheduleTask(callback, delayMs) {
-  return setEngineTimer(() => {
+  const id = setEngineTimer(() => {
+    tasks.delete(id);
     beginTask();
     callback();
   }, delayMs);
+  tasks.add(id);
+  return id;
 }
 
-export { clearEngineTimer as cancelTask };
+export function cancelTask(id) {
+  if (tasks.delete(id)) clearEngineTimer(id);
+}
 
 /** The engine has no hook for the end of a task, so a task's rejections are reported by the next. */
 export function beginTask() {
+  taskNumber += 1;
   enterContext();
   reportRejections();
   if (isCheckScheduled) return;
@@ -36,7 +52,15 @@ export function beginTask() {
     isCheckScheduled = false;
     enterContext();
     reportRejections();
+    if (tasks.size === 0) scheduleTask(endIfStuck, 0);
   }, REJECTION_CHECK_MS);
+}
+
+/** With no task to come, no work can finish: a stream that nobody writes to, or an answer that nobody reads. */
+function endIfStuck() {
+  if (tasks.size > 0) return;
+  busy.clear();
+  handleStuck();
 }
 
 export function hold(work) {
@@ -52,12 +76,12 @@ export function release(work) {
 /** Never resolves once `keepAliveForever` has been called. */
 export function whenIdle() {
   return new Promise((resolve) => {
-    handleIdle = resolve;
+    handleIdle = handleStuck = resolve;
     release();
   });
 }
 
-let isForever = false;
+export let isForever = false;
 
 /** A server has no end, and so no need to pay for counting every read. */
 export function keepAliveForever() {
@@ -67,8 +91,6 @@ export function keepAliveForever() {
 
 export function keepAliveWhileReading() {
   countCalls(globalThis, ["fetch"]);
-  countCalls(Response.prototype, ["arrayBuffer", "blob", "formData", "json", "text"]);
-  countCalls(Blob.prototype, ["arrayBuffer", "bytes", "text"]);
   countCalls(ReadableStream.prototype, ["pipeTo"]);
   countCalls(ReadableStreamDefaultReader.prototype, ["read"]);
 }

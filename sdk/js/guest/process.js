@@ -6,7 +6,9 @@ import { now } from "wasi:clocks/monotonic-clock@0.2.0";
 import { EventEmitter } from "node:events";
 
 import { print } from "./console.js";
+import { isForever } from "./lifetime.js";
 import { findModule, unsupported } from "./node/modules.js";
+import { hasFailed } from "./report.js";
 import { queueMicrotask } from "./timers.js";
 
 /** The release whose modules ours imitate. Libraries choose their ways by it. */
@@ -40,10 +42,13 @@ export const process = Object.assign(new EventEmitter(), {
   uptime: () => performance.now() / 1000,
 
   exit(code = process.exitCode) {
-    process.exitCode = code;
+    // A server is meant to outlive its requests' errors, so its own word counts.
+    const isOverruled = hasFailed && !isForever && !(code & 0xff);
+    if (isOverruled) console.error("The program exits with 1, since it left an error or a rejection uncaught.");
+    process.exitCode = isOverruled ? 1 : code;
     if (!isExiting) {
       isExiting = true;
-      process.emit("exit", code ?? 0);
+      process.emit("exit", process.exitCode ?? 0);
     }
     exitWithCode(process.exitCode & 0xff);
   },

@@ -1,6 +1,7 @@
 // The module `driftwood`: a server that takes one request on each connection.
 
-import { concat, Connection } from "./connection.js";
+import { concat } from "./bytes.js";
+import { Connection } from "./connection.js";
 import { acceptUpgrade } from "./handshake.js";
 import { LAST_CHUNK, readBody, readRequestHead, whenEnded, writeChunk, writeHead } from "./http.js";
 import { keepAliveForever } from "./lifetime.js";

@@ -1,6 +1,6 @@
 // The parts of the standard's streams that the engine lacks.
 
-const { pipeTo: enginePipeTo, pipeThrough: enginePipeThrough } = ReadableStream.prototype;
+import { pipe } from "./pipe.js";
 
 ReadableStream.from = streamOf;
 Object.defineProperties(ReadableStream.prototype, {
@@ -8,45 +8,16 @@ Object.defineProperties(ReadableStream.prototype, {
   values: { value: chunks, writable: true, configurable: true },
 });
 
-// The engine's pipes heed no signal.
 ReadableStream.prototype.pipeTo = function (destination, options) {
-  return options?.signal ? pipeUntilAborted(this, destination, options) : enginePipeTo.call(this, destination, options);
+  return pipe(this, destination, options);
 };
 
-ReadableStream.prototype.pipeThrough = function (pair, options) {
-  if (!options?.signal) return enginePipeThrough.call(this, pair, options);
-  this.pipeTo(pair.writable, options).catch(() => {});
-  return pair.readable;
+ReadableStream.prototype.pipeThrough = function ({ readable, writable }, options) {
+  if (!(readable instanceof ReadableStream && writable instanceof WritableStream)) throw new TypeError("pipeThrough takes a pair of streams");
+  if (this.locked || writable.locked) throw new TypeError("a stream that is locked cannot be piped");
+  pipe(this, writable, options).catch(() => {});
+  return readable;
 };
-
-async function pipeUntilAborted(source, destination, { signal, ...options }) {
-  const reader = source.getReader();
-  let handleAbort;
-  // To the engine's pipe, the abort looks like a failure of the source.
-  const relay = {
-    start(output) {
-      handleAbort = () => {
-        output.error(signal.reason);
-        if (!options.preventCancel) reader.cancel(signal.reason).catch(() => {});
-      };
-    },
-    async pull(output) {
-      const { done, value } = await reader.read();
-      if (done) output.close();
-      else output.enqueue(value);
-    },
-    cancel: (reason) => reader.cancel(reason),
-  };
-  const relayed = new ReadableStream(relay, { highWaterMark: 0 });
-  if (signal.aborted) handleAbort();
-  signal.addEventListener("abort", handleAbort);
-  try {
-    await enginePipeTo.call(relayed, destination, options);
-  } finally {
-    signal.removeEventListener("abort", handleAbort);
-    reader.releaseLock();
-  }
-}
 
 /** The engine has these classes, and does not name them. */
 export const unnamedClasses = { WritableStreamDefaultWriter: new WritableStream().getWriter().constructor };
@@ -91,8 +62,16 @@ export class TextDecoderStream {
 export class TextEncoderStream {
   constructor() {
     const encoder = new TextEncoder();
+    const pass = (text, output) => void (text && output.enqueue(encoder.encode(text)));
+    // The first half of a surrogate pair waits for the second.
+    let half = "";
     const { readable, writable } = new TransformStream({
-      transform: (text, output) => output.enqueue(encoder.encode(text)),
+      transform(chunk, output) {
+        const text = `${half}${chunk}`;
+        half = /[\ud800-\udbff]/.test(text.slice(-1)) ? text.slice(-1) : "";
+        pass(half ? text.slice(0, -1) : text, output);
+      },
+      flush: (output) => pass(half, output),
     });
     Object.assign(this, { readable, writable, encoding: encoder.encoding });
   }

@@ -1,7 +1,8 @@
 // Timers as Node.js has them: objects that can be unreferenced, and that also work as numbers.
 
 import { bindContext } from "./context.js";
-import { cancelTask, hold, release, scheduleTask } from "./lifetime.js";
+import { addDeadline, removeDeadline } from "./deadlines.js";
+import { hold, release } from "./lifetime.js";
 import { callBack } from "./report.js";
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
@@ -13,15 +14,18 @@ let lastNumber = 0;
 class Timeout {
   #callback;
   #delayMs;
+  #orderMs;
   #repeats;
   #task;
   #number;
   #isReferenced = true;
 
-  constructor(callback, args, delayMs, repeats) {
+  /** Node.js counts a timer's delay as `leastMs` at least, which here affects only the order. */
+  constructor(callback, args, delayMs, repeats, leastMs = 1) {
     if (typeof callback !== "function") throw new TypeError("a timer's callback must be a function");
     this.#callback = bindContext(() => callBack(callback, this, ...args));
     this.#delayMs = delayMs >= 0 && delayMs <= MAX_DELAY_MS ? Math.ceil(delayMs) : 0;
+    this.#orderMs = Math.max(this.#delayMs && Math.trunc(delayMs), leastMs);
     this.#repeats = repeats;
     this.refresh();
   }
@@ -29,8 +33,8 @@ class Timeout {
   /** Starts the delay again from now, even if the timer has fired. */
   refresh() {
     if (!this.#callback) return this;
-    if (this.#task !== undefined) cancelTask(this.#task);
-    this.#task = scheduleTask(() => this.#fire(), this.#delayMs);
+    if (this.#task !== undefined) removeDeadline(this.#task);
+    this.#task = addDeadline(() => this.#fire(), this.#delayMs, this.#orderMs);
     if (this.#isReferenced) hold(this);
     return this;
   }
@@ -52,7 +56,7 @@ class Timeout {
   }
 
   close() {
-    if (this.#task !== undefined) cancelTask(this.#task);
+    if (this.#task !== undefined) removeDeadline(this.#task);
     this.#task = this.#callback = undefined;
     this.#finish();
     return this;
@@ -83,7 +87,7 @@ class Timeout {
 
 export const setTimeout = (callback, delayMs, ...args) => new Timeout(callback, args, delayMs, false);
 export const setInterval = (callback, delayMs, ...args) => new Timeout(callback, args, delayMs, true);
-export const setImmediate = (callback, ...args) => new Timeout(callback, args, 0, false);
+export const setImmediate = (callback, ...args) => new Timeout(callback, args, 0, false, 0);
 
 export function clearTimeout(timer) {
   (timer instanceof Timeout ? timer : numbered.get(Number(timer)))?.close();

@@ -1,6 +1,7 @@
 // The standard WebSocket object, for either end of a connection.
 
-import { concat, Connection } from "./connection.js";
+import { concat } from "./bytes.js";
+import { Connection } from "./connection.js";
 import { bindContext } from "./context.js";
 import { encode, Opcode, read, Violation } from "./frames.js";
 import { parseUrl, requestUpgrade } from "./handshake.js";
@@ -49,7 +50,6 @@ export class WebSocket extends EventTarget {
   onclose = null;
   #connection;
   #isClient;
-  #guards = new WeakMap();
   #closeTimer;
   /** Set while sends have to queue behind a Blob that is being read. */
   #backlog;
@@ -92,20 +92,6 @@ export class WebSocket extends EventTarget {
     if (!wasOpen) return void this.#connection?.close();
     this.#send(this.#frame(Opcode.CLOSE, new Uint8Array([code >> 8, code, ...text])));
     this.#closeTimer = scheduleTask(() => this.#connection.close(), CLOSE_PATIENCE_MS);
-  }
-
-  // The engine would not report an async listener that fails.
-  addEventListener(type, listener, options) {
-    if (!listener) return;
-    if (!this.#guards.has(listener)) {
-      const receiver = listener.handleEvent ? listener : this;
-      this.#guards.set(listener, (event) => callBack(listener.handleEvent ?? listener, receiver, event));
-    }
-    super.addEventListener(type, this.#guards.get(listener), options ?? false);
-  }
-
-  removeEventListener(type, listener, options) {
-    if (this.#guards.has(listener)) super.removeEventListener(type, this.#guards.get(listener), options ?? false);
   }
 
   #frame(opcode, payload) {

@@ -3,8 +3,11 @@
 
 import { Buffer } from "buffer";
 
+import { viewOf } from "../bytes.js";
+
 export { Buffer, INSPECT_MAX_BYTES, kMaxLength, SlowBuffer } from "buffer";
-export const { atob, Blob, btoa, File } = globalThis;
+export { Blob, File } from "../blob.js";
+export const { atob, btoa } = globalThis;
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
@@ -17,9 +20,13 @@ function fromBase64(text) {
   return Uint8Array.fromBase64(digits.length % 4 === 1 ? digits.slice(0, -1) : digits);
 }
 
+/** Like Node.js, this stops at the first pair that is not two digits. */
+const fromHex = (text) => Uint8Array.fromHex(text.slice(0, text.search(/[^\da-f]|$/i) & ~1));
+
 const CONVERTERS = {
   utf8: UTF8,
   "utf-8": UTF8,
+  hex: { toBytes: fromHex, toText: (bytes) => bytes.toHex() },
   base64: { toBytes: fromBase64, toText: (bytes) => bytes.toBase64() },
   base64url: { toBytes: fromBase64, toText: (bytes) => bytes.toBase64({ alphabet: "base64url", omitPadding: true }) },
 };
@@ -27,9 +34,9 @@ const CONVERTERS = {
 const converterFor = (encoding) => CONVERTERS[typeof encoding === "string" && encoding ? encoding.toLowerCase() : "utf8"];
 
 const { byteLength, from, isEncoding } = Buffer;
-const { toString, write } = Buffer.prototype;
+const { fill, indexOf, lastIndexOf, toString, write } = Buffer.prototype;
 
-Buffer.isEncoding = (encoding) => encoding === "base64url" || isEncoding(encoding);
+Buffer.isEncoding = (encoding) => /^base64url$/i.test(encoding) || isEncoding(encoding);
 
 Buffer.from = (value, encoding, length) => {
   const bytes = typeof value === "string" && converterFor(encoding)?.toBytes(value);
@@ -45,10 +52,34 @@ Buffer.prototype.toString = function (encoding, start = 0, end = this.length) {
 };
 
 Buffer.prototype.write = function (text, ...rest) {
-  return write.call(this, text, ...rest.map((argument) => (argument === "base64url" ? "base64" : argument)));
+  const at = rest.findIndex((argument) => /^(base64(url)?|hex)$/i.test(argument));
+  if (at < 0) return write.call(this, text, ...rest);
+  return write.call(this, Buffer.from(text, rest[at]).toString("latin1"), ...rest.with(at, "latin1"));
 };
 
-export function isUtf8(bytes) {
+Buffer.prototype.fill = function (value, ...rest) {
+  return fill.call(this, asBuffer(value), ...rest);
+};
+
+Buffer.prototype.indexOf = function (value, ...rest) {
+  return isEmpty(value) ? placeOfNothing(this, rest[0], 0) : indexOf.call(this, asBuffer(value), ...rest);
+};
+
+Buffer.prototype.lastIndexOf = function (value, ...rest) {
+  return isEmpty(value) ? placeOfNothing(this, rest[0], this.length) : lastIndexOf.call(this, asBuffer(value), ...rest);
+};
+
+/** The package takes a typed array for its numbers, or refuses it. */
+const asBuffer = (value) => (ArrayBuffer.isView(value) ? from(value.buffer, value.byteOffset, value.byteLength) : value);
+const isEmpty = (value) => value?.length === 0;
+
+function placeOfNothing({ length }, offset, otherwise) {
+  if (typeof offset !== "number" || Number.isNaN(offset)) return otherwise;
+  return Math.min(Math.max(Math.trunc(offset < 0 ? length + offset : offset), 0), length);
+}
+
+export function isUtf8(data) {
+  const bytes = viewOf(data);
   try {
     new TextDecoder("utf-8", { fatal: true }).decode(bytes);
     return true;

@@ -11,6 +11,8 @@ import { scrypt as deriveScrypt } from "@noble/hashes/scrypt.js";
 import { sha224, sha256, sha384, sha512 } from "@noble/hashes/sha2.js";
 import { sha3_256, sha3_384, sha3_512 } from "@noble/hashes/sha3.js";
 
+import { viewOf } from "../bytes.js";
+
 const HASHES = { md5, ripemd160, sha1, sha224, sha256, sha384, sha512, "sha3-256": sha3_256, "sha3-384": sha3_384, "sha3-512": sha3_512 };
 /** The most that `getRandomValues` gives at once. */
 const DRAW_BYTES = 65536;
@@ -27,12 +29,7 @@ function hashNamed(name) {
   return found;
 }
 
-function bytesOf(data, encoding) {
-  if (typeof data === "string") return Buffer.from(data, encoding);
-  if (ArrayBuffer.isView(data)) return new Uint8Array(data.buffer, data.byteOffset, data.byteLength);
-  if (data instanceof ArrayBuffer) return new Uint8Array(data);
-  throw new TypeError("the data must be a string, a Buffer, a typed array or an ArrayBuffer");
-}
+const bytesOf = (data, encoding) => (typeof data === "string" ? Buffer.from(data, encoding) : viewOf(data));
 
 /** The form of `compute` that takes a callback as its last argument. */
 const withCallback = (compute) => (...args) => {
@@ -56,9 +53,9 @@ export class Hash extends Transform {
     return this;
   }
 
-  digest(encoding = "buffer") {
+  digest(encoding) {
     const digest = Buffer.from(this.#state.digest());
-    return encoding === "buffer" ? digest : digest.toString(encoding);
+    return encoding && encoding !== "buffer" ? digest.toString(encoding) : digest;
   }
 
   copy() {
@@ -76,12 +73,13 @@ export class Hash extends Transform {
 }
 
 export const createHash = (name) => new Hash(hashNamed(name).create());
-export const createHmac = (name, key) => new Hash(hmac.create(hashNamed(name), bytesOf(key)));
+export const createHmac = (name, key, options) => new Hash(hmac.create(hashNamed(name), bytesOf(key, options?.encoding)));
 export const hash = (name, data, encoding = "hex") => createHash(name).update(data).digest(encoding);
 
 export function randomFillSync(target, offset = 0, count = undefined) {
   const unit = target.BYTES_PER_ELEMENT ?? 1;
   const bytes = bytesOf(target).subarray(offset * unit, count === undefined ? undefined : (offset + count) * unit);
+  if (offset < 0 || (offset + (count ?? 0)) * unit > target.byteLength) throw new RangeError("the part to fill is outside the buffer");
   for (let at = 0; at < bytes.length; at += DRAW_BYTES) getRandomValues(bytes.subarray(at, at + DRAW_BYTES));
   return target;
 }
@@ -92,7 +90,7 @@ export const randomBytes = withOptionalCallback((count) => randomFillSync(Buffer
 export const randomInt = withOptionalCallback((...bounds) => {
   const [least, limit] = bounds.length === 1 ? [0, ...bounds] : bounds;
   const range = limit - least;
-  if (!Number.isSafeInteger(range) || range < 1 || range >= 2 ** 48) throw new RangeError("the range must hold from 1 to 2^48 - 1 integers");
+  if (![least, limit].every(Number.isSafeInteger) || range < 1 || range >= 2 ** 48) throw new RangeError("the range must hold from 1 to 2^48 - 1 integers");
   for (;;) {
     // A draw from the last, incomplete run of `range` numbers would favour the small ones.
     const draw = randomBytes(6).readUIntBE(0, 6);

@@ -6,7 +6,34 @@ import { createFsFromVolume, Volume } from "memfs";
 
 import { print } from "../console.js";
 
-const fs = createFsFromVolume(Volume.fromJSON({ "/tmp": null }));
+const volume = Volume.fromJSON({ "/tmp": null });
+
+/** The package would write anything but a Uint8Array as its text, such as "1.5" or "[object Object]". */
+function contentOf(data) {
+  if (typeof data === "string") return data;
+  if (ArrayBuffer.isView(data)) return Buffer.from(data.buffer, data.byteOffset, data.byteLength);
+  throw Object.assign(new TypeError("the data must be a string, a Buffer, a typed array or a DataView"), { code: "ERR_INVALID_ARG_TYPE" });
+}
+
+for (const name of ["appendFile", "appendFileSync", "writeFile", "writeFileSync"]) {
+  const original = volume[name].bind(volume);
+  volume[name] = (file, data, ...rest) => original(file, contentOf(data), ...rest);
+}
+
+// These take streams and other iterables too.
+for (const name of ["appendFile", "writeFile"]) {
+  const { promises } = volume;
+  const original = promises[name];
+  promises[name] = async (file, data, options) => {
+    const isIterable = typeof data === "object" && !ArrayBuffer.isView(data) && (data?.[Symbol.asyncIterator] || data?.[Symbol.iterator]);
+    if (!isIterable) return original(file, data, options);
+    const parts = [];
+    for await (const part of data) parts.push(Buffer.from(contentOf(part), options?.encoding ?? options));
+    return original(file, Buffer.concat(parts), options);
+  };
+}
+
+const fs = createFsFromVolume(volume);
 const { write, writeSync } = fs;
 
 // Loggers write to standard output and error by their descriptors.
@@ -15,7 +42,7 @@ const isStandard = (fd) => fd === 1 || fd === 2;
 fs.writeSync = (fd, data, ...rest) => {
   if (!isStandard(fd)) return writeSync(fd, data, ...rest);
   const [offset = 0, length = Infinity] = rest.filter((argument) => typeof argument === "number");
-  const bytes = typeof data === "string" ? Buffer.from(data) : data.subarray(offset, offset + length);
+  const bytes = typeof data === "string" ? Buffer.from(data) : contentOf(data).subarray(offset, offset + length);
   print(fd === 2, bytes);
   return bytes.length;
 };

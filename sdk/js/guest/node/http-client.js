@@ -7,7 +7,7 @@ import { urlToHttpOptions } from "node:url";
 import { Connection } from "../connection.js";
 import { readBody, readHead } from "../http.js";
 import { abortError } from "./events.js";
-import { IncomingMessage, OutgoingMessage } from "./http-message.js";
+import { IncomingMessage, OutgoingMessage, pairsOf } from "./http-message.js";
 import { Socket } from "./net.js";
 
 /** The anchor keeps the pool of connections, so there is nothing for an agent to do. */
@@ -32,7 +32,13 @@ class ClientRequest extends OutgoingMessage {
     Object.assign(this, { protocol, host: name, method: method.toUpperCase(), path, socket: Socket.over(connection).ref() });
     this.setHeader("host", !port || Number(port) === defaultPort ? name : `${name}:${port}`);
     if (auth) this.setHeader("authorization", `Basic ${Buffer.from(auth).toString("base64")}`);
-    for (const [field, value] of Object.entries(headers)) this.setHeader(field, value);
+    try {
+      if (!Array.isArray(headers)) for (const [field, value] of Object.entries(headers)) this.setHeader(field, value);
+      else for (const [field, value] of pairsOf(headers)) this[/^host$/i.test(field) ? "setHeader" : "appendHeader"](field, value);
+    } catch (error) {
+      this.socket.destroy();
+      throw error;
+    }
     if (timeout) this.setTimeout(timeout);
 
     if (failure || signal?.aborted) return this.destroy(failure ?? abortError(signal));

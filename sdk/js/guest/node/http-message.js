@@ -54,6 +54,7 @@ export class OutgoingMessage extends Writable {
 
   setHeader(name, value) {
     if (this.headersSent) throw Object.assign(new Error("Cannot set headers after they are sent"), { code: "ERR_HTTP_HEADERS_SENT" });
+    if (value === undefined) throw Object.assign(new TypeError(`the header ${name} has no value`), { code: "ERR_HTTP_INVALID_HEADER_VALUE" });
     this[STATE].fields.set(name.toLowerCase(), value);
     return this;
   }
@@ -117,4 +118,9 @@ export class OutgoingMessage extends Writable {
     this.socket.destroy();
     done(error);
   }
+}
+
+/** Headers in a list come as pairs, or as names and values in turn. */
+export function pairsOf(list) {
+  return Array.isArray(list[0]) ? list : list.flatMap((name, at) => (at % 2 === 0 ? [[name, list[at + 1]]] : []));
 }

@@ -6,7 +6,7 @@ import { EventEmitter } from "node:events";
 import { readBody, readRequestHead, whenEnded } from "../http.js";
 import { callBack } from "../report.js";
 import { acceptForever } from "../serve.js";
-import { IncomingMessage, OutgoingMessage, STATE } from "./http-message.js";
+import { IncomingMessage, OutgoingMessage, pairsOf, STATE } from "./http-message.js";
 import { findModule } from "./modules.js";
 import { Socket } from "./net.js";
 
@@ -41,10 +41,6 @@ export class ServerResponse extends OutgoingMessage {
   _hasBody() {
     return this.req.method !== "HEAD" && ![204, 304].includes(this.statusCode);
   }
-}
-
-function pairsOf(list) {
-  return Array.isArray(list[0]) ? list : list.flatMap((name, at) => (at % 2 === 0 ? [[name, list[at + 1]]] : []));
 }
 
 export class Server extends EventEmitter {

@@ -34,7 +34,7 @@ const IMPLEMENTATIONS = {
   "stream/consumers": () => require("./stream.js").consumers,
   "stream/promises": () => findModule("stream").promises,
   "stream/web": () => Object.fromEntries(Object.getOwnPropertyNames(globalThis).filter(isWebStreamClass).map((name) => [name, globalThis[name]])),
-  string_decoder: () => require("string_decoder"),
+  string_decoder: () => require("./string-decoder.js"),
   timers: () => ({ ...require("../timers.js"), promises: findModule("timers/promises") }),
   "timers/promises": () => require("./timers-promises.js"),
   tls: () => require("./net.js").tls,

@@ -47,13 +47,20 @@ Writable.toWeb = (stream) => {
 
 export default Stream;
 
-const buffer = async (stream) => Buffer.concat(await Array.fromAsync(stream, (chunk) => Buffer.from(chunk)));
-const text = async (stream) => (await buffer(stream)).toString();
+const blob = async (stream) => new Blob(await Array.fromAsync(stream));
+const arrayBuffer = async (stream) => (await blob(stream)).arrayBuffer();
+
+async function text(stream) {
+  const decoder = new TextDecoder();
+  let whole = "";
+  for await (const chunk of stream) whole += typeof chunk === "string" ? chunk : decoder.decode(chunk, { stream: true });
+  return whole + decoder.decode();
+}
 
 export const consumers = {
-  arrayBuffer: async (stream) => new Uint8Array(await buffer(stream)).buffer,
-  blob: async (stream) => new Blob([await buffer(stream)]),
-  buffer,
+  arrayBuffer,
+  blob,
+  buffer: async (stream) => Buffer.from(await arrayBuffer(stream)),
   json: async (stream) => JSON.parse(await text(stream)),
   text,
 };

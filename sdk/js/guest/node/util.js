@@ -21,5 +21,5 @@ export default {
   TextDecoder,
   TextEncoder,
   toUSVString: (text) => String(text).toWellFormed(),
-  types: { ...util.types, isNativeError: Error.isError },
+  types: { ...util.types, isNativeError: Error.isError, isPromise: (value) => value instanceof Promise },
 };

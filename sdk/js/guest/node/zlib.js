@@ -3,40 +3,16 @@
 import { Buffer } from "node:buffer";
 import { Transform } from "node:stream";
 
-import { Deflate, Inflate, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "pako";
-
-const FORMATS = {
-  Deflate: [Deflate, {}],
-  DeflateRaw: [Deflate, { raw: true }],
-  Gzip: [Deflate, { gzip: true }],
-  Gunzip: [Inflate, {}],
-  Inflate: [Inflate, {}],
-  InflateRaw: [Inflate, { raw: true }],
-  Unzip: [Inflate, {}],
-};
-
-/** Returns a function that takes some input, and gives `emit` the output that is ready. */
-function openCodec([Codec, format], options, emit) {
-  const settings = Object.entries(options ?? {}).filter(([name]) => /^(dictionary|level|memLevel|strategy|windowBits)$/.test(name));
-  const codec = new Codec({ ...Object.fromEntries(settings), ...format });
-  let room = options?.maxOutputLength ?? Infinity;
-  codec.onData = (bytes) => {
-    if ((room -= bytes.length) < 0) throw new RangeError("the output is longer than maxOutputLength");
-    emit(Buffer.from(bytes));
-  };
-  return (bytes, flush) => {
-    // Left to itself, the package holds back what it has inflated until it has 64 KiB.
-    codec.push(bytes, flush === Z_NO_FLUSH && Codec === Inflate ? Z_SYNC_FLUSH : flush);
-    if (codec.err) throw Object.assign(new Error(codec.msg), { errno: codec.err });
-    if (flush === Z_FINISH && !codec.ended) throw new Error("unexpected end of file");
-  };
-}
+import { viewOf } from "../bytes.js";
+import { FORMATS, openCodec, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "../codec.js";
 
 class ZlibStream extends Transform {
   #push;
+  #flushOfWrites;
 
   constructor(format, options) {
     super();
+    this.#flushOfWrites = options?.flush ?? Z_NO_FLUSH;
     this.#push = openCodec(format, options, (bytes) => this.push(bytes));
   }
 
@@ -50,7 +26,7 @@ class ZlibStream extends Transform {
   }
 
   _transform(bytes, _, done) {
-    this.#feed(bytes, Z_NO_FLUSH, done);
+    this.#feed(bytes, this.#flushOfWrites, done);
   }
 
   _flush(done) {
@@ -70,7 +46,10 @@ class ZlibStream extends Transform {
 const zlib = {};
 
 function defineWhole(name, convert) {
-  zlib[`${name}Sync`] = (data, options) => convert(Buffer.from(data), options);
+  zlib[`${name}Sync`] = (data, options) => {
+    if (options?.info) throw new Error("zlib's option `info` is not supported on Driftwood");
+    return convert(typeof data === "string" ? Buffer.from(data) : viewOf(data), options);
+  };
   zlib[name] = (data, ...rest) => {
     const callback = rest.pop();
     Promise.try(zlib[`${name}Sync`], data, ...rest).then((output) => callback(null, output), callback);

@@ -4,7 +4,8 @@ mod frameworks;
 mod network;
 
 use std::fs;
-use std::process::{Command, Output};
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
@@ -19,16 +20,64 @@ fn run(project: &Project) -> Result<(String, String)> {
     Ok((stdout, stderr))
 }
 
+/// The keys of `ENDINGS` in platform/endings.js.
+const ENDINGS: [&str; 12] = [
+    "rejects",
+    "rejects-and-exits",
+    "rejects-before-exit",
+    "throws-in-a-timer",
+    "throws-in-a-listener",
+    "catches",
+    "listens",
+    "listens-for-exceptions",
+    "reads-for-ever",
+    "waits-for-ever",
+    "uploads",
+    "abandoned-gunzips",
+];
+
+/// Starts the server that the probes fetch from, which ends when it is dropped, and gives its URL.
+fn start_server(project: &Project) -> Result<(Child, String)> {
+    let mut node = Command::new("node");
+    node.arg(project.path("server.js")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut server = node.spawn()?;
+    let mut port = String::new();
+    BufReader::new(server.stdout.take().context("no output")?).read_line(&mut port)?;
+    Ok((server, format!("http://127.0.0.1:{}", port.trim())))
+}
+
+/// One test, since compiling the module takes most of its time.
 #[test]
-fn contexts_built_in_modules_and_text_behave_as_in_node() -> Result<()> {
+fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<()> {
     let project = Project::copy_of("crates/driftwood/tests/languages/typescript/platform")?;
-    let expected = output(Command::new("node").arg(project.path("main.js")))?;
+    let (_server, url) = start_server(&project)?;
+    let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
+    let settings = format!("[env]\nSERVER = '{url}'\nSCRATCH = '/tmp'\n[[egress]]\nto = '{url}'");
+    project.write("driftwood.toml", &format!("{manifest}{settings}"))?;
+    let node = || {
+        let mut node = Command::new("node");
+        node.arg(project.path("main.js")).env("SERVER", &url).env("SCRATCH", project.path(""));
+        node
+    };
+
+    let expected = output(&mut node())?;
     ensure!(expected.contains("\ndates: "), "Node.js ended before the last probe");
     let (printed, complaints) = run(&project)?;
     for (ours, nodes) in printed.lines().zip(expected.lines()) {
         assert_eq!(ours, nodes);
     }
     assert_eq!((printed.len(), complaints.as_str()), (expected.len(), ""));
+
+    let outcome = |run: &Output| (run.status.code(), String::from_utf8(run.stdout.clone()));
+    for ending in ENDINGS {
+        let ours = project.driftwood().args(["run", APP, "--", ending]).output()?;
+        let complaints = String::from_utf8_lossy(&ours.stderr);
+        assert_eq!(
+            outcome(&ours),
+            outcome(&node().arg(ending).output()?),
+            "{ending}: {complaints}"
+        );
+    }
     Ok(())
 }
 
@@ -38,7 +87,10 @@ fn what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line(
     let project = Project::bare("typescript", "main.ts", "import './lib/errors.ts';")?;
     project.write("lib/errors.ts", source)?;
     project.write("node_modules/fragile/index.js", "\nexport function snap() { null.bend(); }")?;
-    let (printed, logged) = run(&project)?;
+    project.build()?;
+    let Output { status, stdout, stderr } = project.driftwood().args(["run", APP]).output()?;
+    let (printed, logged) = (String::from_utf8(stdout)?, String::from_utf8(stderr)?);
+    assert_eq!(status.code(), Some(1), "{logged}");
 
     assert_eq!(printed.matches("refused: ").count(), 6, "{printed}");
     assert!(printed.contains("child_process's spawn is not supported"), "{printed}");

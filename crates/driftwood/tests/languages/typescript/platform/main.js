@@ -1,9 +1,16 @@
 // Prints what each part of the platform does. The test runs it in Node.js too, and wants the
 // same output, so nothing that it prints may depend on the machine.
 
+import "./bodies.js";
+import "./bytes.js";
 import "./context.js";
 import "./modules.js";
+import "./order.js";
 import "./text.js";
+import { ENDINGS } from "./endings.js";
 import { runProbes } from "./probes.js";
 
-await runProbes();
+const [ending] = process.argv.slice(2);
+if (!ending) await runProbes();
+else if (ending === "waits-for-ever") await ENDINGS[ending]();
+else ENDINGS[ending]();

@@ -1,0 +1,81 @@
+// The order of timers, and signals that must arrive.
+
+import { probeEach, sleep } from "./probes.js";
+
+function compute(ms) {
+  for (const end = Date.now() + ms; Date.now() < end; );
+}
+
+/** Runs `make` again if the machine stalled in it, since that moves deadlines past each other. */
+async function withoutStall(make) {
+  for (;;) {
+    const start = performance.now();
+    const result = make();
+    const isSound = performance.now() - start < 50;
+    compute(350);
+    if (isSound) return result;
+    await result;
+  }
+}
+
+async function collectGarbage() {
+  for (let round = 0; round < 30; round++) {
+    Array.from({ length: 20_000 }, (_, at) => ({ text: `garbage ${at}` }));
+    await sleep(1);
+  }
+}
+
+async function orderOf(starts) {
+  const order = [];
+  await Promise.all(Object.entries(starts).map(([name, start]) => new Promise((resolve) => start(() => resolve(order.push(name))))));
+  return order;
+}
+
+probeEach("timers", {
+  "due together": () =>
+    withoutStall(() =>
+      orderOf({
+        last: (done) => setTimeout(done, 300),
+        signal: (done) => AbortSignal.timeout(200).addEventListener("abort", done),
+        first: (done) => setTimeout(done, 100),
+        soonest: (done) => setImmediate(done),
+      }),
+    ),
+  "of one delay": () => orderOf({ one: (done) => setTimeout(done, 1), zero: (done) => setTimeout(done, 0), none: (done) => setTimeout(done) }),
+  "after an immediate": async () => {
+    await sleep(1);
+    return orderOf({ timer: (done) => (setTimeout(done), compute(5)), immediate: (done) => setImmediate(done) });
+  },
+  "cleared when due": async () => {
+    const fired = [];
+    const timers = [0, 1, 2].map((at) => setTimeout(() => (fired.push(at), clearTimeout(timers[at + 1])), 5));
+    compute(10);
+    await sleep(10);
+    return fired;
+  },
+});
+
+probeEach("signals", {
+  "through a collection": async () => {
+    const [cancel, heard] = [new AbortController(), []];
+    const withOwn = (signal) => AbortSignal.any([signal, new AbortController().signal]);
+    const chained = withOwn(withOwn(cancel.signal));
+    withOwn(cancel.signal).addEventListener("abort", () => heard.push("listener"));
+    withOwn(withOwn(cancel.signal)).onabort = () => heard.push("handler");
+    await collectGarbage();
+    cancel.abort("reason");
+    return [chained.reason, heard];
+  },
+  listeners: () => {
+    const [cancel, remover, heard] = [new AbortController(), new AbortController(), []];
+    cancel.signal.addEventListener("abort", function () {
+      heard.push(["first", this === cancel.signal]);
+    });
+    cancel.signal.onabort = ({ target }) => heard.push(["handler", target.aborted]);
+    cancel.signal.addEventListener("abort", () => heard.push("removed"), { signal: remover.signal });
+    cancel.signal.addEventListener("abort", { handleEvent: ({ type }) => heard.push(type) });
+    remover.abort();
+    cancel.abort();
+    return heard;
+  },
+});

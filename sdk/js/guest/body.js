@@ -1,0 +1,127 @@
+// What Request and Response share. The engine's bodies know only the engine's Blobs and forms, send
+// any other object as "[object Object]", and throw on text that is not UTF-8.
+
+import { URLSearchParams } from "whatwg-url-minimum";
+
+import { Blob, contentOf } from "./blob.js";
+import { concat, copyOf, isBinary } from "./bytes.js";
+import { encodeMultipart, FormData, parseForm, refuseImitation } from "./form-data.js";
+
+const { Response: EngineResponse } = globalThis;
+
+const decoder = new TextDecoder();
+
+/** Each gives a Request's or a Response's content to another, which has none. */
+export let moveContent, shareContent;
+
+export class Body {
+  /** A Blob until somebody asks for a stream, and null if there is no body. */
+  #content = null;
+  #isUsed = false;
+
+  static {
+    const check = (body) => {
+      if (body.bodyUsed) throw new TypeError("the body has already been read");
+    };
+    moveContent = (from, to) => {
+      check(from);
+      to.#content = from.#content;
+      from.#isUsed = from.#content !== null;
+    };
+    shareContent = (from, to) => {
+      check(from);
+      if (from.#content instanceof ReadableStream) [from.#content, to.#content] = from.#content.tee();
+      else to.#content = from.#content;
+    };
+  }
+
+  /** Gives `headers` the type that the body implies, unless they have one. */
+  constructor(body, headers) {
+    if (body === null || body === undefined) return;
+    const [content, type] = extract(body);
+    this.#content = content;
+    if (type && !headers.has("content-type")) headers.set("content-type", type);
+  }
+
+  get body() {
+    if (this.#content instanceof Blob) {
+      this.#content = this.#content.stream();
+      if (this.#isUsed) this.#content.getReader();
+    }
+    return this.#content;
+  }
+
+  get bodyUsed() {
+    return this.#isUsed || (this.#content instanceof ReadableStream && isUnusable(this.#content));
+  }
+
+  async arrayBuffer() {
+    return (await this.#read()).slice().buffer;
+  }
+
+  async blob() {
+    return new Blob([await this.#read()], { type: this.headers.get("content-type")?.replace(/\s*;\s*/g, ";") });
+  }
+
+  async bytes() {
+    return (await this.#read()).slice();
+  }
+
+  async formData() {
+    return parseForm(await this.#read(), this.headers.get("content-type") ?? "");
+  }
+
+  async json() {
+    return JSON.parse(decoder.decode(await this.#read()));
+  }
+
+  async text() {
+    return decoder.decode(await this.#read());
+  }
+
+  /** The result may share its memory with a Blob or a chunk. */
+  async #read() {
+    if (this.#content === null) return new Uint8Array();
+    const taken = new Body();
+    moveContent(this, taken);
+    if (taken.#content instanceof Blob) return contentOf(taken.#content);
+    const [reader, parts] = [taken.#content.getReader(), []];
+    for (let next; !(next = await reader.read()).done; ) {
+      if (!(next.value instanceof Uint8Array)) throw new TypeError("the stream of a body must give Uint8Arrays");
+      // A Buffer's `slice` does not copy.
+      parts.push(new Uint8Array(next.value.buffer, next.value.byteOffset, next.value.length));
+    }
+    return concat(parts);
+  }
+}
+
+/** Returns a Blob or a stream, and its type. */
+function extract(body) {
+  if (body instanceof ReadableStream) {
+    if (isUnusable(body)) throw new TypeError("the stream of a body is locked, or has been read from");
+    return [body];
+  }
+  if (body instanceof Blob) return [body, body.type];
+  if (body instanceof FormData) return encodeMultipart(body);
+  if (body instanceof URLSearchParams) return [new Blob([body]), "application/x-www-form-urlencoded;charset=UTF-8"];
+  if (isBinary(body)) return [new Blob([body])];
+  refuseImitation(body);
+  if (typeof body[Symbol.asyncIterator] === "function") return [ReadableStream.from(piecesOf(body))];
+  return [new Blob([body]), "text/plain;charset=UTF-8"];
+}
+
+async function* piecesOf(iterable) {
+  for await (const piece of iterable) {
+    if (typeof piece !== "string" && !(piece instanceof Uint8Array)) throw new TypeError("the pieces of a body must be strings or Uint8Arrays");
+    yield copyOf(piece);
+  }
+}
+
+/** Only the engine knows whether a stream has been read from. */
+function isUnusable(stream) {
+  try {
+    return !new EngineResponse(stream);
+  } catch {
+    return true;
+  }
+}

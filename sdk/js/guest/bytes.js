@@ -1,0 +1,23 @@
+// Bytes, in the many forms in which they are passed.
+
+const encoder = new TextEncoder();
+
+export const isBinary = (value) => ArrayBuffer.isView(value) || value instanceof ArrayBuffer;
+
+/** The memory of a buffer or of any view of one, without a copy. */
+export function viewOf(value) {
+  if (ArrayBuffer.isView(value)) return new Uint8Array(value.buffer, value.byteOffset, value.byteLength);
+  if (value instanceof ArrayBuffer) return new Uint8Array(value);
+  throw new TypeError("the data must be a Buffer, a typed array, a DataView or an ArrayBuffer");
+}
+
+/** A copy of binary data. Anything else is taken as text. */
+export const copyOf = (value) => (isBinary(value) ? viewOf(value).slice() : encoder.encode(`${value}`));
+
+/** A single part is returned as it is. */
+export function concat(parts) {
+  if (parts.length === 1) return parts[0];
+  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
+  return whole;
+}

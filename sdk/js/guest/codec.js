@@ -1,0 +1,47 @@
+// Gzip and deflate, for `node:zlib` and the web's compression streams.
+
+import { Deflate, Inflate, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "pako";
+
+export { Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH };
+
+/** To zlib, 16 more `windowBits` mean gzip, and 32 more mean either format. */
+export const FORMATS = {
+  Deflate: [Deflate, {}],
+  DeflateRaw: [Deflate, { raw: true }],
+  Gzip: [Deflate, { gzip: true }],
+  Gunzip: [Inflate, { windowBits: 15 + 16 }],
+  Inflate: [Inflate, { windowBits: 15 }],
+  InflateRaw: [Inflate, { raw: true }],
+  Unzip: [Inflate, { windowBits: 15 + 32 }],
+};
+
+const GZIP_FIRST_BYTE = 0x1f;
+
+/** Returns a function that takes some input, and gives `emit` the output that is ready. */
+export function openCodec([Codec, format], options, emit) {
+  const isSetting = ([name, value]) => /^(dictionary|level|memLevel|strategy|windowBits)$/.test(name) && value !== undefined;
+  const settings = { ...Object.fromEntries(Object.entries(options ?? {}).filter(isSetting)), ...format };
+  let room = options?.maxOutputLength ?? Infinity;
+  const onData = (bytes) => {
+    if ((room -= bytes.length) < 0) throw new RangeError("the output is longer than maxOutputLength");
+    if (bytes.length > 0) emit(bytes.slice());
+  };
+  const open = () => Object.assign(new Codec(settings), { onData });
+  let codec = open();
+  let isGzip;
+  return (bytes, flush) => {
+    // A gzip file may have several members, and zeros after the last. The package goes on to the
+    // next member only if that starts in the piece in which the one before it ends.
+    if (Codec === Inflate && bytes.length > 0) {
+      isGzip ??= settings.windowBits > 15 && bytes[0] === GZIP_FIRST_BYTE;
+      if (isGzip && codec.ended && !codec.err && codec.strm.avail_in === 0) {
+        if (bytes[0] === 0) isGzip = false;
+        else codec = open();
+      }
+    }
+    // Left to itself, the package holds back what it has inflated until it has 64 KiB.
+    codec.push(bytes, flush === Z_NO_FLUSH && Codec === Inflate ? Z_SYNC_FLUSH : flush);
+    if (codec.err) throw Object.assign(new Error(codec.msg), { errno: codec.err });
+    if (flush === Z_FINISH && !codec.ended) throw new Error("unexpected end of file");
+  };
+}
