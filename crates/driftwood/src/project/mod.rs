@@ -41,6 +41,13 @@ const MARKERS: [(&str, Language); 4] = [
     ("main.js", Language::Typescript),
 ];
 
+/// The engine's bindings see its memory as one `ArrayBuffer`, which can be no longer.
+const MAX_JAVASCRIPT_MEMORY_BYTES: u64 = 2 << 30;
+
+fn language_of(dir: &Path) -> Option<(&'static str, Language)> {
+    MARKERS.into_iter().find(|(name, _)| dir.join(name).exists())
+}
+
 /// Writes a working agent into `dir`, and returns the name of its app. Overwrites nothing.
 pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
     let (main, own) = match language {
@@ -69,6 +76,12 @@ pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
         .help("`driftwood new` starts a project")?;
     let mut manifest: Manifest = text.parse().with_context(|| path.display().to_string())?;
     let dir = path.with_file_name("");
+    if let Some((_, Language::Typescript)) = language_of(&dir)
+        && manifest.memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES
+    {
+        let problem = format!("{}: TypeScript cannot use more than 2 GiB", path.display());
+        return Err(failure(problem, "set `memory` to \"2GiB\" or less"));
+    }
     manifest.module = dir.join(manifest.module);
     manifest.files = manifest.files.map(|files| dir.join(files));
     Ok((text, manifest))
@@ -86,8 +99,7 @@ pub fn read_built(path: &Path) -> anyhow::Result<(String, Manifest)> {
 /// Builds the project in `dir`, and returns the module's path, which its manifest gives.
 pub fn build(dir: &Path) -> anyhow::Result<PathBuf> {
     let (_, Manifest { module, .. }) = read_manifest(dir)?;
-    let Some((marker, language)) = MARKERS.into_iter().find(|(name, _)| dir.join(name).exists())
-    else {
+    let Some((marker, language)) = language_of(dir) else {
         let problem = format!("{} has no go.mod, main.py, main.ts or main.js", dir.display());
         return Err(failure(problem, "compile any other language to WASI yourself, and deploy it"));
     };

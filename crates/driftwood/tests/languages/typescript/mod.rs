@@ -82,6 +82,17 @@ fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<
 }
 
 #[test]
+fn a_limit_on_memory_that_the_engine_cannot_reach_is_refused() -> Result<()> {
+    let project = Project::bare("typescript", "main.ts", "")?;
+    project.write("driftwood.toml", "name = 'agent'\nmodule = 'agent.wasm'\nmemory = '3GiB'")?;
+    for command in ["build", "run"] {
+        let error = output(project.driftwood().args([command, APP])).unwrap_err().to_string();
+        assert!(error.contains("cannot use more than 2 GiB"), "{error}");
+    }
+    Ok(())
+}
+
+#[test]
 fn what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line() -> Result<()> {
     let source = include_str!("errors.ts");
     let project = Project::bare("typescript", "main.ts", "import './lib/errors.ts';")?;
