@@ -1,5 +1,7 @@
 // The order of timers, and signals that must arrive.
 
+import { stat } from "node:fs/promises";
+
 import { probeEach, sleep } from "./probes.js";
 
 function compute(ms) {
@@ -38,12 +40,12 @@ probeEach("timers", {
         last: (done) => setTimeout(done, 300),
         signal: (done) => AbortSignal.timeout(200).addEventListener("abort", done),
         first: (done) => setTimeout(done, 100),
-        soonest: (done) => setImmediate(done),
       }),
     ),
   "of one delay": () => orderOf({ one: (done) => setTimeout(done, 1), zero: (done) => setTimeout(done, 0), none: (done) => setTimeout(done) }),
   "after an immediate": async () => {
-    await sleep(1);
+    // Node.js promises this order only to a callback of I/O.
+    await stat("/");
     return orderOf({ timer: (done) => (setTimeout(done), compute(5)), immediate: (done) => setImmediate(done) });
   },
   "cleared when due": async () => {

@@ -6,7 +6,7 @@ import { buffer } from "node:stream/consumers";
 const server = createServer(async (request, response) => {
   const { status = 200, hex, ...headers } = Object.fromEntries(new URL(request.url, "http://server").searchParams);
   const body = await buffer(request);
-  response.writeHead(Number(status), { "content-type": request.headers["content-type"] ?? "none", ...headers });
+  response.writeHead(Number(status), { connection: "close", "content-type": request.headers["content-type"] ?? "none", ...headers });
   response.end(hex === undefined ? body : Buffer.from(hex, "hex"));
 });
 server.listen(0, "127.0.0.1", () => console.log(server.address().port));
