@@ -1,4 +1,4 @@
-.PHONY: browser build componentizers demo deps fixtures jars lint mutants postgres s3 test
+.PHONY: browser build componentizers demo deps fixtures jars known-issues lint mutants postgres s3 test
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -15,11 +15,28 @@ demo:
 
 lint:
 	cargo fmt --all --check
-	! gofmt -l deps/s3 sdk examples crates/lab/harness crates/lab/probe crates/driftwood/tests | grep .
+	! gofmt -l deps/s3 sdk examples crates/lab/harness crates/lab/probe crates/driftwood/tests known-issues | grep .
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
-test: lint deps s3 componentizers browser postgres
+test: lint deps s3 componentizers browser postgres .deps/known-issues/.complete
 	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked
+	$(run_known_issues)
+
+# The tests of the bugs that are still open, which are expected to fail. `ONLY=WORD` picks some.
+run_known_issues = .deps/known-issues/bin/python known-issues/run $${RUST_TEST_THREADS:+--jobs $$RUST_TEST_THREADS}
+
+# This builds the same binary as `make test` does, which `cargo build` would not.
+known-issues: deps .deps/known-issues/.complete
+	cargo test --workspace --locked --no-run --test faults
+	$(run_known_issues) $(ONLY)
+
+.deps/known-issues/.complete: deps/known-issues/requirements.txt
+	$(call need,python3,Python 3.10 or later with pip)
+	rm -rf $(@D)
+	python3 -m venv --without-pip $(@D)
+	python3 -m pip install --quiet --requirement $< --target \
+		"$$($(@D)/bin/python -c 'import site; print(site.getsitepackages()[0])')"
+	touch $@
 
 # Rewrites the stored programs and layouts that tests hold this build to. Read "Stored and wire
 # formats" in CONTRIBUTING.md first.

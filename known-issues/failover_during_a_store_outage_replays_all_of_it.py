@@ -1,0 +1,50 @@
+"""While the store takes no writes, a busy program's drafts stop, so a failover replays the whole
+outage.
+
+Guarantee 8 holds out 30 s if "one of the program's last two checkpoints" is on the successor's
+disk, as it is here. A draft of over 16 MiB is not sent, and no more are made once 32 MiB or 128 of
+them wait for the store.
+
+Steps: a program keeps changing a heap of 40 MiB, with most of a core. Make the store read-only, as
+when it is full. After 80 s, kill the program's executor, and send a request.
+
+What shows: the answer takes about as long as the program has computed since the outage began.
+
+Takes about 260 s.
+"""
+
+import subprocess
+import time
+
+from support.cluster import Cluster
+from support.guests import guest
+from support.machine import isolate
+from support.verdict import broken, held
+from support.waiting import until
+from support.web import Request, get, is_answer
+
+module = guest("heap.c")
+isolate()
+with Cluster("--executors", "2", "--anchors", "1") as c:
+    c.deploy("app", module)
+    url = c.start_program("app", "p")
+    get(url + "/grow/40/100")
+    get(url + "/tick/1/2000")
+    assert until(lambda: c.inspect("p")["history"]["fallback"] and not c.problems(), 60)
+
+    store = f"{c.dir}/embedded/store"
+    subprocess.run(["mount", "--bind", "-o", "ro", store, store], check=True)
+    try:
+        time.sleep(80)
+        assert is_answer(get(url + "/ping", timeout=5))
+        c.kill(c.programs()["p"]["executor"])
+        request = Request(url + "/ping", timeout=150)
+        request.join()
+        recovery = c.inspect("p")["recovery"]
+    finally:
+        subprocess.run(["umount", "--lazy", store])
+
+facts = f"the answer {request.answer!r} took {request.took:.0f} s; {recovery}"
+if request.took > 30:
+    broken(facts)
+held(facts)

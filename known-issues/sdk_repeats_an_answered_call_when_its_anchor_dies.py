@@ -1,0 +1,65 @@
+"""A call that the server has answered with 200 is sent again, under a new key, if its anchor dies
+before the body ends.
+
+Promise 7: an effect has one key, and happens at most once with `retry = "never"`.
+journal/effects.md lists one request for "200, cut in its body" with this SDK and its default
+settings.
+
+The program makes one call, not streamed, with the official OpenAI SDK and no settings. The server
+has sent the head and half of the body when the anchor is killed. The guest's connection is reset,
+and the SDK repeats the call through the other anchor. Anthropic's SDKs for Python and JavaScript do
+the same.
+
+Takes about 220 s.
+"""
+
+import json
+import socket
+import time
+
+from support.cluster import Cluster
+from support.guests import guest
+from support.verdict import broken, held, say, unsure
+from support.waiting import until
+from support.web import header, read_head, serve
+
+keys = []
+
+
+def model(connection):
+    head = read_head(connection)
+    connection.recv(int(header(head, "content-length")), socket.MSG_WAITALL)
+    keys.append(header(head, "idempotency-key"))
+    body = json.dumps({"choices": [{"message": {"content": "paid"}}]}).encode()
+    connection.sendall(
+        b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+        % len(body)
+        + body[:20]
+    )
+    time.sleep(60 if len(keys) == 1 else 0)
+    connection.sendall(body[20:])
+
+
+server = f"http://127.0.0.1:{serve(model)}"
+module = guest("openai-call")
+with Cluster() as c:
+    c.deploy("app", module, f'[[egress]]\nto = "{server}"\nretry = "never"')
+    c.cli("start", "app", "--name", "p", "--env", f"OPENAI_BASE_URL={server}", "--env", "DELAY=0")
+    if not until(lambda: keys, 60):
+        unsure("the program made no call")
+    time.sleep(1)
+    anchor = next(node["name"] for node in c.json("nodes") if node.get("connections"))
+    c.kill(anchor)
+    if not until(lambda: "result:" in c.cli("logs", "p"), 60):
+        unsure("the call did not return")
+    say(
+        f"killed {anchor}; the program says:",
+        c.cli("logs", "p").splitlines()[-1],
+        "| the server saw:",
+        keys,
+    )
+if len(set(keys)) > 1:
+    broken(
+        'one call, with retry = "never", was answered and then carried out again under another key'
+    )
+held("the server saw one key")

@@ -1,0 +1,85 @@
+"""What a test needs of the machine: root, tools, namespaces, disks and other users."""
+
+# Sockets load this late, and another user may be unable to read this Python's files.
+import encodings.idna  # noqa: F401
+import os
+import shutil
+import subprocess
+import sys
+
+from .verdict import skip
+
+# A user with no privilege, and no access to a cluster's directory.
+STRANGER = 64_001
+
+
+def need_root(why):
+    if os.getuid() != 0:
+        skip(f"it needs root, {why}")
+
+
+def need_tools(*tools):
+    if missing := [tool for tool in tools if not shutil.which(tool)]:
+        skip(f"it needs {', '.join(missing)} on the PATH")
+
+
+def need_fuse():
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        skip("it needs /dev/fuse")
+    if subprocess.run([sys.executable, "-c", "import fuse"], capture_output=True).returncode:
+        skip("it needs libfuse2")
+
+
+def isolate():
+    """Starts the test again in network and mount namespaces of its own, so that its filters and
+    mounts touch nothing else. There is no network in there, so build guests first."""
+    if not is_isolated():
+        need_root("for namespaces")
+        need_tools("unshare", "ip")
+        unshare = ["unshare", "--net", "--mount", "--propagation", "private"]
+        if subprocess.run([*unshare, "true"]).returncode:
+            skip("namespaces are forbidden here")
+        os.environ["KNOWN_ISSUES_ISOLATED"] = "1"
+        os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def is_isolated():
+    return "KNOWN_ISSUES_ISOLATED" in os.environ
+
+
+def small_disk(path, megabytes):
+    """Mounts a disk that can be filled."""
+    assert is_isolated(), "call isolate() first"
+    os.makedirs(path, exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", path], check=True)
+
+
+def zero_block(path, offset):
+    """Turns the 4 KiB block that holds `offset` to zeros, and keeps the file's length."""
+    start = offset // 4096 * 4096
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), bytes(min(4096, os.path.getsize(path) - start)), start)
+
+
+def as_user(uid, work):
+    """Runs `work` in a process of that user. Returns a function that waits for its result, as text."""
+    ours, theirs = os.pipe()
+    if (pid := os.fork()) == 0:
+        try:
+            os.setgroups([])
+            os.setgid(uid)
+            os.setuid(uid)
+            text = str(work() or "")
+        except BaseException as error:
+            text = f"FAILED {error!r}"
+        os.write(theirs, text.encode()[:60_000])
+        os._exit(0)
+    os.close(theirs)
+
+    def result():
+        text = os.fdopen(ours).read()
+        os.waitpid(pid, 0)
+        return text
+
+    return result
