@@ -29,7 +29,7 @@ parsers could read differently.
   gives the same key, and the request costs the journal nothing.
 - **The first admitted byte of the answer is the point of no return.** It is a record, so every later
   incarnation agrees on which side of it the effect is. Before it, losing the anchor opens a fresh stream with
-  the same key and bytes, eight streams at most. After it, the guest gets a connection error.
+  the same key and bytes, eight streams at most. After it, the guest gets a connection error, or the 502 if it has been shown nothing.
 - **"In doubt" is an answer:** a 502 with `x-should-retry: false`, which the OpenAI and Anthropic SDKs obey.
   With `retry = "never"` it comes at the first loss, even if the request had in fact never left.
 - **Pipelined requests run one at a time,** as they would at a server. `100 Continue` is answered locally.
@@ -92,10 +92,13 @@ status tried with `Retry-After: 1` and then as we mark it:
 
 | Client | 408, 409, 500, 502 | 429, 503 | Any of them, marked | 200, cut in its body |
 |---|---|---|---|---|
-| OpenAI: Python 3.77, JavaScript 6.49, Go 3.111 | 3 | 3 | 1 | 1 |
-| Anthropic: Python 2.25, JavaScript 1.25, Go 1.84 | 3 | 3 | 1 | 1 |
+| OpenAI: Python 3.77, JavaScript 6.49, Go 3.111 | 3 | 3 | 1 | see below |
+| Anthropic: Python 2.25, JavaScript 1.25, Go 1.84 | 3 | 3 | 1 | see below |
 | urllib3 2.8 with `Retry(2)`, a `PUT` | 1 | 3 | 1 | 1 |
 | Go's `net/http`, a `POST` | 1 | 1 | 1 | 1 |
+
+This table first said 1 for a cut body throughout. That holds for streams, but OpenAI's SDK for Python and Anthropic's for Python and JavaScript
+repeat a call that is not streamed. So [a guest is no longer shown half a document](bug-sdk-repeats-an-answered-call.md).
 
 urllib3 is why `Retry-After` goes. Sockets and `wasi:http` read the same bytes, so both get this. A library that retries by
 status alone cannot be stopped, short of lying about the status.

@@ -15,7 +15,8 @@ pub struct Attachments {
     anchors: Anchors,
     /// Those that have answered our attach on their present link.
     attached: BTreeSet<Boot>,
-    /// The latest user's anchor. Effects go there too, so that a conversation depends on one anchor only.
+    /// The anchor of the newest user who is still connected, or else of the last who was. Effects go
+    /// there too, so that a conversation depends on one anchor only.
     home: Option<Boot>,
     /// The route that the program was last told, if it has been told one.
     told: Option<Option<Boot>>,

@@ -135,11 +135,32 @@ fn an_effect_outlives_its_executor_and_its_anchor_and_only_its_credentials_chang
 }
 
 #[test]
+fn an_effect_does_not_depend_on_the_anchor_of_a_visitor_who_has_left() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'\nretry = 'never'"))?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    let mut visitor = User::connect(&program, "anchor-1")?;
+    visitor.0.close(None)?;
+    while visitor.0.read().is_ok() {}
+    visitor.0.get_mut().read_to_end(&mut Vec::new())?;
+
+    user.send(&format!("post http://{address}/"))?;
+    let (socket, _) = request(&listener)?;
+    cluster.kill("anchor-1")?;
+    answer(socket)?;
+    let answer = user.receive()?;
+    assert!(answer.starts_with("200"), "{answer}");
+    Ok(())
+}
+
+#[test]
 fn an_app_whose_requests_fill_an_anchor_is_refused_more_while_other_apps_are_not() -> Result<()> {
     let (listener, address) = server()?;
     // It begins each answer and reads nothing, so the anchor has to keep the requests.
     std::thread::spawn(move || {
-        let head = b"HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n";
+        let head =
+            b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncontent-length: 1\r\n\r\n";
         let sockets = listener.incoming().flatten();
         sockets.map(|mut socket| (socket.write_all(head), socket)).collect::<Vec<_>>()
     });

@@ -168,6 +168,16 @@ impl Program {
         std::iter::successors(after(None), move |anchor| after(Some(*anchor)))
     }
 
+    /// The anchor of the newest user who is still connected, even one who has yet to be admitted.
+    pub fn newest_users_anchor(&self) -> Option<Boot> {
+        let recorder = self.recorder.lock();
+        let arriving = recorder.inbox.iter().rev().find_map(|input| match input {
+            Input::Frame(stream, driftwood_protocol::Frame::Open(_)) => Some(stream.anchor),
+            _ => None,
+        });
+        arriving.or_else(|| recorder.state.host.net.streams.newest_users_anchor())
+    }
+
     /// Its connections and effects, oldest first.
     pub fn streams(&self) -> Vec<Summary> {
         self.recorder.lock().state.host.net.streams.summaries()

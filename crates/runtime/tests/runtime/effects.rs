@@ -1,7 +1,7 @@
 //! HTTP requests as effects.
 
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{Frame, StreamId};
+use driftwood_protocol::{Frame, Serial, StreamId};
 use driftwood_runtime::Input;
 
 use crate::rig::{ANCHOR, OTHER_ANCHOR, Rig, egress};
@@ -168,6 +168,95 @@ fn an_answer_that_has_begun_is_never_spliced_with_another() {
         assert_eq!(guest.write(fd, REQUEST), Err(RESET));
         assert!(guest.peers.is_empty());
     });
+}
+
+const ASKS_FOR_JSON: &str = "POST /v1 HTTP/1.1\r\nAccept: application/json\r\n\r\n";
+
+fn chunked(content_type: &str) -> String {
+    format!("HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\nTransfer-Encoding: chunked\r\n\r\n")
+}
+
+#[test]
+fn a_document_that_breaks_off_becomes_an_answer_that_forbids_retrying() {
+    let json = chunked("application/json; charset=utf-8");
+    for begun in [ANSWER.trim_end_matches('k'), &json] {
+        under_every_disruption(|guest| {
+            let fd = guest.connect("model:80").unwrap();
+            guest.write(fd, ASKS_FOR_JSON).unwrap();
+            guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
+            assert_eq!(guest.read(fd), Err(AGAIN));
+            guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+            guest.lose_anchor(ANCHOR);
+            assert_error(guest.read(fd), "502");
+            assert!(guest.peers.is_empty(), "it was sent again");
+        });
+    }
+}
+
+#[test]
+fn what_may_be_a_stream_is_not_held_back() {
+    for (request, begun) in [
+        (ASKS_FOR_JSON, chunked("text/event-stream")),
+        (ASKS_FOR_JSON, chunked("audio/mpeg")),
+        (REQUEST, chunked("application/json")),
+        (&ASKS_FOR_JSON.replace("POST", "GET"), chunked("application/json")),
+    ] {
+        under_every_disruption(|guest| {
+            let fd = guest.connect("model:80").unwrap();
+            guest.write(fd, request).unwrap();
+            guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
+            assert_eq!(guest.read(fd).as_ref(), Ok(&begun));
+        });
+    }
+}
+
+#[test]
+fn a_document_longer_than_a_window_is_held_back_and_then_read_whole_or_not_at_all() {
+    let body: String = (0..200_000).map(|n| format!("{n},")).collect();
+    let answer = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let first_read = |guest: &mut ScriptedGuest, ending| {
+        let fd = guest.connect("model:80").unwrap();
+        guest.write(fd, REQUEST).unwrap();
+        guest.peer(egress(ANCHOR, 1)).sender.write(answer.as_bytes());
+        assert_eq!(guest.read(fd), Err(AGAIN));
+        guest.peer(egress(ANCHOR, 1)).sender.end(ending);
+        (fd, guest.read(fd))
+    };
+    under_every_disruption(|guest| {
+        assert_error(first_read(guest, Ending::Broken(Failure::PeerLost)).1, "502");
+    });
+    under_every_disruption(|guest| {
+        assert_eq!(first_read(guest, Ending::Clean).1, Ok(answer[..800].into()));
+    });
+    let mut guest = ScriptedGuest::new();
+    let (fd, first) = first_read(&mut guest, Ending::Clean);
+    let reads = Vec::from_iter(first.into_iter().chain(std::iter::from_fn(|| guest.read(fd).ok())));
+    assert!(reads.concat() == answer);
+    // `wasi:http` takes no part of a chunk's framing until it has been shown all of it.
+    assert!(reads.iter().rev().skip(1).all(|read| read.len() == 800), "it came in two pieces");
+}
+
+#[test]
+fn a_document_too_long_to_hold_back_is_shown_as_it_comes() {
+    let mut guest = ScriptedGuest::new();
+    let fd = guest.connect("model:80").unwrap();
+    guest.write(fd, ASKS_FOR_JSON).unwrap();
+    let begun = chunked("application/json") + "ffffffff\r\n" + &"x".repeat(66 << 20);
+    guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
+    assert_eq!(guest.read(fd), Ok(begun[..800].into()));
+}
+
+#[test]
+fn effects_leave_through_the_anchor_of_the_newest_user_who_is_still_there() {
+    let mut guest = ScriptedGuest::new();
+    guest.connect_user();
+    let visitor = StreamId { anchor: OTHER_ANCHOR, serial: Serial::Ingress(1) };
+    guest.run_until_idle();
+    guest.program.deliver(Input::Frame(visitor, Frame::Open(Box::new(Opening::Ingress))));
+    assert_eq!(guest.program.newest_users_anchor(), Some(OTHER_ANCHOR));
+    guest.program.deliver(Input::Frame(visitor, Frame::Reset(Failure::PeerLost)));
+    guest.run_until_idle();
+    assert_eq!(guest.program.newest_users_anchor(), Some(ANCHOR));
 }
 
 #[test]

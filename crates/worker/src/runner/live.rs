@@ -43,15 +43,8 @@ enum Phase {
 
 impl Live {
     pub fn new(program: &Program) -> Self {
-        let mut attachments = Attachments::new(program.id().0);
-        for anchor in program.anchors() {
-            let streams = program.attach(anchor).streams;
-            if streams.iter().any(|stream| matches!(stream.serial, Serial::Ingress(_))) {
-                attachments.handle_user(anchor);
-            }
-        }
         Self {
-            attachments,
+            attachments: Attachments::new(program.id().0),
             opened: BTreeMap::new(),
             phase: Phase::Agreeing,
             capture: None,
@@ -189,13 +182,10 @@ impl Live {
         program: &mut Program,
         world: &dyn World,
     ) {
-        match frame {
-            Frame::Open(_) => self.attachments.handle_user(stream.anchor),
-            Frame::End { ending: Ending::Broken(Failure::AnchorLost), .. }
-            | Frame::Reset(Failure::AnchorLost) => {
-                self.attachments.handle_turned_away(world.uptime());
-            }
-            _ => {}
+        if let Frame::End { ending: Ending::Broken(Failure::AnchorLost), .. }
+        | Frame::Reset(Failure::AnchorLost) = frame
+        {
+            self.attachments.handle_turned_away(world.uptime());
         }
         if self.must_wait(stream, &frame) {
             self.withheld.push((stream, frame));
@@ -290,6 +280,9 @@ impl Live {
 
     /// Tells the program where to open streams, and which of their anchors it should not wait for.
     fn deliver_routes(&mut self, program: &mut Program, now: Duration) {
+        if let Some(anchor) = program.newest_users_anchor() {
+            self.attachments.handle_user(anchor);
+        }
         if let Some(route) = self.attachments.poll_route(now) {
             program.deliver(Input::Route(route));
         }

@@ -139,6 +139,7 @@ pub(crate) struct HttpConnection {
     pub splitter: Splitter,
     pub waiting: Vec<Request>,
     pub answer: Answer,
+    pub gathered: Bytes,
     pub closing: bool,
     pub refusal: Option<Bytes>,
 }

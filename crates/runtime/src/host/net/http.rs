@@ -6,12 +6,13 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use driftwood_http::{Notice, Outcome, StatusCode};
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame};
 
+use super::gathering;
 use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
@@ -39,6 +40,8 @@ pub(super) struct Connection {
     waiting: VecDeque<Request>,
     waiting_bytes: usize,
     answer: Answer,
+    /// The start of a long answer that was [held back](gathering), taken from its stream to make room.
+    gathered: BytesMut,
     /// No more requests will be taken, and the connection ends when those it has are answered.
     closing: bool,
     /// The answer to the request that closed it.
@@ -48,7 +51,7 @@ pub(super) struct Connection {
 /// What the guest reads next.
 enum Answer {
     Idle,
-    /// Nothing of it has arrived, so the effect may still be sent again.
+    /// The guest has seen none of it. If none has arrived, the effect may still be sent again.
     Awaited(Effect),
     /// It has begun, and sending again would splice two answers.
     Streaming(Key),
@@ -74,6 +77,7 @@ impl Connection {
             waiting,
             waiting_bytes: 0,
             answer: Answer::Idle,
+            gathered: BytesMut::new(),
             closing: false,
             refusal: None,
         }
@@ -155,7 +159,7 @@ impl Connection {
         }
     }
 
-    /// The effect whose answer it waits for, if none of that has come.
+    /// The effect whose answer it waits for, if the guest has seen none of that.
     pub fn awaited(&self) -> Option<SentEffect> {
         let Answer::Awaited(Effect { request, key, .. }) = &self.answer else { return None };
         Some(self.describe(request, key))
@@ -189,6 +193,7 @@ impl Connection {
         match &self.answer {
             Answer::Idle if self.closing => Ok(&[]),
             Answer::Idle | Answer::Awaited(_) => Err(Error::WouldBlock),
+            Answer::Streaming(_) if !self.gathered.is_empty() => Ok(&self.gathered),
             Answer::Streaming(stream) => streams.get(*stream).readable(),
             Answer::Local(bytes) => Ok(bytes),
             Answer::Broken => Err(Error::Reset),
@@ -198,17 +203,25 @@ impl Connection {
     /// Whether nothing will be added to what a read would return.
     pub fn is_ending(&self, streams: &Streams) -> bool {
         match &self.answer {
-            Answer::Streaming(stream) => streams.get(*stream).ending().is_some(),
+            Answer::Streaming(stream) => {
+                let stream = streams.get(*stream);
+                let is_in_one_piece =
+                    self.gathered.is_empty() || stream.receiver.unread().is_empty();
+                stream.ending().is_some() && is_in_one_piece
+            }
             _ => self.readable(streams) != Err(Error::WouldBlock),
         }
     }
 
     pub fn consume(&mut self, count: usize, streams: &mut Streams) {
         match &mut self.answer {
+            Answer::Streaming(_) if count < self.gathered.len() => self.gathered.advance(count),
+            Answer::Streaming(_) if !self.gathered.is_empty() => self.gathered = BytesMut::new(),
             Answer::Streaming(stream) => streams.touch(*stream).receiver.consume(count),
             Answer::Local(bytes) => bytes.advance(count),
             Answer::Idle | Answer::Awaited(_) | Answer::Broken => {}
         }
+        self.top_up(streams);
     }
 
     /// Cancels the answer, and the requests behind it. One that is on its way is still delivered.
@@ -222,7 +235,40 @@ impl Connection {
             Answer::Idle | Answer::Local(_) | Answer::Broken => {}
         }
         self.drop_unsent();
-        self.refusal = None;
+        (self.gathered, self.refusal) = Default::default();
+    }
+
+    pub fn gathered_bytes(&self) -> usize {
+        self.gathered.len()
+    }
+
+    /// Keeps an answer that is being held back from filling its stream's window, or shows it to the
+    /// guest if the program has no `room` left to hold it.
+    pub fn gather(&mut self, streams: &mut Streams, room: usize) {
+        if let Answer::Awaited(Effect { stream, .. }) = self.answer {
+            match streams.get(stream).receiver.unread().len() {
+                ..gathering::TAKE_AT_BYTES => {}
+                unread_bytes if unread_bytes <= room => self.take_unread(stream, streams),
+                _ => self.answer = Answer::Streaming(stream),
+            }
+        }
+        self.top_up(streams);
+    }
+
+    /// A reader may wait for more before it takes what there is, so the last bytes that were gathered
+    /// must be in one piece with those that follow them.
+    fn top_up(&mut self, streams: &mut Streams) {
+        if let Answer::Streaming(stream) = self.answer
+            && (1..gathering::TAKE_AT_BYTES).contains(&self.gathered.len())
+        {
+            self.take_unread(stream, streams);
+        }
+    }
+
+    fn take_unread(&mut self, stream: Key, streams: &mut Streams) {
+        let receiver = &mut streams.touch(stream).receiver;
+        self.gathered.extend_from_slice(receiver.unread());
+        receiver.consume(receiver.unread().len());
     }
 
     /// Advances the connection's state as far as it can go. Called after each write, read and
@@ -230,7 +276,7 @@ impl Connection {
     pub fn advance(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
         while !self.cannot_advance(streams) {
             self.answer = match std::mem::replace(&mut self.answer, Answer::Idle) {
-                Answer::Awaited(effect) if streams.get(effect.stream).has_received() => {
+                Answer::Awaited(effect) if self.may_show(&effect, streams) => {
                     Answer::Streaming(effect.stream)
                 }
                 Answer::Awaited(effect) => self.unanswered(effect, streams),
@@ -252,15 +298,26 @@ impl Connection {
         match &self.answer {
             Answer::Idle => false,
             Answer::Awaited(effect) => {
-                streams.get(effect.stream).readable() == Err(Error::WouldBlock)
+                streams.get(effect.stream).ending().is_none() && !self.may_show(effect, streams)
             }
             Answer::Streaming(stream) => {
                 let stream = streams.get(*stream);
-                !stream.receiver.unread().is_empty() || stream.ending().is_none()
+                let is_read = self.gathered.is_empty() && stream.receiver.unread().is_empty();
+                !is_read || stream.ending().is_none()
             }
             Answer::Local(bytes) => !bytes.is_empty(),
             Answer::Broken => true,
         }
+    }
+
+    /// Whether the answer has begun, and is whole or else not one to hold back.
+    fn may_show(&self, effect: &Effect, streams: &Streams) -> bool {
+        let stream = streams.get(effect.stream);
+        let is_held = || {
+            !self.gathered.is_empty()
+                || gathering::is_held_back(&effect.request.bytes, stream.receiver.unread())
+        };
+        stream.has_received() && (stream.ending() == Some(Ending::Clean) || !is_held())
     }
 
     fn next_answer(&mut self, streams: &mut Streams, keys: &mut EffectKeys) -> Option<Answer> {
@@ -300,15 +357,19 @@ impl Connection {
         stream
     }
 
-    /// The stream ended before the answer began.
-    fn unanswered(&self, effect: Effect, streams: &mut Streams) -> Answer {
+    /// The stream ended before the guest saw any answer.
+    fn unanswered(&mut self, effect: Effect, streams: &mut Streams) -> Answer {
         let stream = streams.get(effect.stream);
         let anchor = match stream.place {
             Place::At(id) => Some(id.anchor),
             Place::Dead { anchor, .. } => Some(anchor),
             Place::Unrouted { .. } | Place::Local => None,
         };
+        let has_begun = stream.has_received();
+        self.gathered = BytesMut::new();
         let (in_doubt, avoid) = match stream.ending() {
+            // The server has carried it out, so another attempt could only repeat it.
+            _ if has_begun => (false, None),
             // Avoid that anchor. One that is shutting down would refuse every attempt at once.
             Some(Ending::Broken(Failure::AnchorLost)) => (true, anchor),
             Some(Ending::Broken(Failure::Unknown)) => (true, None),
@@ -320,7 +381,8 @@ impl Connection {
             let stream = self.send(&effect.request, &effect.key, sends, avoid, streams);
             return Answer::Awaited(Effect { stream, sends, ..effect });
         }
-        let reason = format!("effect {} got no answer", effect.key);
+        let got = if has_begun { "only part of its answer" } else { "no answer" };
+        let reason = format!("effect {} got {got}", effect.key);
         Answer::local(
             &Notice::new(StatusCode::BAD_GATEWAY, reason),
             Outcome::Unknown,
@@ -344,7 +406,7 @@ impl Answer {
 
 convert!(struct EffectKeys as stored::EffectKeys { uid, issued } without { watched });
 convert!(struct Connection as stored::HttpConnection {
-    rule, splitter, waiting, answer, closing, refusal,
+    rule, splitter, waiting, answer, gathered, closing, refusal,
 } without { waiting_bytes } then Self::recounted);
 convert!(enum Answer as stored::Answer {
     Idle, Awaited(effect), Streaming(stream), Local(bytes), Broken,

@@ -1,6 +1,7 @@
 //! The guest's sockets.
 
 mod dialogue;
+mod gathering;
 mod http;
 mod request;
 mod stream;
@@ -165,6 +166,9 @@ impl Net {
         if !is_mid_stream {
             self.advance_all(|_| {});
         }
+        if let Arrival::Data(key, _) = arrival {
+            self.gather(key);
+        }
         Ok(())
     }
 
@@ -202,6 +206,22 @@ impl Net {
         self.keys = EffectKeys { uid: uid.to_owned(), issued: 0, watched: None };
         self.streams.fork();
         self.advance_all(Connection::fork);
+    }
+
+    /// Lets the connection whose answer comes on `key`, if any does, gather what has arrived.
+    fn gather(&mut self, key: Key) {
+        let (mut room, mut receiver) = (gathering::BUDGET_BYTES, None);
+        for socket in self.sockets.values_mut() {
+            if let Socket::Http(connection) = socket {
+                room = room.saturating_sub(connection.gathered_bytes());
+                if connection.stream() == Some(key) {
+                    receiver = Some(connection);
+                }
+            }
+        }
+        if let Some(connection) = receiver {
+            connection.gather(&mut self.streams, room);
+        }
     }
 
     /// Advances every HTTP connection, after this `change` to it.

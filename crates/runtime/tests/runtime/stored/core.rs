@@ -44,7 +44,8 @@ const ENTRY: &str = r#"
 const CREATE: u64 = 1;
 const READ_WRITE: u64 = 1 << 1 | 1 << 6;
 const REQUEST: &str = "POST /v1 HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi";
-const ANSWER_HEAD: &str = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n";
+const ANSWER_HEAD: &str =
+    "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nContent-Length: 5\r\n\r\n";
 const HALF_A_REQUEST: &str = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nha";
 
 /// The guest's descriptors.

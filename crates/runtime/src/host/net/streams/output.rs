@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use driftwood_protocol::link::{Holdings, Seen};
-use driftwood_protocol::stream::{Progress, Summary};
+use driftwood_protocol::stream::{Ending, Progress, Summary};
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 
 use super::Streams;
-use crate::host::net::stream::Stream;
+use crate::host::net::stream::{Place, Stream};
 
 impl Streams {
     pub fn poll_output(&mut self) -> Option<(StreamId, Frame)> {
@@ -41,6 +41,16 @@ impl Streams {
         let last = previous.map(|anchor| StreamId { anchor, serial: Serial::Egress(u64::MAX) });
         let mut rest = self.placed.range((last.map_or(Unbounded, Excluded), Unbounded));
         rest.next().map(|(id, _)| id.anchor)
+    }
+
+    /// A user who has only finished writing still waits for an answer, and counts.
+    pub fn newest_users_anchor(&self) -> Option<Boot> {
+        self.all.values().rev().find_map(|stream| match (stream.place, stream.ending()) {
+            _ if stream.closed => None,
+            (_, Some(Ending::Broken(_))) => None,
+            (Place::At(StreamId { anchor, serial: Serial::Ingress(_) }), _) => Some(anchor),
+            _ => None,
+        })
     }
 
     pub fn holdings(&self, anchor: Boot) -> Holdings {
