@@ -78,7 +78,10 @@ def replace_native_code(distribution, packages):
             continue
         reason = "has no wheel for WebAssembly"
         is_rust = "Generator: maturin" in wheel or re.search(rb"/rustc/[0-9a-f]{40}", code)
-        if is_rust and name not in NEVER_COMPILED:
+        if is_rust and distribution.read_text("direct_url.json"):
+            # What an index has under that name and version may be quite other code.
+            reason += ", and only a package from an index can be compiled"
+        elif is_rust and name not in NEVER_COMPILED:
             try:
                 shutil.copyfile(rust.extension(name, version, module), path.with_name(module + FROM_SOURCE))
                 continue

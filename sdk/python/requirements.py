@@ -7,14 +7,22 @@ from urllib.parse import urlsplit
 
 from host import read_toml
 
+# A name with versions or a remote address, and markers. pip takes a name that ends like an archive's for a path.
+FROM_ELSEWHERE = re.compile(
+    r"""(?![^@;]*\.(whl|zip|tar|tgz|tbz|txz|tlz)\b)
+        \w [\w.,\[\]()<>=!~*+\s-]* (@ \s* (\w+\+)?(https?|ssh|git)://[^\s$]+ \s*)? (;[^$]*)?""",
+    re.VERBOSE | re.IGNORECASE,
+)
+
 
 class Requirements(NamedTuple):
     wanted: str
     constraints: str = ""
 
     def is_self_contained(self):
-        """A path or an included file can change while the text does not."""
-        return not re.search(r"^\s*[-./](?!-hash)|file:", self.wanted + "\n" + self.constraints, re.MULTILINE)
+        """A path, an included file or a variable can change while the text does not."""
+        text = re.sub(r"(^|\s)#.*|--hash[= ]\S+|\\$", "", self.wanted + "\n" + self.constraints, flags=re.MULTILINE)
+        return all(FROM_ELSEWHERE.fullmatch(line.strip()) for line in text.splitlines() if line.strip())
 
 
 def read(project):
