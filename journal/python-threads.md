@@ -19,7 +19,7 @@ caller's own frame, which spares the host from knowing of any entry function.
 **Python's part** is a module in WebAssembly's text format, which swaps the C stack and the interpreter's state for the thread. So
 `threading.local`, context variables and the running loop are CPython's own. Locks, `SimpleQueue`, `sleep`, `poll` and blocking sockets wait through a
 scheduler, and `threading`, `concurrent.futures` and AnyIO are unchanged above them. While no other thread is ready or has a deadline or a socket,
-a call goes straight to the host.
+a call on a socket goes straight to the host.
 
 **What it gives up.** Nothing preempts. A thread that spins until another sets a flag spins for ever, and one that computes holds the others up.
 
@@ -27,6 +27,6 @@ a call goes straight to the host.
 
 - CPython 3.14.0 takes every thread to be on the main stack, so deep recursion in one ran on into the heap. We set its private limits, which are found by their values.
 - That showed an older bug. 100,000 opening brackets given to `json.loads` ended any program, because [our limit on frames](stack-depth.md) came before
-  Python's 1 MiB of C stack. With 512 KiB it still did, and with 384 KiB it did in one module of two. The limit is now 256 KiB, where 1 MiB allowed
-  2,147 recursive calls of `__getattr__`. Calls from Python to Python take no C stack.
+  Python's 1 MiB of C stack. With 512 KiB it still did, and with 384 KiB it did in one module of two. The limit became 256 KiB, where 1 MiB allowed
+  2,147 recursive calls of `__getattr__`. Calls from Python to Python take no C stack. That was [not enough](bug-python-deep-nesting-ends-the-program.md), and it is now 768 KiB.
 - The threaded server of `websockets` wakes itself through `socketpair`, whose fallback listens. Pairs are now buffers that the scheduler polls.

@@ -15,10 +15,9 @@ import _driftwood.blocking
 
 import atexit
 import os
-import runpy
 import shutil
 import threading
-import traceback
+import types
 
 from wit_world import exports
 from wit_world.imports.exit import exit_with_code
@@ -27,14 +26,20 @@ import _driftwood.absent
 import _driftwood.adapt
 import _driftwood.extensions
 import _driftwood.pairs
-from _driftwood import draws, entropy, preload, scheduler, share, upgrade
+from _driftwood import clocks, draws, entropy, preload, scheduler, share, upgrade
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
 
+MAIN = "/app/main.py"
+
+# CPython's status for output that it could not write at the end.
+FLUSH_FAILED = 120
+
 
 class Run(exports.Run):
     def run(self):
+        clocks.start()
         entropy.renew()
         draws.from_host()
         upgrade.answer_in_front()
@@ -43,25 +48,43 @@ class Run(exports.Run):
         os.environ.setdefault("HOME", "/tmp")
         sys.stdout.reconfigure(line_buffering=True)
         status = run_main()
-        threading._shutdown()
+        if not succeeds(threading._shutdown):
+            status = status or 1
         atexit._run_exitfuncs()
-        sys.stdout.flush()
-        sys.stderr.flush()
+        for stream in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__):
+            if stream is not None and not getattr(stream, "closed", False) and not succeeds(lambda: stream.flush()):
+                status = FLUSH_FAILED
         exit_with_code(status & 0xFF)
 
 
 def run_main():
+    """Not with `runpy`, which would take `__main__` away from the threads that outlive it."""
+    main = sys.modules["__main__"] = types.ModuleType("__main__")
+    main.__file__, sys.argv[:1] = MAIN, [MAIN]
     try:
-        runpy.run_path("/app/main.py", run_name="__main__")
+        with open(MAIN, "rb") as file:
+            code = compile(file.read(), MAIN, "exec")
+        exec(code, vars(main))
     except SystemExit as exit:
         if exit.code is None or isinstance(exit.code, int):
             return exit.code or 0
-        print(exit.code, file=sys.stderr)
+        succeeds(lambda: print(exit.code, file=sys.stderr))
         return 1
-    except BaseException:
-        traceback.print_exc()
+    except BaseException as error:
+        error.__traceback__ = error.__traceback__.tb_next
+        succeeds(lambda: sys.excepthook(type(error), error, error.__traceback__))
         return 1
     return 0
+
+
+def succeeds(step):
+    """An exception that left `run` would be a trap, and take the place of the program's own status."""
+    try:
+        step()
+    except BaseException as error:
+        sys.__excepthook__(type(error), error, error.__traceback__)
+        return False
+    return True
 
 
 def copy_standard_library():

@@ -56,6 +56,8 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/absent.py"),
     file!("python", "guest/_driftwood/adapt.py"),
     file!("python", "guest/_driftwood/blocking.py"),
+    file!("python", "guest/_driftwood/builtin.py"),
+    file!("python", "guest/_driftwood/clocks.py"),
     file!("python", "guest/_driftwood/constants.py"),
     file!("python", "guest/_driftwood/draws.py"),
     file!("python", "guest/_driftwood/entropy.py"),

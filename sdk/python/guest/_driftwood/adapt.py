@@ -10,18 +10,32 @@ sys.modules["ssl"] = sys.modules["truststore"] = plaintext
 import asyncio
 import errno
 import os
+import selectors
 import socket
 import sysconfig
 
 # An event loop keeps a pair of sockets with which signals and other threads wake it. There are no
 # signals here, and the scheduler wakes it for less.
-for name in ("_make_self_pipe", "_close_self_pipe", "add_signal_handler", "remove_signal_handler"):
+for name in ("add_signal_handler", "remove_signal_handler"):
     setattr(asyncio.SelectorEventLoop, name, lambda *arguments: None)
 
 
-def wake_loop(loop):
-    if loop._selector:
-        loop._selector._selector.interrupt()
+def instead_of_pair(name, replacement):
+    """A loop that was given another kind of selector keeps its pair."""
+    original = getattr(asyncio.SelectorEventLoop, name)
+
+    def method(loop):
+        if isinstance(loop._selector, selectors.PollSelector):
+            replacement(loop._selector._selector)
+        elif loop._selector:
+            original(loop)
+
+    setattr(asyncio.SelectorEventLoop, name, method)
+
+
+instead_of_pair("_make_self_pipe", lambda poll: None)
+instead_of_pair("_close_self_pipe", lambda poll: None)
+instead_of_pair("_write_to_self", lambda poll: poll.interrupt())
 
 
 async def getaddrinfo(loop, host, port, *, family=0, type=0, proto=0, flags=0):
@@ -29,7 +43,7 @@ async def getaddrinfo(loop, host, port, *, family=0, type=0, proto=0, flags=0):
     return socket.getaddrinfo(host, port, family, type, proto, flags)
 
 
-asyncio.SelectorEventLoop._write_to_self, asyncio.SelectorEventLoop.getaddrinfo = wake_loop, getaddrinfo
+asyncio.SelectorEventLoop.getaddrinfo = getaddrinfo
 
 
 def setsockopt(self, *arguments):

@@ -1,77 +1,92 @@
 """Has calls that would block the program let its other threads run. Importing this module applies it."""
 
+import errno
 import math
+import operator
+import os
 import select
 import selectors
 import socket
 import time
 
-from . import scheduler
+from . import builtin, scheduler
 
 
-def _sleep(seconds, original=time.sleep):
-    if scheduler.is_alone() or seconds < 0:
-        return original(seconds)
-    deadline = scheduler.deadline_after(seconds)
-    scheduler.wait(deadline)
-    while not scheduler.has_passed(deadline):
-        scheduler.wait(deadline)
+def _sleep(seconds, /):
+    if scheduler.seconds(seconds) < 0:
+        raise ValueError("sleep length must be non-negative")
+    scheduler.wait(scheduler.deadline_after(seconds))
 
 
 class Poll:
     """What `select.poll` returns, and so what every selector and event loop waits in."""
 
     def __init__(self):
-        self._descriptors, self._waiter = {}, None
+        self._descriptors, self._waiter, self._is_interrupted = {}, None, False
 
     def register(self, file, events=select.POLLIN | select.POLLOUT):
-        self._descriptors[_descriptor(file)] = events
+        self._descriptors[_descriptor(file)] = operator.index(events)
+
+    def modify(self, file, events):
+        if _descriptor(file) not in self._descriptors:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT))
+        self.register(file, events)
 
     def unregister(self, file):
         del self._descriptors[_descriptor(file)]
 
     def poll(self, timeout_ms=None):
-        timeout = math.inf if timeout_ms is None or timeout_ms < 0 else timeout_ms / 1e3
-        if scheduler.is_alone():
-            while not (found := scheduler.poll(self._descriptors, timeout)) and timeout > scheduler.POLL_MAX_S:
-                timeout -= scheduler.POLL_MAX_S
-            return found
-        deadline, self._waiter = scheduler.deadline_after(timeout), scheduler.current
+        is_endless = timeout_ms is None or scheduler.seconds(timeout_ms / 1e3) < 0
+        deadline = math.inf if is_endless else scheduler.deadline_after(timeout_ms / 1e3)
+        if self._waiter is not None:
+            raise RuntimeError("concurrent poll() invocation")
+        self._waiter = scheduler.current
         try:
-            return scheduler.wait(deadline, self._descriptors)
+            # An interruption shortens the wait but does not skip it, or a busy loop would hear no socket.
+            was_interrupted, self._is_interrupted = self._is_interrupted, False
+            deadline = 0 if was_interrupted else deadline
+            return scheduler.wait(deadline, self._descriptors, lambda: self._is_interrupted)
         finally:
             self._waiter = None
 
     def interrupt(self):
-        """Has another thread's `poll` return now."""
+        """Has the `poll` that is under way return now, and the next one too."""
+        self._is_interrupted = True
         scheduler.wake(self._waiter)
-
-    modify = register
 
 
 def _descriptor(file):
-    return file if isinstance(file, int) else file.fileno()
+    if not isinstance(file, int) and not hasattr(file, "fileno"):
+        raise TypeError("argument must be an int, or have a fileno() method")
+    if (descriptor := file if isinstance(file, int) else file.fileno()) < 0:
+        raise ValueError(f"file descriptor cannot be a negative integer ({descriptor})")
+    return descriptor
 
 
-def _select(readers, writers, exceptional, timeout=None):
-    groups, poll = {select.POLLIN: list(readers), select.POLLOUT: list(writers)}, Poll()
-    for event, files in groups.items():
-        for file in files:
-            poll.register(file, poll._descriptors.get(_descriptor(file), 0) | event)
-    found = dict(poll.poll(None if timeout is None else timeout * 1e3))
+def _select(readers, writers, exceptional, timeout=None, /):
+    if timeout is not None and scheduler.seconds(timeout) < 0:
+        raise ValueError("timeout must be non-negative")
+    readers, writers = ([(file, _descriptor(file)) for file in files] for files in (readers, writers))
+    wanted = dict.fromkeys((descriptor for _, descriptor in readers), select.POLLIN)
+    for _, descriptor in writers:
+        wanted[descriptor] = wanted.get(descriptor, 0) | select.POLLOUT
+    found = dict(scheduler.wait(scheduler.deadline_after(timeout), wanted))
     # An error makes a file ready for either.
-    ready = lambda files, other: [file for file in files if found.get(_descriptor(file), 0) & ~other]
-    return ready(groups[select.POLLIN], select.POLLOUT), ready(groups[select.POLLOUT], select.POLLIN), []
+    ready = lambda files, other: [file for file, descriptor in files if found.get(descriptor, 0) & ~other]
+    return ready(readers, select.POLLOUT), ready(writers, select.POLLIN), []
 
 
-def _taking_turns(method, event):
+def _taking_turns(method, event, flags_at):
     def call(sock, *arguments, **options):
-        if (timeout := sock.gettimeout()) == 0 or scheduler.is_alone():
+        flags = arguments[flags_at] if flags_at < len(arguments) else options.get("flags", 0)
+        if sock.gettimeout() == 0 or flags & socket.MSG_DONTWAIT or scheduler.is_alone():
             return method(sock, *arguments, **options)
-        deadline = scheduler.deadline_after(timeout)
+        deadline = scheduler.deadline_after(sock.gettimeout())
         while True:
-            sock.settimeout(0)
+            # Another thread may have changed it meanwhile.
+            timeout = sock.gettimeout()
             try:
+                sock.settimeout(0)
                 return method(sock, *arguments, **options)
             except BlockingIOError:
                 pass
@@ -83,16 +98,28 @@ def _taking_turns(method, event):
     return call
 
 
+_send_some = _taking_turns(socket.SocketType.send, select.POLLOUT, 1)
+
+
+def _send(sock, data, flags=0):
+    """With no timeout it sends everything, as on Linux, where much code relies on that."""
+    sent, data = _send_some(sock, data, flags), memoryview(data)
+    while sent < data.nbytes and sock.gettimeout() is None and not flags & socket.MSG_DONTWAIT:
+        sent += _send_some(sock, data.cast("B")[sent:], flags)
+    return sent
+
+
 def _sendall(sock, data, flags=0):
     rest = memoryview(data).cast("B")
     while rest:
         rest = rest[sock.send(rest, flags) :]
 
 
-for name in ("_accept", "recv", "recv_into"):
-    setattr(socket.socket, name, _taking_turns(getattr(socket.SocketType, name), select.POLLIN))
-socket.socket.send = _taking_turns(socket.SocketType.send, select.POLLOUT)
-socket.socket.sendall = _sendall
-select.poll, select.select, time.sleep = Poll, _select, _sleep
-selectors.PollSelector._selector_cls, selectors.SelectSelector._select = Poll, staticmethod(_select)
+for name, flags_at in {"_accept": 0, "recv": 1, "recv_into": 2}.items():
+    setattr(socket.socket, name, _taking_turns(getattr(socket.SocketType, name), select.POLLIN, flags_at))
+socket.socket.send, socket.socket.sendall = _send, _sendall
+builtin.replace(select, select=_select)
+builtin.replace(time, sleep=_sleep)
+select.poll = selectors.PollSelector._selector_cls = Poll
+selectors.SelectSelector._select = select.select
 selectors.DefaultSelector = selectors.PollSelector

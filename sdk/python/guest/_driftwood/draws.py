@@ -6,6 +6,8 @@ generator from then on. This must be imported before any library takes its own r
 
 import random
 
+from . import builtin
+
 _generator = random._inst
 
 
@@ -38,15 +40,11 @@ def setstate(state):
     _generator.setstate(state)
 
 
-class _Current:
-    """Calls whichever method the generator has by then. Like a built-in, it can be a class's attribute."""
-
-    def __init__(self, name):
-        self.__name__ = name
-
-    def __call__(self, *arguments):
-        return getattr(_generator, self.__name__)(*arguments)
-
-
-random.seed, random.getstate, random.setstate = seed, getstate, setstate
-random.random, random.getrandbits = _Current("random"), _Current("getrandbits")
+builtin.replace(
+    random,
+    getrandbits=lambda k, /: _generator.getrandbits(k),
+    getstate=getstate,
+    random=lambda: _generator.random(),
+    seed=seed,
+    setstate=setstate,
+)

@@ -7,6 +7,8 @@ The build watches for draws, and takes the cheapest way that works:
 3. Any other number may be anywhere by now. The build starts over, without the module that drew it
    and without those that import that one. Each program loads these for itself.
 
+A reading of a clock counts as a draw. It may become a seed, and no program's clock follows on from it.
+
 The keys of hash tables are the exception. They are the same in all of an app's programs, as they
 are in the workers of a server that forks, and no program can draw them.
 """
@@ -21,7 +23,7 @@ import sys
 import tempfile
 import weakref
 
-from . import constants
+from . import clocks, constants
 
 RUST_HASH_KEY_BYTES = 16
 
@@ -110,13 +112,19 @@ class Watch:
             seed(generator, a, version)
             (_unseeded.add if a is None else _unseeded.discard)(generator)
             self._states = self._generator_states()
+            if generator is random._inst and a is not None:
+                # Programs draw from the host, until something that they run themselves asks for a seed.
+                self.note_draw(is_traceable=False)
 
+        self._clocks = clocks.watched(lambda: self.note_draw(is_traceable=True))
+        self._clocks.__enter__()
         builtins.__import__, importlib._bootstrap._load_unlocked, random.Random.seed = _import, _load, _seed
         return self
 
     def __exit__(self, *exception):
         global _watch
         _watch = None
+        self._clocks.__exit__(None, None, None)
         builtins.__import__, importlib._bootstrap._load_unlocked, random.Random.seed = self._originals
         for name, line in sorted(self._statements):
             if name in sys.modules and (constant := constants.find(sys.modules[name], line, self._importers)):

@@ -1,69 +1,100 @@
 """`socket.socketpair`, with which threads wake each other's selectors. Importing this module applies it.
 
-The original would listen, which takes the program's users. These pairs are buffers in memory,
-which are kept until they are closed.
+The original would listen, which takes the program's users. These pairs are buffers in memory.
 """
 
 import errno
+import operator
+import os
 import select
 import socket
 
 from . import scheduler
 
 
+class Channel:
+    """One direction of a pair. It refers to neither end, so that an end which is dropped is closed."""
+
+    def __init__(self):
+        self.unread, self.is_ended = bytearray(), False
+
+    def ready_events(self):
+        return select.POLLOUT | (select.POLLIN if self.unread or self.is_ended else 0)
+
+
+def _error(number):
+    return OSError(number, os.strerror(number))
+
+
 class End(socket.socket):
     """A real socket, which is never connected, gives it a descriptor and a timeout."""
 
-    def __init__(self):
+    def __init__(self, incoming, outgoing):
+        self._incoming, self._outgoing = incoming, outgoing
         super().__init__()
-        self._unread, self._is_ended, self._peer = bytearray(), False, None
-        scheduler.simulated[self.fileno()] = self
+        scheduler.simulated[self.fileno()] = incoming
 
-    def ready_events(self):
-        return select.POLLOUT | (select.POLLIN if self._unread or self._is_ended else 0)
-
-    def send(self, data, flags=0):
-        if self._peer._is_ended:
-            raise BrokenPipeError(errno.EPIPE, "the other end of the pair is closed")
-        self._peer._unread += data
-        return memoryview(data).nbytes
-
-    def recv(self, size, flags=0):
+    def _check(self, flags=0):
+        if self.fileno() < 0:
+            raise _error(errno.EBADF)
         if flags:
             raise OSError(errno.ENOTSUP, "a pair of sockets takes no flags on Driftwood")
-        deadline = scheduler.deadline_after(self.gettimeout())
-        while not self.ready_events() & select.POLLIN:
-            if self.gettimeout() == 0:
-                raise BlockingIOError(errno.EAGAIN, "nothing has been sent")
-            if not scheduler.wait(deadline, {self.fileno(): select.POLLIN}):
-                raise TimeoutError("timed out")
-        data = bytes(self._unread[:size])
-        del self._unread[:size]
-        return data
 
-    def recv_into(self, buffer, size=0, flags=0):
-        data = self.recv(size or len(buffer), flags)
+    def send(self, data, flags=0):
+        data = memoryview(data)
+        self._check(flags)
+        if self._outgoing.is_ended:
+            raise _error(errno.EPIPE)
+        self._outgoing.unread += data
+        return data.nbytes
+
+    def recv(self, size, flags=0):
+        if (size := operator.index(size)) < 0:
+            raise ValueError("negative buffersize in recv")
+        self._check(flags)
+        deadline, incoming = scheduler.deadline_after(self.gettimeout()), self._incoming
+        while size and not incoming.unread and not incoming.is_ended:
+            if self.gettimeout() == 0:
+                raise _error(errno.EAGAIN)
+            if not scheduler.wait(deadline, {self.fileno(): select.POLLIN}, lambda: incoming.is_ended):
+                if not incoming.is_ended:
+                    raise TimeoutError("timed out")
+        data = incoming.unread[:size]
+        del incoming.unread[:size]
+        return bytes(data)
+
+    def recv_into(self, buffer, nbytes=0, flags=0):
+        if (buffer := memoryview(buffer).cast("B")).readonly:
+            raise TypeError("recv_into() needs a buffer that can be written")
+        if nbytes > len(buffer):
+            raise ValueError("buffer too small for requested bytes")
+        data = End.recv(self, nbytes or len(buffer), flags)
         buffer[: len(data)] = data
         return len(data)
 
     def shutdown(self, how):
-        if how != socket.SHUT_WR:
-            self._is_ended = True
-        if how != socket.SHUT_RD:
-            self._peer._is_ended = True
+        self._check()
+        if how not in (socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR):
+            raise _error(errno.EINVAL)
+        self._incoming.is_ended |= how != socket.SHUT_WR
+        self._outgoing.is_ended |= how != socket.SHUT_RD
+
+    def detach(self):
+        raise OSError(errno.ENOTSUP, "the descriptor of one of a pair of sockets is of no use on Driftwood")
 
     def _real_close(self):
-        self.shutdown(socket.SHUT_RDWR)
+        self._incoming.is_ended = self._outgoing.is_ended = True
         scheduler.simulated.pop(self.fileno(), None)
         super()._real_close()
+
+    __del__, dup = _real_close, detach
 
 
 def socketpair(family=None, type=socket.SOCK_STREAM, proto=0):
     if type != socket.SOCK_STREAM:
         raise OSError(errno.EPROTONOSUPPORT, "only streams come in pairs on Driftwood")
-    first, second = End(), End()
-    first._peer, second._peer = second, first
-    return first, second
+    there, back = Channel(), Channel()
+    return End(back, there), End(there, back)
 
 
 socket.socketpair = socketpair

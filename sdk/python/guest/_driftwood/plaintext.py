@@ -61,8 +61,10 @@ class MemoryBIO:
         return head
 
     def write(self, data):
-        self._bytes += data
-        return len(data)
+        if self._ended:
+            raise SSLError("cannot write() after write_eof()")
+        self._bytes += memoryview(data)
+        return memoryview(data).nbytes
 
     def write_eof(self):
         self._ended = True
@@ -75,8 +77,13 @@ class SSLObject:
         self.write = outgoing.write
 
     def read(self, count=1024, buffer=None):
+        if buffer is not None:
+            buffer = memoryview(buffer).cast("B")
+            count = count if 0 < count < len(buffer) else len(buffer)
+        if count < 0:
+            raise ValueError("size should not be negative")
         data = self._incoming.read(count)
-        if not data and not self._incoming.eof:
+        if count and not data and not self._incoming.eof:
             raise SSLWantReadError
         if buffer is None:
             return data

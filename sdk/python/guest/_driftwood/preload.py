@@ -63,7 +63,7 @@ def libraries_of(project, plan):
         for module in earlier or []:
             _load_if_present(module)
 
-    reasons = [f"importing `{culprit}` draws random numbers" for culprit in sorted(watch.culprits)]
+    reasons = [f"importing `{culprit}` draws random numbers or reads the clock" for culprit in sorted(watch.culprits)]
     reasons += [f"shared memory is full at `{module}`" for module in excess[:1]]
     if reasons:
         left = watch.dependents([*watch.culprits, *excess])

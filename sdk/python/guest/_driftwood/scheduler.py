@@ -2,16 +2,21 @@
 
 Nothing preempts a thread, so the order of turns follows from what the host has said, and a replay
 repeats it. threads.py and blocking.py have the standard library do all its waiting here.
+
+The collector can still run finalizers, which may take locks and wait, in the middle of this code. It
+does so only where a function in Python begins, where one in C has returned and where a loop repeats.
+So what must happen in one step either has none of those, or pauses the collector.
 """
 
 import _thread
 import collections
 import gc
 import math
+import operator
 import select
 import time
 
-from _driftwood_stacks import switch
+from _driftwood_stacks import switch, usage
 
 # Threads are numbered from here, and their stacks from one. Imports that are under way know this number.
 MAIN = _thread.get_ident()
@@ -22,34 +27,49 @@ TURNS_BETWEEN_POLLS = 32
 # A longer wait would overflow, and is made in several steps.
 POLL_MAX_S = 86_400
 
+# The host bounds the frames of all waiting threads together, by ending the program. This comes first:
+# each may wait with so much of its C stack in use, and there is a limit to the sum of the rest.
+# That makes 2.5 MiB, against the host's 4 Mi values, of which a byte was measured to stand for up to one.
+SHALLOW_BYTES, DEEP_BYTES_MAX = 4 << 10, 3 << 19
+
+# More than a turn needs of Python's stack, and of C's.
+OWN_CALLS, OWN_BYTES = 8, 8 << 10
+
 current = MAIN
 
 # There is only one stack during the build. A thread that it starts has its first turn in the program.
 is_building = True
 
-# The ends of pairs of sockets, which the host knows nothing of, by descriptor.
+# What comes to the ends of pairs of sockets, which the host knows nothing of, by descriptor.
 simulated = {}
 
-_new_poll, _sleep = select.poll, time.sleep
+# The threads that are in `wait`. It is a set, but one that can be changed without a call.
+waiting = {}
+
+_monotonic, _new_poll, _sleep = time.monotonic, select.poll, time.sleep
 _ready = collections.deque()
-_turns = 0
+_turns = _deep_bytes = 0
 _collector_was_on = True
 # The functions of the threads that have yet to have a turn.
 _new = {}
-_waiting = set()
+_at_end = {}
+_interruptions = collections.deque()
 # For the waiting threads that have either: a deadline, and the events that they want of descriptors.
 _watching = {}
 # What `wait` is to return or raise, for the threads whose wait a poll has ended.
 _outcomes = {}
 
 
-def start(thread, function):
-    def run():
-        _resume_collector()
-        function()
-
-    _new[thread] = run
+def start(thread, function, at_end):
+    """`at_end` is called once nothing is left of the thread. It must not wait."""
+    _new[thread], _at_end[thread] = function, at_end
     _ready.append(thread)
+
+
+def _begin():
+    function = _new.pop(current)
+    _resume_collector()
+    function()
 
 
 def is_alone():
@@ -57,48 +77,93 @@ def is_alone():
     return not _ready and not _watching
 
 
+def seconds(timeout):
+    """Refuses what CPython's own waits do."""
+    if not isinstance(timeout, float):
+        timeout = operator.index(timeout)
+    if timeout != timeout:
+        raise ValueError("Invalid value NaN (not a number)")
+    if abs(timeout) > _thread.TIMEOUT_MAX:
+        raise OverflowError("timeout value is too large")
+    return timeout
+
+
 def deadline_after(timeout):
-    return math.inf if timeout is None else time.monotonic() + timeout
+    return math.inf if timeout is None else _monotonic() + timeout
 
 
 def has_passed(deadline):
-    return deadline < math.inf and deadline <= time.monotonic()
+    return deadline < math.inf and deadline <= _monotonic()
 
 
 def wake(thread):
     """Ends its `wait`, if it is in one."""
-    if thread in _waiting:
-        _waiting.remove(thread)
-        _watching.pop(thread, None)
+    if thread in waiting:
+        del waiting[thread]
+        if thread in _watching:
+            del _watching[thread]
         _ready.append(thread)
 
 
-def wait(deadline, descriptors=None):
-    """Lets other threads run until this one is woken, the deadline passes or a descriptor is ready.
+def interrupt_main(action):
+    """Has the main thread call `action`, as it would a signal's handler."""
+    if current == MAIN:
+        return action()
+    _interruptions.append(action)
+    wake(MAIN)
 
-    Returns the descriptors that are ready, with their events.
+
+def wait(deadline, descriptors=None, until=bool):
+    """Lets other threads run until a descriptor is ready, the deadline passes or `until()` is true.
+
+    Whoever makes that true must `wake` this thread. Returns the descriptors that are ready, with their events.
     """
+    global _deep_bytes
+    used_bytes, left_bytes = usage()
+    deep_bytes = max(used_bytes - SHALLOW_BYTES, 0)
+    while True:
+        # The same error halfway through a turn would leave the queues half changed.
+        _recurse(OWN_CALLS)
+        if left_bytes < OWN_BYTES or _deep_bytes + deep_bytes > DEEP_BYTES_MAX:
+            raise RecursionError("maximum recursion depth exceeded while waiting")
+        _pause_collector()
+        _deep_bytes += deep_bytes
+        try:
+            outcome = [] if until() else _take_turn(deadline, descriptors)
+        finally:
+            _deep_bytes -= deep_bytes
+            _resume_collector()
+        while _interruptions and current == MAIN:
+            _interruptions.popleft()()
+        if isinstance(outcome, Exception):
+            raise outcome
+        if outcome or until() or has_passed(deadline):
+            return outcome
+
+
+def _recurse(calls):
+    if calls:
+        _recurse(calls - 1)
+
+
+def _take_turn(deadline, descriptors):
+    global current, _collector_was_on
     if is_building and deadline == math.inf:
         raise RuntimeError("the build cannot wait for a thread, so import this library inside a function")
     if is_building:
-        return _sleep(max(deadline - time.monotonic(), 0))
-    global current
+        return poll(descriptors or {}, deadline - _monotonic())
     me = current
-    _pause_collector()
-    _waiting.add(me)
-    if descriptors or deadline < math.inf:
+    waiting[me] = None
+    if descriptors is not None or deadline < math.inf:
         _watching[me] = deadline, descriptors or {}
     while (current := _choose()) != me:
-        chosen = current
-        switch(me - MAIN + 1, chosen - MAIN + 1, _new.pop(chosen, None))
-        if current == me:
+        was_on = switch(me - MAIN + 1, current - MAIN + 1, _begin if current in _new else None)
+        if was_on is None:
             break
-        # A thread has ended, which continues the main one out of turn, and left the collector running.
-        _pause_collector()
-    _resume_collector()
-    if isinstance(outcome := _outcomes.pop(me, []), Exception):
-        raise outcome
-    return outcome
+        # A thread has ended, which continues the main one out of turn.
+        _collector_was_on = was_on
+        _at_end.pop(current)()
+    return _outcomes.pop(me, [])
 
 
 def _pause_collector():
@@ -131,16 +196,16 @@ def _poll():
         soonest = min(soonest, deadline)
         for descriptor, events in descriptors.items():
             wanted[descriptor] = wanted.get(descriptor, 0) | events
-    timeout = 0 if _ready else POLL_MAX_S if soonest == math.inf else soonest - time.monotonic()
+    timeout = 0 if _ready else POLL_MAX_S if soonest == math.inf else soonest - _monotonic()
     try:
         found = poll(wanted, timeout)
-    except OSError:
-        # A thread has closed a socket that another is waiting for.
+    except Exception:
+        # Perhaps a thread has closed a socket that another is waiting for.
         found = None
     for thread, (deadline, descriptors) in list(_watching.items()):
         try:
             mine = poll(descriptors, 0) if found is None else _share(found, descriptors)
-        except OSError as error:
+        except Exception as error:
             mine = error
         if mine or has_passed(deadline):
             _end_wait(thread, mine)
@@ -155,7 +220,7 @@ def _share(found, descriptors):
 def poll(descriptors, timeout):
     """Blocks every thread, and may return before the timeout."""
     timeout = min(max(timeout, 0), POLL_MAX_S)
-    if simulated and (ends := {it: end for it, end in simulated.items() if it in descriptors}):
+    if simulated and (ends := {it: end for it, end in tuple(simulated.items()) if it in descriptors}):
         found = [(it, events) for it, end in ends.items() if (events := end.ready_events() & descriptors[it])]
         return found + poll({it: descriptors[it] for it in descriptors if it not in ends}, 0 if found else timeout)
     if not descriptors:

@@ -4,11 +4,13 @@
 //! install.py   dependencies, resolved for WebAssembly     skipped if they have not changed
 //! extension    each compiled module, made fit to link     skipped once done
 //! build.py     the interpreter, with libraries loaded     skipped if no import has changed
+//! interpreter  its checks of recursion, made to work
 //! here         the files that the program may read
 //! ```
 
 mod compat;
 mod extension;
+mod interpreter;
 mod libc;
 
 use std::fs;
@@ -43,7 +45,7 @@ pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     fs::write(work.join(format!("root/0/_driftwood_stacks{LINKED}")), stacks)?;
     script("build.py")?;
 
-    let mut component = fs::read(work.join("interpreter.wasm"))?;
+    let mut component = interpreter::correct(&fs::read(work.join("interpreter.wasm"))?)?;
     attach_files(&mut component, &read_files(&work.join("root"))?);
     let output = work.join("component.wasm");
     fs::write(&output, component)?;

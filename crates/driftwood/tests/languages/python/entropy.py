@@ -2,14 +2,19 @@
 
 import multiprocessing
 import random
+import sqlite3
 import sys
+import time
 
 import constant
+import dated
 import derived
 import generators
 import indirect
+import moment
 import native
 import numpy.random
+import timed
 import used
 import uuid_utils
 
@@ -24,9 +29,13 @@ print("drawn by an extension", native.ID)
 print("numpy", numpy.random.random())
 print("random", random.random())
 print("uuid_utils", uuid_utils.uuid4())
+print("seeded by the clock", timed.GENERATOR.random())
+print("made from the date", dated.STAMP)
+print("sqlite", sqlite3.connect(":memory:").execute("select random()").fetchone()[0])
 print("authkey", multiprocessing.current_process().authkey.hex())
 
+assert moment.STARTED <= time.monotonic()
 assert constant.alias.KEY is constant.KEY
 assert generators.SEEDED.random() == random.Random(7).random()
-for module in (constant, generators, numpy.random):
+for module in (constant, generators, moment, numpy.random):
     assert sys._is_immortal(module), f"{module} need not have been left out of the shared memory"

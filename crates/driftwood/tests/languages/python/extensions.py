@@ -2,6 +2,7 @@
 
 import importlib.metadata
 import time
+from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 
 import greenlet
@@ -28,6 +29,41 @@ class User(pydantic.BaseModel):
 
 assert pydantic.VERSION.startswith("2.") and User.model_validate_json('{"id": "7"}').id == 7
 assert raises(pydantic.ValidationError, "valid integer", lambda: User(id="seven"))
+
+
+class Tree(pydantic.BaseModel):
+    children: list["Tree"] = []
+    anything: object = None
+
+
+def use_deep_data():
+    """Extensions have limits of their own, or borrow CPython's. Neither may end the program."""
+    lists, tree, model = [], {}, Tree()
+    for _ in range(100_000):
+        lists, tree, model = [lists], {"children": [tree]}, Tree.model_construct(children=[model])
+    for use in (
+        lambda: Tree.model_validate(tree),
+        lambda: Tree.model_validate_json('{"children": [' * 100_000),
+        lambda: Tree.model_validate_json('{"anything": ' + "[" * 100_000),
+        lambda: pydantic_core.from_json("[" * 100_000),
+        lambda: pydantic_core.to_json(lists),
+        lambda: pydantic_core.to_jsonable_python(tree),
+        lambda: Tree(anything=lists).model_dump_json(),
+        lambda: numpy.array(lists),
+        lambda: yaml.safe_load("[" * 2000),
+        model.model_dump_json,
+        model.__repr__,
+    ):
+        assert raises(Exception, "", use)
+    try:
+        User(id=lists)
+    except pydantic.ValidationError as error:
+        assert "valid integer" in str(error)
+
+
+use_deep_data()
+with ThreadPoolExecutor() as pool:
+    pool.submit(use_deep_data).result()
 
 # Each of these needs a function that wasi-libc lacks, or has in another form.
 assert xxhash.xxh3_128_hexdigest(b"a" * 300) == "5e563f2cb28d2005c1d17581d8eb7e21"

@@ -24,7 +24,7 @@ colorama; platform_machine != "wasm32"
 "#;
 
 /// A dependency of the project. Its own modules would not be run by the build.
-const LIBRARY: [(&str, &str); 13] = [
+const LIBRARY: [(&str, &str); 16] = [
     ("alias", "from constant import KEY"),
     (
         "background",
@@ -33,14 +33,17 @@ const LIBRARY: [(&str, &str); 13] = [
          thread = threading.Thread(target=work, daemon=True)\nthread.start()",
     ),
     ("constant", "import os\nKEY = os.urandom(16)\nimport alias"),
+    ("dated", "from datetime import datetime\nSTAMP = datetime.now().strftime('%S%f')[::-1]"),
     ("derived", "import signer\nDIGEST = signer.sign()"),
     ("signer", "import secrets\nSALT = secrets.token_bytes()\ndef sign(): return SALT.hex()"),
     ("generators", "from random import Random\nUNSEEDED, SEEDED = Random(), Random(7)"),
     ("indirect", "import random, sampled\nNUMBER = random.random()"),
     ("large", "TABLE = bytearray(128 << 20)"),
+    ("moment", "import time\nSTARTED = time.monotonic()"),
     ("native", "import uuid_utils\nID = str(uuid_utils.uuid4())"),
     ("sampled", "import numpy.random\nNUMBER = numpy.random.random()"),
     ("secret", "import os\nKEY = os.urandom(16)"),
+    ("timed", "import random\nfrom time import time_ns\nGENERATOR = random.Random(time_ns())"),
     ("used", "import secret\nDIGEST = secret.KEY.hex()"),
     (
         "needs_native",
@@ -97,7 +100,7 @@ fn no_two_programs_share_what_a_library_drew_at_random_during_the_build() -> Res
     let [first, second] = [2, 3].map(|index| {
         BTreeMap::from_iter(printed(index).lines().filter_map(|line| line.rsplit_once(' ')))
     });
-    assert_eq!(first.len(), 12);
+    assert_eq!(first.len(), 15);
     for (what, value) in first {
         assert_ne!(value, *second.get(what).context("the runs differ in their lines")?, "{what}");
     }

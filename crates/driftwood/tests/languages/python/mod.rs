@@ -1,5 +1,6 @@
 //! Python's frameworks, its native extensions, and what its build must not share between programs.
 
+mod differential;
 mod libraries;
 
 use std::fs;
@@ -91,5 +92,21 @@ fn an_edit_changes_only_the_files_unless_it_is_to_an_import_or_a_locked_version(
     assert_ne!(interpreter()?, first);
     project.write("main.py", "import six, absent")?;
     assert!(project.build().unwrap_err().to_string().contains("cannot import `absent`"));
+    Ok(())
+}
+
+#[test]
+fn a_library_that_is_named_by_its_path_is_installed_afresh_and_may_seed_random() -> Result<()> {
+    let main = "import price, random\nprint(price.VERSION, random.random())";
+    let project = Project::bare("python", "main.py", main)?;
+    project.write("requirements.txt", "libs/price")?;
+    project.write("libs/price/pyproject.toml", "[project]\nname = 'price'\nversion = '1'")?;
+    for version in ["faulty", "corrected"] {
+        let source = format!("import random\nrandom.seed(3)\nVERSION = '{version}'");
+        project.write("libs/price/src/price.py", &source)?;
+        project.build()?;
+    }
+    let printed = output(project.driftwood().args(["run", "agent/agent.wasm"]))?;
+    assert_eq!(printed, "corrected 0.23796462709189137\n");
     Ok(())
 }

@@ -1,0 +1,282 @@
+//! Corrects the machine code that componentize-py has linked: CPython's, and that of extensions.
+//!
+//! **Recursion.** CPython raises `RecursionError`, and puts off freeing a long chain, once the stack
+//! that C keeps in memory has grown too far. In WebAssembly most frames take none of that stack, so
+//! the host's limit on frames would come first and end the program. Each function that checks is
+//! therefore given a frame there.
+//!
+//! **Overflow.** A thread's stack is a block of the heap, with nothing below it that would trap. So
+//! each function that takes a frame first checks it against the floor, which `stacks.wat` keeps.
+//!
+//! **SQLite** was compiled without a source of entropy, and is given the host's.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, ensure};
+use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
+use wasm_encoder::{
+    BlockType, CodeSection, Encode, Function, InstructionSink, MemArg, SectionId, ValType,
+};
+use wasmparser::{FuncType, FunctionBody, KnownCustom, Name, Operator, Parser, Payload, TypeRef};
+
+/// The least that a checked level of recursion takes. `stacks.wat` allows 768 KiB, and so 3,072 levels,
+/// each of which may hold 1,365 of the host's values. Those that were measured hold 90 to 520.
+const LEVEL_BYTES: i32 = 256;
+
+/// What is left for the finalizers in a long chain. CPython alone would leave 4 KiB, and 32 natively.
+const FINALIZER_BYTES: i32 = 32 << 10;
+
+/// A function that checks its depth calls one of these, if only when the check has failed.
+const CHECKS: [&str; 3] =
+    ["Py_EnterRecursiveCall", "_Py_CheckRecursiveCall", "_Py_ReachedRecursionLimitWithMargin"];
+
+/// These recurse as deeply as their data is nested and do not check, so they crash natively. Each is
+/// given a check, and returns this if it fails.
+const UNCHECKED: [(&str, i32); 5] = [
+    ("_PyMarshal_WriteObjectToString", 0),
+    ("_elementtree_Element___deepcopy___impl", 0),
+    ("ga_hash", -1),
+    ("slice_hash", -1),
+    ("tuple_hash", -1),
+];
+
+/// Two addresses at the far end of the main stack, which begins the memory. One holds the lowest
+/// address of the stack that is in use, and the other an empty string.
+const FLOOR_AT: i32 = 16;
+const EMPTY_STRING_AT: i32 = 20;
+
+/// Frees an object, unless the stack is nearly used up.
+const DEALLOC: &str = "_Py_Dealloc";
+
+const SQLITE_RANDOMNESS: &str = "sqlite3_randomness";
+
+/// The most that `getentropy` gives at once.
+const ENTROPY_BYTES_MAX: i32 = 256;
+
+const HEADER_BYTES: usize = 8;
+const CORE_MODULE: u8 = 1;
+
+pub fn correct(component: &[u8]) -> Result<Vec<u8>> {
+    let mut has_interpreter = false;
+    let corrected = replace_sections(component, CORE_MODULE, |module| {
+        let library = Library::read(module)?;
+        let mut names = UNCHECKED.iter().map(|it| it.0).chain([DEALLOC, SQLITE_RANDOMNESS]);
+        has_interpreter |= names.all(|name| library.defined(name).is_some());
+        replace_sections(module, SectionId::Code.into(), |_| library.code(module))
+    })?;
+    ensure!(has_interpreter, "cannot find CPython in what this componentize-py has made");
+    Ok(corrected)
+}
+
+fn replace_sections(
+    wasm: &[u8],
+    id: u8,
+    mut replace: impl FnMut(&[u8]) -> Result<Vec<u8>>,
+) -> Result<Vec<u8>> {
+    let mut reader = wasmparser::BinaryReader::new(wasm, 0);
+    let mut out = reader.read_bytes(HEADER_BYTES)?.to_vec();
+    while !reader.eof() {
+        let (found, length) = (reader.read_u8()?, reader.read_var_u32()?);
+        let contents = reader.read_bytes(length as usize)?;
+        out.push(found);
+        if found == id { replace(contents)?.encode(&mut out) } else { contents.encode(&mut out) }
+    }
+    Ok(out)
+}
+
+#[derive(Default)]
+struct Library<'a> {
+    stack_pointer: Option<u32>,
+    imported_functions: u32,
+    /// The index of each function that has a name.
+    functions: HashMap<&'a str, u32>,
+    /// The type and the body of each function that it defines.
+    types: Vec<FuncType>,
+    bodies: Vec<FunctionBody<'a>>,
+}
+
+impl<'a> Library<'a> {
+    fn read(module: &'a [u8]) -> Result<Self> {
+        let (mut library, mut types, mut globals) = (Self::default(), Vec::new(), 0);
+        for payload in Parser::new(0).parse_all(module) {
+            match payload? {
+                Payload::TypeSection(section) => {
+                    types = section.into_iter_err_on_gc_types().collect::<Result<_, _>>()?;
+                }
+                Payload::ImportSection(section) => {
+                    for import in section.into_imports() {
+                        let import = import?;
+                        if let TypeRef::Func(_) = import.ty {
+                            library.functions.insert(import.name, library.imported_functions);
+                            library.imported_functions += 1;
+                        } else if let TypeRef::Global(_) = import.ty {
+                            if import.name == "__stack_pointer" {
+                                library.stack_pointer = Some(globals);
+                            }
+                            globals += 1;
+                        }
+                    }
+                }
+                Payload::FunctionSection(section) => {
+                    for ty in section {
+                        library
+                            .types
+                            .push(types.get(ty? as usize).context("no such type")?.clone());
+                    }
+                }
+                Payload::CodeSectionEntry(body) => library.bodies.push(body),
+                Payload::CustomSection(section) => {
+                    let KnownCustom::Name(subsections) = section.as_known() else { continue };
+                    for subsection in subsections.into_iter().map_while(Result::ok) {
+                        let Name::Function(names) = subsection else { continue };
+                        for naming in names.into_iter().map_while(Result::ok) {
+                            library.functions.entry(naming.name).or_insert(naming.index);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(library)
+    }
+
+    /// Its place among the bodies.
+    fn defined(&self, name: &str) -> Option<usize> {
+        Some(self.functions.get(name)?.checked_sub(self.imported_functions)? as usize)
+    }
+
+    /// The contents of its new code section.
+    fn code(&self, module: &[u8]) -> Result<Vec<u8>> {
+        let checks = CHECKS.map(|name| self.functions.get(name).copied());
+        let (dealloc, randomness) = (self.defined(DEALLOC), self.defined(SQLITE_RANDOMNESS));
+        let unchecked = UNCHECKED.map(|(name, failure)| (self.defined(name), failure));
+        let mut code = CodeSection::new();
+        for (index, (body, ty)) in self.bodies.iter().zip(&self.types).enumerate() {
+            let operators: Vec<_> =
+                body.get_operators_reader()?.into_iter().collect::<Result<_, _>>()?;
+            let calls_check = operators.iter().any(|operator| {
+                matches!(operator, Operator::Call { function_index } if checks.contains(&Some(*function_index)))
+            });
+            let frame = self.frame_bytes(&operators);
+            let failure = unchecked.iter().find(|it| it.0 == Some(index)).map(|it| it.1);
+            if Some(index) == randomness {
+                let getentropy = self.functions.get("getentropy").context("no `getentropy`")?;
+                code.function(&randomness_from(*getentropy));
+            } else if let Some(stack_pointer) = self.stack_pointer
+                // A function with no frame can want the stack pointer only in order to check it.
+                && (calls_check || failure.is_some() || frame == Some(0))
+                && let more_bytes @ 1.. = LEVEL_BYTES - frame.unwrap_or(0)
+            {
+                let reserve_bytes = if Some(index) == dealloc { FINALIZER_BYTES } else { 0 };
+                let check = checks[0].zip(failure);
+                let frame = Frame { stack_pointer, more_bytes, reserve_bytes, check };
+                code.function(&frame.around(body, ty, operators)?);
+            } else if let Some((stack_pointer, bytes)) = self.stack_pointer.zip(frame) {
+                let start = body.get_operators_reader()?.original_position();
+                let mut checked = module[body.range().start..start].to_vec();
+                check_floor(InstructionSink::new(&mut checked), stack_pointer, bytes);
+                checked.extend(&module[start..body.range().end]);
+                code.raw(&checked);
+            } else {
+                code.raw(&module[body.range()]);
+            }
+        }
+        let mut section = Vec::new();
+        code.encode(&mut section);
+        let mut reader = wasmparser::BinaryReader::new(&section, 0);
+        let length = reader.read_var_u32()?;
+        Ok(reader.read_bytes(length as usize)?.to_vec())
+    }
+
+    /// How much of the stack a function takes, if it so much as reads the pointer.
+    fn frame_bytes(&self, operators: &[Operator<'_>]) -> Option<i32> {
+        let read = Operator::GlobalGet { global_index: self.stack_pointer? };
+        match operators[operators.iter().position(|operator| *operator == read)? + 1..] {
+            [Operator::I32Const { value }, Operator::I32Sub, ..] => Some(value),
+            _ => Some(0),
+        }
+    }
+}
+
+struct Frame {
+    stack_pointer: u32,
+    /// What is added to the function's own.
+    more_bytes: i32,
+    /// How much further the stack seems to that function to have grown.
+    reserve_bytes: i32,
+    /// For one of [`UNCHECKED`]: the function that checks, and what to return if that fails.
+    check: Option<(u32, i32)>,
+}
+
+impl Frame {
+    fn around(
+        &self,
+        body: &FunctionBody<'_>,
+        ty: &FuncType,
+        operators: Vec<Operator<'_>>,
+    ) -> Result<Function> {
+        let Self { stack_pointer, more_bytes, reserve_bytes, check } = *self;
+        let mut locals = Vec::new();
+        for local in body.get_locals_reader()? {
+            let (count, ty) = local?;
+            locals.push((count, RoundtripReencoder.val_type(ty)?));
+        }
+        let saved = u32::try_from(ty.params().len())? + locals.iter().map(|it| it.0).sum::<u32>();
+        locals.push((1, ValType::I32));
+        let result = match *ty.results() {
+            [] => BlockType::Empty,
+            [result] => BlockType::Result(RoundtripReencoder.val_type(result)?),
+            _ => anyhow::bail!("a function that checks its depth has several results"),
+        };
+
+        let mut function = Function::new(locals);
+        check_floor(function.instructions(), stack_pointer, LEVEL_BYTES);
+        function.instructions().global_get(stack_pointer).local_tee(saved);
+        function.instructions().i32_const(more_bytes).i32_sub().global_set(stack_pointer);
+        // The body's own `end` closes this block, which also takes its branches to the function's label.
+        function.instructions().block(result);
+        if let Some((check, failure)) = check {
+            function.instructions().i32_const(failure).i32_const(EMPTY_STRING_AT);
+            function.instructions().call(check).br_if(0).drop();
+        }
+        for operator in operators {
+            if let Operator::Return
+            | Operator::ReturnCall { .. }
+            | Operator::ReturnCallIndirect { .. } = operator
+            {
+                function.instructions().local_get(saved).global_set(stack_pointer);
+            }
+            let is_read = operator == Operator::GlobalGet { global_index: stack_pointer };
+            function.instruction(&RoundtripReencoder.instruction(operator)?);
+            if is_read && reserve_bytes != 0 {
+                function.instructions().i32_const(reserve_bytes).i32_sub();
+            }
+        }
+        function.instructions().local_get(saved).global_set(stack_pointer).end();
+        Ok(function)
+    }
+}
+
+/// Traps unless the stack has room for so many more bytes.
+fn check_floor(mut code: InstructionSink<'_>, stack_pointer: u32, bytes: i32) {
+    let word = MemArg { offset: 0, align: 2, memory_index: 0 };
+    code.global_get(stack_pointer).i32_const(FLOOR_AT).i32_load(word).i32_sub();
+    code.i32_const(bytes).i32_lt_s().if_(BlockType::Empty).unreachable().end();
+}
+
+/// `sqlite3_randomness(size, buffer)`. With no size or no buffer, the original resets its generator.
+fn randomness_from(getentropy: u32) -> Function {
+    let (size, buffer, step) = (0, 1, 2);
+    let mut function = Function::new([(1, ValType::I32)]);
+    let mut code = function.instructions();
+    code.loop_(BlockType::Empty);
+    code.local_get(size).i32_const(0).i32_le_s().local_get(buffer).i32_eqz().i32_or().br_if(1);
+    code.local_get(size).i32_const(ENTROPY_BYTES_MAX);
+    code.local_get(size).i32_const(ENTROPY_BYTES_MAX).i32_lt_s().select().local_set(step);
+    code.local_get(buffer).local_get(step).call(getentropy);
+    code.if_(BlockType::Empty).unreachable().end();
+    code.local_get(buffer).local_get(step).i32_add().local_set(buffer);
+    code.local_get(size).local_get(step).i32_sub().local_set(size);
+    code.br(0).end().end();
+    function
+}

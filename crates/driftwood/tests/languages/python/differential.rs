@@ -1,0 +1,103 @@
+//! What the SDK writes by hand gives the same results as the real CPython, and nothing ends the program.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::process::{Command, Output};
+use std::sync::LazyLock;
+use std::{fs, thread};
+
+use anyhow::Result;
+
+use crate::project::Project;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Program,
+    Native,
+}
+
+/// How a module's cases ended, and what they printed.
+struct Outcome {
+    status: Option<i32>,
+    results: String,
+    complaints: String,
+}
+
+fn outcome(command: &mut Command) -> Result<Outcome> {
+    let Output { status, stdout, stderr } = command.output()?;
+    let (results, complaints) = (String::from_utf8(stdout)?, String::from_utf8(stderr)?);
+    Ok(Outcome { status: status.code(), results, complaints })
+}
+
+/// Echoes each request once it has ended, for as long as the tests run.
+fn echo_server() -> Result<u16> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let port = listener.local_addr()?.port();
+    thread::spawn(move || {
+        for mut connection in listener.incoming().flatten() {
+            thread::spawn(move || {
+                let mut request = Vec::new();
+                connection.read_to_end(&mut request).and_then(|_| connection.write_all(&request))
+            });
+        }
+    });
+    Ok(port)
+}
+
+/// One build serves every test.
+static OUTCOMES: LazyLock<Result<BTreeMap<(&str, Place), Outcome>>> = LazyLock::new(|| {
+    let project = Project::copy_of("crates/driftwood/tests/languages/python/differential")?;
+    let port = echo_server()?;
+    let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
+    let network = format!("[env]\nPORT = '{port}'\n[[egress]]\nto = 'tcp://127.0.0.1:{port}'");
+    project.write("driftwood.toml", &(manifest + &network))?;
+    project.build()?;
+    let mut outcomes = BTreeMap::new();
+    for cases in ["connections", "modules", "nesting", "threads"] {
+        let here = outcome(project.driftwood().args(["run", "agent", "--", cases]))?;
+        outcomes.insert((cases, Place::Program), here);
+        if cases != "nesting" {
+            let mut python = Command::new("python3");
+            python.arg("-B").arg(project.path("main.py")).arg(cases).env("PORT", port.to_string());
+            outcomes.insert((cases, Place::Native), outcome(&mut python)?);
+        }
+    }
+    Ok(outcomes)
+});
+
+#[track_caller]
+fn finished(cases: &'static str, place: Place) -> &'static Outcome {
+    let outcome = &OUTCOMES.as_ref().unwrap()[&(cases, place)];
+    let Outcome { results, complaints, .. } = outcome;
+    assert!(results.contains("every case has run"), "{place:?}: {results}{complaints}");
+    outcome
+}
+
+#[track_caller]
+fn assert_same(cases: &'static str) {
+    let (here, native) = (finished(cases, Place::Program), finished(cases, Place::Native));
+    here.results.lines().zip(native.results.lines()).for_each(|(a, b)| assert_eq!(a, b));
+    assert_eq!(here.results, native.results, "{}", here.complaints);
+    assert_eq!(here.status, native.status, "{}", here.complaints);
+}
+
+#[test]
+fn a_real_connection_blocks_or_does_not_as_in_cpython() {
+    assert_same("connections");
+}
+
+#[test]
+fn threads_locks_queues_and_pools_do_what_they_do_in_cpython() {
+    assert_same("threads");
+}
+
+#[test]
+fn sockets_selectors_buffers_clocks_and_random_do_what_they_do_in_cpython() {
+    assert_same("modules");
+}
+
+#[test]
+fn deep_nesting_works_or_raises_and_long_chains_are_freed_on_every_thread() {
+    assert_eq!(finished("nesting", Place::Program).status, Some(0));
+}

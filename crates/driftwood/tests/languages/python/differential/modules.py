@@ -1,0 +1,140 @@
+"""The rest of what the SDK writes by hand: pairs of sockets, `select`, the buffers of `ssl`, and `random`."""
+
+import array
+import asyncio
+import inspect
+import logging
+import os
+import random
+import select
+import socket
+import sqlite3
+import ssl
+import sys
+import time
+
+from tools import in_thread, in_threads, outcome
+
+
+def case_a_pair_carries_bytes_of_any_type():
+    near, far = socket.socketpair()
+    with near, far:
+        sent = [outcome(near.send, data) for data in (b"", b"abc", array.array("H", range(9)), "text", [1], 5)]
+        sizes = [outcome(far.recv, size) for size in (0, -1, 1)]
+        words, small = array.array("H", [0, 0]), bytearray(2)
+        into = [outcome(far.recv_into, *arguments) for arguments in [(words,), (small, 3), (small, -1), (b"ab",), (small, 1)]]
+        return sent, sizes, into, words, small, far.recv(100)
+
+
+def case_a_pair_that_is_empty_or_closed():
+    near, far = socket.socketpair()
+    empty = [outcome(near.recv, 0)]
+    for timeout in (0, 0.001):
+        near.settimeout(timeout)
+        empty.append(outcome(near.recv, 1))
+    far.send(b"last")
+    far.close()
+    after = near.recv(9), near.recv(9), outcome(near.send, b"x"), outcome(far.send, b"x"), outcome(far.recv, 1)
+    return empty, after, near.close(), near.close()
+
+
+def case_half_a_pair_is_shut_down_or_dropped():
+    near, far = socket.socketpair()
+    near.settimeout(60)
+    near.shutdown(socket.SHUT_WR)
+    half = far.recv(1), far.send(b"a"), near.recv(1), outcome(near.send, b"b"), outcome(near.shutdown, 7)
+    del far
+    return half, outcome(near.recv, 1)
+
+
+def case_a_pair_as_a_file_and_as_a_stream():
+    near, far = socket.socketpair()
+    data = random.Random(1).randbytes(1 << 20)
+    sender = in_thread(lambda: (far.sendall(data), far.close()))
+    with near, near.makefile("rb") as file:
+        is_whole = file.read() == data
+    sender.join()
+
+    async def main():
+        ends = [await asyncio.open_connection(sock=end) for end in socket.socketpair()]
+        ends[0][1].writelines([data, b"end"])
+        ends[0][1].close()
+        received = await ends[1][0].read()
+        ends[1][1].close()
+        return received == data + b"end"
+
+    return is_whole, asyncio.run(main())
+
+
+def case_select():
+    near, far = socket.socketpair()
+    with near, far:
+        far.send(b"a")
+        names = lambda groups: [[file is near for file in group] for group in groups]
+        ready = names(select.select([near, far], iter([near]), [near], 0))
+        quiet = select.select([far], [], [], 0.001), select.select([], [], [], 0)
+        wrong = [outcome(select.select, *it) for it in [([far], [], [], -1), ([-1], [], [], 0), (["a"], [], [], 0)]]
+    return ready, quiet, wrong, outcome(select.select, [near], [], [], 0)
+
+
+def case_poll():
+    near, far = socket.socketpair()
+    with near, far:
+        poll = select.poll()
+        wrong = outcome(poll.modify, near, select.POLLIN), outcome(poll.unregister, near), outcome(poll.register, -1)
+        poll.register(near, select.POLLIN)
+        quiet = poll.poll(0), poll.poll(1), outcome(poll.poll, "1")
+        in_thread(far.send, b"a").join()
+        return wrong, quiet, poll.poll() == poll.poll(-1) == [(near.fileno(), select.POLLIN)]
+
+
+def case_threads_that_share_a_socket_get_each_byte_once():
+    near, far = socket.socketpair()
+    with near, far:
+        work = lambda number: near.recv(1) if number < 3 else far.sendall(b"abc") or b""
+        return sorted(in_threads(4, work))
+
+
+def case_memory_bio():
+    bio = ssl.MemoryBIO()
+    written = [outcome(bio.write, data) for data in (b"ab", bytearray(b"c"), array.array("H", [1, 2]), "text")]
+    before = bio.pending, bio.read(0), bio.read(2), bio.eof
+    bio.write_eof()
+    return written, before, outcome(bio.write, b"late"), bio.eof, bio.read(-1), bio.eof, bio.read()
+
+
+def case_seeded_numbers():
+    def draws():
+        deck = list(range(9))
+        random.shuffle(deck)
+        return random.random(), random.getrandbits(70), random.gauss(0, 1), random.randbytes(3), deck
+
+    seeded = [(random.seed(seed), draws()) for seed in (0, -5, "text", b"bytes")]
+    random.seed()
+    state, first = random.getstate(), draws()
+    random.setstate(state)
+    return seeded, draws() == first, outcome(random.getrandbits, -1), random.getrandbits(0)
+
+
+def case_random_functions_are_not_methods():
+    class Dice:
+        seed, draw, getstate = random.seed, random.random, random.getstate
+
+    dice = Dice()
+    return outcome(dice.seed, 3), dice.draw(), outcome(lambda: len(dice.getstate())), inspect.isroutine(random.random)
+
+
+def case_sqlite_draws_blobs_of_any_size():
+    database = sqlite3.connect(":memory:")
+    blobs = [database.execute("select randomblob(?)", [size]).fetchone()[0] for size in (0, 1, 256, 257, 5000)]
+    return list(map(len, blobs)), bytes(16) in blobs[-1], blobs[2] in blobs[3]
+
+
+def case_clocks_count_from_the_start_of_the_program():
+    age_ms = logging.makeLogRecord({}).relativeCreated
+    return 0 <= age_ms <= time.monotonic() * 1e3, 0 <= time.process_time() <= time.monotonic(), min(os.times()) >= 0
+
+
+def at_the_end():
+    sys.excepthook = lambda kind, error, trace: print("the hook was given", repr(error))
+    raise KeyError("the end")
