@@ -22,4 +22,4 @@ Making a greenlet raises, so there are no other stacks. Native code that recurse
 `extensions_work_or_fail_loudly_…` gives deep data to pydantic-core, NumPy and PyYAML.
 
 **Cost.** JSON may be nested about 2,800 deep, where it was 16,000, and a tuple that is hashed about as much. Recursion through Python and C may go three times
-as deep as before. A few instructions in each function that has a frame, and a pass over the module in each build: neither was measured.
+as deep as before. A few instructions in each function that has a frame (not measured), and a pass over the module in each build (0.4 s of CPU with five frameworks, in one run of a debug build).
