@@ -3,8 +3,10 @@ package driftwood;
 import java.io.IOException;
 import java.util.List;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.LedgerManagerFactory;
 import org.apache.bookkeeper.meta.MetadataBookieDriver;
 import org.apache.bookkeeper.meta.MetadataDrivers;
+import org.apache.bookkeeper.meta.exceptions.Code;
 import org.apache.bookkeeper.meta.exceptions.MetadataException;
 import org.apache.bookkeeper.meta.zk.ZKMetadataBookieDriver;
 import org.apache.bookkeeper.stats.StatsLogger;
@@ -53,6 +55,20 @@ public final class Main {
 
     /** BookKeeper's own retries everything but its first connection, which gets one session timeout. */
     public static final class PatientDriver extends ZKMetadataBookieDriver {
+        private Tombstones tombstones;
+
+        @Override
+        public synchronized LedgerManagerFactory getLedgerManagerFactory() throws MetadataException {
+            if (tombstones == null) {
+                try {
+                    tombstones = new Tombstones(zk, ledgersRootPath, conf.getLong("driftwoodOrphanGraceMs"));
+                } catch (KeeperException | InterruptedException error) {
+                    throw new MetadataException(Code.METADATA_SERVICE_ERROR, error);
+                }
+            }
+            return tombstones.guard(super.getLedgerManagerFactory());
+        }
+
         @Override
         public synchronized MetadataBookieDriver initialize(ServerConfiguration settings, StatsLogger stats)
                 throws MetadataException {

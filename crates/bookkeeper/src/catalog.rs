@@ -79,6 +79,6 @@ pub trait Catalog: Send + Sync + 'static {
         boots: &[(Address, BootCount)],
     ) -> Result<Option<Version>, Error>;
 
-    /// Removes a ledger's metadata if it exists, upon which bookies drop its entries.
+    /// Removes a ledger's metadata if it exists, and leaves word for bookies to drop its entries.
     async fn delete(&self, ledger: LedgerId) -> Result<(), Error>;
 }

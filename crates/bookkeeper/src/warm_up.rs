@@ -34,9 +34,10 @@ impl Client {
             let new = bookies.filter(|it| it.state == BookieState::Writable);
             let new = new.filter(|it| !done.contains(&(it.address.clone(), it.boot.0)));
             let warm_ups = new.map(|Bookie { address, boot, .. }| async move {
-                // No catalog knows this ledger, so the bookie's garbage collector takes it.
-                let ledger = xxh3_64(format!("rehearsal {nonce} {}", boot.0).as_bytes());
+                let ledger = xxh3_64(format!("rehearsal {nonce} {address} {}", boot.0).as_bytes());
                 let outcome = self.warm_up_bookie(&address, LedgerId::new(ledger)).await;
+                // The catalog never knew it. If this fails, the bookie collects it as an orphan.
+                self.catalog.delete(LedgerId::new(ledger)).await.ok();
                 outcome.is_ok().then_some((address, boot.0))
             });
             let warmed: Vec<_> = join_all(warm_ups).await;

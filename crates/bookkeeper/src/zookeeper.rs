@@ -7,11 +7,15 @@
 //!            cookies/<address>               must match the file VERSION on the bookie's disk
 //!   /bookie-boots/<address>                  ours: the rack; the node's version is the boot count
 //!                                            and `\nfailing` follows while the bookie is
+//!   /deleted-ledgers/<id % 1024>             ours: the last ids that were deleted, 8 bytes each
 //! ```
 //!
 //! This is BookKeeper's flat layout. The hierarchical one suits ids drawn from a counter; with ids
 //! that callers choose, it would leave four parent nodes behind for every ledger. The price is that
 //! bookies list all ledgers in one reply, which limits a cluster to about 40,000 at a time.
+//!
+//! A bookie deletes a ledger's entries on the strength of that tombstone, and not because the ledger
+//! is missing from a list: see `deps/bookie/Tombstones.java`.
 //!
 //! The bookies of named ledgers have a tree like this under `/named`, but for the ledgers, of which
 //! there are too many for one list. `named/index.rs` shows where those are.
@@ -40,6 +44,10 @@ const READ_ONLY: &str = "/ledgers/available/readonly";
 const COOKIES: &str = "/ledgers/cookies";
 const BOOTS: &str = "/bookie-boots";
 pub const FAILING_SUFFIX: &[u8] = b"\nfailing";
+const DELETED: &str = "/deleted-ledgers";
+const DELETED_BUCKETS: u64 = 1024;
+/// At ten deletions a second, a tombstone lasts for about an hour.
+const DELETED_PER_BUCKET: usize = 32;
 const NAMED_ROOT: &str = "/named";
 const LAYOUT: &str = "2\norg.apache.bookkeeper.meta.FlatLedgerManagerFactory:1";
 pub const PERSISTENT: CreateOptions<'static> = CreateMode::Persistent.with_acls(Acls::anyone_all());
@@ -232,7 +240,35 @@ impl Catalog for ZooKeeper {
 
     async fn delete(&self, ledger: LedgerId) -> Result<(), Error> {
         let path = &self.ledger_path(ledger);
-        self.repeat(|zk| async move { if_exists(zk.delete(path, None).await).map(drop) }).await
+        self.repeat(|zk| async move {
+            if_exists(zk.delete(path, None).await)?;
+            add_tombstone(&zk, ledger).await
+        })
+        .await
+    }
+}
+
+async fn add_tombstone(zk: &Client, ledger: LedgerId) -> Result<(), ZkError> {
+    let path = format!("{DELETED}/{}", ledger.bits() % DELETED_BUCKETS);
+    let id = ledger.bits().to_be_bytes();
+    loop {
+        let mut multi = zk.new_multi_writer();
+        match if_exists(zk.get_data(&path).await)? {
+            Some((ids, _)) if ids.as_chunks().0.contains(&id) => return Ok(()),
+            Some((mut ids, stat)) => {
+                ids.truncate((DELETED_PER_BUCKET - 1) * id.len());
+                multi.add_set_data(&path, &[&id[..], &ids].concat(), Some(stat.version))?;
+            }
+            None => {
+                if zk.check_stat(DELETED).await?.is_none() {
+                    multi.add_create(DELETED, &[], &PERSISTENT)?;
+                }
+                multi.add_create(&path, &id, &PERSISTENT)?;
+            }
+        }
+        if applied(multi.commit().await)? {
+            return Ok(());
+        }
     }
 }
 

@@ -112,6 +112,19 @@ impl Controller {
             let Ok(values) = writer.load().await else { continue };
             let records = Records::decode(&values, &self.config.vault)?;
             drop(values);
+            if self.config.policy.trust_metadata {
+                writer.trust_records();
+            }
+            // An unreadable record explains a difference, and itself stops all deletion.
+            if !writer.has_all_records() && records.unreadable.is_empty() {
+                tracing::error!(
+                    "not leading: the metadata store shows other records than the last leader left \
+                     there. Restart the metadata nodes one at a time, so that each checks its disk. \
+                     If records were changed on purpose, start a controller once with \
+                     --trust-metadata; it deletes whatever they do not name"
+                );
+                continue;
+            }
             let leader = Leader {
                 name: self.config.name.clone(),
                 term: writer.term(),

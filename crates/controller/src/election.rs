@@ -173,7 +173,8 @@ impl Candidate {
         nonce: u64,
     ) -> Option<MetadataWriter> {
         let term = old.map_or(Term(0), |(lease, _)| lease.term).next();
-        let lease = Lease { term, holder: self.contact.clone(), nonce, serial: 0 };
+        let checksum = old.and_then(|(lease, _)| lease.checksum);
+        let lease = Lease { term, holder: self.contact.clone(), nonce, serial: 0, checksum };
         let expect = old.map(|&(_, version)| version).into();
         let put = Op::Put { key: LEASE_KEY.to_owned(), value: encode(format, &lease), expect };
         let outcome = within(CALL_TIMEOUT, self.metadata.commit(vec![put])).await;

@@ -3,6 +3,9 @@
 //! Every commit also rewrites the lease, by compare-and-swap, with a higher serial. That one write
 //! fences a deposed leader, shows followers that this one is alive, and reveals afterwards whether
 //! a commit whose answer was lost had been applied.
+//!
+//! The lease also has a checksum of all the records. A leader deletes whatever they do not name, so
+//! it must know that the server from which it loaded them has not lost any.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +20,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use crate::Unreadable;
-use crate::records::{DIRECTORIES, Key, LEASE_KEY, Lease, Write, encode, split_level};
+use crate::records::{DIRECTORIES, Key, LEASE_KEY, Lease, Write, checksum, encode, split_level};
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -41,6 +44,8 @@ pub struct MetadataWriter {
     /// The cluster's format level, as stored in the lease.
     format: FormatLevel,
     versions: BTreeMap<String, Version>,
+    /// Of each record, as it was loaded or last written.
+    checksums: BTreeMap<String, u64>,
 }
 
 impl MetadataWriter {
@@ -50,7 +55,8 @@ impl MetadataWriter {
         format: FormatLevel,
         version: Version,
     ) -> Self {
-        Self { metadata, lease, format, versions: [(LEASE_KEY.to_owned(), version)].into() }
+        let versions = [(LEASE_KEY.to_owned(), version)].into();
+        Self { metadata, lease, format, versions, checksums: BTreeMap::new() }
     }
 
     pub fn term(&self) -> Term {
@@ -77,9 +83,27 @@ impl MetadataWriter {
         let mut values = BTreeMap::new();
         for (path, found) in lists.into_iter().flatten() {
             self.versions.entry(path.clone()).or_insert(found.version);
+            self.checksums.insert(path.clone(), checksum(&path, &found.value));
             values.insert(path, found.value);
         }
+        if self.lease.checksum.is_none() {
+            self.trust_records();
+        }
         Ok(values)
+    }
+
+    /// Whether the records that were loaded are all those that earlier leaders left, and no others.
+    pub fn has_all_records(&self) -> bool {
+        self.lease.checksum == Some(self.sum())
+    }
+
+    /// Takes the records that were loaded for the right ones, from the next commit on.
+    pub fn trust_records(&mut self) {
+        self.lease.checksum = Some(self.sum());
+    }
+
+    fn sum(&self) -> u64 {
+        self.checksums.values().fold(0, |sum, it| sum.wrapping_add(*it))
     }
 
     /// Applies `writes`, waiting out any outage. `format` becomes the cluster's level with them.
@@ -88,8 +112,18 @@ impl MetadataWriter {
         format: FormatLevel,
         mut writes: Vec<Write>,
     ) -> Result<(), Deposed> {
-        let lease = Lease { serial: self.lease.serial + 1, ..self.lease.clone() };
+        let mut lease = Lease { serial: self.lease.serial + 1, ..self.lease.clone() };
         writes.retain(|write| write.value.is_some() || self.versions.contains_key(&write.path));
+        // If the commit fails, this writer is not used again.
+        for Write { path, value } in &writes {
+            let new = value.as_ref().map(|value| checksum(path, value));
+            let old = match new {
+                Some(new) => self.checksums.insert(path.clone(), new),
+                None => self.checksums.remove(path),
+            };
+            let change = new.unwrap_or(0).wrapping_sub(old.unwrap_or(0));
+            lease.checksum = lease.checksum.map(|sum| sum.wrapping_add(change));
+        }
         writes.push(Write { path: LEASE_KEY.to_owned(), value: Some(encode(format, &lease)) });
         let ops: Vec<_> = writes.iter().map(|write| self.op(write)).collect();
 
@@ -203,7 +237,7 @@ mod tests {
         let (metadata, format) = (Arc::new(Memory::new()), FormatLevel::V1);
         let [name, control_address, api_url] = Default::default();
         let holder = Contact { name, control_address, api_url };
-        let lease = Lease { term: Term(1), holder, nonce: 1, serial: 0 };
+        let lease = Lease { term: Term(1), holder, nonce: 1, serial: 0, checksum: None };
         let claim = Op::Put {
             key: LEASE_KEY.into(),
             value: encode(format, &lease),

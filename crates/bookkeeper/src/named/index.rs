@@ -3,6 +3,7 @@
 //! ```text
 //!   /named/ids/<id % 256>/W<id>        ephemeral: the ledger is being written
 //!                         L<id>        the closed ledger's metadata, labelled with its name
+//!                         D<id>        a tombstone: the ledger was deleted, or its writer gave up
 //!         /names/<hash>/<name>         id: u64 │ mark: u8, which is 0, 1 (lost), 2 (crowded) or 4 (damaged)
 //!                       <name>%lost    present while it is lost, so that a listing can tell
 //!         /lost/<id>                   its name; present while it has that mark, so that it can be found
@@ -10,8 +11,8 @@
 //!         /progress/<address>          see `progress.rs`
 //! ```
 //!
-//! A store node deletes the ledgers that `ids` has neither node for. So a writer that dies leaves
-//! nothing behind, and one whose session has ended can no longer publish what it wrote.
+//! A writer whose session has ended can no longer publish what it wrote, so an id that has neither
+//! `W` nor `L` is never wanted again. `garbage.rs` says when a store node believes that.
 //!
 //! Names that share their first two segments share a hash, and can be listed with one request.
 
@@ -30,12 +31,11 @@ use super::duties::crowded_member;
 use super::progress::PROGRESS;
 use crate::proto::ledger::Ledger;
 use crate::zookeeper::{
-    AVAILABLE, FAILING_SUFFIX, INSTANCE, PERSISTENT, applied, boot_path, if_exists, read_children,
-    read_data,
+    AVAILABLE, FAILING_SUFFIX, PERSISTENT, applied, boot_path, if_exists, read_children, read_data,
 };
 use crate::{Bookie, Error, LedgerId, Version, ZooKeeper};
 
-const IDS: &str = "/ids";
+pub const IDS: &str = "/ids";
 const NAMES: &str = "/names";
 pub const ID_BUCKETS: u64 = 256;
 /// With 400,000 names, a listing of one prefix returns about a hundred.
@@ -43,9 +43,7 @@ const NAME_BUCKETS: u64 = 4096;
 const LOST_SUFFIX: &str = "%lost";
 const EPHEMERAL: CreateOptions<'static> = CreateMode::Ephemeral.with_acls(Acls::anyone_all());
 /// How many nodes one request reads or deletes, so that it holds up no other for long.
-const NODES_PER_REQUEST: usize = 64;
-/// With 400,000 ledgers, this many buckets are 600 kB.
-const ID_BUCKETS_PER_REQUEST: usize = 16;
+pub const NODES_PER_REQUEST: usize = 64;
 
 /// What is wrong with a named ledger. It has at most one mark, the first that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,7 +168,14 @@ impl Index for ZooKeeper {
 
     async fn release(&self, id: LedgerId) -> Result<(), Error> {
         let path = &reservation_path(id);
-        self.repeat(|zk| async move { if_exists(zk.delete(path, None).await).map(drop) }).await
+        self.repeat(|zk| async move {
+            if_exists(zk.delete(path, None).await)?;
+            let mut multi = zk.new_multi_writer();
+            require_absent(&mut multi, &ledger_path(id))?;
+            multi.add_create(&tombstone_path(id), &[], &PERSISTENT)?;
+            applied(multi.commit().await).map(drop)
+        })
+        .await
     }
 
     async fn publish(&self, publication: &Publication<'_>) -> Result<Published, Error> {
@@ -358,38 +363,6 @@ impl ZooKeeper {
         })
         .await
     }
-
-    /// Those of `on_disk`, which a bookie of `cluster` had files of before this call, that nobody
-    /// will ever want.
-    ///
-    /// An id is listed before its first entry is sent, and is never listed again once it is not.
-    pub async fn garbage(
-        &self,
-        cluster: &str,
-        on_disk: &[LedgerId],
-    ) -> Result<Vec<LedgerId>, Error> {
-        let buckets = BTreeSet::from_iter(on_disk.iter().map(|id| id.bits() % ID_BUCKETS));
-        let buckets = &Vec::from_iter(buckets.iter().map(|bucket| format!("{IDS}/{bucket}")));
-        let garbage = self.repeat(|zk| async move {
-            // A write goes through a quorum, so no later read in this session is older than the files.
-            zk.set_data(IDS, &[], None).await?;
-            if zk.get_data(INSTANCE).await?.0 != cluster.as_bytes() {
-                return Ok(None);
-            }
-            let mut garbage = BTreeSet::from_iter(on_disk.iter().copied());
-            for buckets in buckets.chunks(ID_BUCKETS_PER_REQUEST) {
-                for nodes in read_children(&zk, buckets).await? {
-                    for node in nodes.ok_or(ZkError::NoNode)? {
-                        let id = node.strip_prefix(['L', 'W']).and_then(parse_id);
-                        id.map(|id| garbage.remove(&id));
-                    }
-                }
-            }
-            Ok(Some(Vec::from_iter(garbage)))
-        });
-        let foreign = || Error::Unavailable("the metadata nodes are another cluster's".into());
-        garbage.await?.ok_or_else(foreign)
-    }
 }
 
 /// The nodes that exist from the start and for good, parents first.
@@ -404,7 +377,11 @@ pub fn ledger_path(id: LedgerId) -> String {
     format!("{IDS}/{}/L{id}", id.bits() % ID_BUCKETS)
 }
 
-fn reservation_path(id: LedgerId) -> String {
+pub fn tombstone_path(id: LedgerId) -> String {
+    format!("{IDS}/{}/D{id}", id.bits() % ID_BUCKETS)
+}
+
+pub fn reservation_path(id: LedgerId) -> String {
     format!("{IDS}/{}/W{id}", id.bits() % ID_BUCKETS)
 }
 
@@ -412,7 +389,7 @@ fn name_path(name: &str) -> String {
     format!("{NAMES}/{}/{}", name_bucket(name), escape(name))
 }
 
-fn parse_id(text: &str) -> Option<LedgerId> {
+pub fn parse_id(text: &str) -> Option<LedgerId> {
     text.parse().ok().map(LedgerId::new)
 }
 
@@ -450,9 +427,16 @@ async fn binding(zk: &Client, name: &str) -> Result<Option<Binding>, ZkError> {
     if_exists(zk.get_data(&name_path(name)).await)?.map(|node| decode(name, node)).transpose()
 }
 
+/// ZooKeeper has no test for absence but to create.
+pub fn require_absent(multi: &mut MultiWriter<'_>, path: &str) -> Result<(), ZkError> {
+    multi.add_create(path, &[], &PERSISTENT)?;
+    multi.add_delete(path, None)
+}
+
 /// Deleting the ledger also makes the transaction fail if the name has been given to another.
 fn unbind(multi: &mut MultiWriter<'_>, name: &str, binding: Binding) -> Result<(), ZkError> {
     multi.add_delete(&ledger_path(binding.id), None)?;
+    multi.add_create(&tombstone_path(binding.id), &[], &PERSISTENT)?;
     multi.add_delete(&name_path(name), Some(binding.version))?;
     change_mark(multi, name, binding.id, binding.mark, None)
 }

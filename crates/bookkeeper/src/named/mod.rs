@@ -11,6 +11,7 @@
 
 mod agenda;
 mod duties;
+mod garbage;
 mod health;
 pub(crate) mod index;
 mod progress;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::garbage::Garbage;
 pub use self::health::Health;
 use self::index::Index;
 pub use self::index::Mark;

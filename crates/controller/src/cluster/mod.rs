@@ -97,11 +97,13 @@ pub struct Policy {
     pub evict_after: Duration,
     /// Whether to move programs just to even out the load.
     pub rebalance: bool,
+    /// Whether to lead even if the records are not those that the last leader left.
+    pub trust_metadata: bool,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { evict_after: EVICT_AFTER, rebalance: true }
+        Self { evict_after: EVICT_AFTER, rebalance: true, trust_metadata: false }
     }
 }
 

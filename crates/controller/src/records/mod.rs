@@ -29,6 +29,7 @@ use driftwood_protocol::{
     Boot, Epoch, FormatRange, History, KeyRing, ProgramId, Spec, Term, Watermarks,
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::{App, AppRecord};
 use self::value::is_under_old_key;
@@ -76,6 +77,13 @@ pub fn spec_path(id: ProgramId) -> String {
     format!("specs/{id}")
 }
 
+/// What a record adds to the lease's checksum. Only those that a leader's commits write count.
+pub fn checksum(path: &str, value: &[u8]) -> u64 {
+    let singles = [Key::DataKeys, Key::Secrets, Key::NextId, Key::Settings];
+    let counts = !path.starts_with("cluster/") || singles.iter().any(|key| key.path() == path);
+    if counts { xxh3_64_with_seed(value, xxh3_64(path.as_bytes())) } else { 0 }
+}
+
 /// A put, or without a value a delete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Write {
@@ -99,6 +107,8 @@ pub struct Lease {
     pub nonce: u64,
     /// Counts the holder's commits.
     pub serial: u64,
+    /// The sum of every record's [`checksum`], once a leader has loaded them.
+    pub checksum: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

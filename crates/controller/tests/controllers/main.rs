@@ -5,5 +5,6 @@ mod fakes;
 mod formats;
 mod heartbeats;
 mod leadership;
+mod lost_records;
 mod membership;
 mod rig;

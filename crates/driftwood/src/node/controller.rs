@@ -71,6 +71,9 @@ pub struct Args {
     /// Never move a program just to even out the load
     #[arg(long, env = "DRIFTWOOD_NO_REBALANCE")]
     no_rebalance: bool,
+    /// Lead even if records are missing from the metadata; what only they named is then deleted
+    #[arg(long, env = "DRIFTWOOD_TRUST_METADATA")]
+    trust_metadata: bool,
 }
 
 impl Args {
@@ -162,6 +165,7 @@ impl Args {
             policy: Policy {
                 evict_after: Duration::from_millis(self.evict_after_ms),
                 rebalance: !self.no_rebalance,
+                trust_metadata: self.trust_metadata,
             },
             vault: self.vault()?,
             network: security.network(),

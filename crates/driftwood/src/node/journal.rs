@@ -23,6 +23,7 @@ journalChannelProvider=driftwood.ZeroedJournal
 numReadWorkerThreads=4
 
 gcOverreplicatedLedgerWaitTime=0
+# This is where `driftwood.Tombstones` has its say.
 verifyMetadataOnGC=true
 # A damaged write-ahead log only loses entries, as an old disk does, so the bookie may start.
 skipReplayJournalInvalidRecord=true

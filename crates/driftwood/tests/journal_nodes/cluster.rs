@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use driftwood_bookkeeper::{
-    BookieState, Catalog, Client, Stream, Tcp, Transport, ZooKeeper, serves,
+    BookieState, Catalog, Client, LedgerId, Stream, Tcp, Transport, ZooKeeper, serves,
 };
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
@@ -36,14 +37,20 @@ pub struct Cluster {
     /// A loopback network of its own spares each test the hunt for free ports.
     network: String,
     running: Vec<(Node, Child)>,
+    bookie_flags: &'static [&'static str],
 }
 
 impl Cluster {
     /// A cluster with bookies `A`, `B` and `C`, all started at the same moment.
     pub async fn new() -> Self {
+        Self::with_bookie_flags(&[]).await
+    }
+
+    pub async fn with_bookie_flags(bookie_flags: &'static [&'static str]) -> Self {
         let [b, c] = [(); 2].map(|()| rand::random_range(1..=254));
         let dir = tempfile::tempdir().unwrap();
-        let mut cluster = Self { dir, network: format!("127.{b}.{c}"), running: Vec::new() };
+        let mut cluster =
+            Self { dir, network: format!("127.{b}.{c}"), running: Vec::new(), bookie_flags };
         cluster.start(&[&METADATA[..], &[A, B, C]].concat()).await;
         cluster
     }
@@ -90,6 +97,21 @@ impl Cluster {
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
+    }
+
+    /// Takes a ledger out of the metadata without deleting it, as a damaged server would show it.
+    /// Returns what it took.
+    pub async fn lose_metadata(&self, ledger: LedgerId) -> Bytes {
+        let (metadata, _) = self.catalog().get(ledger).await.unwrap().unwrap();
+        eventually("the ledger to be unlisted", || async {
+            let path = format!("/ledgers/L{ledger:010}");
+            if let Ok(zookeeper) = zookeeper_client::Client::connect(&self.servers()).await {
+                _ = zookeeper.delete(&path, None).await;
+            }
+            self.catalog().get(ledger).await == Ok(None)
+        })
+        .await;
+        metadata
     }
 
     pub async fn wait_until(&self, node: Node, state: BookieState) {
@@ -157,6 +179,7 @@ impl Cluster {
             Node::Metadata(_) => command.args(["node", "metadata", "--peers", &self.servers()]),
             Node::Bookie(number) => command
                 .args(["node", "journal", "--rack", &format!("rack-{number}")])
+                .args(self.bookie_flags)
                 .args(["--metadata", &format!("zk://{}", self.servers())]),
         };
         command.args(["--name", "test", "--listen", &self.address(node)]);

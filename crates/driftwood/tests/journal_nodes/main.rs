@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{BookieState, Event, LedgerId, Writer};
+use driftwood_bookkeeper::{BookieState, Catalog, Event, LedgerId, Writer};
 use driftwood_journal::contract::{
     self, append, assert_holds, commit, entry, eventually, in_time, positions,
 };
@@ -223,6 +223,46 @@ async fn bookies_free_a_deleted_ledger_and_still_refuse_its_zombie() {
     eventually("a collection", || async { stored().iter().all(|&bytes| bytes < 32 * MIB) }).await;
     zombie.append(entry(48));
     assert_eq!(outcome(&mut zombie).await, Event::Fenced);
+}
+
+/// Fills more than one of every bookie's entry logs with `LEDGER`, and waits for `remove` to free it.
+async fn await_collection<T>(cluster: &Cluster, remove: impl Future<Output = T>) -> T {
+    const MIB: u64 = 1 << 20;
+    let (client, mut writer) = (cluster.client(&[]), full_ledger(cluster).await);
+    for entries in 1..=48 {
+        writer.append(vec![7; 1 << 20].into());
+        assert_eq!(outcome(&mut writer).await, Event::Confirmed(entries));
+    }
+    eventually("a seal", || async { client.recover(LEDGER).await == Ok(48) }).await;
+    let is_whole = || async { client.repair(&[LEDGER]).await == Ok(Default::default()) };
+    eventually("three copies", is_whole).await;
+    let stored = || [A, B, C].map(|node| cluster.stored_bytes(node));
+    eventually("a flush", || async { stored().iter().all(|&bytes| bytes >= 48 * MIB) }).await;
+    let removed = remove.await;
+    eventually("a collection", || async { stored().iter().all(|&bytes| bytes < 32 * MIB) }).await;
+    removed
+}
+
+#[tokio::test]
+async fn a_collection_leaves_a_ledger_that_is_merely_missing_from_the_metadata() {
+    let cluster = Cluster::new().await;
+    let (client, orphan) = (cluster.client(&[]), LedgerId::new(7));
+    let remove = async {
+        confirm(&mut client.create(orphan, "orphan").await.unwrap(), 0..10).await;
+        let metadata = cluster.lose_metadata(orphan).await;
+        client.delete(LEDGER).await.map(|()| metadata).unwrap()
+    };
+    let metadata = await_collection(&cluster, remove).await;
+
+    cluster.catalog().put(orphan, metadata, None, &[]).await.unwrap();
+    assert_eq!(client.recover(orphan).await, Ok(10));
+    assert_eq!(client.read(orphan, 0..10).await, Ok((0..10).map(entry).collect()));
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_missing_from_the_metadata_goes_after_its_grace() {
+    let cluster = Cluster::with_bookie_flags(&["--orphan-grace-ms=0"]).await;
+    await_collection(&cluster, cluster.lose_metadata(LEDGER)).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod clients;
 mod full;
+mod orphans;
 mod repair;
 mod rig;
 mod seeded;

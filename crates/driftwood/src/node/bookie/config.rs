@@ -73,6 +73,8 @@ const JAVA_OPTIONS: &[&str] = &[
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.BookieRequestHandler=off",
     // This warns of every fence, and a new bookie is sent hundreds to warm it up.
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.ReadEntryProcessor=error",
+    // This warns at each collection of every orphan that is kept.
+    "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.bookie.ScanAndCompareGarbageCollector=error",
 ];
 
 /// Memory outside the heap for all but a write cache: the read cache and the network's buffers.
@@ -92,6 +94,7 @@ pub(super) fn apply(
         format!("metadataServiceUri={}", catalog.service_uri()),
         format!("advertisedAddress={host}"),
         format!("bookiePort={}", args.server.listen.port()),
+        format!("driftwoodOrphanGraceMs={}", args.orphan_grace_ms),
         // Relative, so that the cookie stays true when the directory moves.
         format!("journalDirectories={JOURNAL}"),
         format!("ledgerDirectories={LEDGERS}"),

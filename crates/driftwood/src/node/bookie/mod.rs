@@ -37,6 +37,10 @@ pub struct Args {
     /// The metadata nodes: zk://HOST:PORT,HOST:PORT,...
     #[arg(long, env = "DRIFTWOOD_METADATA", value_name = "URL")]
     pub(super) metadata: String,
+    /// How long to keep data that the metadata neither lists nor records as deleted
+    #[arg(long, env = "DRIFTWOOD_ORPHAN_GRACE_MS", value_name = "MS")]
+    #[arg(default_value_t = 6 * 3_600_000)]
+    pub(super) orphan_grace_ms: u64,
     /// Override one of BookKeeper's own settings
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,

@@ -1,4 +1,4 @@
-//! Deletes a store node's files of ledgers that the index no longer lists.
+//! Deletes a store node's files of ledgers that have been deleted from the index.
 //!
 //! The bookie has no part in this, so it works even while the disk is too full for one to start.
 
@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::Duration;
 
-use driftwood_bookkeeper::{LedgerId, ZooKeeper};
+use driftwood_bookkeeper::{Garbage, LedgerId, ZooKeeper};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
@@ -18,22 +18,24 @@ use crate::node::bookie::Disk;
 /// Each collection lists all ledgers in ZooKeeper.
 const PERIOD: Duration = Duration::from_secs(20);
 
-pub async fn keep_collected(catalog: &ZooKeeper, dir: &Path) -> Infallible {
+pub async fn keep_collected(catalog: &ZooKeeper, dir: &Path, orphan_grace_ms: u64) -> Infallible {
+    let mut garbage = Garbage::new(Duration::from_millis(orphan_grace_ms));
     loop {
-        if let Err(error) = collect(catalog, &Disk::new(dir)).await {
+        if let Err(error) = collect(catalog, &Disk::new(dir), &mut garbage).await {
             warn!(%error, "cannot free the space of deleted objects for now");
         }
         sleep(PERIOD).await;
     }
 }
 
-async fn collect(catalog: &ZooKeeper, disk: &Disk) -> anyhow::Result<()> {
+async fn collect(catalog: &ZooKeeper, disk: &Disk, garbage: &mut Garbage) -> anyhow::Result<()> {
     let dir = disk.ledger_files();
     let on_disk = spawn_blocking(move || ledgers_in(&dir)).await??;
     if on_disk.is_empty() {
         return Ok(());
     }
-    let (dir, garbage) = (disk.ledger_files(), catalog.garbage(&disk.cluster()?, &on_disk).await?);
+    let (dir, garbage) =
+        (disk.ledger_files(), garbage.find(catalog, &disk.cluster()?, &on_disk).await?);
     let delete = move |id: &LedgerId| fs::remove_file(dir.join(id.to_string()));
     // One file that cannot be deleted does not keep the rest.
     Ok(spawn_blocking(move || garbage.iter().map(delete).fold(Ok(()), Result::and)).await??)

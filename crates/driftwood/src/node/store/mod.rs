@@ -78,7 +78,10 @@ impl Args {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
         let catalog = self.bookie.catalog(security)?.for_named_ledgers();
         let server = |address, catalog| Server::Store { address, catalog };
-        let mut bookie = self.bookie.register(catalog, server, keep_collected, security)?;
+        let orphan_grace_ms = self.bookie.orphan_grace_ms;
+        let make_room =
+            async |catalog: &_, dir: &_| keep_collected(catalog, dir, orphan_grace_ms).await;
+        let mut bookie = self.bookie.register(catalog, server, make_room, security)?;
         // BookKeeper would look for the log that it believes to have written.
         bookie.discard_write_ahead_log()?;
 
@@ -88,6 +91,7 @@ impl Args {
         repairer.arg(format!("--store={}", self.bookie.metadata.replacen("zk:", "bk:", 1)));
         repairer.arg(format!("--address={}", bookie.address));
         repairer.arg(format!("--scrub-pause-ms={}", self.scrub.scrub_pause_ms));
+        repairer.arg(format!("--orphan-grace-ms={orphan_grace_ms}"));
         repairer.arg("--dir").arg(&bookie.dir);
 
         let settings = format!("{SETTINGS}driftwoodReserveBytes={RESERVE_BYTES}");
@@ -106,6 +110,8 @@ pub struct Repairer {
     store: String,
     #[arg(long)]
     address: String,
+    #[arg(long)]
+    orphan_grace_ms: u64,
     #[command(flatten)]
     scrub: Scrub,
 }
@@ -119,7 +125,7 @@ impl Repairer {
         block_on(async {
             tokio::select! {
                 never = ledgers.keep_repaired(&self.address, scrub_pause) => match never {},
-                never = keep_collected(ledgers.catalog(), &self.dir) => match never {},
+                never = keep_collected(ledgers.catalog(), &self.dir, self.orphan_grace_ms) => match never {},
             }
         })
     }
