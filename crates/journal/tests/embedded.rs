@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use driftwood_encryption::{Keys, ciphertext_bytes};
 use driftwood_journal::contract::{self, assert_holds, commit, entry, positions};
-use driftwood_journal::{Error, Files, Journal, Memory};
+use driftwood_journal::{Error, Files, Journal, LogWriter, Memory};
 use driftwood_protocol::Boot;
 use tempfile::TempDir;
 
@@ -23,8 +23,8 @@ async fn files_keep_the_contract() {
     contract::check(Arc::new(Files::open(dir.path()).unwrap())).await;
 }
 
-/// A log of five entries whose writer has crashed, and the directory of its ledger.
-async fn crashed(dir: &TempDir) -> (Journal, PathBuf) {
+/// An empty log, and the directory of its ledger.
+async fn begun(dir: &TempDir) -> (Journal, LogWriter, PathBuf) {
     let metadata = Arc::new(driftwood_metadata::Memory::new());
     let journal = Journal::open(
         &format!("file://{}", dir.path().display()),
@@ -33,16 +33,23 @@ async fn crashed(dir: &TempDir) -> (Journal, PathBuf) {
         Keys::for_tests(),
     )
     .unwrap();
-    commit(&mut journal.create(LOG).await.unwrap(), 0..5).await;
-    (journal, dir.path().join(format!("{LOG}-0")))
+    let writer = journal.create(LOG).await.unwrap();
+    (journal, writer, dir.path().join(format!("{LOG}-0")))
 }
 
-/// Flips a bit at the start of an entry. It, and the ledger's header before it, each follow a length
-/// and a checksum.
+/// A log of five entries whose writer has crashed, and the directory of its ledger.
+async fn crashed(dir: &TempDir) -> (Journal, PathBuf) {
+    let (journal, mut writer, ledger) = begun(dir).await;
+    commit(&mut writer, 0..5).await;
+    (journal, ledger)
+}
+
+/// Flips a bit at the start of an entry. It, and the ledger's header before it, each follow a record's
+/// header, which starts with a length.
 fn damage(path: PathBuf, position: usize) {
     let (mut bytes, stored) = (fs::read(&path).unwrap(), ciphertext_bytes(entry(0).len()));
     let header = u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize - 1;
-    let place = 8 + header + position * (8 + stored) + 8;
+    let place = 16 + header + position * (16 + stored) + 16;
     bytes[place] ^= 1;
     fs::write(path, bytes).unwrap();
 }
@@ -73,5 +80,23 @@ async fn damage_to_the_last_acknowledged_entry_is_not_taken_for_a_torn_write() {
     let dir = tempfile::tempdir().unwrap();
     let (journal, ledger) = crashed(&dir).await;
     damage(ledger.join("entries"), 4);
-    assert!(matches!(journal.seal(LOG).await, Err(Error::Corrupt(_))));
+    assert_eq!(journal.seal(LOG).await, Ok(positions(0..5)));
+    assert!(matches!(journal.read(LOG, positions(4..5)).await, Err(Error::Corrupt(_))));
+    assert_holds(&journal, LOG, 0..4).await;
+}
+
+#[tokio::test]
+async fn damage_in_the_middle_does_not_shorten_the_log_even_without_the_offsets() {
+    let dir = tempfile::tempdir().unwrap();
+    let (journal, mut writer, ledger) = begun(&dir).await;
+    for position in 0..5 {
+        commit(&mut writer, position..position + 1).await;
+    }
+    drop(writer);
+    fs::write(ledger.join("offsets"), []).unwrap();
+    damage(ledger.join("entries"), 1);
+    assert_eq!(journal.seal(LOG).await, Ok(positions(0..5)));
+    assert!(matches!(journal.read(LOG, positions(0..5)).await, Err(Error::Corrupt(_))));
+    fs::remove_file(ledger.join("offsets")).unwrap();
+    assert_holds(&journal, LOG, 2..5).await;
 }

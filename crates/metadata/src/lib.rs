@@ -71,7 +71,9 @@ pub enum Error {
 /// store to be reachable.
 pub fn open(url: &str, tls: Option<&Credentials>) -> Result<Arc<dyn Metadata>, Error> {
     match url.split_once("://") {
-        Some(("file", dir)) if dir.starts_with('/') => Ok(Arc::new(Files::open(dir.as_ref())?)),
+        Some(("file", dir)) if dir.starts_with('/') => {
+            Ok(Arc::new(Files::open(dir.as_ref())?.verified()?))
+        }
         Some(("zk", servers)) => Ok(Arc::new(ZooKeeper::new(servers.split(','))?.with_tls(tls))),
         _ => Err(Error::Invalid(format!("`{url}` is neither file:///DIR nor zk://HOST:PORT,..."))),
     }

@@ -32,7 +32,7 @@ async fn increment(store: &Files) -> Option<u64> {
 
 fn count_files(dir: &Path) -> usize {
     let dirs = fs::read_dir(dir).unwrap();
-    dirs.map(|dir| fs::read_dir(dir.unwrap().path()).unwrap().count()).sum()
+    dirs.map(|dir| fs::read_dir(dir.unwrap().path()).map_or(1, Iterator::count)).sum()
 }
 
 #[tokio::test]
@@ -63,6 +63,37 @@ async fn a_file_with_any_byte_changed_or_missing_is_reported_by_name() {
             let error = Files::open(dir.path()).unwrap().get("a").await.unwrap_err();
             assert!(error.to_string().ends_with("commits/1: the file is corrupt"), "{error}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_missing_file_is_reported_by_name_or_not_needed_and_nothing_is_written_over_it() {
+    const COMMITS: u64 = 260;
+    let dir = tempfile::tempdir().unwrap();
+    let store = Files::open(dir.path()).unwrap();
+    for _ in 0..COMMITS {
+        increment(&store).await.unwrap();
+    }
+    let lost_and_found = dir.path().join("lost");
+    for (name, is_needed) in [
+        ("commits/260", true),
+        ("commits/200", false),
+        ("committed", false),
+        // From here on, it is as after a power cut: `committed` says nothing.
+        ("commits/258", true),
+        ("snapshots/256", true),
+    ] {
+        let path = dir.path().join(name);
+        fs::rename(&path, &lost_and_found).unwrap();
+        let store = Files::open(dir.path()).unwrap();
+        if is_needed {
+            let error = store.commit(vec![put("a", "b", Expect::Absent)]).await.unwrap_err();
+            assert!(error.to_string().contains(name), "{error}");
+            let url = format!("file://{}", dir.path().display());
+            assert_eq!(driftwood_metadata::open(&url, None).err(), Some(error));
+            fs::rename(&lost_and_found, &path).unwrap();
+        }
+        assert_eq!(read_number(&store, "count").await.unwrap().0, COMMITS, "{name}");
     }
 }
 

@@ -1,31 +1,39 @@
 //! Finding records in a ledger's file, which may be growing, torn by a power cut, or damaged.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
+use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
 
-use super::{ENTRIES, OFFSETS, record};
+use super::{ENTRIES, OFFSETS, if_exists, record};
 
 const BUFFER_BYTES: usize = 128 << 10;
 const OFFSET_BYTES: u64 = 8;
 
 pub struct Reader {
     entries: BufReader<File>,
-    offsets: File,
+    offsets: Option<File>,
     /// How many entries have offsets. They were all synced, so none of them can be torn.
     indexed: u64,
     /// The number of the entry that `entries` is at.
     next: u64,
 }
 
+enum Step {
+    Entry(Bytes),
+    /// These entries were synced, but cannot be read.
+    Damaged(Range<u64>),
+    End,
+}
+
 impl Reader {
     pub fn open(dir: &Path) -> io::Result<Self> {
-        let offsets = File::open(dir.join(OFFSETS))?;
-        let indexed = offsets.metadata()?.len() / OFFSET_BYTES;
+        let offsets = if_exists(File::open(dir.join(OFFSETS)))?;
+        let size = offsets.as_ref().map(File::metadata).transpose()?.map_or(0, |it| it.len());
+        let indexed = size / OFFSET_BYTES;
         let entries = BufReader::with_capacity(BUFFER_BYTES, File::open(dir.join(ENTRIES))?);
         Ok(Self { entries, offsets, indexed, next: 0 })
     }
@@ -33,29 +41,35 @@ impl Reader {
     pub fn read(mut self, wanted: Range<u64>) -> io::Result<Vec<Bytes>> {
         self.skip_towards(wanted.start)?;
         let mut found = Vec::new();
-        while self.next < wanted.end
-            && let Some(entry) = self.next_entry()?
-        {
-            if self.next > wanted.start {
-                found.push(entry);
+        while self.next < wanted.end {
+            match self.step()? {
+                Step::Entry(entry) if self.next > wanted.start => found.push(entry),
+                Step::Damaged(lost) if lost.end > wanted.start => {
+                    let number = lost.start.max(wanted.start);
+                    let damage = format!("entry {number} was synced, but fails its checksum");
+                    return Err(io::Error::new(ErrorKind::InvalidData, damage));
+                }
+                Step::End => break,
+                Step::Entry(_) | Step::Damaged(_) => {}
             }
         }
         Ok(found)
     }
 
-    /// Counts the entries, and syncs any that the writer did not get to.
+    /// Counts the entries, damaged ones too, and syncs any that the writer did not get to.
     pub fn count_and_sync(mut self) -> io::Result<u64> {
         self.skip_towards(u64::MAX)?;
-        while self.next_entry()?.is_some() {}
+        while !matches!(self.step()?, Step::End) {}
         self.entries.get_ref().sync_data()?;
         Ok(self.next)
     }
 
     /// Moves as close to entry `target` as `offsets` truthfully can, and no further.
     fn skip_towards(&mut self, target: u64) -> io::Result<()> {
-        let Some(number) = self.indexed.min(target).checked_sub(1) else { return Ok(()) };
+        let before = self.indexed.min(target).checked_sub(1);
+        let (Some(number), Some(offsets)) = (before, &self.offsets) else { return Ok(()) };
         let mut offset = [0; 8];
-        self.offsets.read_exact_at(&mut offset, number * OFFSET_BYTES)?;
+        offsets.read_exact_at(&mut offset, number * OFFSET_BYTES)?;
         if self.entries.seek(SeekFrom::Start(u64::from_le_bytes(offset))).is_ok()
             && record::decode(number, &mut self.entries)?.is_some()
         {
@@ -65,14 +79,54 @@ impl Reader {
         self.entries.rewind()
     }
 
-    fn next_entry(&mut self) -> io::Result<Option<Bytes>> {
-        let entry = record::decode(self.next, &mut self.entries)?;
-        // Taking damage for the end of the ledger would silently drop acknowledged entries.
-        if entry.is_none() && self.next < self.indexed {
-            let damage = format!("entry {} was synced, but fails its checksum", self.next);
-            return Err(io::Error::new(ErrorKind::InvalidData, damage));
+    fn step(&mut self) -> io::Result<Step> {
+        let (number, at) = (self.next, self.entries.stream_position()?);
+        if let Some(entry) = record::decode(number, &mut self.entries)? {
+            self.next += 1;
+            return Ok(Step::Entry(entry));
         }
-        self.next += u64::from(entry.is_some());
-        Ok(entry)
+        // Taking damage for the end of the ledger would silently drop acknowledged entries. Records
+        // beyond it prove nothing by themselves, as one write's blocks reach the disk in any order.
+        let mut rest = Vec::new();
+        self.entries.seek(SeekFrom::Start(at))?;
+        self.entries.read_to_end(&mut rest)?;
+        let mut later =
+            record::search(&rest, number).filter(|(_, it)| it.number > number).peekable();
+        let resumed = later.peek().map(|(offset, it)| (at + *offset as u64, it.number));
+        if number >= self.indexed && !later.any(|(_, it)| it.synced > number) {
+            return Ok(Step::End);
+        }
+        // A live writer may have got to it only just now.
+        self.entries.seek(SeekFrom::Start(at))?;
+        if let Some(entry) = record::decode(number, &mut self.entries)? {
+            self.next += 1;
+            return Ok(Step::Entry(entry));
+        }
+        let (offset, next) = resumed.unwrap_or((at + rest.len() as u64, self.indexed));
+        self.entries.seek(SeekFrom::Start(offset))?;
+        self.next = next;
+        Ok(Step::Damaged(number..next))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_in_the_last_write_is_the_end_and_one_in_an_earlier_write_is_not() {
+        // Three writes, of two entries each.
+        for (torn, count) in [(0, 6), (1, 6), (3, 6), (4, 4), (5, 5)] {
+            let (dir, mut bytes) = (tempfile::tempdir().unwrap(), Vec::new());
+            for number in 0..6 {
+                let start = bytes.len();
+                record::encode(number, number / 2 * 2, b"entry", &mut bytes);
+                if number == torn {
+                    bytes[start..].fill(0);
+                }
+            }
+            std::fs::write(dir.path().join(ENTRIES), bytes).unwrap();
+            assert_eq!(Reader::open(dir.path()).unwrap().count_and_sync().unwrap(), count);
+        }
     }
 }

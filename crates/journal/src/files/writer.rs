@@ -78,9 +78,10 @@ impl Appender {
         while let Ok(first) = queue.recv() {
             records.clear();
             offsets.clear();
+            let synced = self.count;
             for entry in std::iter::once(first).chain(queue.try_iter()) {
                 offsets.extend((self.end + records.len() as u64).to_le_bytes());
-                record::encode(self.count, &entry, &mut records);
+                record::encode(self.count, synced, &entry, &mut records);
                 self.count += 1;
                 if records.len() >= GROUP_BYTES {
                     break;

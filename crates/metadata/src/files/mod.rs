@@ -7,6 +7,7 @@
 //! ```text
 //! commits/N      the Nth change; linked into place complete and synced
 //! snapshots/N    the whole table after N commits
+//! committed      the number of some commit that is durable; never synced, so only a lower bound
 //! scratch/       files being written
 //! ```
 //!
@@ -14,7 +15,11 @@
 //! freed name for the end of the sequence. So commits are deleted only up to the *horizon*, which
 //! the newest snapshot determines and which never moves back. Whoever has looked at a commit's name
 //! checks afterwards that it is still above the horizon.
+//!
+//! A file that has been lost would look like the end of the sequence too. So a reader first notes how
+//! many commits there are sure to be, and reports the one that keeps it from getting that far.
 
+mod lower_bound;
 mod numbered_dir;
 
 use std::path::Path;
@@ -24,6 +29,7 @@ use std::{fs, io};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
+use self::lower_bound::LowerBound;
 use self::numbered_dir::{NumberedDir, Staged};
 use crate::op::{validate_commit, validate_key};
 use crate::table::Table;
@@ -47,6 +53,12 @@ impl Files {
             Error::Unavailable(format!("cannot open {}: {error}", dir.display()))
         })?;
         Ok(Self { replica: Arc::new(Mutex::new(replica)), turn: Arc::default() })
+    }
+
+    /// Reads the whole store, so that a node names a lost or corrupt file when it starts.
+    pub(crate) fn verified(self) -> Result<Self, Error> {
+        let read = self.replica.lock().catch_up().map(drop);
+        read.map(|()| self).map_err(|error| Error::Unavailable(error.to_string()))
     }
 
     async fn with_replica<T: Send + 'static>(
@@ -92,6 +104,7 @@ impl Metadata for Files {
 struct Replica {
     commits: NumberedDir,
     snapshots: NumberedDir,
+    committed: LowerBound,
     table: Table,
 }
 
@@ -102,13 +115,14 @@ impl Replica {
         Ok(Self {
             commits: NumberedDir::open(dir.join("commits"), scratch.clone())?,
             snapshots: NumberedDir::open(dir.join("snapshots"), scratch)?,
+            committed: LowerBound::open(&dir.join("committed"))?,
             table: Table::default(),
         })
     }
 
     /// The last commit that may have been deleted.
     fn horizon(&self) -> io::Result<u64> {
-        Ok(self.snapshots.newest()?.unwrap_or(0).saturating_sub(SNAPSHOT_EVERY))
+        Ok(horizon_of(self.snapshots.newest()?.unwrap_or(0)))
     }
 
     /// The table as of some moment during the call, and durable.
@@ -116,15 +130,21 @@ impl Replica {
         // After any error the table is rebuilt, since it may hold commits that were never checked.
         let mut table = std::mem::take(&mut self.table);
         let known = table.commits();
+        let listed = if known == 0 { self.commits.newest()? } else { None };
+        let at_least = self.committed.get().max(listed.unwrap_or(0));
         loop {
             let from = table.commits();
             while let Some(change) = self.commits.read(table.commits() + 1)? {
                 table.apply(change);
             }
-            if from >= self.horizon()? {
+            let snapshot = self.snapshots.newest()?.unwrap_or(0);
+            if from >= horizon_of(snapshot) && table.commits() >= snapshot {
                 break;
             }
             table = self.snapshots.read_newest()?.unwrap_or_default();
+        }
+        if table.commits() < at_least {
+            return Err(self.missing(table.commits() + 1, at_least));
         }
         if table.commits() != known {
             // The writer may not have synced its link yet, and what is read must not be lost.
@@ -132,6 +152,20 @@ impl Replica {
         }
         self.table = table;
         Ok(&self.table)
+    }
+
+    fn missing(&self, number: u64, newest: u64) -> io::Error {
+        let (commit, snapshot) = (self.commits.path(number), newest - newest % SNAPSHOT_EVERY);
+        let what = match snapshot >= number {
+            true => {
+                format!("{} and {} are", self.snapshots.path(snapshot).display(), commit.display())
+            }
+            false => format!("{} is", commit.display()),
+        };
+        io::Error::other(format!(
+            "{what} missing, though {newest} commits were made\n\
+             help: put back what is missing, perhaps from lost+found; the store has no other copy"
+        ))
     }
 
     fn commit(&mut self, ops: &[Op]) -> io::Result<Result<Vec<Version>, Error>> {
@@ -156,6 +190,7 @@ impl Replica {
                 ));
             }
             self.commits.sync()?;
+            self.committed.set(number);
             self.table.apply(change);
             if number.is_multiple_of(SNAPSHOT_EVERY) {
                 self.compact()?;
@@ -173,4 +208,8 @@ impl Replica {
         self.commits.delete_through(number - SNAPSHOT_EVERY)?;
         self.commits.sweep_scratch()
     }
+}
+
+fn horizon_of(newest_snapshot: u64) -> u64 {
+    newest_snapshot.saturating_sub(SNAPSHOT_EVERY)
 }

@@ -79,7 +79,7 @@ impl NumberedDir {
         self.newest()?.map_or(Ok(None), |number| self.read(number))
     }
 
-    /// For a directory of a few files only: those are listed by one system call, and so atomically.
+    /// Only a few files are listed by one system call, and so atomically. Of more, it may miss some.
     pub fn newest(&self) -> io::Result<Option<u64>> {
         Ok(self.numbers()?.into_iter().max())
     }
@@ -108,7 +108,7 @@ impl NumberedDir {
         Ok(numbers)
     }
 
-    fn path(&self, number: u64) -> PathBuf {
+    pub fn path(&self, number: u64) -> PathBuf {
         self.dir.join(number.to_string())
     }
 }
