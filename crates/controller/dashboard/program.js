@@ -10,7 +10,7 @@ let shown;
 byId("migrate").addEventListener("submit", (event) => {
   event.preventDefault();
   const to = event.target.elements.to.value || null;
-  command(`migrate ${shown.name}`, `${shown.path}/migrate`, { to, from_epoch: shown.epoch });
+  command(`migrate ${shown.name}`, `${shown.path}/migrate?id=${shown.id}`, { to, from_epoch: shown.epoch });
 });
 
 export async function refresh(nodes, name) {

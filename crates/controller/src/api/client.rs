@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::control::Binding;
-use driftwood_protocol::{Boot, Offset, Position};
+use driftwood_protocol::{Boot, Offset, Position, ProgramId};
 use driftwood_tls::Connector;
 use futures::future::select_ok;
 use http::header::AUTHORIZATION;
@@ -52,6 +52,26 @@ pub struct Console {
     pub bytes: Bytes,
     /// Whether that was the last.
     pub has_ended: bool,
+}
+
+/// The program that a command is for: one that has been seen, or whichever has a name when the
+/// command begins.
+#[derive(Clone, Copy, Debug)]
+pub struct Target<'a> {
+    name: &'a str,
+    id: Option<ProgramId>,
+}
+
+impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
+    fn from(name: &'a T) -> Self {
+        Self { name: name.as_ref(), id: None }
+    }
+}
+
+impl<'a> From<&'a ProgramView> for Target<'a> {
+    fn from(program: &'a ProgramView) -> Self {
+        Self { name: &program.name, id: Some(program.id) }
+    }
 }
 
 impl Client {
@@ -159,46 +179,55 @@ impl Client {
 
     /// Returns once the program is live on `to`, or on any other executor.
     pub async fn migrate(&self, name: &str, to: Option<String>) -> Result<ProgramView, Refusal> {
-        let from_epoch = Some(self.inspect(name).await?.program.epoch);
-        let body = to_json(&Migrate { to, from_epoch });
-        parse(&self.call(Method::POST, &program_path(name, "/migrate")?, body).await?)
+        let program = self.inspect(name).await?.program;
+        let body = to_json(&Migrate { to, from_epoch: Some(program.epoch) });
+        self.act_on(&program, "/migrate", body).await
     }
 
     /// Returns once the program is live with its app's latest deployment.
-    pub async fn upgrade(&self, name: &str, upgrade: &Upgrade) -> Result<ProgramView, Refusal> {
-        parse(&self.call(Method::POST, &program_path(name, "/upgrade")?, to_json(upgrade)).await?)
+    pub async fn upgrade(
+        &self,
+        program: impl Into<Target<'_>>,
+        upgrade: &Upgrade,
+    ) -> Result<ProgramView, Refusal> {
+        self.act_on(program, "/upgrade", to_json(upgrade)).await
     }
 
     /// Returns once a fork of the program, called `child`, is live or has ended.
     pub async fn fork(&self, name: &str, child: String) -> Result<Forked, Refusal> {
         let fork = Fork { name: child, request: Some(format!("{:032x}", rand::random::<u128>())) };
-        parse(&self.call(Method::POST, &program_path(name, "/fork")?, to_json(&fork)).await?)
+        self.act_on(name, "/fork", to_json(&fork)).await
     }
 
     /// Returns once the program has ended.
     pub async fn stop(&self, name: &str) -> Result<ProgramView, Refusal> {
-        parse(&self.call(Method::POST, &program_path(name, "/stop")?, Bytes::new()).await?)
+        self.act_on(name, "/stop", Bytes::new()).await
     }
 
     /// Returns once a failed or diverged program is live, or has ended again.
     pub async fn retry(&self, name: &str) -> Result<ProgramView, Refusal> {
-        let body = to_json(&Retry { from_epoch: Some(self.inspect(name).await?.program.epoch) });
-        parse(&self.call(Method::POST, &program_path(name, "/retry")?, body).await?)
+        let program = self.inspect(name).await?.program;
+        self.act_on(&program, "/retry", to_json(&Retry { from_epoch: Some(program.epoch) })).await
     }
 
     /// Gives a program a new URL. The old one opens nothing any more, and its connections are closed.
     pub async fn rotate_url(&self, name: &str) -> Result<ProgramView, Refusal> {
-        parse(&self.call(Method::POST, &program_path(name, "/rotate-url")?, Bytes::new()).await?)
+        self.act_on(name, "/rotate-url", Bytes::new()).await
     }
 
     /// Removes a program that has ended.
-    pub async fn remove(&self, name: &str) -> Result<(), Refusal> {
-        self.call(Method::DELETE, &program_path(name, "")?, Bytes::new()).await.map(drop)
+    pub async fn remove(&self, program: impl Into<Target<'_>>) -> Result<(), Refusal> {
+        let path = self.path_to(program.into(), "").await?;
+        self.call(Method::DELETE, &path, Bytes::new()).await.map(drop)
     }
 
     /// The program's output from an offset on. It waits while the program is between executors.
-    pub async fn console(&self, name: &str, from: Offset) -> Result<Console, Refusal> {
-        let path = program_path(name, &format!("/logs?from={from}"))?;
+    pub async fn console(
+        &self,
+        program: impl Into<Target<'_>>,
+        from: Offset,
+    ) -> Result<Console, Refusal> {
+        let path = format!("{}&from={from}", self.path_to(program.into(), "/logs").await?);
         let (head, bytes) = self.call(Method::GET, &path, Bytes::new()).await?.into_parts();
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         let from =
@@ -248,11 +277,16 @@ impl Client {
         binding: &Binding,
     ) -> Result<(), Refusal> {
         check_name("a secret", name)?;
+        let id = match program {
+            Some(program) => Some(self.resolve(program.into()).await?.to_string()),
+            None => None,
+        };
         let apps = binding.apps.iter().map(|app| ("app", app.clone()));
         let hosts = binding.hosts.iter().map(|host| ("host", host.to_string()));
         let query = url::form_urlencoded::Serializer::new(String::new())
             .extend_pairs(apps.chain(hosts))
             .extend_pairs(program.map(|program| ("program", program)))
+            .extend_pairs(id.map(|id| ("id", id)))
             .finish();
         self.call(Method::PUT, &format!("/v1/secrets/{name}?{query}"), value.into()).await.map(drop)
     }
@@ -266,8 +300,31 @@ impl Client {
     /// Deletes one program's secret.
     pub async fn remove_secret_of(&self, program: &str, name: &str) -> Result<(), Refusal> {
         check_name("a secret", name).and(check_name("a program", program))?;
-        let path = format!("/v1/secrets/{name}?program={program}");
+        let id = self.resolve(program.into()).await?;
+        let path = format!("/v1/secrets/{name}?program={program}&id={id}");
         self.call(Method::DELETE, &path, Bytes::new()).await.map(drop)
+    }
+
+    /// A command is repeated until its result is known, by when a later program may have the name.
+    /// So the name is looked up once, and every attempt carries the id.
+    async fn resolve(&self, program: Target<'_>) -> Result<ProgramId, Refusal> {
+        match program.id {
+            Some(id) => Ok(id),
+            None => Ok(self.inspect(program.name).await?.program.id),
+        }
+    }
+
+    async fn path_to(&self, program: Target<'_>, rest: &str) -> Result<String, Refusal> {
+        Ok(format!("{}?id={}", program_path(program.name, rest)?, self.resolve(program).await?))
+    }
+
+    async fn act_on<T: DeserializeOwned>(
+        &self,
+        program: impl Into<Target<'_>>,
+        action: &str,
+        body: Bytes,
+    ) -> Result<T, Refusal> {
+        parse(&self.call(Method::POST, &self.path_to(program.into(), action).await?, body).await?)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Refusal> {

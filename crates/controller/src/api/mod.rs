@@ -42,7 +42,7 @@ use driftwood_journal::Journal;
 use driftwood_tls::Connector;
 
 pub use self::access::Access;
-pub use self::client::{Client, Console};
+pub use self::client::{Client, Console, Target};
 use self::compile_queue::CompileQueue;
 pub use self::deploy::{Compiler, Upload};
 pub use self::server::serve;

@@ -26,14 +26,32 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
         .map_err(|error| RefusalKind::Invalid.because(format!("cannot read the request: {error}")))
 }
 
+/// The query of a call that names a program.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Which {
+    /// The program that the caller knew by that name.
+    id: Option<ProgramId>,
+}
+
+impl Which {
+    fn only(self, command: Command) -> Command {
+        match self.id {
+            Some(id) => Command::On(id, Box::new(command)),
+            None => command,
+        }
+    }
+}
+
 impl Api {
     async fn carry_out(&self, command: Command) -> Done {
         self.handle.command(command).await.map(|_| StatusCode::NO_CONTENT)
     }
 
-    async fn carry_out_on(&self, name: &str, command: Command) -> Reply<ProgramView> {
-        self.handle.command(command).await?;
-        Ok(Json(self.handle.inspect(name).await?.program))
+    async fn carry_out_on(&self, name: &str, which: Which, command: Command) -> Reply<ProgramView> {
+        self.handle.command(which.only(command)).await?;
+        let program = self.handle.inspect(name).await?.program;
+        let is_same = which.id.is_none_or(|id| id == program.id);
+        is_same.then_some(Json(program)).ok_or_else(|| Refusal::replaced(name))
     }
 }
 
@@ -69,7 +87,7 @@ pub async fn programs(State(api): State<Api>) -> Reply<Vec<ProgramView>> {
 
 pub async fn start(State(api): State<Api>, body: Bytes) -> Reply<ProgramView> {
     let start: Start = parse(&body)?;
-    api.carry_out_on(&start.name.clone(), Command::Start(start)).await
+    api.carry_out_on(&start.name.clone(), Which { id: None }, Command::Start(start)).await
 }
 
 pub async fn inspect(State(api): State<Api>, Path(name): Path<String>) -> Reply<Inspection> {
@@ -83,29 +101,40 @@ pub async fn streams(State(api): State<Api>, Path(name): Path<String>) -> Reply<
     }
 }
 
-pub async fn remove(State(api): State<Api>, Path(name): Path<String>) -> Done {
-    api.carry_out(Command::Remove(name)).await
+pub async fn remove(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Done {
+    api.carry_out(which.only(Command::Remove(name))).await
 }
 
 pub async fn migrate(
     State(api): State<Api>,
     Path(name): Path<String>,
+    Query(which): Query<Which>,
     body: Bytes,
 ) -> Reply<ProgramView> {
-    api.carry_out_on(&name, Command::Migrate(name.clone(), parse(&body)?)).await
+    api.carry_out_on(&name, which, Command::Migrate(name.clone(), parse(&body)?)).await
 }
 
 pub async fn upgrade(
     State(api): State<Api>,
     Path(name): Path<String>,
+    Query(which): Query<Which>,
     body: Bytes,
 ) -> Reply<ProgramView> {
-    api.carry_out_on(&name, Command::Upgrade(name.clone(), parse(&body)?)).await
+    api.carry_out_on(&name, which, Command::Upgrade(name.clone(), parse(&body)?)).await
 }
 
-pub async fn fork(State(api): State<Api>, Path(name): Path<String>, body: Bytes) -> Reply<Forked> {
+pub async fn fork(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+    body: Bytes,
+) -> Reply<Forked> {
     let fork: Fork = parse(&body)?;
-    api.handle.command(Command::Fork(name, fork.clone())).await?;
+    api.handle.command(which.only(Command::Fork(name, fork.clone()))).await?;
     let Inspection { program, history, .. } = api.handle.inspect(&fork.name).await?;
     let rescue = history.parent().and_then(|parent| parent.rescue.clone());
     let (effects, unlisted_effects) =
@@ -113,20 +142,29 @@ pub async fn fork(State(api): State<Api>, Path(name): Path<String>, body: Bytes)
     Ok(Json(Forked { program, effects, unlisted_effects }))
 }
 
-pub async fn stop(State(api): State<Api>, Path(name): Path<String>) -> Reply<ProgramView> {
-    api.carry_out_on(&name, Command::Stop(name.clone())).await
+pub async fn stop(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Reply<ProgramView> {
+    api.carry_out_on(&name, which, Command::Stop(name.clone())).await
 }
 
-pub async fn rotate_url(State(api): State<Api>, Path(name): Path<String>) -> Reply<ProgramView> {
-    api.carry_out_on(&name, Command::RotateUrl(name.clone())).await
+pub async fn rotate_url(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Reply<ProgramView> {
+    api.carry_out_on(&name, which, Command::RotateUrl(name.clone())).await
 }
 
 pub async fn retry(
     State(api): State<Api>,
     Path(name): Path<String>,
+    Query(which): Query<Which>,
     body: Bytes,
 ) -> Reply<ProgramView> {
-    api.carry_out_on(&name, Command::Retry(name.clone(), parse(&body)?)).await
+    api.carry_out_on(&name, which, Command::Retry(name.clone(), parse(&body)?)).await
 }
 
 #[derive(Deserialize)]
@@ -138,10 +176,11 @@ pub struct LogsQuery {
 pub async fn logs(
     State(api): State<Api>,
     Path(name): Path<String>,
+    Query(which): Query<Which>,
     Query(LogsQuery { from }): Query<LogsQuery>,
 ) -> Result<Response, Refusal> {
     let ((from, bytes), has_ended) =
-        match api.handle.command(Command::ReadConsole(name, from)).await? {
+        match api.handle.command(which.only(Command::ReadConsole(name, from))).await? {
             Answer::ConsoleStored(id) => (stored_console(&api.store, id, from).await?, true),
             Answer::Console(from, bytes) if !bytes.is_empty() => ((from, bytes.into()), false),
             _ => ((from, Bytes::new()), false),
@@ -210,6 +249,7 @@ pub async fn secrets(State(api): State<Api>) -> Reply<Vec<SecretView>> {
 pub async fn set_secret(
     State(api): State<Api>,
     Path(name): Path<String>,
+    Query(which): Query<Which>,
     Query(query): Query<Vec<(String, String)>>,
     value: String,
 ) -> Done {
@@ -220,6 +260,7 @@ pub async fn set_secret(
             "app" => binding.apps.insert(text),
             "host" => binding.hosts.insert(text.parse().map_err(invalid)?),
             "program" => program.replace(text).is_none(),
+            "id" => continue,
             _ => {
                 let known = "`app`, `program` and `host`";
                 return Err(invalid(format!("a secret is bound by {known}, not `{key}`")));
@@ -230,23 +271,24 @@ pub async fn set_secret(
         Some(program) => Command::SetProgramSecret(program, name, Secret(value), binding),
         None => Command::SetSecret(name, Secret(value), binding),
     };
-    api.carry_out(command).await
+    api.carry_out(which.only(command)).await
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SecretOwner {
     program: Option<String>,
+    id: Option<ProgramId>,
 }
 
 pub async fn remove_secret(
     State(api): State<Api>,
     Path(name): Path<String>,
-    Query(SecretOwner { program }): Query<SecretOwner>,
+    Query(SecretOwner { program, id }): Query<SecretOwner>,
 ) -> Done {
     let command = match program {
         Some(program) => Command::RemoveProgramSecret(program, name),
         None => Command::RemoveSecret(name),
     };
-    api.carry_out(command).await
+    api.carry_out(Which { id }.only(command)).await
 }

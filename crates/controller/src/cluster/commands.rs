@@ -1,7 +1,8 @@
 //! What operators ask for. Each command changes what is wanted, then waits for a goal.
 //!
 //! All are safe to repeat, because a caller whose leader died cannot know how far it got. At worst a
-//! URL is rotated twice.
+//! URL is rotated twice. A name may be another program's by the time of a repeat, so such a caller
+//! also gives [the id](Command::On).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,6 +75,28 @@ pub enum Command {
     ReadConsole(String, Offset),
     /// List the program's connections and effects.
     ListStreams(String),
+    /// Carry out a command that names a program, unless that name is no longer this program's.
+    On(ProgramId, Box<Command>),
+}
+
+impl Command {
+    /// The name of the program that it acts on or reads.
+    fn program(&self) -> Option<&str> {
+        match self {
+            Self::Migrate(name, _)
+            | Self::Upgrade(name, _)
+            | Self::Fork(name, _)
+            | Self::Stop(name)
+            | Self::Remove(name)
+            | Self::Retry(name, _)
+            | Self::SetProgramSecret(name, ..)
+            | Self::RemoveProgramSecret(name, _)
+            | Self::RotateUrl(name)
+            | Self::ReadConsole(name, _)
+            | Self::ListStreams(name) => Some(name),
+            _ => None,
+        }
+    }
 }
 
 /// The result of a [`Command`].
@@ -91,7 +114,7 @@ pub enum Answer {
 
 impl Cluster {
     pub(super) fn handle_command(&mut self, request: RequestId, command: Command) {
-        match self.check_capacity(&command).and_then(|()| self.begin(request, command)) {
+        match self.begin(request, command) {
             Ok(goal) => self.await_goal(request, goal),
             Err(refusal) => self.outputs.push_back(Output::Reply(request, Err(refusal))),
         }
@@ -108,7 +131,14 @@ impl Cluster {
     }
 
     fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
+        if !matches!(command, Command::On(..)) {
+            self.check_capacity(&command)?;
+        }
         match command {
+            Command::On(id, command) => {
+                self.check_name_is_its(id, &command)?;
+                self.begin(request, *command)
+            }
             Command::Reserve(module) => Ok(Goal::Reserved(module)),
             Command::Deploy(app) => self.deploy(app),
             Command::Start(start) => self.start(start).map(Goal::Live),
@@ -160,6 +190,17 @@ impl Cluster {
                 let order = |program| Order::ListStreams { request: request.0, program };
                 self.ask_owner(&name, order).map(Goal::Streams)
             }
+        }
+    }
+
+    fn check_name_is_its(&self, id: ProgramId, command: &Command) -> Result<(), Refusal> {
+        let Some(name) = command.program() else { return Ok(()) };
+        // A fork that has been made needs its parent no more.
+        let is_done = matches!(command, Command::Fork(_, Fork { name, request })
+            if matches!(self.check_new_name(name, request.as_ref()), Ok(Some(_))));
+        match self.names.get(name) {
+            Some(&other) if other != id && !is_done => Err(Refusal::replaced(name)),
+            _ => Ok(()),
         }
     }
 

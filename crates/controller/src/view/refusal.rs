@@ -56,6 +56,13 @@ impl RefusalKind {
 }
 
 impl Refusal {
+    /// For a command whose program is gone, when a later one has its name.
+    pub(crate) fn replaced(name: &str) -> Self {
+        RefusalKind::NotFound.because(format!(
+            "`{name}` was removed meanwhile, and that is now another program's name"
+        ))
+    }
+
     /// Adds advice.
     #[must_use]
     pub fn help(self, help: impl Into<String>) -> Self {

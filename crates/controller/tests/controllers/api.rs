@@ -6,15 +6,17 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use driftwood_controller::api::{self, Access, Client, Compiler, StoreHealth, Upload, router};
-use driftwood_controller::view::{ProgramState, RefusalKind, Start};
+use driftwood_controller::view::{ProgramState, RefusalKind, Start, Upgrade};
 use driftwood_metadata::Metadata;
 use driftwood_net::{Network, Tcp};
-use driftwood_protocol::control::Secret;
+use driftwood_protocol::control::{Binding, Secret};
 use driftwood_protocol::{ModuleHash, Offset};
 use driftwood_tls::Connector;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::rig::{Rig, Running, until};
 
@@ -172,4 +174,75 @@ async fn calls_through_a_follower_outlive_the_leader() {
     assert_eq!(client.remove("p0").await.unwrap_err().kind, RefusalKind::NotFound);
     until("its data is gone", async || rig.store.list(&id.prefix()).await.unwrap().is_empty())
         .await;
+}
+
+/// Passes connections on to `api`, and returns its own URL. Each request that is no `GET` is first
+/// announced, and held until the announcement is dropped.
+async fn hold_commands(api: String) -> (String, mpsc::UnboundedReceiver<oneshot::Sender<()>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (announce, announced) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            let server = TcpStream::connect(api.trim_start_matches("http://")).await.unwrap();
+            let ((mut requests, mut to_caller), (mut answers, mut to_server)) =
+                (caller.into_split(), server.into_split());
+            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_caller).await });
+            let announce = announce.clone();
+            tokio::spawn(async move {
+                let mut bytes = vec![0; 1 << 16];
+                while let Ok(count @ 1..) = requests.read(&mut bytes).await {
+                    if ["POST ", "PUT ", "DELETE "]
+                        .iter()
+                        .any(|it| bytes.starts_with(it.as_bytes()))
+                    {
+                        let (hold, released) = oneshot::channel();
+                        _ = announce.send(hold);
+                        _ = released.await;
+                    }
+                    _ = to_server.write_all(&bytes[..count]).await;
+                }
+            });
+        }
+    });
+    (url, announced)
+}
+
+/// A request that is held up is the same to the controller as one that is repeated.
+#[tokio::test]
+async fn a_command_that_arrives_late_leaves_the_next_program_of_that_name_alone() {
+    let rig = Rig::new();
+    let (_running, url) = serve(&rig, "c0", Arc::default()).await;
+    let (slow_url, mut held) = hold_commands(url.clone()).await;
+    let (direct, slow) = (client(&[&url]), client(&[&slow_url]));
+    let _executor = rig.executor(1);
+    until("it joins", async || direct.status().await.unwrap().executors_up == 1).await;
+    direct.deploy(&upload("m")).await.unwrap();
+    let start = || direct.start(Start { app: "chat".into(), name: "p".into(), ..Start::default() });
+    start().await.unwrap();
+
+    let (upgrade, binding) = (Upgrade::default(), Binding::default());
+    let commands = [
+        slow.stop("p").map_ok(drop).boxed_local(),
+        slow.remove("p").boxed_local(),
+        slow.migrate("p", None).map_ok(drop).boxed_local(),
+        slow.upgrade("p", &upgrade).map_ok(drop).boxed_local(),
+        slow.fork("p", "q".into()).map_ok(drop).boxed_local(),
+        slow.retry("p").map_ok(drop).boxed_local(),
+        slow.rotate_url("p").map_ok(drop).boxed_local(),
+        slow.set_secret_of(Some("p"), "KEY", "value".into(), &binding).boxed_local(),
+        slow.remove_secret_of("p", "KEY").boxed_local(),
+    ];
+    for command in commands {
+        let replace = async {
+            let _hold = held.recv().await;
+            direct.stop("p").await.unwrap();
+            direct.remove("p").await.unwrap();
+            start().await.unwrap()
+        };
+        let (outcome, successor) = tokio::join!(command, replace);
+        let refusal = outcome.unwrap_err();
+        assert!(refusal.error.contains("another program's name"), "{refusal:?}");
+        assert_eq!(direct.programs().await.unwrap(), [successor]);
+    }
 }

@@ -201,6 +201,6 @@ async fn build(dir: &Path) -> anyhow::Result<()> {
 async fn delete(client: &Client, name: &str) -> anyhow::Result<()> {
     match client.stop(name).await {
         Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(()),
-        stopped => Ok(stopped.map(|_| client.remove(name))?.await?),
+        stopped => Ok(client.remove(&stopped?).await?),
     }
 }

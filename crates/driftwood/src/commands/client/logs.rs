@@ -23,10 +23,10 @@ pub struct Args {
 impl Args {
     /// Offsets are part of the program's state, so whichever executor answers, no byte comes twice.
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let mut next = None;
+        let (program, mut next) = (client.inspect(&self.name).await?.program, None);
         loop {
             let Console { from, bytes, has_ended } =
-                match client.console(&self.name, next.unwrap_or_default()).await {
+                match client.console(&program, next.unwrap_or_default()).await {
                     Err(refusal) if self.follow && refusal.kind == RefusalKind::Pending => continue,
                     console => console?,
                 };

@@ -87,9 +87,12 @@ impl Args {
         loop {
             let room =
                 if roll.has_stopped() { 0 } else { usize::from(self.at_once) - under_way.len() };
-            under_way.extend(waiting.by_ref().take(room).map(async |program| {
-                (&program.name, client.upgrade(&program.name, upgrade).await)
-            }));
+            under_way.extend(
+                waiting
+                    .by_ref()
+                    .take(room)
+                    .map(async |program| (&program.name, client.upgrade(program, upgrade).await)),
+            );
             let Some((name, outcome)) = under_way.next().await else { break };
             roll.record(name, outcome);
             let text = format!(
