@@ -32,7 +32,12 @@ pub enum Encoding {
 
 /// Frames a socket. Connections between nodes begin with a [`handshake`](crate::handshake) instead.
 pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
-    let inbound = Inbound { reader: socket.reader, encoding, buffer: BytesMut::new() };
+    let inbound = Inbound {
+        reader: socket.reader,
+        encoding,
+        buffer: BytesMut::new(),
+        message_bytes_max: MESSAGE_BYTES_MAX,
+    };
     let outbound = Outbound {
         writer: socket.writer,
         encoding,
@@ -50,9 +55,15 @@ pub struct Inbound {
     reader: Box<dyn AsyncRead + Send + Unpin>,
     encoding: Encoding,
     buffer: BytesMut,
+    message_bytes_max: usize,
 }
 
 impl Inbound {
+    /// Refuses longer messages from now on, as soon as their length has come. `None` is the usual limit.
+    pub fn set_limit(&mut self, message_bytes_max: Option<usize>) {
+        self.message_bytes_max = message_bytes_max.unwrap_or(MESSAGE_BYTES_MAX);
+    }
+
     /// Waits for the next message. A closed connection is an error. Cancel safe.
     pub async fn recv<M: DeserializeOwned>(&mut self) -> io::Result<M> {
         loop {
@@ -75,7 +86,7 @@ impl Inbound {
             return Ok(None);
         };
         let length = u32::from_be_bytes(*length) as usize;
-        if length > MESSAGE_BYTES_MAX {
+        if length > self.message_bytes_max {
             return Err(invalid(format!("a message of {length} bytes is too long")));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
@@ -233,7 +244,12 @@ mod tests {
     fn holding(body: &[u8], encoding: Encoding) -> Inbound {
         let mut buffer = BytesMut::from(&u32::try_from(body.len()).unwrap().to_be_bytes()[..]);
         buffer.extend_from_slice(body);
-        Inbound { reader: Box::new(tokio::io::empty()), encoding, buffer }
+        Inbound {
+            reader: Box::new(tokio::io::empty()),
+            encoding,
+            buffer,
+            message_bytes_max: MESSAGE_BYTES_MAX,
+        }
     }
 
     proptest! {

@@ -31,6 +31,15 @@ use crate::{
 pub const LIST_ITEMS_MAX: usize = 4_096;
 /// The most assignments in one message. The API bounds the size of a spec.
 pub const ASSIGNMENTS_MAX: usize = 8;
+/// The longest greeting, and the longest message from an anchor.
+pub const SHORT_MESSAGE_BYTES_MAX: usize = 1 << 20;
+/// The longest name, rack, address or URL in a greeting. These go into records, and to every node.
+pub const LABEL_BYTES_MAX: usize = 300;
+
+/// Whether `text` may be a node's name, rack, address or URL.
+pub fn is_label(text: &str) -> bool {
+    (1..=LABEL_BYTES_MAX).contains(&text.len()) && !text.contains(char::is_control)
+}
 
 /// A duration as messages and records carry it.
 pub fn millis(duration: Duration) -> u64 {
@@ -60,6 +69,21 @@ pub enum Greeting {
 }
 
 impl Greeting {
+    /// Whether all its texts are [labels](is_label). The leader sifts ports by itself.
+    pub fn is_bounded(&self) -> bool {
+        match self {
+            Self::Node(Hello { name, rack, role, .. }) => {
+                let addresses = match role {
+                    Role::Executor => Vec::new(),
+                    Role::Anchor { link_address, url } => vec![link_address, url],
+                };
+                [name, rack].into_iter().chain(addresses).all(|text| is_label(text))
+            }
+            Self::Follower(_, name, _) => is_label(name),
+            Self::Successor(..) | Self::Ports(_) => true,
+        }
+    }
+
     /// The cluster that the caller belongs to, if it says.
     pub fn cluster(&self) -> Option<ClusterId> {
         match self {

@@ -17,6 +17,9 @@ use crate::view::Cause;
 /// When a whole fleet restarts, the first executor back must not be given everything.
 const AWAIT_EXECUTORS_FOR: Duration = Duration::from_millis(500);
 
+/// Every executor is sent a list of them all, in one message.
+const ANCHORS_MAX: usize = 1_024;
+
 pub struct Session {
     hello: Hello,
     state: SessionState,
@@ -102,7 +105,13 @@ impl Cluster {
     /// Ends the boot that had this name. If that one is still responsive, the new one has to wait:
     /// two processes under one name would otherwise evict each other for ever.
     fn claim_name(&mut self, hello: &Hello) -> bool {
-        let Some(old) = self.boot_named(&hello.name) else { return true };
+        let is_anchor = hello.role != Role::Executor;
+        if is_anchor && self.is_closed_to_anchors(&hello.name) {
+            return false;
+        }
+        let Some(old) = self.boot_named(&hello.name) else {
+            return !is_anchor || self.anchors.len() < ANCHORS_MAX;
+        };
         if self.presence(old).is_some_and(|presence| presence.is_responsive()) {
             return false;
         }
@@ -112,6 +121,14 @@ impl Cluster {
             self.declare_anchor_dead(old, Cause::Rebooted);
         }
         true
+    }
+
+    /// An anchor faces users, and its key is trusted least. Under an executor's name it could have
+    /// that one evicted, or keep it from coming back.
+    fn is_closed_to_anchors(&self, name: &str) -> bool {
+        let mut known = self.boots.values().filter_map(|record| record.hello.as_ref());
+        known.any(|hello| hello.name == name && hello.role == Role::Executor)
+            || self.settings.controllers.contains_key(name)
     }
 
     fn register_boot(&mut self, hello: &Hello) {

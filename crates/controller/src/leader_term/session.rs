@@ -5,12 +5,14 @@ use std::io;
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, Socket, handshake};
-use driftwood_protocol::control::{AnchorOrder, Down, Greeting, Hello, Order, Role, Up};
+use driftwood_protocol::control::{
+    AnchorOrder, Down, Greeting, Hello, Order, Role, SHORT_MESSAGE_BYTES_MAX, Up,
+};
 use driftwood_protocol::timeouts::{SESSION_SILENCE_MAX, VITALS_EVERY};
 use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::cluster::{DisconnectReason, Input, SessionId};
@@ -74,6 +76,7 @@ pub async fn run(
     let greeted = async {
         let (mut inbound, outbound) =
             handshake(socket, Encoding::Json, FormatRange::only(format)).await?;
+        inbound.set_limit(Some(SHORT_MESSAGE_BYTES_MAX));
         io::Result::Ok((inbound.recv::<Greeting>().await?, inbound, outbound))
     };
     let Ok(Ok((greeting, mut inbound, mut outbound))) = timeout(GREETING_TIMEOUT, greeted).await
@@ -84,12 +87,19 @@ pub async fn run(
         tracing::warn!("refusing a caller that acts as {role}: its certificate is for {roles}");
         return DisconnectReason::Deliberate;
     }
+    if !greeting.is_bounded() {
+        tracing::warn!(
+            "refusing a caller whose name, rack or address is empty, too long or no text"
+        );
+        return DisconnectReason::Deliberate;
+    }
     outbound.push(&Outgoing::Cluster(cluster));
     // The caller complains, with both ids. It calls many times a second, so we do not.
     if greeting.cluster().is_some_and(|theirs| theirs != cluster) {
         _ = timeout(GREETING_TIMEOUT, outbound.flush()).await;
         return DisconnectReason::Deliberate;
     }
+    let (is_backed_up, backlog) = watch::channel(false);
     let listen = async {
         match greeting {
             Greeting::Node(hello) => {
@@ -97,13 +107,16 @@ pub async fn run(
                 let is_executor = hello.role == Role::Executor;
                 _ = inbox.send(Incoming::Input(Input::Connected(id, hello))).await;
                 if is_executor {
-                    listen(inbound, inbox, |it| Incoming::Input(Input::Report(id, it))).await
+                    inbound.set_limit(None);
+                    listen(inbound, inbox, None, |it| Incoming::Input(Input::Report(id, it))).await
                 } else {
-                    listen(inbound, inbox, |it| Incoming::Input(Input::AnchorReport(id, it))).await
+                    let input = |it| Incoming::Input(Input::AnchorReport(id, it));
+                    listen(inbound, inbox, Some(backlog), input).await
                 }
             }
             Greeting::Follower(_, name, formats) => {
-                listen(inbound, inbox, |()| Incoming::Follower(id, name.clone(), formats)).await
+                listen(inbound, inbox, None, |()| Incoming::Follower(id, name.clone(), formats))
+                    .await
             }
             Greeting::Successor(_, successor) => {
                 _ = inbox.send(Incoming::Successor(successor)).await;
@@ -119,16 +132,22 @@ pub async fn run(
     tokio::select! {
         biased;
         reason = listen => reason,
-        () = send_messages(outbound, term, outgoing) => DisconnectReason::Deliberate,
+        () = send_messages(outbound, term, outgoing, is_backed_up) => DisconnectReason::Deliberate,
     }
 }
 
+/// An anchor's questions can be shorter than their answers. So none is read while there is a
+/// `backlog` of those, which an anchor that read slowly could otherwise grow without end.
 async fn listen<R: DeserializeOwned>(
     mut inbound: Inbound,
     inbox: &mpsc::Sender<Incoming>,
+    mut backlog: Option<watch::Receiver<bool>>,
     input: impl Fn(R) -> Incoming,
 ) -> DisconnectReason {
     loop {
+        if let Some(backlog) = &mut backlog {
+            _ = backlog.wait_for(|is_backed_up| !is_backed_up).await;
+        }
         match timeout(SESSION_SILENCE_MAX, inbound.recv()).await {
             Ok(Ok(Up::Message(report))) => _ = inbox.send(input(report)).await,
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
@@ -146,12 +165,14 @@ async fn send_messages(
     mut outbound: Outbound,
     term: Term,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
+    is_backed_up: watch::Sender<bool>,
 ) {
     let mut heartbeats = interval(VITALS_EVERY);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     outbound.push(&Outgoing::Leading(term));
     let mut last_read_at = Instant::now();
     while last_read_at.elapsed() < SESSION_SILENCE_MAX {
+        is_backed_up.send_if_modified(|was| std::mem::replace(was, outbound.is_full()) != *was);
         tokio::select! {
             biased;
             _ = heartbeats.tick() => outbound.push(&Outgoing::Leading(term)),
@@ -166,6 +187,7 @@ async fn send_messages(
                     }
                     // The reader decides how the connection ended, since a `Goodbye` may be waiting
                     // in the socket.
+                    is_backed_up.send_replace(false);
                     match std::future::pending::<Infallible>().await {}
                 }
                 last_read_at = Instant::now();

@@ -22,7 +22,7 @@ use crate::fakes::{FaultyMetadata, MemoryNetwork};
 pub const CLUSTER: ClusterId = ClusterId(1);
 
 pub struct Rig {
-    network: Arc<MemoryNetwork>,
+    pub network: Arc<MemoryNetwork>,
     pub metadata: Memory,
     pub journal: Journal,
     pub store: Store,

@@ -11,6 +11,7 @@ use driftwood_checkpoint::Store;
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
+use driftwood_protocol::control::{LABEL_BYTES_MAX, is_label};
 
 use crate::report::failure;
 use crate::security::Security;
@@ -19,14 +20,19 @@ use crate::security::Security;
 #[derive(Debug, clap::Args)]
 pub struct Identity {
     /// This node's name, unique in the cluster
-    #[arg(long)]
+    #[arg(long, value_parser = label)]
     pub name: String,
     /// The group of machines that may fail together with this one
-    #[arg(long, default_value = "rack-0")]
+    #[arg(long, default_value = "rack-0", value_parser = label)]
     pub rack: String,
     /// Where this node keeps its files
     #[arg(long, value_name = "DIR")]
     pub dir: PathBuf,
+}
+
+fn label(text: &str) -> Result<String, String> {
+    let problem = || format!("use 1 to {LABEL_BYTES_MAX} bytes, and no control characters");
+    is_label(text).then(|| text.to_owned()).ok_or_else(problem)
 }
 
 impl Identity {
