@@ -36,6 +36,12 @@ use crate::replacement::Outcome;
 use crate::report::failure;
 use crate::servers;
 
+/// Whether the file of this name in a cluster's directory is one of the cluster's own.
+pub fn owns(cluster: &ClusterFile, name: &str) -> bool {
+    ["cluster.json", layout::SECRETS_KEY, "certs", "logs", "embedded", "run"].contains(&name)
+        || cluster.nodes.iter().any(|node| node.name == name)
+}
+
 /// The right to start and stop a cluster's nodes. Other commands wait while it is held.
 #[derive(Debug)]
 pub struct Locked {

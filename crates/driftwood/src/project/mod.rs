@@ -4,6 +4,7 @@
 
 mod compile;
 mod embedded;
+mod files;
 mod python;
 mod sdk;
 mod sources;
@@ -15,6 +16,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use driftwood_controller::Manifest;
 
+pub use self::files::read_files;
 pub use self::sources::Sources;
 use crate::report::{Help, failure};
 

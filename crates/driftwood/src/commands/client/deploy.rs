@@ -32,8 +32,7 @@ impl Built {
         let (text, Manifest { name, module, files, .. }) = project::read_built(path)?;
         let cannot_read = |path: &Path| format!("cannot read {}", path.display());
         let wasm = fs::read(&module).with_context(|| cannot_read(&module))?;
-        let files =
-            files.map(|dir| Files::read(&dir).with_context(|| cannot_read(&dir))).transpose()?;
+        let files = files.map(|dir| project::read_files(path, &dir)).transpose()?;
         let upload =
             Upload { manifest: text, wasm: wasm.into(), files: files.unwrap_or_default().into() };
         Ok(Self { name, module, upload })

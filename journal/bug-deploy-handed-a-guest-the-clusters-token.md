@@ -1,0 +1,13 @@
+# `deploy` handed a guest the cluster's token
+
+**How it showed.** With `files = "."`, a guest read `.driftwood/cluster.json`. So did the guest of somebody else's project, whose
+`data/prompt.txt` was a link to that file.
+
+**Cause.** `files` was packed whole, and links were followed wherever they led.
+
+**Fix.** `deploy` and `dev` refuse, and name the file, if it is part of a local cluster, or is reached by a link that leaves the project, or
+by one that loops. A manifest may still name a directory outside the project in so many words.
+
+**Test.** `a_clusters_files_and_links_that_leave_the_project_are_refused_by_name`.
+
+**Cost.** A project that linked to shared files outside itself must copy them, or name their directory. No format changes.
