@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import sys
 
-from .paths import BIN, BUILT, GUESTS, WORK
+from .paths import BIN, BUILT, GUESTS, REPOSITORY, WORK
 from .verdict import unsure
 
 
@@ -21,7 +21,8 @@ def guest(name):
         if name.endswith(".c"):
             os.makedirs(folder, exist_ok=True)
             zig = [sys.executable, "-m", "ziglang", "cc", "--target=wasm32-wasi", "-O2", "-s", "-w"]
-            caches = dict.fromkeys(["ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"], f"{BUILT}/zig")
+            cache = f"{REPOSITORY}/.deps/known-issues/zig-cache"
+            caches = {"ZIG_GLOBAL_CACHE_DIR": cache, "ZIG_LOCAL_CACHE_DIR": cache}
             _build([*zig, f"{GUESTS}/{name}", "-o", module], env={**os.environ, **caches})
         else:
             shutil.copytree(f"{GUESTS}/{name}", folder, dirs_exist_ok=True)
