@@ -1,10 +1,11 @@
 # The store's repair stopped, and objects kept one copy
 
-There were four ways.
+There were five ways.
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | While a node crashed at every start, none of its 8 objects got a second copy in 70 s. | Any change to any node cancelled each repairer's work, and began its 20 s of grace again. | The grace runs from when a node's copies were first found in doubt, and outlives changes (`crates/bookkeeper/src/named/agenda.rs`). No change cancels a count or a repair. |
+| Found by the new tests, in 2 seeds of 700: the node with the other copy restarted more often than a grace lasts. | Only that node's repairer made the copy. | After a minute, two other nodes' repairers step in. |
 | An object with one corrupt copy, and one on a node that never returned, was not written back by the executors that had it. | Reads of it are "unavailable", rightly, and the audit waits those out. Unlisting it only had the audit try another read. | An executor with a good copy writes back what the store nodes have given up on. One without still waits, so no program is given up for it. |
 | The scrub never ran while any node restarted now and then. | Every change began its pause again. | It keeps its own schedule. |
 | A repairer that was killed stayed dead. | Nothing watched it. | The node's JVM starts it again. |

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::duties::{Duty, Urgency, duties};
+use super::duties::{Duty, Urgency, duties, is_reserve};
 use super::progress::fingerprint;
 use super::repair::Outcome;
 use crate::proto::ledger::{CopyState, Ledger};
@@ -19,6 +19,8 @@ use crate::{Address, Bookie, LedgerId};
 /// How long a bookie may be out of service, or fail a repair, before the others do without it. A
 /// restart or a ZooKeeper election should not set a whole disk moving.
 const GRACE: Duration = Duration::from_secs(20);
+/// The same for a copy that is another bookie's duty.
+const RESERVE_GRACE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub type Task = (LedgerId, Duty);
@@ -32,8 +34,14 @@ pub struct Count<'a> {
     began_at: Instant,
     /// Whoever's duty they are, since any may become ours.
     doubted_since: BTreeMap<Copies, Instant>,
-    /// With the copies to which it belongs, if it is about one on a bookie that is out of service.
-    tasks: Vec<(Task, Option<Copies>)>,
+    tasks: Vec<Found>,
+}
+
+struct Found {
+    task: Task,
+    /// The copies to which it belongs, if it is about one on a bookie that is out of service.
+    absent: Option<Copies>,
+    is_in_reserve: bool,
 }
 
 impl<'a> Count<'a> {
@@ -50,12 +58,20 @@ impl<'a> Count<'a> {
         let is_in_service = |member: &str| {
             self.bookie_list.iter().any(|it| it.address == member && it.is_in_service())
         };
-        for duty in duties(self.address, id, ledger, self.bookie_list) {
-            let absent = doubted.iter().find(|(member, _)| {
-                matches!(&duty, Duty::Restore(it) if it == member) && !is_in_service(member)
-            });
-            self.tasks.push(((id, duty), absent.cloned()));
+        let mut duties = duties(self.address, id, ledger, self.bookie_list);
+        for copies in doubted.iter().filter(|(member, _)| !is_in_service(member)) {
+            let duty = Duty::Restore(copies.0.clone());
+            let is_in_reserve = duties.extract_if(.., |it| *it == duty).count() == 0;
+            if !is_in_reserve || is_reserve(self.address, id, ledger, self.bookie_list) {
+                self.tasks.push(Found {
+                    task: (id, duty),
+                    absent: Some(copies.clone()),
+                    is_in_reserve,
+                });
+            }
         }
+        let found = |duty| Found { task: (id, duty), absent: None, is_in_reserve: false };
+        self.tasks.extend(duties.into_iter().map(found));
         self.doubted_since.extend(doubted.into_iter().map(|copies| (copies, self.began_at)));
     }
 }
@@ -73,6 +89,8 @@ struct Schedule {
     due_at: Instant,
     /// When its bookie went out of service, or it first failed.
     in_vain_since: Option<Instant>,
+    /// It is another bookie's duty, and in that one's report.
+    is_in_reserve: bool,
 }
 
 /// One try at a task.
@@ -88,12 +106,13 @@ impl Agenda {
             *since = self.doubted_since.get(copies).copied().unwrap_or(*since);
         }
         let earlier = mem::take(&mut self.tasks);
-        for (task, absent) in count.tasks {
+        for Found { task, absent, is_in_reserve } in count.tasks {
             let absent_since = absent.map(|copies| count.doubted_since[&copies]);
             let failing_since = earlier.get(&task).and_then(|it| it.in_vain_since);
-            let due_at = absent_since.map_or(count.began_at, |since| since + GRACE);
-            self.tasks
-                .insert(task, Schedule { due_at, in_vain_since: absent_since.or(failing_since) });
+            let grace = if is_in_reserve { RESERVE_GRACE } else { GRACE };
+            let due_at = absent_since.map_or(count.began_at, |since| since + grace);
+            let in_vain_since = absent_since.or(failing_since);
+            self.tasks.insert(task, Schedule { due_at, in_vain_since, is_in_reserve });
         }
         self.doubted_since = count.doubted_since;
         self.fingerprint = Some(fingerprint(count.bookie_list));
@@ -102,7 +121,11 @@ impl Agenda {
 
     /// Adds a task that came up with no change to any bookie.
     pub fn handle_damage(&mut self, task: Task, now: Instant) {
-        self.tasks.entry(task).or_insert(Schedule { due_at: now, in_vain_since: None });
+        self.tasks.entry(task).or_insert(Schedule {
+            due_at: now,
+            in_vain_since: None,
+            is_in_reserve: false,
+        });
     }
 
     pub fn due(&self, now: Instant) -> Vec<Attempt> {
@@ -137,6 +160,6 @@ impl Agenda {
 
     /// The fingerprint that the last count was made for, and how many tasks are left.
     pub fn progress(&self) -> Option<(u64, usize)> {
-        Some((self.fingerprint?, self.tasks.len()))
+        Some((self.fingerprint?, self.tasks.values().filter(|it| !it.is_in_reserve).count()))
     }
 }

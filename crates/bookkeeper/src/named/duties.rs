@@ -37,6 +37,15 @@ pub fn duties(address: &str, id: LedgerId, ledger: &Ledger, bookie_list: &[Booki
     ours.cloned().map(Duty::Restore).chain(is_ours_to_spread.then_some(Duty::Spread)).collect()
 }
 
+/// Whether the bookie at `address` steps in if an absent member's copy is not made in good time, as
+/// when the deputy keeps restarting. Two outsiders do, since one of them may be no better.
+pub fn is_reserve(address: &str, id: LedgerId, ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
+    let members = ledger.last_ensemble().1;
+    let outsiders =
+        bookie_list.iter().filter(|it| it.is_in_service() && !members.contains(&it.address));
+    placement::rank(id, &[], outsiders).take(2).any(|it| it.address == address)
+}
+
 /// Whether the bookie at `address` is the one to spread this ledger, should it be crowded.
 pub fn is_spreader(address: &str, id: LedgerId, bookie_list: &[Bookie]) -> bool {
     let present = bookie_list.iter().filter(|it| it.is_in_service());

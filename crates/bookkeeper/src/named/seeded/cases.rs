@@ -140,3 +140,17 @@ fn a_node_that_restarts_within_its_grace_has_no_copy_made_elsewhere() {
         assert_eq!(world.lock().holders(NAME), holders);
     });
 }
+
+#[test]
+fn a_lost_nodes_copy_is_made_though_the_repairer_beside_the_other_never_lasts_a_grace() {
+    for_seeds(SEEDS, async |seed| {
+        let (world, _, [gone, deputy]) = with_an_object("abc", seed).await;
+        world.kill(gone);
+        until("repair", async || {
+            world.restart_repairer(deputy);
+            sleep(Duration::from_secs(5)).await;
+            world.lock().at_risk(&[gone]).is_empty()
+        })
+        .await;
+    });
+}
