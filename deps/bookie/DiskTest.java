@@ -1,15 +1,18 @@
 package driftwood;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.file.FileStore;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a block among a store node's files, syncs it and reads it back, again and again.
+ * Writes a block among a store node's files, syncs it and reads it back, again and again. It leaves no file.
  *
  * <p>It has a thread of its own, so that a disk that hangs can be reported too.
  */
@@ -25,22 +28,21 @@ final class DiskTest {
     private static final Logger LOG = LoggerFactory.getLogger(DiskTest.class);
     private static final long PERIOD_MS = 2000;
     private static final long HUNG_AFTER_MS = 20_000;
+    private static final long LEAST_ROOM_BYTES = 1 << 20;
 
     private final Path file;
-    private final Set<OpenOption> forReading;
-    private final Set<OpenOption> forWriting;
-    private final Callable<Boolean> isFull;
+    private final FileStore disk;
+    private final Set<OpenOption> options = new HashSet<>(Set.of(READ, DELETE_ON_CLOSE));
     private final ByteBuffer written = block();
     private final ByteBuffer read = block();
     private volatile Exception failure;
     /** When each thread that is waiting for the disk began to. */
     private final Map<Thread, Long> busySinceNanos = new ConcurrentHashMap<>();
 
-    DiskTest(Path file, Set<OpenOption> forReading, Set<OpenOption> forWriting, Callable<Boolean> isFull) {
+    DiskTest(Path file, FileStore disk, Set<OpenOption> forWriting) {
         this.file = file;
-        this.forReading = forReading;
-        this.forWriting = forWriting;
-        this.isFull = isFull;
+        this.disk = disk;
+        options.addAll(forWriting);
     }
 
     void start() {
@@ -86,29 +88,19 @@ final class DiskTest {
         }
     }
 
-    private void test() throws Exception {
-        boolean isWritten = write();
-        if (isWritten || Files.exists(file)) {
-            try (FileChannel channel = FileChannel.open(file, forReading)) {
-                channel.read(read.clear(), 0);
-            }
-            if (isWritten && !read.flip().equals(written.clear())) {
-                throw new IOException("it gave back other bytes than it was given");
-            }
-        }
-    }
-
-    /** Returns false if there is no room, which is no fault of the disk's. */
-    private boolean write() throws Exception {
-        try (FileChannel channel = FileChannel.open(file, forWriting)) {
+    private void test() throws IOException {
+        try (FileChannel channel = FileChannel.open(file, options)) {
             channel.write(written.clear().putLong(0, ThreadLocalRandom.current().nextLong()), 0);
             channel.force(false);
-            return true;
-        } catch (IOException error) {
-            if (isFull.call()) {
-                return false;
+            channel.read(read.clear(), 0);
+            if (!read.flip().equals(written.clear())) {
+                throw new IOException("it gave back other bytes than it was given");
             }
-            throw error;
+        } catch (IOException error) {
+            // A disk without room is not at fault, and the bookie turns read-only by itself.
+            if (disk.getUsableSpace() >= LEAST_ROOM_BYTES) {
+                throw error;
+            }
         }
     }
 

@@ -86,7 +86,7 @@ public final class FilePerLedger implements LedgerStorage {
             forReading.add(ExtendedOpenOption.DIRECT);
             forWriting.add(ExtendedOpenOption.DIRECT);
         }
-        diskTest = new DiskTest(dir.resolve("disk-test"), forReading, forWriting, this::isFull);
+        diskTest = new DiskTest(dir.resolve("disk-test"), disk, forWriting);
     }
 
     @Override
@@ -102,7 +102,7 @@ public final class FilePerLedger implements LedgerStorage {
         if (id < 0 || id > Integer.MAX_VALUE || size > SLOT_BYTES - SIZE_BYTES) {
             throw new IOException("entry " + id + " of " + size + " bytes does not fit a slot");
         }
-        if (isFull()) {
+        if (disk.getUsableSpace() < reserveBytes) {
             throw new IOException("the disk is full");
         }
         ByteBuffer slot = STAGING.get().clear().putInt(size);
@@ -185,10 +185,6 @@ public final class FilePerLedger implements LedgerStorage {
     @Override
     public void registerLedgerDeletionListener(LedgerDeletionListener listener) {
         listeners.add(listener);
-    }
-
-    private boolean isFull() throws IOException {
-        return disk.getUsableSpace() < reserveBytes;
     }
 
     private boolean allowsDirectIo() {
