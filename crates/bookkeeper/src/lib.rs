@@ -44,7 +44,7 @@ pub use catalog::{Address, Bookie, BookieState, BootCount, Catalog, Version};
 pub use client::Client;
 pub use connection::{Stream, Tcp, Transport};
 pub use error::Error;
-pub use named::{Backlog, Garbage, Health, Listed, Mark, NamedLedger, NamedLedgers};
+pub use named::{Backlog, Garbage, Health, Listed, Loss, Mark, NamedLedger, NamedLedgers};
 pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
 pub use proto::{COPIES, LedgerId};

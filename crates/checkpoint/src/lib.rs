@@ -18,5 +18,6 @@ mod write_back;
 pub use backend::store_nodes;
 pub use cache::{Cache, Trust};
 pub use disk::{Disk, Stamp};
+pub use driftwood_bookkeeper::Loss;
 pub use object_store;
 pub use store::{Error, Store};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_bookkeeper::Loss;
 use driftwood_encryption::{Keys, TRAILER_BYTES};
 use driftwood_image::Buffer;
 use driftwood_protocol::{ClusterId, KeyId, UnsupportedFormat};
@@ -190,6 +191,22 @@ impl Store {
     pub async fn is_given_up(&self, key: &str) -> bool {
         let Some(ledgers) = &self.store_nodes else { return false };
         matches!(ledgers.0.open(key).await, Ok(Some(ledger)) if ledger.is_lost())
+    }
+
+    /// Whether it finds by itself what it has lost, as only store nodes do.
+    pub fn reports_losses(&self) -> bool {
+        self.store_nodes.is_some()
+    }
+
+    /// Dismisses the notices of objects with no copy left that have been `handled`, and returns more.
+    pub async fn next_losses(&self, handled: &[Loss]) -> Result<Vec<Loss>, Error> {
+        const KEY: &str = "losses";
+        let Some(ledgers) = &self.store_nodes else { return Ok(Vec::new()) };
+        // A barred store's notices are another cluster's.
+        self.objects(KEY)?;
+        let catalog = ledgers.0.catalog();
+        catalog.dismiss(handled).await.map_err(|error| unavailable(KEY, error))?;
+        catalog.losses().await.map_err(|error| unavailable(KEY, error))
     }
 
     async fn download(&self, key: &str) -> Result<Buffer, Error> {

@@ -8,6 +8,7 @@
 //!                       <name>%lost    present while it is lost, so that a listing can tell
 //!         /lost/<id>                   its name; present while it has that mark, so that it can be found
 //!         /crowded/<id>, /damaged/<id> the same
+//!         /losses/N<serial>            see `losses.rs`
 //!         /progress/<address>          see `progress.rs`
 //! ```
 //!
@@ -28,6 +29,7 @@ use zookeeper_client::{
 
 use super::Listed;
 use super::duties::crowded_member;
+use super::losses::{LOSSES, add_notice};
 use super::progress::PROGRESS;
 use crate::proto::ledger::Ledger;
 use crate::zookeeper::{
@@ -369,7 +371,7 @@ impl ZooKeeper {
 pub fn directories() -> impl Iterator<Item = String> {
     let ids = (0..ID_BUCKETS).map(|bucket| format!("{IDS}/{bucket}"));
     let names = (0..NAME_BUCKETS).map(|bucket| format!("{NAMES}/{bucket}"));
-    let top = [IDS, NAMES, PROGRESS].into_iter().chain(Mark::ALL.map(Mark::directory));
+    let top = [IDS, NAMES, LOSSES, PROGRESS].into_iter().chain(Mark::ALL.map(Mark::directory));
     top.map(String::from).chain(ids).chain(names)
 }
 
@@ -459,6 +461,9 @@ fn change_mark(
         }
         for path in after.into_iter().flat_map(paths) {
             multi.add_create(&path, name.as_bytes(), &PERSISTENT)?;
+        }
+        if after == Some(Mark::Lost) {
+            add_notice(multi, name)?;
         }
     }
     Ok(())

@@ -140,6 +140,8 @@ pub enum Input {
     JobDone(Job, Option<Finding>),
     /// The answer to `FindMissing`, in the same order, unless the store gave none.
     Missing(Option<Vec<Object>>),
+    /// The store has found by itself that it has no good copy of the objects with these keys.
+    Lost(Vec<String>),
     /// The answer to `TakeCensus`, or why there is none.
     Census(Result<Census, String>),
 }
@@ -395,6 +397,7 @@ impl Cluster {
             Input::Refused(boot) => self.handle_refused(boot),
             Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),
+            Input::Lost(keys) => keys.iter().for_each(|key| self.handle_lost(key)),
             Input::Census(census) => self.handle_census(census),
         }
     }

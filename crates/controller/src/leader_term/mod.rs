@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_checkpoint::Loss;
 use driftwood_net::{Listener, Network, Socket};
 use driftwood_protocol::control::Down;
 use driftwood_protocol::{ClusterId, Term};
@@ -48,6 +49,7 @@ impl Clock {
 enum Done {
     Nothing,
     Input(Input),
+    Losses(Vec<Loss>),
     Committed(MetadataWriter),
     Deposed(Deposed),
 }
@@ -118,6 +120,7 @@ impl LeaderTerm {
         let mut unpublished = Some(Calls(call_sender));
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        self.await_losses(Vec::new());
         let (mut received, mut may_accept) = (Vec::new(), true);
         loop {
             while let Some(output) = self.cluster.poll_output() {
@@ -176,6 +179,11 @@ impl LeaderTerm {
             Done::Nothing => return Ok(()),
             Done::Deposed(deposed) => return Err(deposed),
             Done::Input(input) => input,
+            Done::Losses(losses) => {
+                let keys = losses.iter().map(|loss| loss.name.clone()).collect();
+                self.await_losses(losses);
+                Input::Lost(keys)
+            }
             Done::Committed(writer) => {
                 self.stores.journal.set_format_level(writer.format());
                 self.writer = Some(writer);
@@ -184,6 +192,13 @@ impl LeaderTerm {
         };
         self.cluster.handle(self.clock.now(), input);
         Ok(())
+    }
+
+    fn await_losses(&mut self, handled: Vec<Loss>) {
+        if self.stores.store.reports_losses() {
+            let task = tasks::next_losses(self.stores.store.clone(), handled);
+            self.background.spawn(async move { Done::Losses(task.await) });
+        }
     }
 
     fn next_id(&mut self) -> u64 {

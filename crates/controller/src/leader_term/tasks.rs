@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_checkpoint::Store;
+use driftwood_checkpoint::{Loss, Store};
 use driftwood_journal::Journal;
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::audit::Object;
@@ -19,6 +19,7 @@ use crate::Stores;
 use crate::cluster::{Finding, Job, Layers};
 use crate::metadata_writer::CALL_TIMEOUT;
 
+const LOSSES_PERIOD: Duration = Duration::from_secs(1);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAL_BACK_OFF: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
 const FIND_LOG_EVERY: Duration = Duration::from_millis(250);
@@ -95,6 +96,19 @@ pub async fn find_missing(store: Store, mut objects: Vec<Object>) -> Option<Vec<
     let keys = listed.inspect_err(|error| tracing::debug!(%error, "cannot list the store")).ok()?;
     objects.retain(|object| keys.binary_search(&object.key()).is_err());
     Some(objects)
+}
+
+/// Waits for notices of lost objects. Those that have been `handled` are a problem in `status` until
+/// they are dismissed, by when the leader's own report has the damage.
+pub async fn next_losses(store: Store, mut handled: Vec<Loss>) -> Vec<Loss> {
+    loop {
+        sleep(LOSSES_PERIOD).await;
+        match store.next_losses(&handled).await {
+            Ok(losses) if losses.is_empty() => handled.clear(),
+            Ok(losses) => return losses,
+            Err(error) => tracing::debug!(%error, "cannot ask the store what it has lost"),
+        }
+    }
 }
 
 async fn perform(Stores { journal, store, .. }: &Stores, job: &Job) -> Result<Finding, Failure> {

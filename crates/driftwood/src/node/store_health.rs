@@ -129,13 +129,14 @@ impl StoreNodes {
 
     async fn ask_store_nodes(&self, ledgers: &NamedLedgers) -> Vec<String> {
         let catalog = ledgers.catalog();
-        // In this order, since catching up can leave an object damaged, and repairing it, crowded.
+        // In this order, since catching up can leave an object damaged, and repairing it, crowded or lost.
         let read = async {
             let count = async |mark| catalog.count_marked(mark).await.ok();
             let backlogs = catalog.backlogs().await.ok()?;
-            Some((backlogs, count(Mark::Damaged).await?, count(Mark::Crowded).await?))
+            let (damaged, crowded) = (count(Mark::Damaged).await?, count(Mark::Crowded).await?);
+            Some((backlogs, damaged, crowded, catalog.count_losses().await.ok()?))
         };
-        let Ok(Some((backlogs, damaged, crowded))) = timeout(TIMEOUT, read).await else {
+        let Ok(Some((backlogs, damaged, crowded, losses))) = timeout(TIMEOUT, read).await else {
             let why = "the checkpoints' copies cannot be counted until the metadata store answers";
             return vec![why.into()];
         };
@@ -148,6 +149,10 @@ impl StoreNodes {
             backlog,
         };
         let nodes = join_all(backlogs.into_iter().map(ask)).await;
+        // The leader then reports those that are needed, until they are back.
+        let losses = (losses > 0).then(|| {
+            format!("objects have just been found to have no good copy: {losses}; keep the executors' disks")
+        });
         let damaged = (damaged > 0).then(|| {
             format!("objects have a bad copy, which is being replaced: {damaged}; leave the store nodes up")
         });
@@ -157,7 +162,12 @@ impl StoreNodes {
                  another rack takes writes"
             )
         });
-        store_problems(&nodes, ledgers.copies()).into_iter().chain(damaged).chain(crowded).collect()
+        store_problems(&nodes, ledgers.copies())
+            .into_iter()
+            .chain(losses)
+            .chain(damaged)
+            .chain(crowded)
+            .collect()
     }
 
     async fn ask_store(&self) -> Vec<String> {

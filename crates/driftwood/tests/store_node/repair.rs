@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use driftwood_checkpoint::Error;
 use driftwood_controller::view::Inspection;
-use driftwood_lab::{Load, Range, Workload, wait};
+use driftwood_lab::{Load, Range, Role, Workload, wait};
 
 use crate::rig::{NODES, OBJECTS, Rig, builder, key};
 
@@ -81,4 +81,28 @@ fn a_layer_whose_last_copy_is_on_a_node_that_never_returns_is_put_back_by_an_exe
     rig.cluster.restart(holders[0])?;
     rig.await_green()?;
     load.finish().map(drop)
+}
+
+#[test]
+fn the_notice_of_a_lost_object_waits_for_a_leader_who_then_dismisses_it() -> Result<()> {
+    let rig = Rig::new()?;
+    rig.put_all(0)?;
+    let controllers = rig.cluster.names(Role::Controller)?;
+    rig.cluster.kill_all(&controllers)?;
+    let lost = rig.key_on(NODES[0])?;
+    for node in NODES {
+        _ = fs::remove_file(rig.file_of(node, &lost)?);
+    }
+    rig.cluster.kill(NODES[0])?;
+    rig.cluster.restart(NODES[0])?;
+    let noticed = || {
+        let losses = rig.runtime.block_on(rig.ledgers.catalog().losses()).ok()?;
+        Some(Vec::from_iter(losses.into_iter().map(|loss| loss.name)))
+    };
+    wait::until("the notice", || Ok(noticed() == Some(vec![lost.clone()])))?;
+
+    wait::for_all(&controllers, controllers.len(), |node| rig.cluster.restart(node))?;
+    rig.await_green()?;
+    assert_eq!(noticed().unwrap_or_default(), [""; 0]);
+    Ok(())
 }

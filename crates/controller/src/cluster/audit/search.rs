@@ -1,4 +1,4 @@
-//! How damage is found: by listings, by the scrub, and by executors that fail to read an object.
+//! How damage is found: by listings, by the scrub, by the store, and by executors that fail to read an object.
 
 use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -61,6 +61,13 @@ impl Cluster {
         for objects in missing.unwrap_or_default().chunk_by(|a, b| a.subject() == b.subject()) {
             self.handle_damaged(objects);
         }
+    }
+
+    pub(in crate::cluster) fn handle_lost(&mut self, key: &str) {
+        let Some(subject) = Subject::of_key(key) else { return };
+        // Any other key of a module's is that of machine code, which goes back with the module.
+        let is_affected = |it: &Object| matches!(it, Object::Module(_)) || it.key() == key;
+        self.handle_damaged(&Vec::from_iter(self.named(&subject).into_iter().filter(is_affected)));
     }
 
     /// `objects` belong to one subject. Some may have been deleted because nothing names them now.
