@@ -1,6 +1,7 @@
 //! Turns a URL into an object store.
 
 use std::error::Error;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,18 +22,25 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Opened = Result<Arc<dyn ObjectStore>, Box<dyn Error>>;
 
-pub(crate) enum Backend {
+/// What sort of store it is, for the little that not all do alike.
+#[derive(Clone, Debug)]
+pub(crate) enum Kind {
     StoreNodes(Arc<Ledgers>),
-    Other(Arc<dyn ObjectStore>),
+    Files(PathBuf),
+    Other,
 }
 
-pub(crate) fn open(url: &str, tls: Option<&Credentials>) -> Result<Backend, Box<dyn Error>> {
+pub(crate) fn open(
+    url: &str,
+    tls: Option<&Credentials>,
+) -> Result<(Arc<dyn ObjectStore>, Kind), Box<dyn Error>> {
     match url.split_once("://") {
-        Some(("file", dir)) if !dir.is_empty() => files(dir).map(Backend::Other),
-        Some(("s3", _)) => s3(&Url::parse(url)?, tls).map(Backend::Other),
+        Some(("file", dir)) if !dir.is_empty() => Ok((files(dir)?, Kind::Files(dir.into()))),
+        Some(("s3", _)) => Ok((s3(&Url::parse(url)?, tls)?, Kind::Other)),
         Some(("bk", _)) => {
             let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
-            Ok(Backend::StoreNodes(Arc::new(Ledgers(store_nodes(url, tls).ok_or(expected)?))))
+            let ledgers = Arc::new(Ledgers(store_nodes(url, tls).ok_or(expected)?));
+            Ok((ledgers.clone(), Kind::StoreNodes(ledgers)))
         }
         _ => Err("expected file:///dir, bk://HOST:PORT,... or s3://bucket?endpoint=URL".into()),
     }

@@ -13,6 +13,7 @@ mod files;
 mod inventory;
 mod ledgers;
 mod store;
+mod unfinished;
 mod write_back;
 
 pub use backend::store_nodes;

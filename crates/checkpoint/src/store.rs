@@ -1,6 +1,7 @@
 //! Durable objects by key.
 
 use std::fmt::Display;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +17,12 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
-use crate::backend::Backend;
-use crate::ledgers::{Ledgers, is_lost};
-use crate::{backend, ciphertext};
+use crate::backend::Kind;
+use crate::ledgers::is_lost;
+use crate::{backend, ciphertext, unfinished};
 
 /// How long to wait for a response, or for the next part of one.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -88,8 +91,7 @@ pub struct Store {
     /// Why it must not be used for now.
     barred: Arc<Mutex<Option<String>>>,
     parts: Arc<Semaphore>,
-    /// The same as `objects`, if that is the cluster's own store nodes.
-    store_nodes: Option<Arc<Ledgers>>,
+    kind: Kind,
 }
 
 impl Store {
@@ -102,12 +104,7 @@ impl Store {
     /// With `tls`, an `endpoint` may be a member of the cluster, and is shown that we are one.
     pub fn open(url: &str, tls: Option<&Credentials>, keys: Keys) -> Result<Self, Error> {
         backend::open(url, tls)
-            .map(|backend| match backend {
-                Backend::StoreNodes(it) => {
-                    Self { store_nodes: Some(it.clone()), ..Self::new(it, keys) }
-                }
-                Backend::Other(objects) => Self::new(objects, keys),
-            })
+            .map(|(objects, kind)| Self { kind, ..Self::new(objects, keys) })
             .map_err(|reason| Error::BadUrl { url: url.to_owned(), reason: reason.to_string() })
     }
 
@@ -119,7 +116,7 @@ impl Store {
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
         let parts = Arc::new(Semaphore::new(PARTS_IN_FLIGHT));
-        Self { objects, keys, barred: Arc::default(), parts, store_nodes: None }
+        Self { objects, keys, barred: Arc::default(), parts, kind: Kind::Other }
     }
 
     /// The clusters that have claimed the store. There should be one.
@@ -189,19 +186,19 @@ impl Store {
     /// Whether store nodes have given up on an object that they cannot read. It is then worth writing
     /// again, though a read is [`Error::Unavailable`], since a node that has it may yet return.
     pub async fn is_given_up(&self, key: &str) -> bool {
-        let Some(ledgers) = &self.store_nodes else { return false };
+        let Kind::StoreNodes(ledgers) = &self.kind else { return false };
         matches!(ledgers.0.open(key).await, Ok(Some(ledger)) if ledger.is_lost())
     }
 
     /// Whether it finds by itself what it has lost, as only store nodes do.
     pub fn reports_losses(&self) -> bool {
-        self.store_nodes.is_some()
+        matches!(self.kind, Kind::StoreNodes(_))
     }
 
     /// Dismisses the notices of objects with no copy left that have been `handled`, and returns more.
     pub async fn next_losses(&self, handled: &[Loss]) -> Result<Vec<Loss>, Error> {
         const KEY: &str = "losses";
-        let Some(ledgers) = &self.store_nodes else { return Ok(Vec::new()) };
+        let Kind::StoreNodes(ledgers) = &self.kind else { return Ok(Vec::new()) };
         // A barred store's notices are another cluster's.
         self.objects(KEY)?;
         let catalog = ledgers.0.catalog();
@@ -276,11 +273,15 @@ impl Store {
         }
     }
 
-    /// Deletes those of these objects that exist, with one request to S3 for each thousand.
+    /// Deletes those of these objects that exist, with one request to S3 for each thousand, and
+    /// what is left of any interrupted uploads of them.
     pub async fn delete_all(&self, keys: &[String]) -> Result<(), Error> {
         let Some(first) = keys.first() else { return Ok(()) };
         let paths: Vec<_> = keys.iter().map(|key| path(key)).collect::<Result<_, _>>()?;
-        let mut outcomes = self.objects(first)?.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let objects = self.objects(first)?;
+        let keys = keys.to_vec();
+        self.with_files(first, move |root| unfinished::delete(root, &keys)).await?;
+        let mut outcomes = objects.delete_stream(stream::iter(paths).map(Ok).boxed());
         loop {
             match next(first, &mut outcomes).await {
                 Ok(Some(_)) | Err(Error::NotFound(_)) => {}
@@ -296,9 +297,27 @@ impl Store {
     }
 
     /// The same, and also the keys of objects that are lost for now. Store nodes keep what is left
-    /// of those until they are deleted, in case a disk comes back.
+    /// of those until they are deleted, in case a disk comes back. So are those of unfinished uploads
+    /// to local files.
     pub async fn list_for_deletion(&self, prefix: &str) -> Result<Vec<String>, Error> {
-        self.list_where(prefix, |_| true).await
+        let mut keys = self.list_where(prefix, |_| true).await?;
+        let directory = prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)].to_owned();
+        let unfinished = self.with_files(prefix, move |root| unfinished::list(root, &directory));
+        keys.extend(unfinished.await?.into_iter().filter(|key| key.starts_with(prefix)));
+        keys.sort();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    /// Does `work` in the store's directory, if it has one.
+    async fn with_files<T: Default + Send + 'static>(
+        &self,
+        key: &str,
+        work: impl FnOnce(&std::path::Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let Kind::Files(root) = self.kind.clone() else { return Ok(T::default()) };
+        let work = async { timeout(TIMEOUT, spawn_blocking(move || work(&root))).await?? };
+        work.await.map_err(|error: io::Error| unavailable(key, error))
     }
 
     async fn list_where(
@@ -335,7 +354,7 @@ async fn within<T>(
     key: &str,
     request: impl Future<Output = object_store::Result<T>>,
 ) -> Result<T, Error> {
-    match tokio::time::timeout(limit, request).await {
+    match timeout(limit, request).await {
         Ok(Ok(answer)) => Ok(answer),
         Ok(Err(object_store::Error::NotFound { .. })) => Err(Error::NotFound(key.to_owned())),
         Ok(Err(error)) => Err(unavailable(key, error)),

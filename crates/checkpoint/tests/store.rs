@@ -18,6 +18,24 @@ async fn the_file_store_keeps_the_contract() {
     tokio::spawn(async move { contract::check(&store).await }).await.unwrap();
 }
 
+#[tokio::test]
+async fn an_interrupted_upload_to_a_file_is_deleted_under_its_objects_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", dir.path().display());
+    let store = Store::open(&url, None, Keys::for_tests()).unwrap();
+    store.put("programs/1/kept", "x".into()).await.unwrap();
+    let files = ["kept#1", "never#1", "never#2"].map(|it| dir.path().join("programs/1").join(it));
+    files.iter().for_each(|file| std::fs::write(file, "half").unwrap());
+
+    assert_eq!(store.list("programs/").await.unwrap(), ["programs/1/kept"]);
+    let keys = store.list_for_deletion("programs/").await.unwrap();
+    assert_eq!(keys, ["programs/1/kept", "programs/1/never"]);
+    store.delete_all(&keys[1..]).await.unwrap();
+    assert_eq!(files.each_ref().map(|file| file.exists()), [true, false, false]);
+    store.delete_all(&keys).await.unwrap();
+    assert_eq!(store.list_for_deletion("").await.unwrap(), [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_paused_server_gives_timeouts_not_hangs() {
     // The kernel accepts connections for a stopped process, and nothing reads them.

@@ -6,9 +6,15 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use driftwood_checkpoint::Error;
 use driftwood_controller::view::Inspection;
-use driftwood_lab::{Load, Range, Role, Workload, wait};
+use driftwood_lab::{Load, Range, Role, Workload, corrupt, wait};
+use driftwood_protocol::{Layer, ProgramId};
 
 use crate::rig::{NODES, OBJECTS, Rig, builder, key};
+
+fn layers(rig: &Rig, program: &str) -> Result<Vec<Layer>> {
+    let json = rig.cluster.cli(&["inspect", program, "--json"])?;
+    Ok(serde_json::from_str::<Inspection>(&json)?.history.latest.checkpoint.layers)
+}
 
 #[test]
 fn a_running_node_whose_disk_gives_only_errors_is_reported_and_repaired_around() -> Result<()> {
@@ -66,10 +72,8 @@ fn a_layer_whose_last_copy_is_on_a_node_that_never_returns_is_put_back_by_an_exe
     let name = load.program(0);
     wait::until("the program to sleep", || Ok(rig.cluster.program(&name)?.state == "sleeping"))?;
     rig.await_green()?;
-    let inspection: Inspection =
-        serde_json::from_str(&rig.cluster.cli(&["inspect", &name, "--json"])?)?;
-    let layer = *inspection.history.latest.checkpoint.layers.last().context("no checkpoint")?;
-    let key = layer.key(driftwood_protocol::ProgramId(1));
+    let layer = *layers(&rig, &name)?.last().context("no checkpoint")?;
+    let key = layer.key(ProgramId(1));
     let has_it = |node: &&str| rig.file_of(node, &key).is_ok_and(|file| file.exists());
     let holders: Vec<_> = NODES.into_iter().filter(has_it).collect();
 
@@ -105,4 +109,33 @@ fn the_notice_of_a_lost_object_waits_for_a_leader_who_then_dismisses_it() -> Res
     rig.await_green()?;
     assert_eq!(noticed().unwrap_or_default(), [""; 0]);
     Ok(())
+}
+
+#[test]
+fn programs_whose_checkpoints_met_a_full_disk_are_restored_past_a_corrupt_one() -> Result<()> {
+    let rig = Rig::up(builder().set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "500"), "")?;
+    let (cluster, [full, corrupted, _]) = (&rig.cluster, NODES);
+    let load = Load::start(cluster, Workload::light(2))?;
+    let await_checkpoints = || {
+        load.programs().into_iter().try_for_each(|name| {
+            let before = layers(&rig, &name)?;
+            wait::until("a checkpoint", || Ok(layers(&rig, &name)? != before))
+        })
+    };
+    await_checkpoints()?;
+    cluster.fill_disk(full)?;
+    rig.await_problem("store-0 cannot write or read its disk")?;
+    await_checkpoints()?;
+    cluster.free_disk(full)?;
+    rig.await_green()?;
+
+    // It is alone in its rack, so it has a copy of every object. The store has the only others.
+    let victims = [corrupted, "executor-0", "executor-1"];
+    cluster.kill_all(&victims)?;
+    ensure!(corrupt(&rig.files_dir(corrupted)?)? > 0, "there was nothing to corrupt");
+    victims[1..].iter().try_for_each(|node| cluster.wipe(node))?;
+    victims.iter().try_for_each(|node| cluster.restart(node))?;
+    load.wait_until_served()?;
+    rig.await_green()?;
+    load.finish().map(drop)
 }
