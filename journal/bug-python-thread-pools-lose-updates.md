@@ -23,4 +23,7 @@
 cases in a program and in `python3`. The former begins with the bugs as first reported. The two that need a real connection, `send` and `MSG_DONTWAIT`,
 are in `a_real_connection_blocks_or_does_not_as_in_cpython`.
 
+CPython 3.11's own tests of `queue`, `contextvars`, `sched`, `threading.local` and thread pools passed in one run by hand. Of the 218 for `threading` and `_thread`, 11 failed: on
+what 3.14 has changed or WASI lacks, on interrupting a thread that never waits, and on which object an unraisable exception names.
+
 **Cost.** `sleep` and `poll` always go through the scheduler, even with one thread. Not measured.
