@@ -212,6 +212,11 @@ impl Checkpointer {
         false
     }
 
+    /// Puts sleep off, though the checkpoint is fit for it.
+    pub fn stay_awake(&mut self, now: Duration) {
+        self.policy.stay_awake(now);
+    }
+
     /// Nobody has a good copy of `layer`. If the chain began after that, it has been replaced already.
     pub fn handle_loss(&mut self, layer: Layer) {
         self.is_lost |= self.checkpoint.layers.first().is_some_and(|base| *base <= layer);

@@ -171,9 +171,15 @@ impl Incarnation {
         let may_sleep =
             self.checkpointing(|it, _| it.handle_secured(now, checkpoint, outcome, chunks));
         if let (Some(true), Ok(Some(sleeper)), None) = (may_sleep, sleeper, &self.upgrade) {
-            self.drop_worker();
-            let shift = ClockShift::between(self.id.epoch, now, now);
-            self.fall_asleep(Asleep::new(sleeper, shift, None));
+            let asleep = Asleep::new(sleeper, ClockShift::between(self.id.epoch, now, now), None);
+            // Its worker has been told, but may not have made a record of that yet. Unlike a frame,
+            // the news would not come again.
+            if asleep.is_affected_by(&self.anchors) {
+                self.checkpointing(|it, _| it.stay_awake(now));
+            } else {
+                self.drop_worker();
+                self.fall_asleep(asleep);
+            }
         }
     }
 
@@ -194,5 +200,62 @@ impl Incarnation {
 
     fn checkpoint(&self) -> Checkpoint {
         self.checkpointer.as_ref().expect("it has been restored").checkpoint().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use driftwood_image::Layer;
+    use driftwood_protocol::control::Assignment;
+    use driftwood_protocol::stream::Opening;
+    use driftwood_protocol::{Boot, Epoch, FormatLevel, Frame, History, Serial, Spec, StreamId};
+    use driftwood_runtime::{Engine, Files, Program, Step, module_hash, prepare};
+    use driftwood_worker::{Anchor, Event, LinkId, SystemWorld};
+
+    use super::*;
+    use crate::incarnation::CheckpointLimits;
+    use crate::incarnation::action::Input;
+    use crate::mail::Mail;
+
+    const ANCHOR: Boot = Boot(1);
+
+    fn sleeper_with_a_user() -> Box<Sleeper> {
+        let wasm = wat::parse_str(include_str!("../../../tests/executor/guest.wat")).unwrap();
+        let (engine, module) = (Engine::new(), prepare(&wasm, &Files::default()).unwrap());
+        let spec = Spec { module: module_hash(&module), memory_bytes: 1 << 20, ..Spec::default() };
+        let code = engine.load(&engine.compile(&module).unwrap()).unwrap();
+        let mut program = Program::new(&code, &spec).unwrap();
+        program.go_live(Arc::new(SystemWorld), None);
+        let user = StreamId { anchor: ANCHOR, serial: Serial::Ingress(1) };
+        program
+            .deliver(driftwood_runtime::Input::Frame(user, Frame::Open(Opening::Ingress.into())));
+        while program.run().unwrap() == Step::Yielded {}
+        program.take_chunk();
+        let layer = Layer::open(program.checkpoint().unwrap().unwrap().finish()).unwrap();
+        Box::new(Sleeper::new(&spec, &layer.state().unwrap()).unwrap().unwrap())
+    }
+
+    #[test]
+    fn a_program_does_not_fall_asleep_before_its_guest_has_heard_that_its_anchor_has_died() {
+        for has_died in [false, true] {
+            let (spec, history) = (Arc::default(), History::default());
+            let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
+            let mut incarnation = Incarnation::new(
+                Assignment { spec, epoch: Epoch(1), history },
+                CheckpointLimits::default(),
+                Arc::new([(ANCHOR, anchor)].into()),
+                FormatLevel::V1,
+            );
+            let mut handle = |input| incarnation.handle(Duration::ZERO, input);
+            handle(Input::Restored(Box::new(Ok(Restored::default()))));
+            handle(Input::Event(Event::Agreed));
+            if has_died {
+                handle(Input::Mail(Mail::Anchors(Anchors::default())));
+            }
+            handle(Input::Secured(Checkpoint::default(), Ok(Some(sleeper_with_a_user()))));
+            assert_eq!(matches!(incarnation.state, State::Live(_)), has_died);
+        }
     }
 }
