@@ -48,8 +48,8 @@ It is now 256 MiB of address space, or 64 bytes for each value, of which the wid
 a machine that forbids overcommit counts it all.
 
 We cannot prove that this is enough, because Cranelift promises nothing about its frames, and a contrived function can keep more
-values alive than it has locals. So the native overflow is no longer a trap. It is the machine's fault, like a refused `mmap`: the
-slice does not count, and the program is offered to another executor. A program that five give up is `failed`, with its state kept.
+values alive than it has locals. Such a guest [traps](bug-native-stack-overflow-is-retried-for-ever.md) when the native stack runs out,
+though not at the same call everywhere.
 
 ## Other hidden inputs
 

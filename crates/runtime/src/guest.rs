@@ -263,14 +263,14 @@ impl Vm {
     }
 }
 
-/// Classifies an error as a trap, which is deterministic, or as a failure of this machine.
+/// Classifies an error as a trap, which is the guest's own doing, or as a failure of this machine.
 fn fault_of(error: wasmtime::Error) -> Fault {
     if let Some(NoRoom(bytes)) = error.downcast_ref() {
         return Fault::NoRoom(*bytes);
     }
-    // How soon the native stack runs out depends on this machine, and on when the guest was saved.
-    let trap = error.downcast_ref().filter(|trap| **trap != Trap::StackOverflow);
-    let reason = (trap.map(Trap::to_string))
+    // Where the native stack runs out depends on the compiler, and on when the guest was saved. But it
+    // has one size everywhere, and only the guest's own frames fill it.
+    let reason = (error.downcast_ref().map(Trap::to_string))
         .or_else(|| error.downcast_ref().map(StackOverflow::to_string))
         .or_else(|| error.downcast_ref().map(Exceeded::to_string))
         .or_else(|| error.downcast_ref().map(Misuse::to_string));

@@ -115,10 +115,12 @@ fn every_way_out_of_a_function_gives_its_frame_back() {
 }
 
 #[test]
-fn running_out_of_native_stack_is_the_machines_fault_and_not_the_guests() {
+fn running_out_of_native_stack_is_a_trap_too() {
     // A module that was not prepared counts no frames.
     let wasm = wat::parse_str(source("(func $down (call $down))")).unwrap();
     let code = ENGINE.load(&ENGINE.compile(&wasm).unwrap()).unwrap();
     let (end, _) = end_of(&code, |_| ());
-    assert!(matches!(end, Err(Fault::Host(_))), "{end:?}");
+    let is_overflow =
+        matches!(&end, Err(Fault::Trap { reason, .. }) if reason.contains("exhausted"));
+    assert!(is_overflow, "{end:?}");
 }
