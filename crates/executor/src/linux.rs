@@ -41,6 +41,8 @@ const SPARE_BUFFERS_BYTES_MAX: u64 = 384 << 20;
 const MEMORY_PER_SPARE_BUFFERS: u64 = 32;
 const DESCRIPTORS_EXPECTED: u64 = 16 << 10;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// While no thread can be started, blocking jobs may wait this long for the one that is kept.
+const KEPT_THREAD_RESTS_FOR: Duration = Duration::from_millis(250);
 
 /// The [`Platform`] of a real executor.
 pub struct Linux {
@@ -74,11 +76,15 @@ impl Linux {
             .on_thread_start(|| be_nice(IO_NICENESS))
             .enable_all()
             .build()?;
+        let heartbeat = start_heartbeat_runtime()?;
+        for runtime in [&Handle::current(), background.handle(), io.handle(), &heartbeat] {
+            keep_blocking_thread(runtime.clone());
+        }
         Ok(Self {
             cores,
             usage: watch_usage(capacity_bytes)?,
             io: Box::leak(Box::new(io)),
-            heartbeat: start_heartbeat_runtime()?,
+            heartbeat,
             main: Handle::current(),
             background: Box::leak(Box::new(background)),
         })
@@ -213,13 +219,42 @@ fn keep_allocator_lean() {
     }
 }
 
+/// Tokio lets its blocking threads go when they are idle, and panics if it then cannot start one, as at a
+/// limit on tasks. While it has one, a job only waits its turn. So this job never stops asking for its own.
+fn keep_blocking_thread(runtime: Handle) {
+    runtime.clone().spawn_blocking(|| {
+        std::thread::sleep(KEPT_THREAD_RESTS_FOR);
+        keep_blocking_thread(runtime);
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::fd::AsRawFd;
 
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
     use tokio::sync::oneshot;
 
     use super::*;
+
+    /// Root is exempt from the limit on tasks, so a filter on one thread stands in for it.
+    #[tokio::test]
+    async fn a_job_runs_though_no_thread_can_be_started_for_it() {
+        let platform = Linux::new(None).unwrap();
+        let at_the_limit = move || {
+            let calls = [libc::SYS_clone, libc::SYS_clone3].map(|call| (call, Vec::new())).into();
+            let refuse = SeccompAction::Errno(libc::EAGAIN.cast_unsigned());
+            let machine = std::env::consts::ARCH.try_into().unwrap();
+            let filter = SeccompFilter::new(calls, SeccompAction::Allow, refuse, machine).unwrap();
+            seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+            for is_urgent in [true, false] {
+                let (done, wait) = std::sync::mpsc::channel();
+                platform.spawn_blocking(is_urgent, Box::new(move || done.send(()).unwrap()));
+                wait.recv().unwrap();
+            }
+        };
+        std::thread::spawn(at_the_limit).join().unwrap();
+    }
 
     #[tokio::test]
     async fn the_heartbeats_socket_is_not_in_the_table_that_closes_last() {

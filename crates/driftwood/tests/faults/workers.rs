@@ -85,6 +85,12 @@ fn a_worker_is_confined_has_no_credentials_and_dies_with_its_executor() -> Resul
         Ok(fs::read_to_string(format!("/proc/{pid}/oom_score_adj"))?.trim().parse()?)
     };
     assert!(oom_score(worker)? > oom_score(zygote)?, "the kernel would not kill it first");
+    let file_limit = |pid| -> Result<Option<u64>> {
+        let limits = fs::read_to_string(format!("/proc/{pid}/limits"))?;
+        let line = limits.lines().find_map(|line| line.strip_prefix("Max open files"));
+        Ok(line.and_then(|line| line.split_whitespace().next()?.parse().ok()))
+    };
+    assert!(file_limit(worker)? >= file_limit(zygote)?, "its neighbours could use its limit up");
     // The worker is its copy, and only root may look inside that.
     assert!(fs::read(format!("/proc/{zygote}/environ"))?.is_empty());
     let files = fs::read_dir(format!("/proc/{zygote}/fd"))?.flatten();
@@ -99,6 +105,14 @@ fn a_worker_is_confined_has_no_credentials_and_dies_with_its_executor() -> Resul
     wait::until("the zygote and the worker to end", || Ok(has_ended(zygote) && has_ended(worker)))?;
     cluster.restart("executor-0")?;
     load.finish().map(drop)
+}
+
+#[test]
+fn the_systemd_unit_leaves_workers_to_their_executor() {
+    let unit = include_str!("../../../../deploy/driftwood@.service");
+    for setting in ["KillMode=mixed", "OOMPolicy=continue", "TasksMax=infinity"] {
+        assert!(unit.lines().any(|line| line == setting), "{setting}");
+    }
 }
 
 /// Recurses, and then computes for hours on the way back, where Wasmtime never checks the time.

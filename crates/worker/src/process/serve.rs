@@ -26,8 +26,9 @@ const MEMORY_PER_GUEST_MEMORY: u64 = 3;
 /// The guest's stack, its connections' buffers and `/tmp`, which come to 0.7 GiB at their limits,
 /// and their copies in a capture.
 const OTHER_MEMORY_BYTES: u64 = 2 << 30;
-/// A chain's layers and drafts, those of the chain that replaces it, and a few more.
-const FILES_MAX: u64 = 512;
+/// A worker needs a few hundred, but keeps its executor's limit. Linux refuses to send a descriptor while
+/// more than the sender's limit are on their way between any of one user's processes, unless that is root.
+const FILES_MAX: u64 = u64::MAX;
 
 /// Serves as a zygote, and in each fork as a worker, until the executor has gone.
 ///
