@@ -108,7 +108,7 @@ impl Node {
             modules: Modules::new(self.templates.clone(), auditor.clone(), meters.clone()),
             layers: Layers { cache: cache.clone(), auditor, scheduler: scheduler.clone(), meters },
             drafts: self.drafts.clone(),
-            tails: Tails::new(journal.clone(), scheduler.clone()),
+            tails: Tails::new(journal.clone(), scheduler.clone(), platform.memory().capacity_bytes),
             scheduler,
             outbox: outbox.clone(),
         };

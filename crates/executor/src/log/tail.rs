@@ -4,10 +4,13 @@
 //! tails are interleaved in one log. So a log is read in segments, which are split by incarnation
 //! once and shared for a few seconds. Only the readers' chunks are kept: they are a twelfth of the
 //! whole, and fresh memory for the rest would take longer than all else.
+//!
+//! Entries are as large as the dead executor's busiest program made them, and that is known only once
+//! they have been read. So no more are read at once than would fit if all were full.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,13 +21,21 @@ use driftwood_protocol::{Boot, Position};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::{self, Chunk};
 use crate::scheduler::{Scheduler, Work};
 
-const SEGMENT_ENTRIES: u64 = 1024;
+const SEGMENT_ENTRIES_MIN: u64 = 16;
+const SEGMENT_ENTRIES_MAX: u64 = 1024;
+/// A full entry, and its copy while it is decrypted.
+const ENTRY_BYTES: u64 = 1 << 20;
+/// Entries that are being read may take one part in so many of the executor's memory...
+const MEMORY_PER_READS: u64 = 4;
+/// ...and those that are kept for readers who come late, one in so many.
+const MEMORY_PER_KEPT: u64 = 16;
 const SEGMENTS_AHEAD: usize = 16;
 const SEGMENTS_KEPT_MAX: usize = 256;
 const KEPT_FOR: Duration = Duration::from_secs(3);
@@ -60,17 +71,50 @@ struct Segment {
 
 type Task<T> = Shared<BoxFuture<'static, Result<Arc<T>, ReadError>>>;
 
+/// From where on each incarnation wants its chunks. A sleeper's span may begin long before that of a
+/// neighbour who wrote gigabytes meanwhile.
+type Wanted = BTreeMap<Incarnation, Position>;
+
 /// Whom a segment is split for. Others may join until the split begins.
 struct Readers {
-    incarnations: BTreeSet<Incarnation>,
+    incarnations: Wanted,
     is_final: bool,
 }
 
-struct Kept {
+/// Part of a log, and its entries once they have been read, if they are small enough to keep.
+struct Entries {
     log: Boot,
     range: Range<Position>,
+    read: OnceLock<Arc<Vec<Bytes>>>,
+}
+
+/// How much may be in memory.
+struct Budget {
+    segment_entries: u64,
+    /// One for each segment from its read until it has been split.
+    reads: Semaphore,
+    kept_bytes_per_segment: u64,
+}
+
+impl Budget {
+    /// A capacity of zero is unknown.
+    fn new(capacity_bytes: u64) -> Self {
+        let capacity_bytes =
+            if capacity_bytes == 0 { u64::from(u32::MAX) << 8 } else { capacity_bytes };
+        let entries = capacity_bytes / MEMORY_PER_READS / ENTRY_BYTES;
+        let segment_entries = (entries / 4).clamp(SEGMENT_ENTRIES_MIN, SEGMENT_ENTRIES_MAX);
+        let reads = usize::try_from(entries / segment_entries).unwrap_or(usize::MAX);
+        Self {
+            segment_entries,
+            reads: Semaphore::new(reads.clamp(1, SEGMENTS_KEPT_MAX)),
+            kept_bytes_per_segment: capacity_bytes / MEMORY_PER_KEPT / SEGMENTS_KEPT_MAX as u64,
+        }
+    }
+}
+
+struct Kept {
     since: Instant,
-    entries: Task<Vec<Bytes>>,
+    entries: Arc<Entries>,
     readers: Arc<Mutex<Readers>>,
     segment: Task<Segment>,
 }
@@ -79,12 +123,15 @@ struct Kept {
 pub struct Tails {
     journal: Journal,
     scheduler: Scheduler,
+    budget: Arc<Budget>,
     kept: Mutex<VecDeque<Kept>>,
 }
 
 impl Tails {
-    pub fn new(journal: Journal, scheduler: Scheduler) -> Self {
-        Self { journal, scheduler, kept: Mutex::default() }
+    /// For an executor with so much memory.
+    pub fn new(journal: Journal, scheduler: Scheduler, capacity_bytes: u64) -> Self {
+        let budget = Arc::new(Budget::new(capacity_bytes));
+        Self { journal, scheduler, budget, kept: Mutex::default() }
     }
 
     /// What `incarnation` wrote to `range` of `log`, all of which is durable.
@@ -122,48 +169,47 @@ impl Tails {
         // One that failed may have reached beyond what this reader needs.
         kept.retain(|kept| !matches!(kept.segment.peek(), Some(Err(_))));
 
-        let mut end = range.end.min(Position(range.start.0.saturating_add(SEGMENT_ENTRIES)));
+        let longest = self.budget.segment_entries;
+        let mut end = range.end.min(Position(range.start.0.saturating_add(longest)));
         // Whoever has read one part of a log is likely to come for the next.
-        let mut expected = BTreeSet::from([reader]);
-        for other in kept.iter_mut().filter(|other| other.log == log) {
-            expected.extend(&other.readers.lock().incarnations);
-            if other.range.contains(&range.start) {
-                if !other.readers.lock().admit(reader) {
-                    (other.readers, other.segment) =
-                        self.split(log, other.range.start, &other.entries, expected);
+        let mut expected = Wanted::from([(reader, range.start)]);
+        for other in kept.iter_mut().filter(|other| other.entries.log == log) {
+            for (&incarnation, &from) in &other.readers.lock().incarnations {
+                want(&mut expected, incarnation, from);
+            }
+            let theirs = other.entries.range.clone();
+            if theirs.contains(&range.start) {
+                if !other.readers.lock().admit(reader, range.start) {
+                    (other.readers, other.segment) = self.split(other.entries.clone(), expected);
                 }
-                return (other.range.end, other.segment.clone());
-            } else if other.range.start > range.start {
-                end = end.min(other.range.start);
+                return (theirs.end, other.segment.clone());
+            } else if theirs.start > range.start {
+                end = end.min(theirs.start);
             }
         }
 
-        let range = range.start..end;
-        let entries = spawn(fetch(self.journal.clone(), log, range.clone()));
-        let (readers, segment) = self.split(log, range.start, &entries, expected);
+        let entries = Arc::new(Entries { log, range: range.start..end, read: OnceLock::new() });
+        let (readers, segment) = self.split(entries.clone(), expected);
         if kept.len() == SEGMENTS_KEPT_MAX {
             kept.pop_front();
         }
-        let since = Instant::now();
-        kept.push_back(Kept { log, range, since, entries, readers, segment: segment.clone() });
+        kept.push_back(Kept { since: Instant::now(), entries, readers, segment: segment.clone() });
         (end, segment)
     }
 
     fn split(
         &self,
-        log: Boot,
-        start: Position,
-        entries: &Task<Vec<Bytes>>,
-        incarnations: BTreeSet<Incarnation>,
+        entries: Arc<Entries>,
+        incarnations: Wanted,
     ) -> (Arc<Mutex<Readers>>, Task<Segment>) {
         let readers = Arc::new(Mutex::new(Readers { incarnations, is_final: false }));
-        let (scheduler, entries, joining) =
-            (self.scheduler.clone(), entries.clone(), readers.clone());
+        let (scheduler, joining) = (self.scheduler.clone(), readers.clone());
+        let (journal, budget) = (self.journal.clone(), self.budget.clone());
         let segment = spawn(async move {
-            let entries = entries.await?;
+            let (read, _turn) = entries.fetch(&journal, &budget).await?;
             let split = move || {
                 let readers = joining.lock().finalise();
-                Segment::split(log, start, &entries, &readers)
+                Segment::split(entries.log, entries.range.start, &read, &readers)
             };
             scheduler.run(Work::Restore, split).await
         });
@@ -172,16 +218,26 @@ impl Tails {
 }
 
 impl Readers {
-    /// Whether the segment will have `reader`'s chunks.
-    fn admit(&mut self, reader: Incarnation) -> bool {
-        self.incarnations.extend((!self.is_final).then_some(reader));
-        self.incarnations.contains(&reader)
+    /// Whether the segment will have `reader`'s chunks, `from` there on.
+    fn admit(&mut self, reader: Incarnation, from: Position) -> bool {
+        if !self.is_final {
+            want(&mut self.incarnations, reader, from);
+        }
+        is_wanted(&self.incarnations, reader, from)
     }
 
-    fn finalise(&mut self) -> BTreeSet<Incarnation> {
+    fn finalise(&mut self) -> Wanted {
         self.is_final = true;
         self.incarnations.clone()
     }
+}
+
+fn want(wanted: &mut Wanted, reader: Incarnation, from: Position) {
+    wanted.entry(reader).and_modify(|it| *it = from.min(*it)).or_insert(from);
+}
+
+fn is_wanted(wanted: &Wanted, reader: Incarnation, position: Position) -> bool {
+    wanted.get(&reader).is_some_and(|from| *from <= position)
 }
 
 /// Work that goes on for as long as anybody may want its result.
@@ -192,24 +248,39 @@ fn spawn<T: Send + Sync + 'static>(
     task.map(|joined| joined.expect("reading does not panic").map(Arc::new)).boxed().shared()
 }
 
-/// Waits out any outage of the journal.
-async fn fetch(
-    journal: Journal,
-    log: Boot,
-    range: Range<Position>,
-) -> Result<Vec<Bytes>, ReadError> {
-    loop {
-        match journal.read(log, range.clone()).await {
-            Ok(entries) => return Ok(entries),
-            Err(error @ driftwood_journal::Error::Unavailable(_)) => {
-                tracing::warn!(%log, %error, "waiting for the journal");
-                sleep(RETRY).await;
-            }
-            Err(error @ driftwood_journal::Error::Unsupported(..)) => {
-                return Err(ReadError::Unsupported(error.to_string()));
-            }
-            Err(error) => {
-                return Err(ReadError::Lost(format!("log {log} cannot be read: {error}")));
+impl Entries {
+    /// Waits out any outage of the journal. The permit must be held for as long as the entries are.
+    async fn fetch<'a>(
+        &self,
+        journal: &Journal,
+        budget: &'a Budget,
+    ) -> Result<(Arc<Vec<Bytes>>, Option<SemaphorePermit<'a>>), ReadError> {
+        if let Some(entries) = self.read.get() {
+            return Ok((entries.clone(), None));
+        }
+        let log = self.log;
+        loop {
+            let turn = budget.reads.acquire().await.ok();
+            match journal.read(log, self.range.clone()).await.map(Arc::new) {
+                Ok(entries) => {
+                    let bytes: usize = entries.iter().map(Bytes::len).sum();
+                    if bytes as u64 <= budget.kept_bytes_per_segment {
+                        _ = self.read.set(entries.clone());
+                    }
+                    return Ok((entries, turn));
+                }
+                Err(error @ driftwood_journal::Error::Unavailable(_)) => {
+                    tracing::warn!(%log, %error, "waiting for the journal");
+                    // Other logs may be readable.
+                    drop(turn);
+                    sleep(RETRY).await;
+                }
+                Err(error @ driftwood_journal::Error::Unsupported(..)) => {
+                    return Err(ReadError::Unsupported(error.to_string()));
+                }
+                Err(error) => {
+                    return Err(ReadError::Lost(format!("log {log} cannot be read: {error}")));
+                }
             }
         }
     }
@@ -220,7 +291,7 @@ impl Segment {
         log: Boot,
         start: Position,
         entries: &[Bytes],
-        readers: &BTreeSet<Incarnation>,
+        readers: &Wanted,
     ) -> Result<Self, ReadError> {
         let mut segment = Self { start, ..Self::default() };
         for (position, entry) in (start.0..).map(Position).zip(entries) {
@@ -232,7 +303,9 @@ impl Segment {
                 }
             })?;
             segment.written_at.push(written_at);
-            for mut chunk in chunks.into_iter().filter(|it| readers.contains(&it.incarnation)) {
+            for mut chunk in
+                chunks.into_iter().filter(|it| is_wanted(readers, it.incarnation, position))
+            {
                 // A slice would keep the whole entry.
                 chunk.records = Bytes::copy_from_slice(&chunk.records);
                 segment.chunks.entry(chunk.incarnation).or_default().push((position, chunk));
@@ -264,7 +337,7 @@ mod tests {
     use crate::log::batch::{Batch, Encoder};
 
     const LOG: Boot = Boot(1);
-    const END: u64 = SEGMENT_ENTRIES * 2 + 10;
+    const END: u64 = SEGMENT_ENTRIES_MAX * 2 + 10;
 
     fn incarnation(program: u64) -> Incarnation {
         Incarnation { program: ProgramId(program), epoch: Epoch(1) }
@@ -277,8 +350,8 @@ mod tests {
         chunks.iter().map(|(_, chunk)| chunk.sequence).collect()
     }
 
-    #[tokio::test]
-    async fn a_reader_that_comes_after_the_split_gets_its_chunks_without_another_read() {
+    /// In each entry, programs 0 to 2 have their own number, and program 3 has so much noise.
+    async fn journal_with(noise_bytes: usize) -> Journal {
         let metadata = Arc::new(driftwood_metadata::Memory::new());
         let journal =
             Journal::new(Arc::new(driftwood_journal::Memory::new()), metadata, Keys::for_tests());
@@ -286,12 +359,42 @@ mod tests {
         for sequence in 0..END {
             let mut batch = Batch::default();
             (0..3).for_each(|it| batch.push(incarnation(it), sequence, it.to_string().as_bytes()));
+            let mut noise = vec![0; noise_bytes];
+            rand::fill(&mut noise[..]);
+            batch.push(incarnation(3), sequence, &noise);
             writer.append(encoder.encode(batch, Duration::ZERO, Default::default()));
         }
         while writer.committed().await.unwrap() < Position(END) {}
+        journal
+    }
 
-        let tails =
-            Tails::new(journal.clone(), Scheduler::new(Arc::new(Linux::new(None).unwrap())));
+    fn tails(journal: &Journal, capacity_bytes: u64) -> Tails {
+        let scheduler = Scheduler::new(Arc::new(Linux::new(None).unwrap()));
+        Tails::new(journal.clone(), scheduler, capacity_bytes)
+    }
+
+    #[tokio::test]
+    async fn a_small_executor_reads_little_at_a_time_and_keeps_no_noise_that_nobody_asked_for() {
+        let tails = tails(&journal_with(16 << 10).await, 64 << 20);
+        let last = tails.read(incarnation(3), LOG, Position(END - 1)..Position(END));
+        assert_eq!(last.map_ok(|stretch| stretch.chunks).try_concat().await.unwrap().len(), 1);
+        for program in [0, 1] {
+            assert_eq!(sequences(&tails, program, 0).await, Vec::from_iter(0..END));
+        }
+        let mut bytes = 0;
+        for Kept { entries, segment, .. } in &*tails.kept.lock() {
+            assert!(entries.range.end.0 - entries.range.start.0 <= SEGMENT_ENTRIES_MIN);
+            let chunks = segment.peek().unwrap().as_ref().unwrap().chunks.values().flatten();
+            let raw = entries.read.get().into_iter().flat_map(|it| it.iter());
+            bytes += raw.chain(chunks.map(|(_, it)| &it.records)).map(Bytes::len).sum::<usize>();
+        }
+        assert!(bytes < 1 << 20, "{bytes} bytes are kept");
+    }
+
+    #[tokio::test]
+    async fn a_reader_that_comes_after_the_split_gets_its_chunks_without_another_read() {
+        let journal = journal_with(1).await;
+        let tails = tails(&journal, 16 << 30);
         let together = tokio::join!(sequences(&tails, 0, 1500), sequences(&tails, 1, 5));
         assert_eq!(together, ((1500..END).collect(), (5..END).collect()));
         journal.delete(LOG).await.unwrap();
