@@ -19,7 +19,7 @@ lint:
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 test: lint deps s3 componentizers browser postgres .deps/known-issues/.complete
-	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked
+	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked --no-fail-fast
 	$(run_known_issues)
 
 # The tests of the bugs that are still open, which are expected to fail. `ONLY=WORD` picks some.

@@ -16,5 +16,7 @@ looking, though that one may have died meanwhile, or have let go just before its
 only what was logged since they started the process. After a failure, `up` asks the old process for an offer, which only one that still serves can make.
 
 **Tests.** `the_leaders_reason_is_given_whether_it_or_a_follower_answers_first` and `a_replacement_waits_for_a_leader_and_says_what_has_become_of_the_old_process`.
+At a load average of over 100 on 32 cores, the old build gave the wrong reason in 24 of 200 tries, and the new one in none of 200. The roll and the second
+test then passed 30 times in a row, at load averages of 160 to 320.
 
 **The cost.** With no controller, the command fails after 20 s instead of at once, and other `up` and `down` commands on that directory wait for it.
