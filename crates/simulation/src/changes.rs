@@ -13,7 +13,6 @@ use crate::peers::user::User;
 use crate::world::moments::Moment;
 use crate::world::{Host, chance, now, sleep, tally, violate};
 
-/// Damage to stored objects is left out, as nothing repairs a layer that only a fork still names.
 const FAULTS: [Fault; 15] = [
     Kill,
     PowerCut,
@@ -31,16 +30,18 @@ const FAULTS: [Fault; 15] = [
     Outage,
     Flakiness,
 ];
+const DAMAGE: [Fault; 3] = [ObjectCorruption, StoreLoss, CacheCorruption];
 const FORKS_MAX: usize = 4;
 /// Each version's arguments are this much longer than the last one's.
 const VERSION_BYTES: usize = 16;
 
-pub async fn play(operator: &Operator) {
+pub async fn play(operator: &Operator, is_amid_damage: bool) {
     operator.cluster.history().has_random_faults = true;
     operator.cluster.history().traps_often = chance::one_in(3);
     let end = now() + chance::millis(3_000..10_000);
     let nemesis = Nemesis::new(operator.cluster.clone()).aiming_at(&Moment::OF_CHANGES);
-    let faults = tokio::spawn(nemesis.random_faults(end, Some(chance::pick(&FAULTS))));
+    let fault = chance::pick(if is_amid_damage { &DAMAGE[..] } else { &FAULTS });
+    let faults = tokio::spawn(nemesis.random_faults(end, Some(fault)));
     let (_, version, doubtful) =
         join3(faults, keep_upgrading(operator, end), keep_forking(operator, end)).await;
     operator.cluster.history().has_random_faults = false;

@@ -19,10 +19,14 @@ struct Arguments {
     /// Play upgrades and forks, with faults at their steps.
     #[arg(long)]
     changes: bool,
+    /// Play only this scenario, such as `Replacements` or `Sustained(RackLoss)`.
+    #[arg(long, conflicts_with = "changes")]
+    scenario: Option<Scenario>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, changes } = Arguments::parse();
+    let Arguments { seed, count, changes, scenario } = Arguments::parse();
+    let scenario = scenario.or(changes.then_some(Scenario::Changes));
     if count == 1 {
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
         let log =
@@ -32,8 +36,7 @@ fn main() -> ExitCode {
     let (began, mut elapsed, mut failures) = (Instant::now(), Duration::ZERO, 0);
     let mut tally = BTreeMap::<_, u64>::new();
     for seed in seed..seed.saturating_add(count) {
-        let report =
-            if changes { simulate_scenario(Scenario::Changes, seed) } else { simulate(seed) };
+        let report = scenario.map_or_else(|| simulate(seed), |it| simulate_scenario(it, seed));
         elapsed += report.elapsed;
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         if let Some(violation) = report.violation {

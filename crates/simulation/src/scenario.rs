@@ -1,5 +1,6 @@
 //! One seed's run: start programs and users, inject faults, check recovery, and remove everything.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use driftwood_controller::Handle;
@@ -47,6 +48,8 @@ pub enum Scenario {
     RandomDuringSustained(Fault),
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
     Changes,
+    /// The same, where the faults damage stored objects or executors' copies of them.
+    ChangesAmidDamage,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -65,11 +68,27 @@ impl Scenario {
     }
 }
 
+/// As `Debug` spells it. Trials are left out.
+impl FromStr for Scenario {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let rare = [Fault::CutFromMetadata, Fault::BadWrites, Fault::EarlyCorruption];
+        let of_faults = faults::ALL.into_iter().chain(rare).flat_map(|it| {
+            [Self::RandomOf(it), Self::Sustained(it), Self::RandomDuringSustained(it)]
+        });
+        let plain = [Self::Random, Self::Replacements, Self::Changes, Self::ChangesAmidDamage];
+        let mut all = of_faults.chain(plain);
+        all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
+    }
+}
+
 pub async fn play(scenario: Option<Scenario>) {
     let scenario = scenario.unwrap_or_else(Scenario::draw);
+    let is_amid_damage = scenario == Scenario::ChangesAmidDamage;
     let tempo_ms = match scenario {
         Scenario::RandomOf(_) => 20,
-        Scenario::Changes => chance::pick(&[20, 50, 100]),
+        Scenario::Changes | Scenario::ChangesAmidDamage => chance::pick(&[20, 50, 100]),
         _ => chance::pick(&[50, 100, 150, 150]),
     };
     // These can keep a living anchor out of reach for longer than a stall may last. A guest that
@@ -83,8 +102,13 @@ pub async fn play(scenario: Option<Scenario>) {
     let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
-    if matches!(scenario, Scenario::Sustained(_) | Scenario::Changes | Scenario::Trial(_))
-        || !chance::one_in(10)
+    if matches!(
+        scenario,
+        Scenario::Sustained(_)
+            | Scenario::Changes
+            | Scenario::ChangesAmidDamage
+            | Scenario::Trial(_)
+    ) || !chance::one_in(10)
     {
         opening.await.expect("it does not panic");
     }
@@ -109,8 +133,8 @@ pub async fn play(scenario: Option<Scenario>) {
             sustained_fault(&operator, fault).await;
             false
         }
-        Scenario::Changes => {
-            changes::play(&operator).await;
+        Scenario::Changes | Scenario::ChangesAmidDamage => {
+            changes::play(&operator, is_amid_damage).await;
             false
         }
         Scenario::Trial(trial) => {

@@ -150,6 +150,11 @@ fn upgrades_are_all_or_nothing_and_forks_share_only_the_past_whatever_dies_meanw
     }
 }
 
+#[test]
+fn upgrades_and_forks_lose_no_program_while_a_good_copy_of_it_is_left() {
+    assert_survived(Scenario::ChangesAmidDamage, 0..20);
+}
+
 /// For each seed, how many executors were evicted, and after how many milliseconds the first was.
 fn evictions(trial: Trial, seeds: Range<u64>) -> (Vec<u64>, Vec<u64>) {
     let reports = play(seeds, |seed| simulate_scenario(Scenario::Trial(trial), seed), |_| false);

@@ -67,6 +67,7 @@ impl Disk for CacheDisk {
     }
 
     fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>> {
+        tracing::debug!(key, "cached");
         let (contents, stamp) = (parts.concat().into(), Stamp(chance::bits().into()));
         let file = File { contents, stamp, written_at: now(), is_corrupt: false };
         self.files.lock().insert(key.to_owned(), file);
@@ -78,6 +79,7 @@ impl Disk for CacheDisk {
     }
 
     fn remove(&self, key: &str) {
+        tracing::debug!(key, "removed from the cache");
         self.files.lock().remove(key);
     }
 }

@@ -15,6 +15,8 @@ pub struct ObjectStates {
     /// Executors that no longer own or stand by for the subject, and keep their copies only until
     /// the store's are known to be good.
     former_holders: BTreeSet<Boot>,
+    /// What they would like to drop.
+    offered: BTreeSet<Object>,
     /// Who has been asked in this round, and which of them has yet to answer.
     asked: BTreeSet<Boot>,
     awaited: Option<Boot>,
@@ -42,6 +44,7 @@ impl ObjectStates {
     /// `executor` would like to drop its copies of `objects`.
     pub fn handle_former_holder(&mut self, executor: Boot, objects: Vec<Object>) {
         self.former_holders.insert(executor);
+        self.offered.extend(objects.iter().cloned());
         self.verify(objects);
     }
 
@@ -56,7 +59,7 @@ impl ObjectStates {
     /// Returns how many objects are good again.
     pub fn handle_answer(&mut self, executor: Boot, findings: Vec<(Object, Condition)>) -> usize {
         self.awaited.take_if(|awaited| *awaited == executor);
-        let mut repaired = 0;
+        let (mut repaired, mut has_news, mut others) = (0, false, self.offered.clone());
         for (object, condition) in findings {
             match condition {
                 Condition::Sound | Condition::Restored
@@ -64,14 +67,23 @@ impl ObjectStates {
                 Condition::Sound | Condition::Restored => {
                     self.unverified.remove(&object);
                     let was_damaged = self.damaged.remove(&object).is_some();
-                    repaired += usize::from(was_damaged || condition == Condition::Restored);
+                    if was_damaged || condition == Condition::Restored {
+                        (repaired, has_news) = (repaired + 1, true);
+                        others.remove(&object);
+                    }
                 }
                 Condition::Damaged => {
                     self.unverified.remove(&object);
+                    has_news |= !self.damaged.contains_key(&object);
                     self.damaged.entry(object).or_default().insert(executor);
                 }
                 Condition::Unknown => {}
             }
+        }
+        // Objects tend to be lost many at once, so what was read earlier no longer justifies a drop.
+        if has_news && !self.former_holders.is_empty() {
+            self.verify(others);
+            self.asked.clear();
         }
         repaired
     }
@@ -90,6 +102,7 @@ impl ObjectStates {
     /// Forgets all objects but `named`. Returns how many damaged ones have thus been replaced.
     pub fn retain(&mut self, named: &BTreeSet<Object>) -> usize {
         self.unverified.retain(|object| named.contains(object));
+        self.offered.retain(|object| named.contains(object));
         self.damaged.extract_if(.., |object, _| !named.contains(object)).count()
     }
 
