@@ -22,7 +22,7 @@ The next five were first left open, and the checks narrowed to pass them. The ch
 | The user of a stopped program was not closed until a partition healed (seed 1050318). | Only the leader and the program's executor told anchors of its end, and both were cut off from this one. | The leader has another executor pass the word on: `without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_their_anchor` |
 | An effect waited for ever at an anchor that only the controller reached. | Effects left an anchor only when it died. | Those that may be repeated [leave after 20 s](effects.md#who-counts-the-attempts): `effects_leave_an_anchor_that_only_the_controller_reaches` |
 | In a quiet cluster, programs waited on an executor that alone had lost the checkpoint store. | Only another executor's checkpoint showed that the store was up. | The leader writes to it too: `programs_leave_an_executor_that_alone_cannot_reach_the_store_though_no_other_uses_it` |
-| A living anchor's users were reset. | A reset control connection and 1.5 s out of reach counted as death. | It [gets its 20 s](failure-detection.md): `a_reset_connection_does_not_shorten_the_wait_for_an_anchor_that_may_live` |
+| A living anchor's users were reset. | A reset control connection and 1.5 s out of reach counted as death. | It [gets its full time](failure-detection.md): `a_reset_connection_does_not_shorten_the_wait_for_an_anchor_that_may_live` |
 | An empty ledger stayed in ZooKeeper for ever. | A log's first ledger was created before anything named the log. And a zombie could create one after its log had been deleted. | The chain is written first, and deleted logs are swept for a day: `whenever_a_writer_dies_and_whenever_its_log_is_deleted_no_ledger_is_left` |
 
 With those faults back, new seeds found three more.

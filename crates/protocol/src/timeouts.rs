@@ -98,13 +98,15 @@ pub const AWAY_AFTER: Duration = ms(17_000);
 pub const ANCHOR_VITALS_EVERY: Duration = ms(100);
 /// The reports of an anchor that has been silent for longer are not relied on.
 pub const ANCHOR_SUSPECT_AFTER: Duration = ms(300);
-/// An anchor that nobody reaches is declared dead after this long. That resets its connections, so
-/// a pause is waited out for most of the allowed stall.
-pub const ANCHOR_SILENCE_MAX: Duration = ms(20_000);
+/// An anchor is declared dead once neither the leader nor any executor has reached it for longer. That
+/// resets its connections, so all of the allowed stall is waited out first.
+pub const ANCHOR_SILENCE_MAX: Duration = ms(31_000);
+/// Or once its port has also refused connections for longer, as a firewall's may for a moment.
+pub const ANCHOR_REFUSED_MAX: Duration = ms(5_000);
 /// How long an anchor stands still for the process that is to replace it, before it goes on itself.
 pub const HANDOVER_MAX: Duration = ms(2_000);
 /// How long the end of a program is repeated to an anchor that the leader does not hear.
-pub const RETIREMENT_RELAYED_FOR: Duration = ms(30_000);
+pub const RETIREMENT_RELAYED_FOR: Duration = ms(40_000);
 
 // The leader's lease.
 
@@ -184,11 +186,8 @@ const _: () = {
     );
     fits(&[HANDOVER_MAX, KEEPALIVE], LAG_MAX, "a failed handover must move no program");
     fits(&[LAG_MAX; 3], AWAY_AFTER, "programs must first be moved to an executor with a link");
-    fits(
-        &[ANCHOR_SILENCE_MAX],
-        LINK_SILENCE_MAX.saturating_add(AWAY_AFTER),
-        "an executor must not give up on an anchor sooner than the leader would",
-    );
+    fits(&[STALL_MAX, KEEPALIVE], ANCHOR_SILENCE_MAX, "a stall that is allowed must reset nobody");
+    fits(&[HANDOVER_MAX, KEEPALIVE], ANCHOR_REFUSED_MAX, "a handover must not pass for a death");
     fits(
         &[LINK_SILENCE_MAX, AWAY_AFTER, LAG_MAX],
         STALL_MAX,

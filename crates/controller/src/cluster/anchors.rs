@@ -7,6 +7,7 @@ use driftwood_protocol::control::{
     AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, Hello,
 };
 
+use super::anchor_verdicts::Absence;
 use super::presence::Presence;
 use super::{Cluster, Output, SessionId};
 use crate::view::Cause;
@@ -24,6 +25,7 @@ pub struct Anchor {
     pub reached_ticks: u32,
     /// For how many ticks it has had no control connection.
     pub absent_ticks: u32,
+    pub absence: Absence,
     pub connections: u64,
     pub knows_it_drains: bool,
 }
@@ -39,6 +41,7 @@ impl Anchor {
             has_dropped: false,
             reached_ticks: 0,
             absent_ticks: 0,
+            absence: Absence::default(),
             connections: 0,
             knows_it_drains: false,
         }
@@ -62,6 +65,7 @@ impl Cluster {
         let Some(anchor) = self.anchors.get_mut(&boot) else { return };
         self.detector.handle_report(boot);
         (anchor.presence.is_on_time, anchor.has_dropped) = (true, false);
+        anchor.absence.forget_refusals();
         match report {
             AnchorReport::Vitals { connections, draining } => {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);
@@ -71,7 +75,7 @@ impl Cluster {
         }
     }
 
-    /// Executors are told once the end of its boot is saved.
+    /// The anchor and the executors are told once the end of its boot is saved.
     pub(super) fn declare_anchor_dead(&mut self, boot: Boot, cause: Cause) {
         if self.boots[&boot].ended_at_ms.is_none() {
             self.record_event(

@@ -22,6 +22,8 @@ pub struct Executor {
     pub name: String,
     pub rack: String,
     pub presence: Presence,
+    /// When this leader first knew of it.
+    pub joined_at: Duration,
     pub heartbeats: Heartbeats,
     pub vitals: Vitals,
     pub modules: BTreeSet<ModuleHash>,
@@ -66,11 +68,12 @@ pub enum Departure {
 }
 
 impl Executor {
-    pub fn new(hello: &Hello, heartbeat_key: [u8; 32]) -> Self {
+    pub fn new(hello: &Hello, heartbeat_key: [u8; 32], now: Duration) -> Self {
         Self {
             name: hello.name.clone(),
             rack: hello.rack.clone(),
             presence: Presence::default(),
+            joined_at: now,
             heartbeats: Heartbeats::new(heartbeat_key),
             vitals: Vitals::default(),
             modules: BTreeSet::new(),

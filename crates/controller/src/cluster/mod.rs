@@ -11,6 +11,7 @@
 //! Whatever changes ownership is told to nodes from the *saved* copy of a record only.
 
 mod access;
+mod anchor_verdicts;
 mod anchors;
 mod audit;
 mod children;
@@ -257,6 +258,8 @@ pub struct Cluster {
     store_written_at: Duration,
 
     detector: Detector,
+    /// Until then, the leader's own troubles may explain an anchor's absence.
+    may_judge_anchors_at: Duration,
     resignation: Resignation,
     reviews: Reviews,
     rebalancer: Rebalancer,
@@ -321,6 +324,7 @@ impl Cluster {
             waiters: BTreeMap::new(),
             progressed: false,
             store_written_at: Duration::ZERO,
+            may_judge_anchors_at: now,
             resignation: Resignation::default(),
             reviews: Reviews::default(),
             rebalancer: Rebalancer::new(now),

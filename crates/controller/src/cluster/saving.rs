@@ -141,12 +141,13 @@ impl Cluster {
     }
 
     /// Renewals are all that a controller out of contact sees of us. They also show whether an
-    /// executor that has lost the metadata store is alone in that.
+    /// executor that has lost the metadata store is alone in that, and whether we may judge an anchor.
     pub(super) fn lease_period(&self) -> Duration {
         let known = &self.settings.controllers;
         let is_absent = |name: &String| *name != self.leader.name && !self.is_in_contact(name);
         let mut vitals = self.executors.values().map(|it| &it.vitals);
         let is_watched = known.keys().any(is_absent)
+            || self.anchors.values().any(|it| !it.presence.is_responsive())
             || vitals.any(|it| it.controllers > known.len() || it.metadata_down);
         if is_watched { LEASE_RENEW_EVERY } else { LEASE_CONFIRM_EVERY }
     }

@@ -103,7 +103,8 @@ impl Cluster {
     }
 
     /// Ends the boot that had this name. If that one is still responsive, the new one has to wait:
-    /// two processes under one name would otherwise evict each other for ever.
+    /// two processes under one name would otherwise evict each other for ever. An anchor's name also
+    /// waits for the verdict on it, unless the new one has its address, which shows that it is gone.
     fn claim_name(&mut self, hello: &Hello) -> bool {
         let is_anchor = hello.role != Role::Executor;
         if is_anchor && self.is_closed_to_anchors(&hello.name) {
@@ -117,8 +118,11 @@ impl Cluster {
         }
         if self.executors.contains_key(&old) {
             self.evict(old, Cause::Rebooted);
-        } else {
+        } else if matches!(&hello.role, Role::Anchor { link_address, .. } if *link_address == self.anchors[&old].link_address)
+        {
             self.declare_anchor_dead(old, Cause::Rebooted);
+        } else {
+            return false;
         }
         true
     }
@@ -150,7 +154,7 @@ impl Cluster {
         let is_drained = self.settings.drained.contains_key(&hello.name);
         match &hello.role {
             Role::Executor => {
-                let mut executor = Executor::new(hello, self.leader.rng.random());
+                let mut executor = Executor::new(hello, self.leader.rng.random(), self.now);
                 (executor.is_saved, executor.is_drained) = (saved.is_some(), is_drained);
                 executor.vitals.watermarks =
                     saved.map(|saved| saved.watermarks).unwrap_or_default();
@@ -180,8 +184,13 @@ impl Cluster {
 
     fn reject_session(&mut self, session: SessionId) {
         self.set_session_state(session, SessionState::Over);
-        self.outputs.push_back(match self.sessions[&session].hello.role {
+        let Hello { boot, role, .. } = &self.sessions[&session].hello;
+        let has_ended = |it: Option<&BootRecord>| it.is_some_and(|it| it.ended_at_ms.is_some());
+        let is_unsaved = has_ended(self.boots.get(boot)) && !has_ended(self.saved_boots.get(boot));
+        self.outputs.push_back(match role {
             Role::Executor => Output::Order(session, Order::Evicted),
+            // It would reset its users for a verdict that may never count. It is told when it calls again.
+            Role::Anchor { .. } if is_unsaved => Output::HangUp(session),
             Role::Anchor { .. } => Output::AnchorOrder(session, AnchorOrder::Evicted),
         });
     }

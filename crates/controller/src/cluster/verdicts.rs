@@ -3,11 +3,9 @@
 use driftwood_protocol::Boot;
 
 use super::executors::Executor;
-use super::{Cluster, DisconnectReason, Output, consecutive_ticks};
+use super::{Cluster, DisconnectReason, Output};
 use crate::detector::Verdict;
 use crate::view::Cause;
-
-const PROBE_EVERY_TICKS: u32 = 10;
 
 impl Cluster {
     /// Call it after telling the detector of a message from this executor.
@@ -41,16 +39,6 @@ impl Cluster {
         }
     }
 
-    /// A firewall can reset a connection and refuse the next too, so executors have the last word.
-    pub(super) fn handle_refused(&mut self, boot: Boot) {
-        let Some(anchor) = self.anchors.get(&boot) else { return };
-        let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
-        let is_missed = !is_reached && (anchor.has_dropped || self.has_responsive_executor());
-        if anchor.presence.session.is_none() && is_missed {
-            self.declare_anchor_dead(boot, Cause::Dropped);
-        }
-    }
-
     pub(super) fn has_responsive_executor(&self) -> bool {
         self.executors.values().any(|executor| executor.presence.is_responsive())
     }
@@ -63,8 +51,8 @@ impl Cluster {
             presence.is_on_time = self.detector.is_responsive(boot);
         }
         let hears_nobody = self.detector.hears_nobody();
+        self.check_anchors();
         if !hears_nobody {
-            self.check_anchors();
             self.find_the_cut_off();
             self.check_executors();
         }
@@ -87,27 +75,5 @@ impl Cluster {
         }
         failed.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
         suspects.into_iter().for_each(|boot| self.suspect(boot));
-    }
-
-    /// An anchor's death closes connections, so the leader's own view is never enough for that.
-    fn check_anchors(&mut self) {
-        let has_responsive_executor = self.has_responsive_executor();
-        let mut dead = Vec::new();
-        for (&boot, anchor) in &mut self.anchors {
-            let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
-            let is_just_missed = !is_reached && anchor.reached_ticks > 0;
-            anchor.reached_ticks = consecutive_ticks(anchor.reached_ticks, is_reached);
-            let is_absent = anchor.presence.session.is_none();
-            anchor.absent_ticks = consecutive_ticks(anchor.absent_ticks, is_absent);
-            let is_silent = self.detector.verdict(boot) == Verdict::Failed(Cause::Silent);
-            if is_silent && !is_reached && has_responsive_executor {
-                dead.push(boot);
-            } else if is_absent
-                && (is_just_missed || anchor.absent_ticks.is_multiple_of(PROBE_EVERY_TICKS))
-            {
-                self.outputs.push_back(Output::Probe(boot, anchor.link_address.clone()));
-            }
-        }
-        dead.into_iter().for_each(|boot| self.declare_anchor_dead(boot, Cause::Silent));
     }
 }

@@ -188,6 +188,7 @@ impl Cluster {
     /// Like [`Self::kill`], but peers are not told, and what was not synced is lost.
     pub fn cut_power(self: &Arc<Self>, host: Host, until: Duration) {
         self.disk(host).revert_to(now());
+        self.history().impairments.add(host, Impairment::Unpowered, until);
         self.shut_down(host, until).into_iter().for_each(|pid| world::cut_power(pid, until));
     }
 

@@ -77,7 +77,7 @@ impl History {
 
     pub fn handle_eviction(&self, anchor: Pid) {
         let life = self.anchors.processes[&anchor].started_at..now();
-        match self.impairments.was_missed_by_the_controllers(anchor.host, &life) {
+        match self.impairments.was_missed_by_all(anchor.host, &life) {
             true => Cause::AnchorSilent.tally(),
             false => {
                 violate(format!("needless reset: {} was evicted though it lived", anchor.host))
@@ -122,7 +122,7 @@ impl History {
             Some(Cause::AnchorDraining)
         } else {
             let time = time.start.max(life.started_at)..time.end.min(alive_until);
-            let was_silent = self.impairments.was_missed_by_the_controllers(anchor.host, &time);
+            let was_silent = self.impairments.was_missed_by_all(anchor.host, &time);
             was_silent.then_some(Cause::AnchorSilent)
         }
     }

@@ -9,7 +9,7 @@ pub enum Cause {
     AnchorDied,
     /// That anchor was being drained, or had been told to end.
     AnchorDraining,
-    /// It was out of the controllers' reach for so long that it may have been declared dead.
+    /// It was out of the controllers' and the executors' reach for so long that it may have been declared dead.
     AnchorSilent,
     /// It was out of an executor's reach for so long that repeatable effects left it.
     AnchorOutOfReach,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::STALL_MAX;
 use crate::cluster::rack;
 use crate::world::{Host, now};
 
@@ -11,14 +12,18 @@ use crate::world::{Host, now};
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(5);
 /// A gap between two faults may pass unused if it is shorter than a node's attempt to dial.
 const GAP_MIN: Duration = Duration::from_millis(2_500);
-/// A living anchor may be given up once it has been out of reach for this long without such a gap.
+/// Effects may leave a living anchor once it has been out of reach for this long without such a gap.
 const ABSENCE_MAX: Duration = Duration::from_secs(15);
+/// An anchor may be declared dead only after a whole stall, and must be within this much more.
+const VERDICT_WITHIN: Duration = Duration::from_secs(10);
 
 /// What a fault does to one machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Impairment {
     /// Its process has ended, and another will start.
     Dead,
+    /// Besides that, its machine answers nothing.
+    Unpowered,
     /// It does nothing for a while, and then goes on.
     Paused,
     /// Packets between it and this machine are held up, in one direction or both.
@@ -47,7 +52,7 @@ impl Entry {
                 self.host == a || self.host == b
             }
             Impairment::CutOffFrom(other) => [(a, b), (b, a)].contains(&(self.host, other)),
-            Impairment::Unreliable => false,
+            Impairment::Unpowered | Impairment::Unreliable => false,
         }
     }
 }
@@ -96,6 +101,19 @@ impl Impairments {
         })
     }
 
+    /// The last time that nobody reached `anchor`, up to `VERDICT_WITHIN` after the last fault. No stream
+    /// can be taken from it until it has been silent for longer than a stall may last. One that was
+    /// killed is not silent, since its machine refuses connections.
+    pub fn last_wait_for_verdict(&self, anchor: Host) -> Range<Duration> {
+        let is_killed = |time| {
+            let own = || self.in_force(time).filter(|it| it.host == anchor);
+            own().next().is_some() && own().all(|it| it.impairment == Impairment::Dead)
+        };
+        let silence =
+            self.last_stretch(|time| !self.is_reachable(anchor, time) && !is_killed(time));
+        silence.start..silence.end.min(self.stalls_count_from() + VERDICT_WITHIN)
+    }
+
     /// When `anchor` must have learnt what the leader knew at `time`. That is `time` itself, unless
     /// a fault was in the way.
     pub fn informed_by(&self, anchor: Host, time: Duration) -> Duration {
@@ -108,22 +126,30 @@ impl Impairments {
     /// Whether at some point in `time` an executor had missed `anchor` for long enough to take its
     /// repeatable effects elsewhere.
     pub fn was_missed_by_an_executor(&self, anchor: Host, time: &Range<Duration>) -> bool {
-        self.all(is_executor).any(|executor| self.was_absent(anchor, &[executor], time))
+        self.all(is_executor)
+            .any(|executor| self.was_absent(anchor, &[executor], ABSENCE_MAX, time))
     }
 
     /// Whether at some point in `time` `anchor` had been silent for long enough to be declared dead.
-    pub fn was_missed_by_the_controllers(&self, anchor: Host, time: &Range<Duration>) -> bool {
-        self.was_absent(anchor, &Vec::from_iter(self.all(is_controller)), time)
+    pub fn was_missed_by_all(&self, anchor: Host, time: &Range<Duration>) -> bool {
+        let observers = [is_controller, is_executor].map(|role| Vec::from_iter(self.all(role)));
+        observers.iter().all(|observers| self.was_absent(anchor, observers, STALL_MAX, time))
     }
 
-    fn was_absent(&self, anchor: Host, observers: &[Host], time: &Range<Duration>) -> bool {
+    fn was_absent(
+        &self,
+        anchor: Host,
+        observers: &[Host],
+        length: Duration,
+        time: &Range<Duration>,
+    ) -> bool {
         // An observer that is down cannot notice that the anchor is silent.
         let hides_anchor = |it: &Entry| {
             (it.host == anchor || !it.is_down())
                 && observers.iter().any(|&observer| it.separates(anchor, observer))
         };
         let absences = self.stretches(hides_anchor, GAP_MIN).into_iter();
-        absences.map(|it| it.start + ABSENCE_MAX..it.end).any(|overdue| overlap(&overdue, time))
+        absences.map(|it| it.start + length..it.end).any(|overdue| overlap(&overdue, time))
     }
 
     /// Whether the machines that no fault touches are enough to run every program.

@@ -257,23 +257,20 @@ impl Visit<'_> {
     /// Besides a quorum, a turn needs the user's anchor, and the one that its effect cannot leave.
     fn stall_counts_from(&self, history: &History, began: Duration) -> Duration {
         let (impairments, anchors) = (&history.impairments, self.user.cluster.all(Host::Anchor));
-        let needed = match self.transcript.effect_tied_to_an_anchor() {
+        let waits =
+            |it| [impairments.last_cut_from_executors(it), impairments.last_wait_for_verdict(it)];
+        let all_waits = anchors.into_iter().flat_map(waits);
+        let needed: Vec<_> = match self.transcript.effect_tied_to_an_anchor() {
             // The guest may be blocked in a write to a user at any anchor.
-            _ if self.user.may_block => anchors,
-            Some(effect) => history.anchor_of(effect).map_or_else(
-                || {
-                    let is_in_use = |&it: &Host| {
-                        began < impairments.last_cut_from_executors(it).start + LINK_MISSED_WITHIN
-                    };
-                    anchors.into_iter().filter(is_in_use).collect()
-                },
-                |anchor| vec![anchor],
-            ),
+            _ if self.user.may_block => all_waits.collect(),
+            Some(effect) => match history.anchor_of(effect) {
+                Some(anchor) => waits(anchor).into(),
+                None => all_waits.filter(|wait| began < wait.start + LINK_MISSED_WITHIN).collect(),
+            },
             None => Vec::new(),
         };
         let own = impairments.unreachable_until(self.anchor.host);
-        let others =
-            needed.into_iter().map(|anchor| impairments.last_cut_from_executors(anchor).end);
+        let others = needed.into_iter().map(|wait| wait.end);
         others.chain([began, own, impairments.stalls_count_from()]).max().unwrap_or(began)
     }
 

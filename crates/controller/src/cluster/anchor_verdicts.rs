@@ -1,0 +1,100 @@
+//! Decides that an anchor is dead. That resets its users and cannot be undone, so it takes far more
+//! evidence than an executor's eviction, which only costs time.
+//!
+//! The leader and the executors must all have missed it for longer than a stall may last, or for some
+//! seconds while its port refused connections. Time counts only while the leader can commit and hears
+//! most executors: otherwise it may be the one that is cut off.
+
+use std::time::Duration;
+
+use driftwood_protocol::Boot;
+use driftwood_protocol::timeouts::{ANCHOR_REFUSED_MAX, ANCHOR_SILENCE_MAX, TICK};
+
+use super::{Cluster, Output, consecutive_ticks};
+use crate::detector::Verdict;
+use crate::view::Cause;
+
+const PROBE_EVERY_TICKS: u32 = 10;
+/// Refusals that are further apart than this begin a new count.
+const REFUSAL_GAP_MAX: Duration = Duration::from_millis(2_500);
+/// An executor's word on its links is good for this long. It also takes a new one this long to learn
+/// of the anchors, and all of them to report again after trouble at the leader.
+const REPORTED_WITHIN: Duration = Duration::from_secs(1);
+
+/// The evidence against one anchor, in sums of the leader's ticks.
+#[derive(Default)]
+pub struct Absence {
+    /// For how long no executor has had a link to it.
+    missed_for: Duration,
+    /// For how much of that its port has been refusing connections, and how long ago it last did.
+    refused_for: Duration,
+    since_refusal: Option<Duration>,
+}
+
+impl Absence {
+    fn handle_tick(&mut self, counts: bool) {
+        let counted = if counts { TICK } else { Duration::ZERO };
+        self.missed_for += counted;
+        self.since_refusal =
+            self.since_refusal.map(|it| it + TICK).filter(|it| *it <= REFUSAL_GAP_MAX);
+        self.refused_for =
+            self.since_refusal.map_or(Duration::ZERO, |_| self.refused_for + counted);
+    }
+
+    /// The anchor has spoken to the leader.
+    pub fn forget_refusals(&mut self) {
+        (self.refused_for, self.since_refusal) = (Duration::ZERO, None);
+    }
+}
+
+impl Cluster {
+    pub(super) fn check_anchors(&mut self) {
+        let heard = self.executors.iter().filter(|(boot, it)| {
+            it.presence.session.is_some()
+                && self.since(self.detector.heard_at(**boot)) < REPORTED_WITHIN
+        });
+        let heard = Vec::from_iter(heard.map(|(_, executor)| executor));
+        if heard.len() * 2 <= self.executors.len() || self.metadata_outage().is_some() {
+            self.may_judge_anchors_at = self.now + REPORTED_WITHIN;
+        }
+
+        let mut dead = Vec::new();
+        for (&boot, anchor) in &mut self.anchors {
+            let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
+            let is_just_missed = !is_reached && anchor.reached_ticks > 0;
+            anchor.reached_ticks = consecutive_ticks(anchor.reached_ticks, is_reached);
+            let is_absent = anchor.presence.session.is_none();
+            anchor.absent_ticks = consecutive_ticks(anchor.absent_ticks, is_absent);
+            if is_absent
+                && (is_just_missed || anchor.absent_ticks.is_multiple_of(PROBE_EVERY_TICKS))
+            {
+                self.outputs.push_back(Output::Probe(boot, anchor.link_address.clone()));
+            }
+
+            // An executor that has only just joined may not miss it because it has not heard of it.
+            let linked = heard.iter().filter(|it| !it.vitals.unreachable.contains_key(&boot));
+            let oldest = linked.map(|executor| executor.joined_at).min();
+            if oldest.is_some_and(|joined_at| joined_at + REPORTED_WITHIN < self.now) {
+                anchor.absence = Absence::default();
+            }
+            let counts = oldest.is_none() && self.now >= self.may_judge_anchors_at;
+            anchor.absence.handle_tick(counts);
+
+            let Absence { missed_for, refused_for, since_refusal } = anchor.absence;
+            let is_silent = self.detector.verdict(boot) == Verdict::Failed(Cause::Silent);
+            if counts && refused_for > ANCHOR_REFUSED_MAX && since_refusal == Some(TICK) {
+                dead.push((boot, Cause::Dropped));
+            } else if counts && missed_for > ANCHOR_SILENCE_MAX && is_silent {
+                dead.push((boot, Cause::Silent));
+            }
+        }
+        dead.into_iter().for_each(|(boot, cause)| self.declare_anchor_dead(boot, cause));
+    }
+
+    pub(super) fn handle_refused(&mut self, boot: Boot) {
+        if let Some(anchor) = self.anchors.get_mut(&boot).filter(|it| it.presence.session.is_none())
+        {
+            anchor.absence.since_refusal = Some(Duration::ZERO);
+        }
+    }
+}
