@@ -115,7 +115,7 @@ Found by an independent review, and by following up what it found.
 | One upload killed both controllers, and another held up every deploy. | [The compiler ran inside the controller](confining-the-compiler.md), with no limits and under one lock. | Tests damaged real modules, which makes them neither deep nor long. | `a_module_that_exhausts_the_compilers_stack_or_memory_is_refused_and_the_controller_lives`, `a_module_that_keeps_the_compiler_busy_holds_up_no_other_and_runs_out_of_time` |
 | Programs took gigabytes beyond their limit, and one within its limit had executors killed over and over. | [Tables and copies were not counted](counting-memory.md), and executors did not know their capacity. | The hostile guest only grew its linear memory, on a machine with plenty. | `a_program_that_outgrows_every_executor_fails_alone_and_says_why`, `tables_count_against_a_programs_memory`, `a_guest_that_rewrites_its_memory_for_ever_costs_its_worker_at_most_three_times_that` |
 | A program that grew while the only large executor was down became `failed`. | [Only living executors were counted](counting-memory.md), and one that a new leader had not heard from counted as having no room. | The test killed the large executor only under a program that had already grown. | `a_program_that_grows_while_the_only_large_executor_is_down_waits_for_it_whoever_leads`, `an_executor_that_a_new_leader_has_yet_to_hear_from_is_not_taken_to_be_too_small` |
-| A zombie whose replay diverged could have closed users' connections at an anchor that its successor had not reached. | Its `Retire` waited only for earlier records, and it had made none. It now follows a new entry. | It takes a zombie with a faulty processor. We found it by reading. | `a_replay_that_diverges_closes_no_connection_until_a_new_entry_is_durable` |
+| A zombie whose replay diverged could have closed users' connections at an anchor that its successor had not reached. | Its `Retire` waited only for earlier records, and it had made none. It now follows a new entry. | It takes a zombie with a faulty processor. We found it by reading. | `an_ending_closes_no_connection_until_a_new_entry_is_durable_and_a_divergence_never_does` |
 | Any app could have any secret sent to a server of its choice. | Secrets [belonged to nobody](binding-secrets.md). | The test looked for a secret in memory and on disks, with one app. | `a_deploy_that_names_a_secret_for_another_app_or_host_is_refused`, `the_anchor_holds_programs_that_are_already_running_to_the_binding` |
 | One program's page could steal other programs' URLs, cookies and storage. | They [shared a web origin](web-origins.md). | The browser tests opened one program. | `pages_at_path_urls_share_nothing_and_can_still_call_their_own_program` |
 | A link from one program's page gave its URL to another program, and a redirect to `/hi` ended in a 404. | `Referer` was removed only if it held the receiver's own URL, and `Location` was not rewritten. | No test had two programs' pages, or a redirect. | The same |

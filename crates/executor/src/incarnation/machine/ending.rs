@@ -86,7 +86,7 @@ impl Incarnation {
         self.actions.push_back(Action::Sync(Awaiting::End));
     }
 
-    /// Closes the program's connections. That must follow a new entry: a zombie's replay can diverge
+    /// Closes the program's connections. That must follow a new entry: a zombie's program can end
     /// without adding to its log, and an anchor that its successor has not reached would believe it.
     fn retire(&mut self) {
         let control::Incarnation { program, epoch } = self.id;
@@ -115,6 +115,9 @@ impl Incarnation {
             End::Unrestorable(why) => Status::Unrestorable(at, why),
             End::Unreadable(why) => Status::Unreadable(at, why),
             End::NoRoom(bytes) => Status::NoRoom(at, bytes),
+            // Another executor's replay may not diverge, so this is not final until the leader has saved
+            // it. The leader then has the connections closed.
+            End::Ended(outcome @ Outcome::Diverged(_)) => Status::Ended(at, outcome),
             End::Ended(outcome) => {
                 self.retire();
                 Status::Ended(at, outcome)
@@ -151,20 +154,30 @@ mod tests {
     }
 
     #[test]
-    fn a_replay_that_diverges_closes_no_connection_until_a_new_entry_is_durable() {
-        let assignment =
-            Assignment { spec: Arc::default(), epoch: Epoch(2), history: History::default() };
-        let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
-        let (limits, anchors) = (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
-        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
-        let retires = |action: &Action| matches!(action, Action::Send(.., ToAnchor::Retire(_), _));
+    fn an_ending_closes_no_connection_until_a_new_entry_is_durable_and_a_divergence_never_does() {
+        for diverges in [true, false] {
+            let assignment =
+                Assignment { spec: Arc::default(), epoch: Epoch(2), history: History::default() };
+            let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
+            let (limits, anchors) =
+                (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
+            let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+            let retires =
+                |action: &Action| matches!(action, Action::Send(.., ToAnchor::Retire(_), _));
 
-        let error = RestoreError::Diverged { why: "a bit flipped".into(), with_drafts: false };
-        let actions = actions_after(&mut incarnation, Input::Restored(Box::new(Err(error))));
-        assert!(!actions.iter().any(retires), "{actions:?}");
-        assert!(matches!(actions.last(), Some(Action::Sync(Awaiting::End))), "{actions:?}");
+            let error = RestoreError::Diverged { why: "a bit flipped".into(), with_drafts: false };
+            let actions = if diverges {
+                actions_after(&mut incarnation, Input::Restored(Box::new(Err(error))))
+            } else {
+                incarnation.end(Duration::ZERO, End::Ended(Outcome::Stopped));
+                std::iter::from_fn(|| incarnation.poll_action()).collect()
+            };
+            assert!(!actions.iter().any(retires), "{actions:?}");
+            assert!(matches!(actions.last(), Some(Action::Sync(Awaiting::End))), "{actions:?}");
 
-        let actions = actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));
-        assert!(actions.iter().any(retires), "{actions:?}");
+            let actions =
+                actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));
+            assert_eq!(actions.iter().any(retires), !diverges, "{actions:?}");
+        }
     }
 }
