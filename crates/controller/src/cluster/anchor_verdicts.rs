@@ -41,6 +41,10 @@ impl Absence {
             self.since_refusal.map_or(Duration::ZERO, |_| self.refused_for + counted);
     }
 
+    pub fn is_refusing(&self) -> bool {
+        self.since_refusal.is_some()
+    }
+
     /// The anchor has spoken to the leader.
     pub fn forget_refusals(&mut self) {
         (self.refused_for, self.since_refusal) = (Duration::ZERO, None);

@@ -1,6 +1,7 @@
 //! What the leader knows of each anchor, and the messages that it exchanges with it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{
@@ -9,8 +10,10 @@ use driftwood_protocol::control::{
 
 use super::anchor_verdicts::Absence;
 use super::presence::Presence;
-use super::{Cluster, Output, SessionId};
+use super::{Cluster, Output, SessionId, TICK};
 use crate::view::Cause;
+
+const BACK_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Anchor {
     pub name: String,
@@ -45,6 +48,12 @@ impl Anchor {
             connections: 0,
             knows_it_drains: false,
         }
+    }
+
+    /// Whether users should not be sent there. One that is replaced in place drops its connection too,
+    /// but is back at once.
+    pub fn seems_gone(&self) -> bool {
+        self.absence.is_refusing() || (self.has_dropped && TICK * self.absent_ticks > BACK_WITHIN)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -45,7 +45,7 @@ impl Cluster {
     pub fn url_builder(&self) -> UrlBuilder {
         let open = self.anchors.values().filter(|anchor| {
             anchor.is_saved
-                && !anchor.has_dropped
+                && !anchor.seems_gone()
                 && !self.settings.drained.contains_key(&anchor.name)
         });
         let anchors = open.map(|anchor| (anchor.name.clone(), anchor.url.clone())).collect();
