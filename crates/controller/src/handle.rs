@@ -30,10 +30,14 @@ pub struct Calls(pub(crate) mpsc::Sender<Call>);
 
 pub(crate) enum Call {
     Command(Box<Command>, oneshot::Sender<Result<Answer, Refusal>>),
-    Read(Box<dyn FnOnce(&Cluster) + Send>),
+    Read(Respond),
 }
 
-/// Reaches the controller in this process. Every call is refused as unavailable unless it leads.
+/// Answers a caller, once it is known whether the cluster was still this leader's when the call came.
+pub(crate) type Respond = Box<dyn FnOnce(&Cluster, Result<(), Refusal>) + Send>;
+
+/// Reaches the controller in this process. Every call is refused as unavailable unless it leads, which it
+/// confirms with the metadata store before it answers: it may have been deposed without knowing.
 #[derive(Clone, Debug)]
 pub struct Handle {
     leadership: watch::Receiver<Leadership>,
@@ -97,9 +101,14 @@ impl Handle {
         self.read(Cluster::keys).await
     }
 
-    /// The cluster in brief.
+    /// The cluster in brief. It answers without the metadata store too, as it then has that to report.
     pub async fn status(&self) -> Result<StatusView, Refusal> {
-        self.read(Cluster::status).await
+        self.respond(|cluster, _| cluster.status()).await
+    }
+
+    /// The same, with the nodes and the recent events, for monitoring.
+    pub async fn overview(&self) -> Result<(StatusView, Vec<NodeView>, Vec<Event>), Refusal> {
+        self.respond(|it, _| (it.status(), it.nodes(), it.events_after(0))).await
     }
 
     /// The recent events after the one numbered `serial`.
@@ -111,7 +120,17 @@ impl Handle {
         &self,
         read: impl FnOnce(&Cluster) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
-        self.call(|reply| Call::Read(Box::new(|cluster| _ = reply.send(read(cluster))))).await
+        self.respond(|cluster, confirmed| confirmed.map(|()| read(cluster))).await?
+    }
+
+    async fn respond<T: Send + 'static>(
+        &self,
+        respond: impl FnOnce(&Cluster, Result<(), Refusal>) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.call(|reply| {
+            Call::Read(Box::new(|cluster, confirmed| _ = reply.send(respond(cluster, confirmed))))
+        })
+        .await
     }
 
     async fn call<T>(&self, call: impl FnOnce(oneshot::Sender<T>) -> Call) -> Result<T, Refusal> {

@@ -76,9 +76,8 @@ impl Operator {
         let (program, url) = self
             .retry("find a program's URL", async |leader| {
                 let ProgramView { id, mut urls, .. } = leader.inspect(&name).await?.program;
-                // A deposed leader may still know the name as that of a program since removed.
                 if self.cluster.history().subject(id).may_stop {
-                    return Err(RefusalKind::Pending.because("that is its predecessor"));
+                    violate(format!("stale read: after `start`, {name} is the removed {id}"));
                 }
                 Ok((id, urls.pop_first().ok_or(RefusalKind::Pending.because("it has none"))?.1))
             })

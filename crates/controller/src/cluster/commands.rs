@@ -114,26 +114,17 @@ pub enum Answer {
 
 impl Cluster {
     pub(super) fn handle_command(&mut self, request: RequestId, command: Command) {
-        match self.begin(request, command) {
+        match self.check_capacity().and_then(|()| self.begin(request, command)) {
             Ok(goal) => self.await_goal(request, goal),
             Err(refusal) => self.outputs.push_back(Output::Reply(request, Err(refusal))),
         }
     }
 
-    fn check_capacity(&self, command: &Command) -> Result<(), Refusal> {
-        let only_reads = matches!(command, Command::ReadConsole(..) | Command::ListStreams(_));
-        if self.metadata_outage().is_some() && !only_reads {
-            return Err(Unavailable
-                .because("the metadata store does not answer, so nothing can be changed")
-                .help("running programs are not affected; bring a majority of its nodes back"));
-        }
-        self.check_room_to_wait()
+    fn check_capacity(&self) -> Result<(), Refusal> {
+        self.check_metadata().and_then(|()| self.check_room_to_wait())
     }
 
     fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
-        if !matches!(command, Command::On(..)) {
-            self.check_capacity(&command)?;
-        }
         match command {
             Command::On(id, command) => {
                 self.check_name_is_its(id, &command)?;

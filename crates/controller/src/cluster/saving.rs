@@ -16,6 +16,8 @@ use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
 use super::problems::Names;
 use super::{Cluster, Output};
 use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, spec_path};
+use crate::view::Refusal;
+use crate::view::RefusalKind::Unavailable;
 
 /// Leaves room for the lease.
 const COMMIT_BYTES_MAX: usize = MAX_COMMIT_BYTES - (16 << 10);
@@ -127,6 +129,29 @@ impl Cluster {
     pub(super) fn metadata_outage(&self) -> Option<Duration> {
         let waited = self.since(self.unsaved.last_begun_at);
         (self.unsaved.in_flight.is_some() && waited > UNAVAILABLE_AFTER).then_some(waited)
+    }
+
+    /// Asks for a commit, and returns its number for [`Self::confirmation`].
+    pub fn confirm_leadership(&mut self) -> u64 {
+        self.unsaved.confirm_leadership()
+    }
+
+    /// Whether we still led when that commit was asked for, unless it is too early to tell.
+    pub fn confirmation(&self, commit: u64) -> Option<Result<(), Refusal>> {
+        match self.unsaved.has_committed(commit) {
+            true => Some(Ok(())),
+            false => self.check_metadata().err().map(Err),
+        }
+    }
+
+    pub(super) fn check_metadata(&self) -> Result<(), Refusal> {
+        self.metadata_outage().map_or(Ok(()), |_| {
+            Err(Unavailable
+                .because(
+                    "the metadata store does not answer, so nothing can be changed or looked up",
+                )
+                .help("running programs are not affected; bring a majority of its nodes back"))
+        })
     }
 
     /// Whether a follower may take our word that we lead well, and leave the lease alone.

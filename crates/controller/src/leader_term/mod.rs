@@ -22,7 +22,7 @@ pub use self::heartbeat_port::HeartbeatPort;
 pub use self::session::announce;
 use self::session::{AnyOrder, Incoming, Outgoing};
 use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};
-use crate::handle::{Call, Calls};
+use crate::handle::{Call, Calls, Respond};
 use crate::metadata_writer::{Deposed, MetadataWriter};
 use crate::view::Refusal;
 use crate::{Answer, Leadership, Stores};
@@ -67,7 +67,10 @@ pub struct LeaderTerm {
     urgent: JoinSet<Done>,
     background: JoinSet<Done>,
     sessions: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
-    replies: BTreeMap<RequestId, oneshot::Sender<Result<Answer, Refusal>>>,
+    /// Each caller, and the commit that will show that we led when it called.
+    replies: BTreeMap<RequestId, (u64, oneshot::Sender<Result<Answer, Refusal>>)>,
+    /// Answers that wait for such a commit. None waits for longer than it takes to notice an outage.
+    unconfirmed: Vec<(u64, Respond)>,
     last_id: u64,
 }
 
@@ -93,6 +96,7 @@ impl LeaderTerm {
             background: JoinSet::new(),
             sessions: BTreeMap::new(),
             replies: BTreeMap::new(),
+            unconfirmed: Vec::new(),
             // An executor's late answer to an earlier leader must match no request of ours.
             last_id: term.0 << 40,
         }
@@ -126,6 +130,7 @@ impl LeaderTerm {
             while let Some(output) = self.cluster.poll_output() {
                 self.perform(output)?;
             }
+            self.send_confirmed_answers();
             if let Some(calls) = unpublished.take_if(|_| self.cluster.knows_node_states()) {
                 leadership.send_replace(Leadership::Leading(calls));
             }
@@ -222,15 +227,25 @@ impl LeaderTerm {
     }
 
     fn answer(&mut self, call: Call) -> Done {
+        let commit = self.cluster.confirm_leadership();
         match call {
             Call::Read(read) => {
-                read(&self.cluster);
+                self.unconfirmed.push((commit, read));
                 Done::Nothing
             }
             Call::Command(command, reply) => {
                 let request = RequestId(self.next_id());
-                self.replies.insert(request, reply);
+                self.replies.insert(request, (commit, reply));
                 Done::Input(Input::Command(request, *command))
+            }
+        }
+    }
+
+    fn send_confirmed_answers(&mut self) {
+        for (commit, respond) in std::mem::take(&mut self.unconfirmed) {
+            match self.cluster.confirmation(commit) {
+                Some(confirmed) => respond(&self.cluster, confirmed),
+                None => self.unconfirmed.push((commit, respond)),
             }
         }
     }
@@ -246,7 +261,10 @@ impl LeaderTerm {
             Output::HeartbeatPath(session, path) => self.send(session, Down::Heartbeats(path)),
             Output::HangUp(session) => _ = self.sessions.remove(&session),
             Output::Reply(request, reply) => {
-                _ = self.replies.remove(&request).map(|to| to.send(reply))
+                let Some((commit, to)) = self.replies.remove(&request) else { return Ok(()) };
+                // Even "there is no such program" may be out of date.
+                let respond: Respond = Box::new(|_, confirmed| _ = to.send(confirmed.and(reply)));
+                self.unconfirmed.push((commit, respond));
             }
             Output::Commit(format, writes) => {
                 let mut writer = self.writer.take().expect("one commit at a time");

@@ -112,6 +112,27 @@ async fn a_deposed_leader_does_not_call_a_command_done_because_it_has_nothing_to
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_deposed_leader_answers_nothing_from_its_memory_and_its_status_is_not_green() {
+    let rig = Rig::new();
+    let old = rig.controller("c0", "").await;
+    let _executor = rig.executor(1);
+    prepare(&old.handle, 1).await;
+    old.handle.command(start("p")).await.unwrap();
+    *old.metadata.fault.lock() = Fault::Unreachable;
+    let new = rig.controller("c0", "").await;
+    new.handle.command(deploy("newer")).await.unwrap();
+    assert!(old.leads());
+
+    let old = &old.handle;
+    let stop = old.command(Command::Stop("one-that-only-the-new-leader-knows".into()));
+    let (stop, inspect, apps, status) =
+        tokio::join!(stop, old.inspect("p"), old.apps(), old.status());
+    let refusals = [stop.err(), inspect.err(), apps.err()].map(|it| it.map(|refusal| refusal.kind));
+    assert_eq!(refusals, [Some(RefusalKind::Unavailable); 3]);
+    assert!(status.unwrap().problems.iter().any(|problem| problem.contains("metadata store")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_of_the_metadata_store_deposes_nobody() {
     let rig = Rig::new();
     let both = [rig.controller("c0", "").await, rig.controller("c1", "").await];

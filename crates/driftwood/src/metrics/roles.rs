@@ -70,7 +70,7 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
     /// twice.
     async fn measure(&self, page: &mut Page) {
         let (handle, store_nodes) = self;
-        let answers = tokio::try_join!(handle.status(), handle.nodes(), handle.events(0));
+        let answers = handle.overview().await;
         page.flag("controller_leading", "Whether this controller leads.", answers.is_ok());
         if let Ok((mut status, nodes, events)) = answers {
             status.problems.extend(store_nodes.problems_within(STORES_FRESH_FOR).await);
