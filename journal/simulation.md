@@ -113,6 +113,7 @@ The check for stalls excuses these. Carrying links through a third node would cl
 
 **A bookie that restarts while another is down** is not believed about the ledgers that were open, so sealing one of those waits for the other
 to return. The check counts that as a time without a quorum, and [the guarantees](../docs/guarantees.md) list it as a limit.
+`expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_has_restarted` plays it without that excuse.
 
 ## Two seeds for which the guest was to blame
 

@@ -46,6 +46,8 @@ pub enum Scenario {
     /// Random faults that end while a sustained fault lasts, so that the cluster must recover
     /// without waiting for every machine to return.
     RandomDuringSustained(Fault),
+    /// A bookie restarts just as another rack is lost, with an executor. Stalls are not excused for that.
+    RestartAtRackLoss,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
     Changes,
     /// The same, where the faults damage stored objects or executors' copies of them.
@@ -77,7 +79,13 @@ impl FromStr for Scenario {
         let of_faults = faults::ALL.into_iter().chain(rare).flat_map(|it| {
             [Self::RandomOf(it), Self::Sustained(it), Self::RandomDuringSustained(it)]
         });
-        let plain = [Self::Random, Self::Replacements, Self::Changes, Self::ChangesAmidDamage];
+        let plain = [
+            Self::Random,
+            Self::Replacements,
+            Self::Changes,
+            Self::ChangesAmidDamage,
+            Self::RestartAtRackLoss,
+        ];
         let mut all = of_faults.chain(plain);
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
     }
@@ -107,6 +115,7 @@ pub async fn play(scenario: Option<Scenario>) {
         Scenario::Sustained(_)
             | Scenario::Changes
             | Scenario::ChangesAmidDamage
+            | Scenario::RestartAtRackLoss
             | Scenario::Trial(_)
     ) || !chance::one_in(10)
     {
@@ -135,6 +144,15 @@ pub async fn play(scenario: Option<Scenario>) {
         }
         Scenario::Changes | Scenario::ChangesAmidDamage => {
             changes::play(&operator, is_amid_damage).await;
+            false
+        }
+        Scenario::RestartAtRackLoss => {
+            await_health(&operator).await;
+            operator.cluster.history().impairments.counts_restarted_bookies = true;
+            let mut nemesis = Nemesis::new(operator.cluster.clone());
+            nemesis.inject(Fault::Kill, Host::Bookie(2), Duration::from_millis(100));
+            nemesis.inject(Fault::RackLoss, Host::Executor(0), SUSTAINED_LASTS);
+            sleep(SUSTAINED_LASTS).await;
             false
         }
         Scenario::Trial(trial) => {

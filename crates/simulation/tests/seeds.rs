@@ -1,6 +1,7 @@
 //! Hundreds of seeds with every safeguard, and a few without each.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -86,6 +87,34 @@ fn assert_survived(scenario: Scenario, seeds: Range<u64>) {
     for (seed, report) in play(seeds, play_one, |report| report.violation.is_some()) {
         assert_eq!(report.violation, None, "in seed {seed}");
     }
+}
+
+/// For a bug that is still open, which shows as `symptom`. It says whether it did, and passes either way.
+fn expect_failure(bug: &str, scenario: Scenario, seeds: Range<u64>, symptom: &str) {
+    let reports = play(seeds, |seed| simulate_scenario(scenario, seed), |_| false);
+    let failures = reports.iter().filter_map(|(seed, it)| Some((seed, it.violation.as_ref()?)));
+    let failures = Vec::from_iter(failures);
+    for (seed, violation) in &failures {
+        assert!(violation.contains(symptom), "seed {seed} fails for another reason: {violation}");
+    }
+    let verdict = match failures.first() {
+        Some((seed, violation)) => {
+            format!(
+                "{} of {} seeds show it, as {seed} does {violation}",
+                failures.len(),
+                reports.len()
+            )
+        }
+        None => "no seed shows it, so it may have been fixed".to_owned(),
+    };
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    _ = writeln!(std::io::stderr(), "EXPECTED FAILURE, {bug}: {verdict}");
+}
+
+#[test]
+fn expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_has_restarted() {
+    let bug = "a seal waits for a dead journal node if another has just restarted";
+    expect_failure(bug, Scenario::RestartAtRackLoss, 0..12, "stall");
 }
 
 #[test]

@@ -61,11 +61,13 @@ pub struct Impairments {
     hosts: Vec<Host>,
     /// In the order in which they began.
     entries: Vec<Entry>,
+    /// Whether a bookie that has just restarted counts towards a quorum, as promise 8 would have it.
+    pub counts_restarted_bookies: bool,
 }
 
 impl Impairments {
     pub fn new(hosts: Vec<Host>) -> Self {
-        Self { hosts, entries: Vec::new() }
+        Self { hosts, entries: Vec::new(), counts_restarted_bookies: false }
     }
 
     /// Notes one that begins now. A fault that is over at once, such as a reset, ends now too.
@@ -173,7 +175,8 @@ impl Impairments {
         let Some(trouble) = trouble.filter(|_| lost().next().is_some()) else { return true };
         let restarted = self.entries.iter().filter(|it| {
             let is_recent = (trouble.start..=time).contains(&it.time.start);
-            is_of_bookie(it) && it.impairment == Impairment::Dead && is_recent
+            let is_doubted = is_recent && !self.counts_restarted_bookies;
+            is_of_bookie(it) && it.impairment == Impairment::Dead && is_doubted
         });
         lost().chain(restarted).map(|it| rack(it.host)).collect::<BTreeSet<_>>().len() == 1
     }
