@@ -81,17 +81,18 @@ impl Cluster {
     /// An executor that is retiring, but has not been declared safe to kill. It cannot leave until
     /// another is eligible for its programs, so until then it may as well run one more.
     fn last_resort(&self, id: ProgramId) -> Option<Boot> {
-        let cannot_leave_yet =
-            |boot, it: &Executor| it.departure != Departure::Dismissed && !self.is_empty(boot);
-        let mut healthy = self.executors.iter().filter(|(_, it)| it.is_healthy());
-        healthy
+        self.last_resorts()
             .find(|(boot, it)| {
                 let program = &self.programs[&id];
-                cannot_leave_yet(**boot, it)
-                    && !program.is_refused_by(**boot)
-                    && program.fits_after_shedding(it)
+                !program.is_refused_by(**boot) && program.fits_after_shedding(it)
             })
             .map(|(&boot, _)| boot)
+    }
+
+    pub(super) fn last_resorts(&self) -> impl Iterator<Item = (&Boot, &Executor)> {
+        self.executors.iter().filter(|(boot, it)| {
+            it.is_healthy() && it.departure != Departure::Dismissed && !self.is_empty(**boot)
+        })
     }
 
     /// Whether executors are still arriving, so that the first would get more than its share.

@@ -60,13 +60,14 @@ impl Cluster {
     }
 
     fn check_executors(&mut self) {
-        let has_eligible_executor = self.executors.values().any(Executor::is_eligible);
+        let has_successor = self.executors.values().any(Executor::is_eligible)
+            || self.last_resorts().any(|(&boot, _)| self.detector.verdict(boot) == Verdict::Alive);
         let (mut failed, mut suspects) = (Vec::new(), Vec::new());
         for (&boot, executor) in &mut self.executors {
             match self.detector.verdict(boot) {
                 Verdict::Alive => {}
                 // With nowhere to go, its programs' best hope is that it comes back.
-                Verdict::Failed(cause) if has_eligible_executor || executor.owned.is_empty() => {
+                Verdict::Failed(cause) if has_successor || executor.owned.is_empty() => {
                     failed.push((boot, cause));
                 }
                 _ if std::mem::replace(&mut executor.is_suspect, true) => {}

@@ -196,6 +196,15 @@ fn most_of_a_fleet_falling_silent_is_believed_only_after_a_while() {
 }
 
 #[test]
+fn a_silent_executor_is_not_waited_for_while_the_only_other_is_shutting_down() {
+    let mut world = World::with_programs(2, 2, 2);
+    world.node("e0").is_paused = true;
+    world.report("e1", Report::Leaving);
+    world.pass(secs(2));
+    assert_eq!(world.load("e1"), 2);
+}
+
+#[test]
 fn the_only_executor_is_waited_for() {
     let mut world = World::with_programs(1, 1, 1);
     world.node("e0").is_paused = true;
