@@ -15,6 +15,9 @@ const MOVES_PER_SOURCE_MAX: usize = 16;
 /// Each restore takes a core away from the destination's own programs.
 pub const MOVES_PER_DESTINATION_MAX: usize = 4;
 
+/// A restore on an executor that is cut off may well succeed, and is left alone for this long.
+const RESTORE_TRIED_FOR: Duration = Duration::from_secs(2);
+
 /// How long the set of executors must have been the same.
 const STABLE_FOR: Duration = Duration::from_secs(60);
 const REBALANCE_EVERY: Duration = Duration::from_secs(2);
@@ -80,8 +83,13 @@ impl Cluster {
         for id in &source.owned & &source.assigned {
             let program = &self.programs[&id];
             let is_blocked = program.activity == Activity::NotLive && program.releasing.is_none();
-            if is_blocked && self.destination(id).is_some() {
+            let has_had_time = self.since(program.assigned_at) > RESTORE_TRIED_FOR;
+            // The executor would ignore a release that came ahead of the assignment.
+            let is_told = program.saved.as_ref().is_some_and(|it| it.epoch == program.record.epoch);
+            if is_blocked && has_had_time && is_told && self.destination(id).is_some() {
                 let release = Order::Release(program.incarnation());
+                // It may have come here because all others had, and would then come straight back.
+                self.program(id).forget_who_gave_up();
                 self.program(id).releasing = Some(Ending::Evacuated);
                 self.order(boot, release);
             }

@@ -55,6 +55,11 @@ impl GiveUps {
 }
 
 impl Program {
+    /// Lets those that have given it up have it again.
+    pub fn forget_who_gave_up(&mut self) {
+        self.give_ups.iter_mut().for_each(|it| it.by.clear());
+    }
+
     pub fn was_given_up_by(&self, executor: Boot) -> bool {
         self.give_ups.as_ref().is_some_and(|it| it.by.contains(&executor))
     }

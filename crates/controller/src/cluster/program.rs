@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Assignment, Incarnation, Order, Outcome, Recovery, Status};
@@ -33,6 +34,8 @@ pub struct Program {
     pub saving: Option<ProgramRecord>,
     pub removed: bool,
     pub activity: Activity,
+    /// When this leader last gave it an owner.
+    pub assigned_at: Duration,
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, as its owner last said.
     pub slow_replay: Option<String>,
@@ -82,6 +85,7 @@ impl Program {
             saving: None,
             removed: false,
             activity: Activity::NotLive,
+            assigned_at: Duration::ZERO,
             recovery: None,
             slow_replay: None,
             wrote_nothing: false,
@@ -189,6 +193,7 @@ impl Cluster {
         let from = self.executors[&owner].vitals.durable;
         self.hand_over_replica(id, owner);
         self.hand_over_standby(id, owner);
+        self.program(id).assigned_at = self.now;
         let record = &mut self.program(id).record;
         record.epoch = record.epoch.next();
         record.history.open(record.epoch, owner, from);
