@@ -12,6 +12,8 @@ use crate::world::{Host, Pid, now, tally, violate};
 const ATTEMPTS_MAX: usize = 8;
 /// In an error's text, this invites the guest to send the request again as a new effect.
 const NOT_SENT: &str = "not sent";
+/// In it, if an answer broke off while it was being kept from the guest.
+const PARTLY_ANSWERED: &str = "only part of its answer";
 
 /// The identity and serial of the record that is an effect's body.
 pub type EffectId = (u64, u64);
@@ -36,6 +38,8 @@ pub struct Attempt {
     pub at: Duration,
     /// All that the server means to say.
     pub answer: Vec<u8>,
+    /// Whether that is a stream of events. Any other answer is kept from the guest until it is whole.
+    pub is_stream: bool,
     /// Whether it will hang up before it has.
     pub is_cut: bool,
 }
@@ -133,6 +137,8 @@ impl History {
                 violate(format!("wrong answer: effect {id:x?} got the start of one nobody gave"));
             }
             sources.into_iter().find_map(|attempt| self.explain_lost_attempt(attempt))
+        } else if String::from_utf8_lossy(answer).contains(PARTLY_ANSWERED) {
+            self.attempts(id).iter().find_map(|attempt| self.explain_lost_attempt(attempt))
         } else if command == Command::AskModel {
             self.explain_exhaustion(self.attempts(id), &time)
         } else if let [attempt] = self.attempts(id) {
@@ -158,6 +164,11 @@ impl History {
             [only] => Some(only.anchor.host),
             _ => None,
         }
+    }
+
+    /// The attempts whose answers may have begun, and so cannot move, though the guest has seen nothing.
+    pub fn held_back(&self, id: EffectId) -> impl Iterator<Item = &Attempt> {
+        self.attempts(id).iter().filter(|attempt| !attempt.is_stream)
     }
 
     fn attempts(&self, id: EffectId) -> &[Attempt] {

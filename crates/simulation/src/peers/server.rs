@@ -57,7 +57,8 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
         if key.is_none() != (server == Server::Raw) {
             violate(format!("changed effect: {record:?} came with the key {key:?}"));
         }
-        let answer = compose();
+        let is_stream = !chance::one_in(3);
+        let answer = compose(is_stream);
         let cut = chance::one_in(20).then(|| chance::pick(&[0, chance::within(0..answer.len())]));
         // Some requests are dropped every time, so that their attempts run out.
         let always_drops = record.entropy % 32 == 0 && cluster.history().has_random_faults;
@@ -66,6 +67,7 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
             anchor: stream.peer(),
             at: now(),
             answer: answer.clone(),
+            is_stream,
             is_cut: cut.is_some(),
         };
         cluster.history().handle_request(record, &request, key, server == Server::Model, attempt);
@@ -97,12 +99,16 @@ async fn receive(stream: &mut Stream) -> io::Result<Option<(Vec<u8>, usize)>> {
     Ok(None)
 }
 
-fn compose() -> Vec<u8> {
+fn compose(is_stream: bool) -> Vec<u8> {
     // Now and then an answer is long enough to be acknowledged before its end.
     let mut body = vec![0; chance::within(16..if chance::one_in(40) { 100_000 } else { 200 })];
     chance::fill(&mut body);
-    [format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len()).into_bytes(), body]
-        .concat()
+    let kind = if is_stream { "text/event-stream" } else { "application/json" };
+    let head = format!(
+        "HTTP/1.1 200 OK\r\ncontent-type: {kind}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    [head.into_bytes(), body].concat()
 }
 
 async fn trickle(stream: &mut Stream, answer: &[u8], tempo_ms: u64) -> io::Result<()> {

@@ -87,6 +87,10 @@ impl Transcript {
         }
     }
 
+    pub fn effect(&self) -> Option<EffectId> {
+        self.effect.as_ref().map(|(id, _)| *id)
+    }
+
     /// The effect that we wait for, if no other anchor could take it over.
     pub fn effect_tied_to_an_anchor(&self) -> Option<EffectId> {
         let (id, answer) = self.effect.as_ref()?;

@@ -267,7 +267,13 @@ impl Visit<'_> {
                 Some(anchor) => waits(anchor).into(),
                 None => all_waits.filter(|wait| began < wait.start + LINK_MISSED_WITHIN).collect(),
             },
-            None => Vec::new(),
+            None => {
+                let held =
+                    self.transcript.effect().into_iter().flat_map(|it| history.held_back(it));
+                let held = held.flat_map(|it| waits(it.anchor.host).map(|wait| (it.at, wait)));
+                let begun = held.filter(|(at, wait)| *at < wait.start + LINK_MISSED_WITHIN);
+                begun.map(|(_, wait)| wait).collect()
+            }
         };
         let own = impairments.unreachable_until(self.anchor.host);
         let others = needed.into_iter().map(|wait| wait.end);
