@@ -59,6 +59,17 @@ impl History {
         self.effects.model_outages.push(now()..until);
     }
 
+    /// For how much of the time since `began` the model has refused connections.
+    pub fn model_down_for(&self, began: Duration) -> Duration {
+        let (mut total, mut counted_to) = (Duration::ZERO, began);
+        for outage in &self.effects.model_outages {
+            let end = outage.end.min(now());
+            total += end.saturating_sub(outage.start.max(counted_to));
+            counted_to = counted_to.max(end);
+        }
+        total
+    }
+
     /// A server has got a whole request, with `record` for its body.
     pub fn handle_request(
         &mut self,

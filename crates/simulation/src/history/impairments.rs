@@ -111,8 +111,16 @@ impl Impairments {
             let own = || self.in_force(time).filter(|it| it.host == anchor);
             own().next().is_some() && own().all(|it| it.impairment == Impairment::Dead)
         };
-        let silence =
-            self.last_stretch(|time| !self.is_reachable(anchor, time) && !is_killed(time));
+        // The old process is silent too if the new one, which keeps the port open, cannot register.
+        let is_cut = |time| self.all(is_controller).any(|it| self.is_separated(anchor, it, time));
+        let is_unregistered = |time| {
+            let deaths = self.entries.iter().filter(|it| it.impairment == Impairment::Dead);
+            let mut restarts = deaths.filter(|it| it.host == anchor).map(|it| it.time.end);
+            is_cut(time) && restarts.any(|at| at <= time && is_cut(at))
+        };
+        let silence = self.last_stretch(|time| {
+            !is_killed(time) && (!self.is_reachable(anchor, time) || is_unregistered(time))
+        });
         silence.start..silence.end.min(self.stalls_count_from() + VERDICT_WITHIN)
     }
 

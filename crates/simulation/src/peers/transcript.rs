@@ -87,6 +87,10 @@ impl Transcript {
         }
     }
 
+    pub fn awaits_model(&self) -> bool {
+        matches!(self.command, Some((Command::AskModel, _)))
+    }
+
     pub fn effect(&self) -> Option<EffectId> {
         self.effect.as_ref().map(|(id, _)| *id)
     }
@@ -94,7 +98,7 @@ impl Transcript {
     /// The effect that we wait for, if no other anchor could take it over.
     pub fn effect_tied_to_an_anchor(&self) -> Option<EffectId> {
         let (id, answer) = self.effect.as_ref()?;
-        let can_move = matches!(self.command, Some((Command::AskModel, _))) && answer.is_empty();
+        let can_move = self.awaits_model() && answer.is_empty();
         (!can_move).then_some(*id)
     }
 

@@ -237,7 +237,12 @@ impl Visit<'_> {
         let history = self.user.cluster.history();
         if now() > began + STALL_MAX {
             let since = self.stall_counts_from(&history, began);
-            if now() > since + STALL_MAX {
+            // Its outages can follow each other, and an anchor rightly goes on dialling through them.
+            let model_down_for = match self.transcript.awaits_model() {
+                true => history.model_down_for(since),
+                false => Duration::ZERO,
+            };
+            if now() > since + STALL_MAX + model_down_for {
                 let outstanding = self.transcript.outstanding();
                 self.report_violation(&format!(
                     "stall: since {since:.3?} it has waited for {outstanding}"
