@@ -2,8 +2,9 @@
 
 Promise 41: a program computes what the same source does natively.
 
-What shows: cookies are joined with a comma, errors with different causes are equal, and the length
-of malformed hex is counted where Node estimates it.
+What shows: cookies are joined with a comma, errors with different causes are equal, the length of
+malformed hex is counted where Node estimates it, a body counts as used once it is locked, and a
+thenable that settles a subclass of Promise has no context.
 
 Takes about 60 s.
 """
@@ -12,15 +13,25 @@ from support.guests import compare, project
 from support.verdict import broken, held
 
 SOURCE = """
+import { AsyncLocalStorage } from "node:async_hooks";
 import { Buffer } from "node:buffer";
 import { isDeepStrictEqual } from "node:util";
 
 console.log("cookies", new Headers([["cookie", "a"], ["cookie", "b"]]).get("cookie"));
 console.log("causes", isDeepStrictEqual(new Error("a", { cause: 1 }), new Error("a", { cause: 2 })));
 console.log("hex", Buffer.byteLength("zzzz", "hex"));
+
+const answer = new Response("text");
+answer.body.getReader();
+console.log("used", answer.bodyUsed);
+
+class Subclass extends Promise {}
+const storage = new AsyncLocalStorage();
+const thenable = { then: (settle) => settle(storage.getStore()) };
+storage.run("mine", () => new Subclass((settle) => settle(thenable)).then((it) => console.log("context", it)));
 """
-if wrong := compare(
-    project({"main.js": SOURCE}), {"cookies": "a; b", "causes": "false", "hex": "2"}
-):
+NODES = {"cookies": "a; b", "causes": "false", "hex": "2", "used": "false", "context": "mine"}
+
+if wrong := compare(project({"main.js": SOURCE}), NODES):
     broken("; ".join(wrong))
 held("the results are Node's")

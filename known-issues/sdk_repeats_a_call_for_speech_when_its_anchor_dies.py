@@ -1,19 +1,17 @@
-"""A call that the server has answered with 200 is sent again, under a new key, if its anchor dies
-before the body ends.
+"""A call whose answer is chunked and is not JSON is sent again, under a new key, if its anchor dies
+before the answer ends.
 
 Promise 7: an effect has one key, and happens at most once with `retry = "never"`.
-journal/effects.md lists one request for "200, cut in its body" with this SDK and its default
-settings.
 
-The program makes one call, not streamed, with the official OpenAI SDK and no settings. The server
-has sent the head and half of the body when the anchor is killed. The guest's connection is reset,
-and the SDK repeats the call through the other anchor. Anthropic's SDKs for Python and JavaScript do
-the same.
+Steps: the program asks for speech, with the official OpenAI SDK and no settings. The server has
+sent the head and one chunk when the anchor is killed.
 
-Takes about 220 s.
+What shows: such an answer may be a stream, so the guest is given it as it comes. The SDK, which
+reads it whole, sees a reset, and repeats the call through the other anchor.
+
+Takes about 200 s.
 """
 
-import json
 import socket
 import time
 
@@ -30,21 +28,17 @@ def model(connection):
     head = read_head(connection)
     connection.recv(int(header(head, "content-length")), socket.MSG_WAITALL)
     keys.append(header(head, "idempotency-key"))
-    body = json.dumps({"choices": [{"message": {"content": "paid"}}]}).encode()
-    connection.sendall(
-        b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
-        % len(body)
-        + body[:20]
-    )
+    connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Type: audio/mpeg\r\n")
+    connection.sendall(b"Transfer-Encoding: chunked\r\n\r\n5\r\nsound\r\n")
     time.sleep(60 if len(keys) == 1 else 0)
-    connection.sendall(body[20:])
+    connection.sendall(b"0\r\n\r\n")
 
 
 server = f"http://127.0.0.1:{serve(model)}"
 module = guest("openai-call")
 with Cluster() as c:
     c.deploy("app", module, f'[[egress]]\nto = "{server}"\nretry = "never"')
-    c.cli("start", "app", "--name", "p", "--env", f"OPENAI_BASE_URL={server}", "--env", "DELAY=0")
+    c.cli("start", "app", "--name", "p", "--env", f"OPENAI_BASE_URL={server}", "--env", "SPEECH=1")
     if not until(lambda: keys, 60):
         unsure("the program made no call")
     time.sleep(1)
