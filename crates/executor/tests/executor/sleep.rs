@@ -90,6 +90,7 @@ async fn a_sleeper_that_has_lost_what_it_said_is_tried_from_its_fallback_and_is_
     assert_eq!(user.ask(b'a').await, b'a');
     let why = verdict_with(&mut rig, history).await;
     assert!(why.contains("from the checkpoint before"), "{why}");
+    rig.retire();
     rig.during(user.until_closed()).await;
 }
 
