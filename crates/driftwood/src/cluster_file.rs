@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
+use driftwood_net::SharedKey;
 use driftwood_protocol::FormatLevel;
+use driftwood_protocol::control::Secret;
 pub use driftwood_tls::Role;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,10 @@ pub struct ClusterFile {
     pub apis: Vec<String>,
     /// The bearer token that the API asks for.
     pub token: String,
+    /// What nodes prove to each other without TLS, and controllers to commands. Unlike the token, it
+    /// is never sent.
+    #[serde(default)]
+    pub node_key: String,
     /// Every node, running or not.
     pub nodes: Vec<Node>,
 }
@@ -75,7 +81,7 @@ impl ClusterFile {
         }
     }
 
-    /// Replaces the file atomically and durably. Only its owner may read it, as it has the token.
+    /// Replaces the file atomically and durably. Only its owner may read it, as it has the keys.
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
         let write = || -> io::Result<()> {
             let mut file = tempfile::NamedTempFile::new_in(dir)?;
@@ -85,6 +91,11 @@ impl ClusterFile {
             fs::File::open(dir)?.sync_all()
         };
         write().with_context(|| format!("cannot write {}", Self::path(dir).display()))
+    }
+
+    /// The node key, ready for use.
+    pub fn shared_key(&self) -> SharedKey {
+        SharedKey::new(Secret(self.node_key.clone()))
     }
 
     /// Whether its nodes speak TLS.

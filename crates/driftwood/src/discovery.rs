@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use driftwood_controller::api::Client;
+use driftwood_net::SharedKey;
 use driftwood_tls::Connector;
 
 use crate::cluster_file::ClusterFile;
@@ -37,12 +38,14 @@ pub struct Endpoints {
     pub token: Option<String>,
     /// Verifies the certificates of those that begin with `https://`.
     pub tls: Connector,
+    /// What the others must prove that they have, in a local cluster.
+    pub node_key: Option<SharedKey>,
 }
 
 impl Endpoints {
     /// A client that calls them.
     pub fn client(self) -> Client {
-        Client::new(self.apis, self.token).with_tls(&self.tls)
+        Client::new(self.apis, self.token).with_tls(&self.tls).with_node_key(self.node_key)
     }
 }
 
@@ -83,7 +86,8 @@ impl Discovery {
     pub fn local_endpoints(&self) -> anyhow::Result<Endpoints> {
         let cluster = self.local()?;
         let tls = trust(cluster.certs(&self.dir()?).as_deref())?;
-        Ok(Endpoints { apis: cluster.apis, token: Some(cluster.token), tls })
+        let node_key = Some(cluster.shared_key());
+        Ok(Endpoints { apis: cluster.apis, token: Some(cluster.token), tls, node_key })
     }
 
     /// The API named by `--api`, or else that of the local cluster.
@@ -100,7 +104,7 @@ impl Discovery {
             ));
         }
         let apis = self.api.iter().map(|api| api.trim_end_matches('/').to_owned()).collect();
-        Ok(Endpoints { apis, token: self.token.clone(), tls: trust(self.certs())? })
+        Ok(Endpoints { apis, token: self.token.clone(), tls: trust(self.certs())?, node_key: None })
     }
 
     /// `--dir DIR` must not reach a production cluster just because the shell knows of one.

@@ -26,10 +26,3 @@ pub async fn ask(network: &dyn Network, address: &str, question: &str) -> Option
 pub async fn is_open(address: &str) -> bool {
     matches!(timeout(TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
 }
-
-/// The body of the answer to an HTTP `GET`, whatever its status.
-pub async fn get(network: &dyn Network, address: &str, path: &str, token: &str) -> Option<String> {
-    let request =
-        format!("GET {path} HTTP/1.0\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n\r\n");
-    Some(ask(network, address, &request).await?.split_once("\r\n\r\n")?.1.to_owned())
-}

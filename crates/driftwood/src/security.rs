@@ -39,6 +39,11 @@ impl Security {
         self.credentials.as_ref()
     }
 
+    /// What nodes prove to each other, if they have no TLS.
+    pub fn node_key(&self) -> Option<SharedKey> {
+        self.node_key.clone().filter(|_| self.tls().is_none())
+    }
+
     /// How executors, anchors and controllers reach each other.
     pub fn network(&self) -> Arc<dyn Network> {
         match (self.tls(), &self.node_key) {

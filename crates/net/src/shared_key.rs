@@ -36,6 +36,8 @@ pub struct SharedKey(Arc<Secret>);
 enum Side {
     Dialer,
     Listener,
+    /// A listener that speaks some other protocol.
+    Server,
 }
 
 #[async_trait]
@@ -78,6 +80,12 @@ impl SharedKey {
     /// Anybody can collect proofs, so the key must be too long to guess.
     pub fn new(key: Secret) -> Self {
         Self(Arc::new(key))
+    }
+
+    /// What the holder of `port` answers to `challenge`, in a protocol that is open to callers
+    /// without the key. It is of no use for another port, or for joining the nodes.
+    pub fn answer(&self, port: u16, challenge: [u8; 16]) -> [u8; PROOF_BYTES] {
+        self.mac(Side::Server, port, [challenge; 2]).finalize().into_bytes().into()
     }
 
     async fn admit(&self, mut socket: Socket, port: u16) -> io::Result<Socket> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_net::SharedKey;
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::control::Binding;
 use driftwood_protocol::{Boot, Offset, Position, ProgramId};
@@ -84,7 +85,13 @@ impl Client {
     /// Verifies the certificates of `https://` controllers with `tls`. Without it, none is trusted.
     #[must_use]
     pub fn with_tls(self, tls: &Connector) -> Self {
-        Self { transport: Transport::new(tls), ..self }
+        Self { transport: self.transport.with_tls(tls), ..self }
+    }
+
+    /// Sends nothing to an `http://` controller until it has proved that it has this key, if any.
+    #[must_use]
+    pub fn with_node_key(self, key: Option<SharedKey>) -> Self {
+        Self { transport: self.transport.with_node_key(key), ..self }
     }
 
     /// The base URL of a controller that answers, or else the first.

@@ -25,6 +25,7 @@ mod compile_queue;
 mod dashboard;
 mod deploy;
 mod forward;
+mod proof;
 mod replay;
 mod routes;
 mod server;
@@ -39,12 +40,14 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, middleware};
 use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
+use driftwood_net::SharedKey;
 use driftwood_tls::Connector;
 
 pub use self::access::Access;
 pub use self::client::{Client, Console, Target};
 use self::compile_queue::CompileQueue;
 pub use self::deploy::{Compiler, Upload};
+pub use self::proof::with_proof;
 pub use self::server::serve;
 pub use self::status::StoreHealth;
 use self::transport::Transport;
@@ -76,6 +79,7 @@ pub fn router(
     compiler: Arc<dyn Compiler>,
     access: Access,
     tls: &Connector,
+    node_key: Option<SharedKey>,
 ) -> Router {
     let Stores { store, journal, .. } = stores;
     let api = Api {
@@ -85,7 +89,7 @@ pub fn router(
         store_health,
         compiler,
         compile_queue: Arc::new(CompileQueue::new()),
-        transport: Transport::new(tls),
+        transport: Transport::new(tls).with_node_key(node_key),
     };
     let upload = post(deploy::deploy).layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));
     let to_leader = middleware::from_fn_with_state(api.clone(), forward::to_leader);

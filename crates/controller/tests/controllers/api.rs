@@ -63,6 +63,7 @@ async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, Stri
         compiler,
         access.clone(),
         &Connector::default(),
+        None,
     );
     tokio::spawn(api::serve(listener, router, access));
     (running, url)

@@ -92,12 +92,12 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
     }
     let controllers = nodes.iter().filter(|node| node.role == Role::Controller);
     let apis: Vec<_> = controllers.map(|node| format!("{scheme}://{}", node.address(0))).collect();
-    let token = format!("{:032x}", rand::random::<u128>());
+    let [token, node_key] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
     let api = match &apis[..] {
         [only] => only.clone(),
         _ => format!("{scheme}://127.0.0.1:{}", ports.take(1)?[0]),
     };
-    Ok(ClusterFile { made_at_format: Some(FormatLevel::NEWEST), api, apis, token, nodes })
+    Ok(ClusterFile { made_at_format: Some(FormatLevel::NEWEST), api, apis, token, node_key, nodes })
 }
 
 fn scheme(has_tls: bool) -> &'static str {
@@ -157,7 +157,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     if let Some(certs) = cluster.certs(dir) {
         command.arg("--certs").arg(certs.with_file_name(&node.name));
     }
-    command.env("DRIFTWOOD_TOKEN", &cluster.token).env("DRIFTWOOD_NODE_KEY", &cluster.token);
+    command.env("DRIFTWOOD_TOKEN", &cluster.token).env("DRIFTWOOD_NODE_KEY", &cluster.node_key);
     command.stdin(Stdio::null());
     Ok(command)
 }

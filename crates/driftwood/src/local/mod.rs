@@ -120,6 +120,10 @@ impl Locked {
         lifetime: Lifetime,
     ) -> anyhow::Result<Vec<Started>> {
         self.check_format(cluster)?;
+        // An empty key is one that anybody has.
+        if cluster.node_key.is_empty() {
+            cluster.node_key = format!("{:032x}", rand::random::<u128>());
+        }
         let due = |node: &Node| chosen(node) && process::settled_state(node) == State::Gone;
         let due: Vec<usize> =
             (0..cluster.nodes.len()).filter(|i| due(&cluster.nodes[*i])).collect();

@@ -4,15 +4,20 @@
 //! another cluster. So ports come from outside the kernel's ephemeral range, and each cluster
 //! leaves a link to itself in a registry, where the next one looks up which ports are taken. A
 //! claim lasts until the cluster's directory is deleted.
+//!
+//! The registry is under /tmp, where any user can make it first. One that is not ours is left alone.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::RangeInclusive;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::{io, os};
 
 use anyhow::Context;
+use rustix::fs::{Mode, OFlags};
+use rustix::process::geteuid;
 
 use crate::cluster_file::ClusterFile;
 use crate::report::failure;
@@ -26,34 +31,29 @@ const ATTEMPTS: usize = 10_000;
 #[derive(Debug)]
 pub(super) struct Ports {
     taken: BTreeSet<u16>,
-    _registry: File,
+    _registry: Option<File>,
 }
 
 impl Ports {
     /// The ports taken must be in `cluster_dir`'s cluster.json before this is dropped.
     pub fn reserve_for(cluster_dir: &Path) -> anyhow::Result<Self> {
         // Not TMPDIR, which may differ between the clusters that have to find each other.
-        let registry = format!("/tmp/driftwood-ports-{}", rustix::process::getuid().as_raw());
+        let registry = format!("/tmp/driftwood-ports-{}", geteuid().as_raw());
         Self::open(registry.as_ref(), cluster_dir)
             .with_context(|| format!("cannot reserve ports in {registry}"))
     }
 
     fn open(registry: &Path, cluster_dir: &Path) -> io::Result<Self> {
-        fs::create_dir_all(registry)?;
-        let lock = File::open(registry)?;
-        lock.lock()?;
-        let mut taken = BTreeSet::new();
-        for link in fs::read_dir(registry)? {
-            let link = link?.path();
-            match ClusterFile::read(&link) {
-                Ok(Some(cluster)) => {
-                    taken.extend(cluster.shared_api().map(|address| address.port()));
-                    taken.extend(cluster.nodes.into_iter().flat_map(|node| node.ports));
-                }
-                Ok(None) | Err(_) => fs::remove_file(link)?,
-            }
-        }
-        os::unix::fs::symlink(cluster_dir, registry.join(format!("{:x}", rand::random::<u64>())))?;
+        let lock = lock_private_dir(registry)?;
+        let mut taken = if lock.is_some() {
+            register(registry, cluster_dir)?
+        } else {
+            let registry = registry.display();
+            eprintln!(
+                "warning: {registry} is not yours, so a stopped cluster's ports may be reused"
+            );
+            BTreeSet::new()
+        };
 
         // Where nearly every port is ephemeral, there is no avoiding them.
         let ephemeral = ephemeral_range().unwrap_or(USUAL_EPHEMERAL);
@@ -78,6 +78,41 @@ impl Ports {
         self.taken.extend(&ports);
         Ok(ports)
     }
+}
+
+/// Locks `dir`, having shut other users out of it, unless it is a link or another user's.
+fn lock_private_dir(dir: &Path) -> io::Result<Option<File>> {
+    match DirBuilder::new().mode(0o700).create(dir) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let Ok(lock) = rustix::fs::open(dir, flags, Mode::empty()).map(File::from) else {
+        return Ok(None);
+    };
+    if lock.metadata()?.uid() != geteuid().as_raw() {
+        return Ok(None);
+    }
+    lock.set_permissions(Permissions::from_mode(0o700))?;
+    lock.lock().map(|()| Some(lock))
+}
+
+/// Adds a cluster to the registry, drops those that are gone, and returns the others' ports.
+fn register(registry: &Path, cluster_dir: &Path) -> io::Result<BTreeSet<u16>> {
+    let mut taken = BTreeSet::new();
+    for link in fs::read_dir(registry)? {
+        let link = link?.path();
+        match ClusterFile::read(&link) {
+            Ok(Some(cluster)) => {
+                taken.extend(cluster.shared_api().map(|address| address.port()));
+                taken.extend(cluster.nodes.into_iter().flat_map(|node| node.ports));
+            }
+            _ if link.is_symlink() => fs::remove_file(link)?,
+            _ => {}
+        }
+    }
+    os::unix::fs::symlink(cluster_dir, registry.join(format!("{:x}", rand::random::<u64>())))?;
+    Ok(taken)
 }
 
 fn ephemeral_range() -> Option<RangeInclusive<u16>> {
@@ -105,5 +140,20 @@ mod tests {
         assert!(is_taken());
         drop(first);
         assert!(!is_taken());
+    }
+
+    #[test]
+    fn a_registry_that_is_a_link_is_left_alone_and_a_real_one_is_closed_to_other_users() {
+        let [top, private, cluster] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let (planted, real) = (top.path().join("planted"), top.path().join("real"));
+        fs::write(private.path().join("secrets.key"), "").unwrap();
+        os::unix::fs::symlink(&private, &planted).unwrap();
+        Ports::open(&planted, cluster.path()).unwrap();
+        let left = fs::read_dir(&private).unwrap().map(|file| file.unwrap().file_name());
+        assert_eq!(Vec::from_iter(left), ["secrets.key"]);
+
+        DirBuilder::new().mode(0o755).create(&real).unwrap();
+        Ports::open(&real, cluster.path()).unwrap();
+        assert_eq!(fs::metadata(&real).unwrap().mode() & 0o077, 0);
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::Context;
 use driftwood_bookkeeper::transport;
 use driftwood_controller::api::Client;
+use driftwood_controller::view::{NodeState, NodeView};
 use futures::future::join_all;
-use serde::Deserialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::process::{Started, State, state};
 use crate::cluster_file::{ClusterFile, Node, Role};
@@ -21,6 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// For programs to recover and the journal to be repaired, once every node serves.
 const GREEN_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_STATUS_EVERY: Duration = Duration::from_millis(100);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 /// How long a node that cannot serve yet is watched, in case it fails outright.
 const STARTUP_GRACE: Duration = Duration::from_millis(500);
@@ -81,13 +82,6 @@ fn startup_error(started: &Started, what: &str) -> anyhow::Error {
     failure(format!("{name} {what}{}", started.log_tail()), format!("see {}", log.display()))
 }
 
-/// An entry of `GET /v1/nodes`.
-#[derive(Deserialize)]
-struct Member {
-    name: String,
-    state: String,
-}
-
 /// The state of the cluster's nodes at one moment.
 struct Snapshot<'a> {
     cluster: &'a ClusterFile,
@@ -95,7 +89,7 @@ struct Snapshot<'a> {
     /// Each running metadata node's name, and its mode if it has one.
     modes: Vec<(&'a str, Option<String>)>,
     /// `None` until a controller leads.
-    members: Option<Vec<Member>>,
+    members: Option<Vec<NodeView>>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -104,9 +98,13 @@ impl<'a> Snapshot<'a> {
         let mode =
             async |node: &'a Node| (&*node.name, metadata::mode(network, &node.address(0)).await);
         let modes = join_all(running(cluster, Role::Metadata).map(mode)).await;
+        let tls = security.tls().map(|tls| tls.connector().clone()).unwrap_or_default();
         let members = async |node: &Node| {
-            let body = probe::get(network, &node.address(0), "/v1/nodes", &cluster.token).await?;
-            serde_json::from_str::<Vec<Member>>(&body).ok()
+            probe::is_open(&node.address(0)).await.then_some(())?;
+            let api = format!("{}://{}", security.http_scheme(), node.address(0));
+            let client = Client::new(vec![api], Some(cluster.token.clone()));
+            let client = client.with_tls(&tls).with_node_key(Some(cluster.shared_key()));
+            timeout(ANSWER_WITHIN, client.nodes()).await.ok()?.ok()
         };
         let answers = join_all(running(cluster, Role::Controller).map(members)).await;
         Self { cluster, security, modes, members: answers.into_iter().flatten().next() }
@@ -116,7 +114,7 @@ impl<'a> Snapshot<'a> {
         match node.role {
             Role::Executor | Role::Anchor => {
                 let mut members = self.members.iter().flatten();
-                members.any(|member| member.name == node.name && is_present(&member.state))
+                members.any(|member| member.name == node.name && is_present(member.state))
             }
             Role::Controller => self.members.is_some() && probe::is_open(&node.address(0)).await,
             Role::Journal | Role::Store => {
@@ -151,8 +149,8 @@ impl<'a> Snapshot<'a> {
 }
 
 /// A node that was drained may come back drained.
-fn is_present(state: &str) -> bool {
-    matches!(state, "up" | "draining" | "drained")
+fn is_present(state: NodeState) -> bool {
+    matches!(state, NodeState::Up | NodeState::Draining | NodeState::Drained)
 }
 
 fn running(cluster: &ClusterFile, role: Role) -> impl Iterator<Item = &Node> {

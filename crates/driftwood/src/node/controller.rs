@@ -130,7 +130,12 @@ impl Args {
             compiler,
             access.clone(),
             &tls,
+            security.node_key(),
         );
+        let own_router = match security.node_key() {
+            Some(key) => api::with_proof(router.clone(), key, listener.port()),
+            None => router.clone(),
+        };
         let serve_shared = async {
             let Some(port) = shared else { return pending().await };
             let port = security.for_anyone(Box::new(port.await.context("cannot share a port")?));
@@ -152,7 +157,7 @@ impl Args {
             }
             failure = serve_shared => failure,
             failure = run => failure,
-            never = api::serve(listener, router.clone(), access.clone()) => match never {},
+            never = api::serve(listener, own_router, access.clone()) => match never {},
         }
     }
 

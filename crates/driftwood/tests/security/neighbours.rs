@@ -1,7 +1,7 @@
 //! What another user of the same machine can get from the ports of a plain `driftwood up`.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 
 use anyhow::{Context, Result};
 use driftwood::cluster_file::Role;
@@ -88,7 +88,31 @@ fn no_port_tells_a_caller_without_credentials_anything_of_a_program() -> Result<
     let controller = file.with_role(Role::Controller).next().context("no controller")?.address(1);
     tokio::runtime::Runtime::new()?.block_on(async {
         assert_eq!(pose_as_anchor(&Tcp, &controller).await, None);
-        assert!(pose_as_anchor(&SharedKey::new(Secret(file.token)), &controller).await.is_some());
+        assert!(pose_as_anchor(&file.shared_key(), &controller).await.is_some());
+        assert_eq!(pose_as_anchor(&SharedKey::new(Secret(file.token)), &controller).await, None);
     });
+    Ok(())
+}
+
+#[test]
+fn a_command_sends_no_token_to_whoever_has_the_port_of_a_controller_that_is_down() -> Result<()> {
+    let cluster = cluster().executors(1).anchors(1).up()?;
+    let file = file_of(&cluster)?;
+    let api = file.with_role(Role::Controller).next().context("no controller")?.address(0);
+    cluster.kill("controller-0")?;
+    let (squatter, (heard, requests)) = (TcpListener::bind(api)?, std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        for mut caller in squatter.incoming().flatten() {
+            let mut bytes = [0; 4096];
+            while let Ok(count @ 1..) = caller.read(&mut bytes) {
+                _ = heard.send(String::from_utf8_lossy(&bytes[..count]).into_owned());
+                _ = caller.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n[]");
+            }
+        }
+    });
+    let outcome = cluster.cli(&["ps"]);
+    let requests: String = requests.try_iter().collect();
+    assert!(requests.contains("GET ") && !requests.contains(&file.token), "{requests}");
+    assert!(outcome.is_err_and(|it| it.to_string().contains("not a controller of this cluster")));
     Ok(())
 }
