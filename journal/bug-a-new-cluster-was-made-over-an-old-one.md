@@ -14,7 +14,7 @@
 | Where | How it is kept | Test |
 |---|---|---|
 | The metadata store | The key `cluster/id`. It is written only if no disk or store names a cluster, and no store holds programs' data. | `up_makes_no_new_cluster_over_one_whose_metadata_is_missing` |
-| S3, or the embedded store | An empty object, `cluster/ID`. A node does not touch the store until it has seen that. Only a controller writes it, and puts it back if the store is emptied. | `a_second_cluster_is_refused_the_checkpoint_store_of_the_first` |
+| S3, or the embedded store | An empty object, `cluster/ID`. A node does not touch the store until it has seen that. Only a controller writes it, and puts it back if the store is emptied. An empty store at a URL that the cluster has never used is refused. | `a_second_cluster_is_refused_the_checkpoint_store_of_the_first` |
 | The embedded journal, and nodes' disks | An empty file, `.cluster.ID`. | `a_node_with_a_mistyped_store_is_refused_even_with_an_empty_disk` |
 | Metadata nodes | The same file, among ZooKeeper's. No node votes beside one of another cluster. | `a_real_disk_is_left_alone_beside_nodes_that_came_up_without_theirs` |
 | Journal and store nodes | It is BookKeeper's instance id. A disk that names a cluster makes no tree in an ensemble that has none. | `a_journal_node_makes_nothing_in_a_blank_ensemble_and_a_running_controller_stays_out` |
@@ -28,8 +28,7 @@ votes for being ahead of another empty one, which would have let one lagging dis
 **What is left.**
 
 - A metadata node asks its peers for their id as it starts. If a peer of another cluster is out of reach just then, ZooKeeper can still meet it later.
-- A checkpoint store that is empty is taken for one that has lost its objects. A controller that is given a wrong, empty one claims it.
-  `status` is then not green, and executors with the right one go on using that.
+- An empty checkpoint store at the usual URL is taken for one that has lost its objects, and is filled again. An embedded one whose disk is not mounted looks the same.
 - A copy of a cluster's stores has its id. Never restore a whole cluster's metadata from a backup.
 
 **Cost.** A new cluster waits for its checkpoint store to answer. With two metadata disks empty, the third no longer

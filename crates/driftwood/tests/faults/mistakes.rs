@@ -91,7 +91,9 @@ fn a_node_with_a_mistyped_store_is_refused_even_with_an_empty_disk() -> Result<(
             let refusal = refusal(flag, &embedded(&other, store))?;
             assert!(refusal.contains(&ours) && refusal.contains(&theirs), "{refusal}");
         }
-        for (flag, typo) in [("--metadata", "metadta"), ("--journal", "jornal")] {
+        for (flag, typo) in
+            [("--metadata", "metadta"), ("--journal", "jornal"), ("--store", "stor")]
+        {
             let refusal = refusal(flag, &embedded(&cluster, typo))?;
             assert!(refusal.contains(&ours), "{refusal}");
         }

@@ -89,12 +89,16 @@ pub(super) async fn join_or_found(
             stay_with(cluster);
             return Ok(cluster);
         }
-        let value = new_id(url, security).await.to_string().into();
-        let put = Op::Put { key: KEY.to_owned(), value, expect: Expect::Absent };
-        if let Err(error) = metadata.commit(vec![put]).await {
-            debug!(%error, "the cluster's id was not written");
-            sleep(RETRY_PAUSE).await;
-        }
+        offer(metadata, KEY, new_id(url, security).await.to_string()).await;
+    }
+}
+
+/// Tries once to write a key that is absent.
+async fn offer(metadata: &dyn Metadata, key: &str, value: String) {
+    let put = Op::Put { key: key.to_owned(), value: value.into(), expect: Expect::Absent };
+    if let Err(error) = metadata.commit(vec![put]).await {
+        debug!(%error, key, "not written");
+        sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -110,13 +114,15 @@ async fn new_id(url: &str, security: &Security) -> ClusterId {
 }
 
 async fn read_id(metadata: &dyn Metadata) -> anyhow::Result<Option<ClusterId>> {
+    let id = read(metadata, KEY).await?.map(|text| text.parse()).transpose();
+    id.with_context(|| format!("cannot read `{KEY}` in the metadata store"))
+}
+
+async fn read(metadata: &dyn Metadata, key: &str) -> anyhow::Result<Option<String>> {
     let mut has_complained = false;
     loop {
-        match metadata.get(KEY).await {
-            Ok(found) => {
-                let id = found.map(|it| String::from_utf8_lossy(&it.value).parse()).transpose();
-                return id.with_context(|| format!("cannot read `{KEY}` in the metadata store"));
-            }
+        match metadata.get(key).await {
+            Ok(found) => return Ok(found.map(|it| String::from_utf8_lossy(&it.value).into_owned())),
             Err(error @ Error::Unavailable(_)) if !has_complained => {
                 has_complained = true;
                 warn!(%error, "waiting for the metadata store");

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use driftwood_checkpoint::Store;
+use driftwood_checkpoint::{self as checkpoint, Store};
 use driftwood_controller::cluster_format;
 use driftwood_encryption::Keys;
 use driftwood_metadata::Metadata;
@@ -15,7 +15,10 @@ use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::{Claim, RETRY_PAUSE, join_or_found, marks, read_id, recall, refuse_mismatch, remember};
+use super::{
+    Claim, RETRY_PAUSE, join_or_found, marks, offer, read, read_id, recall, refuse_mismatch,
+    remember,
+};
 use crate::node::flags::Stores;
 use crate::report::failure;
 use crate::security::Security;
@@ -61,7 +64,7 @@ impl<'a> Joining<'a> {
             refuse_mismatch(&claims, &self.urls.metadata, found)?;
             if let Some(cluster) = found.filter(|_| has_been_led) {
                 super::stay_with(cluster);
-                return self.settle(cluster, store, false).await;
+                return self.settle(cluster, metadata, store, false).await;
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -95,14 +98,30 @@ impl<'a> Joining<'a> {
             marks::write(journal, cluster)
                 .with_context(|| format!("cannot write to {}", journal.display()))?;
         }
-        self.settle(cluster, store, true).await
+        if was_new {
+            self.record_store_url(metadata).await?;
+        }
+        self.settle(cluster, metadata, store, true).await
+    }
+
+    /// An empty store has lost its objects if the cluster has used that URL, and is otherwise a typo.
+    fn store_url_key(&self) -> String {
+        format!("store-urls/{:08x}", crc32fast::hash(self.urls.store.as_bytes()))
+    }
+
+    async fn record_store_url(&self, metadata: &dyn Metadata) -> anyhow::Result<()> {
+        while self.needs_claim() && read(metadata, &self.store_url_key()).await?.is_none() {
+            offer(metadata, &self.store_url_key(), self.urls.store.clone()).await;
+        }
+        Ok(())
     }
 
     async fn settle(
         &self,
         cluster: ClusterId,
+        metadata: &dyn Metadata,
         store: &Store,
-        may_claim: bool,
+        is_controller: bool,
     ) -> anyhow::Result<ClusterId> {
         // Unlike the checkpoint store, the journal cannot be filled again.
         if let Some(journal) = directory(&self.urls.journal)
@@ -117,12 +136,26 @@ impl<'a> Joining<'a> {
                 ),
             ));
         }
-        remember(self.dir, cluster);
         if self.needs_claim() {
-            let store = Ownership { store: store.clone(), cluster, may_claim };
-            _ = timeout(STORE_PATIENCE, store.check()).await;
-            tokio::spawn(store.watch());
+            let is_known = read(metadata, &self.store_url_key()).await?.is_some();
+            let mut ownership =
+                Ownership { store: store.clone(), cluster, is_controller, is_known };
+            match timeout(STORE_PATIENCE, ownership.check()).await {
+                Ok(Ok(())) if is_controller && !is_known => self.record_store_url(metadata).await?,
+                Ok(Err(Doubt::Unclaimed(_))) if !is_known => {
+                    return Err(failure(
+                        format!("{} is not the store of cluster {cluster}", self.store_name()),
+                        format!(
+                            "check the URL; to have the cluster fill a new store, create the empty \
+                             object `cluster/{cluster}` in it"
+                        ),
+                    ));
+                }
+                _ => {}
+            }
+            tokio::spawn(ownership.watch());
         }
+        remember(self.dir, cluster);
         Ok(cluster)
     }
 
@@ -194,42 +227,53 @@ fn claims_of(place: String, clusters: Vec<ClusterId>) -> Vec<Claim> {
 struct Ownership {
     store: Store,
     cluster: ClusterId,
-    /// Only a controller may. An executor that is given a wrong, empty store would otherwise report
-    /// checkpoints that nobody else can find.
-    may_claim: bool,
+    is_controller: bool,
+    /// Whether the store at this URL has ever been the cluster's.
+    is_known: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+enum Doubt {
+    #[error(transparent)]
+    Silent(#[from] checkpoint::Error),
+    #[error("cluster {0} has not claimed it")]
+    Unclaimed(ClusterId),
+    #[error("it belongs to cluster {theirs}, and not to {ours}")]
+    Foreign { ours: ClusterId, theirs: ClusterId },
 }
 
 impl Ownership {
-    async fn watch(self) {
-        let mut last_complaint = None;
+    async fn watch(mut self) {
+        let mut last_doubt = None;
         loop {
-            let complaint = self.check().await.err();
-            if let Some(why) = complaint.as_ref().filter(|_| complaint != last_complaint) {
+            let doubt = self.check().await.err();
+            if let Some(why) = doubt.as_ref().filter(|_| doubt != last_doubt) {
                 warn!("cannot tell that the checkpoint store is ours: {why}");
             }
-            match (&complaint, self.may_claim) {
+            match (&doubt, self.is_controller) {
                 (None, false) => return,
                 (None, true) => sleep(RENEW_CLAIM_EVERY).await,
                 (Some(_), _) => sleep(ASK_STORE_EVERY).await,
             }
-            last_complaint = complaint;
+            last_doubt = doubt;
         }
     }
 
     /// An outage changes nothing: what the store last said stands.
-    async fn check(&self) -> Result<(), String> {
+    async fn check(&mut self) -> Result<(), Doubt> {
         let (store, ours) = (&self.store, self.cluster);
-        let mut owners = store.owners().await.map_err(|error| error.to_string())?;
-        if owners.is_empty() && self.may_claim {
-            store.claim(ours).await.map_err(|error| error.to_string())?;
-            owners = store.owners().await.map_err(|error| error.to_string())?;
+        let mut owners = store.owners().await?;
+        // An executor must not report checkpoints in a store that no controller looks at.
+        if owners.is_empty() && self.is_controller && self.is_known {
+            store.claim(ours).await?;
+            owners = store.owners().await?;
         }
-        let objection = match owners.iter().find(|owner| **owner != ours) {
-            Some(theirs) => Some(format!("it belongs to cluster {theirs}, and not to {ours}")),
-            None if owners.is_empty() => Some(format!("cluster {ours} has not claimed it")),
-            None => None,
+        let doubt = match owners.iter().find(|owner| **owner != ours) {
+            Some(&theirs) => Some(Doubt::Foreign { ours, theirs }),
+            None => owners.is_empty().then_some(Doubt::Unclaimed(ours)),
         };
-        store.bar(objection.clone());
-        objection.map_or(Ok(()), Err)
+        self.is_known |= doubt.is_none();
+        store.bar(doubt.as_ref().map(ToString::to_string));
+        doubt.map_or(Ok(()), Err)
     }
 }
