@@ -20,6 +20,9 @@
 | Journal and store nodes | It is BookKeeper's instance id. A disk that names a cluster makes no tree in an ensemble that has none. | `a_journal_node_makes_nothing_in_a_blank_ensemble_and_a_running_controller_stays_out` |
 | Sessions with ZooKeeper | Each new session of a controller, an executor or a repairer reads the id first. | the same |
 
+The two kinds of bookie used to have different ids, which also kept each from the other's disk. An independent review found that with one id, a store node
+discarded a journal node's write-ahead log. Each now refuses a disk that has the other's directories: `journal_and_store_nodes_refuse_each_others_disks`.
+
 ZooKeeper compares only epochs, so a blank ensemble that has had two elections outvotes a real disk that has had one. The id
 must therefore be known before ZooKeeper starts, and it is the metadata nodes that draw it: when all three wait, and none has one. They
 refuse if `--disk-fingerprint` shows that the one which draws has run before. A disk that was found empty in an old cluster no longer

@@ -6,6 +6,7 @@ use std::fs;
 use std::future::pending;
 
 use anyhow::Context;
+use driftwood_tls::Role;
 
 use super::bookie::{self, Tuning};
 use crate::metrics::Server;
@@ -78,8 +79,13 @@ impl Args {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
         let catalog = self.bookie.catalog(security)?;
         let server = |address, catalog| Server::Journal { address, catalog };
-        let bookie =
-            self.bookie.register(catalog, server, async |_, _| pending().await, security)?;
+        let bookie = self.bookie.register(
+            Role::Journal,
+            catalog,
+            server,
+            async |_, _| pending().await,
+            security,
+        )?;
         fs::write(bookie.dir.join(LEDGER_INDEX_FILE), LEDGER_INDEX_SETTINGS)
             .with_context(|| format!("cannot write to {}", bookie.dir.display()))?;
         let settings = format!(

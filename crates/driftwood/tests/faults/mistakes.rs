@@ -215,3 +215,25 @@ fn a_journal_node_makes_nothing_in_a_blank_ensemble_and_a_running_controller_sta
     cluster.cli(&["up", "--detach"])?;
     cluster.program("p").map(drop)
 }
+
+#[test]
+fn journal_and_store_nodes_refuse_each_others_disks() -> Result<()> {
+    let cluster = cluster().replicated(true).executors(1).anchors(1).up()?;
+    cluster.kill_all(&["journal-0", "store-0"])?;
+    let [journal, store, aside] =
+        ["journal-0", "store-0", "aside"].map(|it| cluster.dir().join(it));
+    let swap = || {
+        [(&journal, &aside), (&store, &journal), (&aside, &store)]
+            .into_iter()
+            .try_for_each(|(from, to)| fs::rename(from, to))
+    };
+    let logs = listing(&journal.join("journal/current"));
+    swap()?;
+    for (node, owner) in [("store-0", "journal"), ("journal-0", "store")] {
+        let complaint = cluster.restart(node).expect_err("it started").to_string();
+        assert!(complaint.contains(&format!("is the disk of a {owner} node")), "{complaint}");
+    }
+    swap()?;
+    assert_eq!(listing(&journal.join("journal/current")), logs);
+    cluster.restart("journal-0").and_then(|()| cluster.restart("store-0"))
+}

@@ -13,9 +13,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use driftwood_tls::Role;
 use tempfile::NamedTempFile;
 
 use crate::node::membership::Claim;
+use crate::report::failure;
 
 pub(super) const JOURNAL: &str = "journal";
 pub(super) const LEDGERS: &str = "ledgers";
@@ -28,6 +30,26 @@ pub struct Disk(PathBuf);
 impl Disk {
     pub fn new(dir: &Path) -> Self {
         Self(dir.to_owned())
+    }
+
+    /// Refuses the disk of the other kind of bookie, which has the same cookie. A store node would
+    /// discard a journal node's write-ahead log. Each kind's storage makes its directory before it
+    /// takes an entry.
+    pub fn check_role(&self, ours: Role) -> anyhow::Result<()> {
+        let kinds = [
+            (Role::Journal, self.0.join(LEDGERS).join("current/locations")),
+            (Role::Store, self.ledger_files()),
+        ];
+        match kinds.iter().find(|(role, dir)| *role != ours && dir.exists()) {
+            None => Ok(()),
+            Some((theirs, _)) => Err(failure(
+                format!(
+                    "--dir {} is the disk of a {theirs} node, not a {ours} node",
+                    self.0.display()
+                ),
+                "nothing has been changed: check the path, and which disk is mounted there",
+            )),
+        }
     }
 
     /// The clusters that its cookies name.

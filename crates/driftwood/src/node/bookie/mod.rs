@@ -16,6 +16,7 @@ use std::vec::IntoIter;
 
 use anyhow::Context;
 use driftwood_bookkeeper::{Error, ZooKeeper};
+use driftwood_tls::Role;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -99,6 +100,7 @@ impl Args {
     /// bookie's address and the metadata nodes'. `make_room` runs for as long as the disk is full.
     pub(super) fn register(
         &self,
+        role: Role,
         catalog: ZooKeeper,
         server: fn(String, String) -> Server,
         make_room: impl AsyncFnOnce(&ZooKeeper, &Path) -> Infallible,
@@ -106,6 +108,7 @@ impl Args {
     ) -> anyhow::Result<Registered<'_>> {
         // Of two mistakes, the dangerous one is named first.
         security.check_listener(&self.server.listen.to_string())?;
+        Disk::new(&self.server.identity.dir).check_role(role)?;
         let (host, listen) = (self.host()?, self.server.listen);
         let address = format!("{host}:{}", listen.port());
         let server = server(address.clone(), self.ensemble().to_owned());

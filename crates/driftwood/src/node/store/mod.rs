@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::store_nodes;
+use driftwood_tls::Role;
 
 use self::collector::keep_collected;
 use super::bookie::{self, Disk, Tuning};
@@ -81,7 +82,7 @@ impl Args {
         let orphan_grace_ms = self.bookie.orphan_grace_ms;
         let make_room =
             async |catalog: &_, dir: &_| keep_collected(catalog, dir, orphan_grace_ms).await;
-        let mut bookie = self.bookie.register(catalog, server, make_room, security)?;
+        let mut bookie = self.bookie.register(Role::Store, catalog, server, make_room, security)?;
         // BookKeeper would look for the log that it believes to have written.
         bookie.discard_write_ahead_log()?;
 
