@@ -16,7 +16,7 @@
 |---|---|
 | A controller or an executor whose disk and stores name different clusters exits, and names both. | `a_node_with_a_mistyped_store_is_refused_even_with_an_empty_disk` |
 | Greetings carry the id. A node passes over another cluster's leader, says so, and keeps what it has. An anchor belongs to the first cluster that it meets. | `a_node_of_another_cluster_is_neither_admitted_nor_told_anything`, `nodes_keep_their_programs_while_another_clusters_controller_has_their_controllers_port`, `a_successor_that_is_pointed_at_another_cluster_is_refused` |
-| A new executor is admitted only once the leader has found its log. This also catches a copy of the right store. | `an_executor_is_admitted_only_once_its_log_is_found` |
+| A new executor is admitted only once the leader has found its log. This also catches a copy of the right store. One whose log is absent is told to boot again, since it may only have waited until that was deleted as an orphan's. | `an_executor_is_admitted_only_once_its_log_is_found` |
 | Sealing an absent log is an error, so its programs wait. | `an_absent_log_is_not_taken_for_an_empty_one` |
 | An executor that is assigned an incarnation which it has dropped ends its boot. Its log is then sealed and replayed. | `an_incarnation_that_was_forgotten_is_not_started_again` |
 

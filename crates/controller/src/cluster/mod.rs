@@ -121,8 +121,10 @@ pub enum Input {
     /// Due every [`TICK`], once all else has been handled. Missed ones are not made up for.
     Tick,
     Connected(SessionId, Hello),
-    /// The answer to `FindLog`.
+    /// An answer to `FindLog`.
     LogFound(SessionId),
+    /// The other.
+    LogAbsent(SessionId),
     Report(SessionId, Report),
     /// A datagram, which is yet to be verified.
     Heartbeat(Heartbeat),
@@ -389,6 +391,7 @@ impl Cluster {
             Input::Tick => self.tick(),
             Input::Connected(session, hello) => self.handle_connected(session, hello),
             Input::LogFound(session) => self.handle_log_found(session),
+            Input::LogAbsent(session) => self.handle_log_absent(session),
             Input::Report(session, report) => self.handle_report(session, report),
             Input::Heartbeat(heartbeat) => self.handle_heartbeat(&heartbeat),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),

@@ -55,6 +55,14 @@ impl Cluster {
         self.sessions.entry(session).and_modify(|session| session.lacks_log = false);
     }
 
+    /// An executor that waited long to be let in has had its log deleted as an orphan's, and writes
+    /// nothing by which it would find that out.
+    pub(super) fn handle_log_absent(&mut self, session: SessionId) {
+        if self.sessions.get(&session).is_some_and(|it| it.state == SessionState::Waiting) {
+            self.reject_session(session);
+        }
+    }
+
     /// The boot at the other end of `session`, if it has been admitted.
     pub(super) fn admitted_boot(&self, session: SessionId) -> Option<Boot> {
         let session = self.sessions.get(&session)?;

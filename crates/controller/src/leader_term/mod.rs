@@ -284,7 +284,11 @@ impl LeaderTerm {
                 let is_wanted = move || connection.as_ref().is_some_and(|it| it.strong_count() > 0);
                 let task = tasks::find_log(self.stores.journal.clone(), log, is_wanted);
                 self.background.spawn(async move {
-                    if task.await { Done::Input(Input::LogFound(session)) } else { Done::Nothing }
+                    match task.await {
+                        Some(true) => Done::Input(Input::LogFound(session)),
+                        Some(false) => Done::Input(Input::LogAbsent(session)),
+                        None => Done::Nothing,
+                    }
                 });
             }
             Output::Probe(anchor, address) => {

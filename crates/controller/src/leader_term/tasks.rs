@@ -23,6 +23,8 @@ const LOSSES_PERIOD: Duration = Duration::from_secs(1);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAL_BACK_OFF: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
 const FIND_LOG_EVERY: Duration = Duration::from_millis(250);
+/// An executor that is turned away makes another log, which one with the wrong store must not do often.
+const LOG_MISSES_MAX: usize = 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
 const TRIAL_KEY: &str = "trial";
@@ -42,21 +44,26 @@ pub async fn seal(journal: Journal, log: Boot) -> Range<Position> {
     }
 }
 
-/// Looks for a log until it is found, or no longer wanted.
-pub async fn find_log(journal: Journal, log: Boot, is_wanted: impl Fn() -> bool) -> bool {
-    let mut has_complained = false;
+/// Whether the metadata store has this log. It waits out an outage, unless the answer is no longer
+/// wanted.
+pub async fn find_log(journal: Journal, log: Boot, is_wanted: impl Fn() -> bool) -> Option<bool> {
+    let mut misses = 0;
     while is_wanted() {
         match timeout(CALL_TIMEOUT, journal.has_log(log)).await {
-            Ok(Ok(true)) => return true,
-            Ok(Ok(false)) if !std::mem::replace(&mut has_complained, true) => tracing::error!(
-                "an executor is kept out, as its log {log} is not in this metadata store; \
-                 check that both were given the same --metadata"
-            ),
+            Ok(Ok(true)) => return Some(true),
+            Ok(Ok(false)) if misses == LOG_MISSES_MAX => {
+                tracing::error!(
+                    "an executor is turned away, as its log {log} is not in this metadata store; \
+                     if that happens again, check that both were given the same --metadata"
+                );
+                return Some(false);
+            }
+            Ok(Ok(false)) => misses += 1,
             _ => {}
         }
         sleep(FIND_LOG_EVERY).await;
     }
-    false
+    None
 }
 
 pub async fn is_refused(network: Arc<dyn Network>, address: String) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, UplinkEvent, handshake};
 use driftwood_protocol::control::{
-    AnchorOrder, AnchorReport, Down, Greeting, Hello, LIST_ITEMS_MAX, Role, Up,
+    AnchorOrder, AnchorReport, Down, Greeting, Hello, LIST_ITEMS_MAX, Order, Role, Up,
 };
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId};
 use tokio::time::{sleep, timeout};
@@ -30,11 +30,14 @@ async fn an_executor_is_admitted_only_once_its_log_is_found() {
     let handle = &rig.controller("c0", "").await.handle;
     let (_reports, mut events, _uplink) = rig.uplink(CLUSTER, 1, FormatRange::SUPPORTED);
     assert!(matches!(events.recv().await, Some(UplinkEvent::Connected)));
+    // It is told nothing but to begin again, with a new log.
+    let event = timeout(LONG, events.recv()).await;
+    assert!(matches!(event, Ok(Some(UplinkEvent::Message(Order::Evicted)))), "{event:?}");
     sleep(LONG).await;
     assert!(events.is_empty());
     assert_eq!(handle.status().await.unwrap().executors_up, 0);
 
-    let _log = rig.journal.create(Boot(1)).await.unwrap();
+    let _executor = rig.executor(2);
     until("it joins", async || handle.status().await.unwrap().executors_up == 1).await;
 }
 
