@@ -5,23 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.group.ChannelGroup;
-import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.apache.bookkeeper.auth.AuthCallbacks;
-import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
-import org.apache.bookkeeper.auth.BookieAuthProvider;
-import org.apache.bookkeeper.client.BKException;
-import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.proto.BookieConnectionPeer;
-import org.apache.bookkeeper.tls.BookieAuthZFactory;
 
 /**
  * Bounds the memory that a store node spends on requests, without making any thread wait for a client.
@@ -31,18 +21,14 @@ import org.apache.bookkeeper.tls.BookieAuthZFactory;
  * client has stopped sending or reading is closed, which frees its permit.
  *
  * <p>BookKeeper's own limits block its network threads, and its readers wait for those.
- *
- * <p>It is installed as the authentication plug-in, which alone is told of each new connection.
  */
-public final class Admission implements BookieAuthProvider.Factory {
+public final class Admission extends ConnectionGuard {
     /** Each stands for one entry of 2 MiB. */
     private static final int PERMITS = 96;
     /** A connection that is waiting holds about this much. */
     private static final int READ_BYTES = 64 << 10;
     /** An entry, and room for its headers. */
     private static final int MAX_REQUEST_BYTES = (2 << 20) + 4096;
-    /** Enough to ask for TLS. */
-    private static final int MAX_UNAUTHENTICATED_BYTES = 1024;
     private static final int SIZE_BYTES = Integer.BYTES;
     /** While others wait, a client must move some bytes this often... */
     private static final long CHECK_PERIOD_MS = 400;
@@ -51,54 +37,15 @@ public final class Admission implements BookieAuthProvider.Factory {
 
     private final Set<Connection> waiting = new LinkedHashSet<>();
     private int freePermits = PERMITS;
-    private BookieAuthProvider.Factory authentication;
 
     @Override
-    public void init(ServerConfiguration settings) throws IOException {
-        authentication = settings.getTLSProviderFactoryClass() == null
-                ? AuthProviderFactoryFactory.newBookieAuthProviderFactory(new ServerConfiguration())
-                : new BookieAuthZFactory();
-        authentication.init(settings);
+    void configure(Channel channel) {
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 1024, READ_BYTES));
     }
 
     @Override
-    public String getPluginName() {
-        return authentication.getPluginName();
-    }
-
-    @Override
-    public BookieAuthProvider newProvider(BookieConnectionPeer peer, AuthCallbacks.GenericCallback<Void> verdict) {
-        Connection connection = new Connection();
-        Channel channel = channelOf(peer);
-        if (channel != null) {
-            channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 1024, READ_BYTES));
-            channel.pipeline().addBefore("lengthbaseddecoder", "admission", connection);
-        }
-        return authentication.newProvider(peer, (code, nothing) -> {
-            connection.isAuthenticated = code == BKException.Code.OK;
-            verdict.operationComplete(code, nothing);
-        });
-    }
-
-    /** BookKeeper has no way to ask for it. There is none if the bookie is about to refuse the connection. */
-    private static Channel channelOf(BookieConnectionPeer peer) {
-        Object lastHandler = field(peer, "this$1");
-        for (Channel channel : (ChannelGroup) field(field(lastHandler, "this$0"), "allChannels")) {
-            if (channel.pipeline().last() == lastHandler) {
-                return channel;
-            }
-        }
-        return null;
-    }
-
-    private static Object field(Object owner, String name) {
-        try {
-            Field field = owner.getClass().getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(owner);
-        } catch (ReflectiveOperationException error) {
-            throw new IllegalStateException("this version of BookKeeper is not supported", error);
-        }
+    ChannelHandler newHandler() {
+        return new Connection();
     }
 
     /** Takes a permit if one is free, and otherwise queues for it. */
@@ -134,7 +81,6 @@ public final class Admission implements BookieAuthProvider.Factory {
     /** Passes on one whole request at a time. It runs on its channel's network thread. */
     private final class Connection extends ChannelDuplexHandler {
         private ChannelHandlerContext context;
-        private boolean isAuthenticated;
         private State state = State.IDLE;
         /** What has come and has not been passed on. */
         private ByteBuf received = Unpooled.EMPTY_BUFFER;
@@ -202,12 +148,9 @@ public final class Admission implements BookieAuthProvider.Factory {
         private void advance() {
             if (state == State.IDLE && received.readableBytes() >= SIZE_BYTES) {
                 long size = received.getUnsignedInt(received.readerIndex());
-                if (size > (isAuthenticated ? MAX_REQUEST_BYTES : MAX_UNAUTHENTICATED_BYTES)) {
+                if (size > MAX_REQUEST_BYTES) {
                     state = State.CLOSED;
                     context.close();
-                } else if (!isAuthenticated) {
-                    // A stranger is given no permit to sit on.
-                    enter(State.RECEIVING);
                 } else if (acquire(this)) {
                     begin();
                 } else {
@@ -243,19 +186,13 @@ public final class Admission implements BookieAuthProvider.Factory {
 
         private void check() {
             if (state == State.RECEIVING || state == State.SENDING) {
-                long progress = state == State.RECEIVING ? received.readableBytes() : unsentBytes();
+                long progress = state == State.RECEIVING ? received.readableBytes() : unsentBytes(context.channel());
                 boolean isStuck = ++checksSpentOnClient > MAX_CHECKS || progress == lastProgress;
                 lastProgress = progress;
                 if (isStuck && isContended()) {
-                    // From the socket's end of the pipeline, since TLS would wait to say goodbye.
-                    context.pipeline().firstContext().close();
+                    hangUp(context.channel());
                 }
             }
-        }
-
-        private long unsentBytes() {
-            ChannelOutboundBuffer unsent = context.channel().unsafe().outboundBuffer();
-            return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
         }
 
         private void releasePermit() {

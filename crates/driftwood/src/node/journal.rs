@@ -22,6 +22,10 @@ journalMaxGroupWaitMSec=1
 numAddWorkerThreads=0
 journalChannelProvider=driftwood.ZeroedJournal
 numReadWorkerThreads=4
+# TLS starts only if the client asks. This refuses one that does not, and one that stops reading.
+bookieAuthProviderFactoryClass=driftwood.SendTimeout
+# A caller can keep one such buffer in use before it has shown a certificate.
+byteBufAllocatorSizeMax=262144
 
 gcOverreplicatedLedgerWaitTime=0
 # This is where `driftwood.Tombstones` has its say.

@@ -193,7 +193,7 @@ impl Cluster {
         Pid::from_child(&self.running.iter().find(|(other, _)| *other == node).unwrap().1)
     }
 
-    fn address(&self, node: Node) -> String {
+    pub fn address(&self, node: Node) -> String {
         match node {
             Node::Metadata(number) => format!("{}.{number}:2281", self.network),
             Node::Bookie(number) => format!("{}.{number}:3281", self.network),

@@ -4,10 +4,13 @@ mod cluster;
 mod java;
 
 use std::future::poll_fn;
+use std::io::Write;
+use std::net::TcpStream;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BufMut;
 use driftwood_bookkeeper::{BookieState, Catalog, Event, LedgerId, Writer};
 use driftwood_journal::contract::{
     self, append, assert_holds, commit, entry, eventually, in_time, positions,
@@ -300,4 +303,28 @@ async fn bookies_write_into_logs_without_holes_and_replay_them_after_a_crash() {
     cluster.kill(&[A, B, C]);
     cluster.start(&[A, B, C]).await;
     assert_eq!(cluster.client(&[]).recover(LEDGER).await, Ok(100));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_reader_that_freezes_keeps_nobody_else_from_the_same_ledger() {
+    let cluster = Cluster::new().await;
+    let mut writer = full_ledger(&cluster).await;
+    writer.append(vec![1; 1 << 20].into());
+    assert!(matches!(outcome(&mut writer).await, Event::Confirmed(1)));
+
+    // Urgent reads of that entry, in version 2 of the protocol, for more than a socket holds.
+    let mut request = vec![0, 0, 0, 40, 2, 7, 0, 4];
+    [1 << 40, 0, 0].into_iter().for_each(|field| request.put_u64(field));
+    request.put_u32(1);
+    request.put_u64(2 << 20);
+    let frozen = [A, B, C].map(|node| {
+        let mut stream = TcpStream::connect(cluster.address(node)).unwrap();
+        stream.write_all(&request.repeat(64)).unwrap();
+        stream
+    });
+    frozen.iter().for_each(|stream| _ = stream.peek(&mut [0]));
+
+    let client = cluster.client(&[]);
+    let is_read = || async { client.read(LEDGER, 0..1).await.is_ok_and(|it| it.len() == 1) };
+    eventually("another client to read the entry", is_read).await;
 }

@@ -1,7 +1,7 @@
 //! Floods of connections that send a few bytes and never authenticate.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
@@ -66,4 +66,30 @@ fn requests_that_never_end_exhaust_neither_an_anchor_nor_the_api() -> Result<()>
 fn handshakes_that_never_end_exhaust_neither_an_anchor_nor_a_controller() -> Result<()> {
     let ports = [(Role::Anchor, 1), (Role::Controller, 0), (Role::Controller, 1)];
     flood(true, &ports, &[0x16, 3, 1, 0x10, 0])
+}
+
+#[test]
+fn a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_many() -> Result<()> {
+    let cluster = cluster().replicated(true).tls(true).up()?;
+    let load = Load::start(&cluster, Workload::light(1))?;
+    let file = file_of(&cluster)?;
+    let is_closed = |socket: &TcpStream| {
+        socket.set_nonblocking(true)?;
+        Ok(!socket.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock))
+    };
+    for role in [Role::Journal, Role::Store] {
+        let address = file.with_role(role).next().expect("there are three").address(0);
+        let start_frame = |sent_bytes| {
+            let mut socket = TcpStream::connect(&address)?;
+            _ = socket
+                .write_all(&[&1_000_000_u32.to_be_bytes()[..], &vec![0; sent_bytes]].concat());
+            anyhow::Ok(socket)
+        };
+        let greedy = start_frame(10_000)?;
+        wait::until("the large frame to be refused", || is_closed(&greedy))?;
+        let sockets = (0..CONNECTIONS).map(|_| start_frame(1)).collect::<Result<Vec<_>>>()?;
+        wait::until("the oldest to be dropped", || is_closed(&sockets[0]))?;
+        load.wait_until_served()?;
+    }
+    load.finish().map(drop)
 }

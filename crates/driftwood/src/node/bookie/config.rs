@@ -43,8 +43,6 @@ tlsTrustStoreType=PEM
 tlsClientAuthentication=true
 # It looks for new certificates when it is dialled, in place of reading them on SIGHUP.
 tlsCertFilesRefreshDurationSeconds=1
-# TLS starts only if the client asks. This is what refuses one that does not.
-bookieAuthProviderFactoryClass=org.apache.bookkeeper.tls.BookieAuthZFactory
 ";
 
 const TLS_JAVA_OPTIONS: &[&str] = &[
@@ -109,7 +107,6 @@ pub(super) fn apply(
         java.args(TLS_JAVA_OPTIONS);
         java.args(zookeeper_tls(tls).map(|(key, value)| format!("-Dzookeeper.ssl.{key}={value}")));
     }
-    particular.retain(|line| !tuning.settings.lines().any(|setting| key(setting) == key(line)));
     let ours = particular.iter().map(String::as_str).chain([""]);
     let ours = ours.chain(tuning.settings.lines()).chain([""]).chain(SETTINGS.lines());
     // BookKeeper would make a list of a key that appears twice.

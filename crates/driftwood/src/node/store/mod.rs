@@ -38,6 +38,7 @@ numAddWorkerThreads=8
 numReadWorkerThreads=8
 
 # No thread waits for a client. The plug-in bounds the requests in progress, and so their memory.
+# TLS starts only if the client asks, and this is also what refuses one that does not.
 bookieAuthProviderFactoryClass=driftwood.Admission
 readWorkerThreadsThrottlingEnabled=false
 # Entries whose writers have hung up stay queued for as long as the disk hangs.

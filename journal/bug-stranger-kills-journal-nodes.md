@@ -1,0 +1,12 @@
+# A caller with no certificate could kill every journal node
+
+**How it showed.** On a cluster with TLS, a few hundred plain connections each sent all but the last byte of a frame of 5 MB. Each journal node ran out of memory and exited within seconds.
+
+**Cause.** BookKeeper gathers a whole frame before it asks who is calling, and has no limit on connections.
+
+**Fix.** Until a connection to a journal or store node has shown a member's certificate, it may send 1 KiB outside the TLS handshake. There are at most 2,048 such connections, and the oldest makes room for the
+newest (`deps/bookie/ConnectionGuard.java`).
+
+**Test.** `a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_many`.
+
+**Cost.** A journal node receives in reads of at most 256 KiB, where it was 1 MiB. The effect on speed was not measured.
