@@ -14,10 +14,15 @@ program that was awake, and from any program if the effect was over by then.
 One that has run on its executor is given up once, because its fallback leads through records that only a later incarnation can read.
 
 An anchor's answer to an attach now has the highest egress serial that the program has ever opened there, which it never forgets. A
-program that had not come so far when it attached has diverged.
+program that had not come so far when it attached has diverged. An anchor also drops a stream for which the program asks for input that it had
+acknowledged. So an incarnation keeps each anchor's first answer until it is live, and checks every attempt against that too.
+
+What still goes unnoticed, asleep or awake, is a journal that has lost synced entries of which no anchor has a trace: a user's whole
+connection, or input that caused no output.
 
 **Tests.** `a_sleeper_that_has_lost_what_it_said_is_tried_from_its_fallback_and_is_then_diverged`,
-`a_sleeper_that_has_lost_only_an_effect_is_diverged_too`, `a_sleeper_whose_checkpoint_is_lost_wakes_from_its_fallback_with_its_clock`.
+`a_sleeper_that_has_lost_only_an_effect_is_diverged_too`, `a_sleeper_that_has_lost_input_which_it_had_acknowledged_is_diverged_too`,
+`a_sleeper_whose_checkpoint_is_lost_wakes_from_its_fallback_with_its_clock`.
 The back-off is [another bug's](bug-growing-record-deposes-every-leader.md).
 
 **Cost.** `Attached` has a new field, so the fixtures were made again. A sleeper that has been taken over keeps its two lineages in memory.

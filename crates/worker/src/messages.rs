@@ -46,6 +46,8 @@ pub enum Command {
         /// Whether to drop the cold pages among those that they have.
         evict: bool,
     },
+    /// Check the replay against what an anchor has told an earlier attempt.
+    Check(Boot, Vec<Seen>),
     /// The living anchors. The program attaches on each link that is new.
     Anchors(Anchors),
     /// An anchor has answered that.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use driftwood_protocol::control::{Outcome, Report, Status};
+use driftwood_protocol::stream::ACK_BYTES;
 use driftwood_protocol::{History, ModuleHash, Position};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -92,6 +93,24 @@ async fn a_sleeper_that_has_lost_what_it_said_is_tried_from_its_fallback_and_is_
     assert!(why.contains("from the checkpoint before"), "{why}");
     rig.retire();
     rig.during(user.until_closed()).await;
+}
+
+/// Its first attach resets the connection, whose anchor no longer has the input that it asks for.
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_that_has_lost_input_which_it_had_acknowledged_is_diverged_too() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let history = history_at_sleep(&mut rig).await;
+    let talk = async {
+        for _ in 0..ACK_BYTES / 700 + 2 {
+            for _ in 0..100 {
+                user.say(b'a').await;
+            }
+            user.read(300).await;
+        }
+    };
+    rig.during(talk).await;
+    let why = verdict_with(&mut rig, history).await;
+    assert!(why.contains("from the checkpoint before"), "{why}");
 }
 
 #[tokio::test(start_paused = true)]

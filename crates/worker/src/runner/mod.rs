@@ -196,6 +196,9 @@ impl Runner {
                 outbox.events.push_back(Event::Started);
             }
             (Command::Replay(chunks), Stage::Replaying(_, replay)) => replay.begin(chunks),
+            (Command::Check(anchor, seen), Stage::Replaying(program, _)) => {
+                program.resync(anchor, &seen)?;
+            }
             (Command::Fork(child), Stage::Replaying(program, _)) => program.fork(&child),
             (Command::ListEffects, Stage::Replaying(program, _)) => {
                 let mut effects = program.watch_effects();

@@ -16,7 +16,7 @@ mod events;
 mod restoring;
 mod upgrading;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -93,6 +93,9 @@ pub struct Incarnation {
     limits: CheckpointLimits,
     state: State,
     anchors: Anchors,
+    /// Each anchor's first answer since the program last ran. An anchor drops a stream that the program
+    /// cannot go on with, so later attempts would not hear what its peer had seen.
+    first_seen: BTreeMap<Boot, Vec<Seen>>,
     format_level: FormatLevel,
     standby: Standby,
     /// There is one from the first restore on.
@@ -127,6 +130,7 @@ impl Incarnation {
             actions: [Action::Restore(attempts.source())].into(),
             state: State::Restoring(Origin::Assignment(attempts)),
             anchors,
+            first_seen: BTreeMap::new(),
             format_level: level,
             standby: Standby::Behind,
             checkpointer: None,
@@ -280,10 +284,15 @@ impl Incarnation {
     }
 
     fn handle_attached(&mut self, anchor: Boot, seen: Vec<Seen>, opened: u64) {
-        let State::Asleep(asleep) = &mut self.state else {
-            return self.command(Command::Attached { anchor, seen, opened });
+        let frames = match &mut self.state {
+            State::Asleep(asleep) => asleep.handle_attached(anchor, &seen, opened),
+            _ => None,
         };
-        let Some(frames) = asleep.handle_attached(anchor, &seen, opened) else {
+        let Some(frames) = frames else {
+            if !matches!(self.state, State::Live(_)) {
+                self.first_seen.entry(anchor).or_insert_with(|| seen.clone());
+            }
+            self.command(Command::Attached { anchor, seen, opened });
             return self.wake();
         };
         let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link) else { return };

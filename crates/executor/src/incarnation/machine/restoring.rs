@@ -69,6 +69,9 @@ impl Incarnation {
         let agreeing = Agreeing { origin, began_at: now, stopped_at, has_drafts, recovery };
         self.state = State::Agreeing(Box::new(agreeing));
         self.command(Command::FormatLevel(self.format_level));
+        for (anchor, seen) in self.first_seen.clone() {
+            self.command(Command::Check(anchor, seen));
+        }
         self.command(Command::Anchors(self.anchors.clone()));
     }
 
@@ -125,6 +128,7 @@ impl Incarnation {
         let recovery = Some(Box::new(recovery));
         self.state =
             State::Live(Live { activity: Activity::Busy, cpu: None, recovery, linger: None });
+        self.first_seen.clear();
         self.command(Command::GoLive { stopped_at });
         self.actions.push_back(Action::Arrived);
         self.offer_drafts();
