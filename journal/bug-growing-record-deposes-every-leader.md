@@ -11,7 +11,7 @@ taken over counted as having slept. And a commit took whatever record came next,
 - An incarnation that ends without having written a record says so, and its span is dropped from both lineages. Its owner knows that
   without reading the log. The span stays if it tells for how long the program slept there. When a sleeper is taken over, the empty
   spans that were read for that are dropped from the fallback too, which gets the same shift of the clock.
-- Give-ups are forgotten only after a checkpoint or 10 s of sleep. After eight, having run for a moment no longer ends the back-off.
+- Give-ups are forgotten only after a checkpoint or 10 s of sleep. After 32, having run for a moment no longer ends the back-off.
   A restore that fails though the audit finds nothing wrong backs off in the same way.
 - A span with records cannot be dropped. So from 512 spans on, the next incarnation waits, for 8 s and then twice as long with each
   32 more. That follows from the record alone, so it holds for every leader, and for moves and failovers too. A hard limit would have

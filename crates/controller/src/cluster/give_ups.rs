@@ -19,7 +19,7 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(8);
 /// One or two workers may have been killed by an operator, or for a neighbour's sake.
 const REPORTED_FROM: u32 = 3;
 /// After so many, that the program has run between two of them no longer ends the back-off.
-const FORGIVEN_MAX: u32 = 8;
+const FORGIVEN_MAX: u32 = 32;
 /// A sleeper is taken over without being loaded, so at first its sleep shows nothing. Whatever it could
 /// not be woken for comes again as soon as it has attached to its anchors.
 const SLEPT_WELL_AFTER: Duration = Duration::from_secs(10);
