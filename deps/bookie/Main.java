@@ -3,6 +3,7 @@ package driftwood;
 import java.io.IOException;
 import java.util.List;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.RegistrationManager;
 import org.apache.bookkeeper.meta.LedgerManagerFactory;
 import org.apache.bookkeeper.meta.MetadataBookieDriver;
 import org.apache.bookkeeper.meta.MetadataDrivers;
@@ -56,6 +57,11 @@ public final class Main {
     /** BookKeeper's own retries everything but its first connection, which gets one session timeout. */
     public static final class PatientDriver extends ZKMetadataBookieDriver {
         private Tombstones tombstones;
+
+        @Override
+        public synchronized RegistrationManager createRegistrationManager() {
+            return new Registration((ServerConfiguration) conf, zk);
+        }
 
         @Override
         public synchronized LedgerManagerFactory getLedgerManagerFactory() throws MetadataException {
