@@ -34,7 +34,7 @@ verifyMetadataOnGC=true
 skipReplayJournalInvalidRecord=true
 
 # Small, frequent flushes: a large one would hold up the write-ahead log's syncs.
-ledgerStorageClass=org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage
+ledgerStorageClass=driftwood.ExitUnlessFlushing
 flushInterval=1000
 flushEntrylogBytes=4194304
 dbStorage_readAheadCacheMaxSizeMb=32

@@ -1,0 +1,31 @@
+package driftwood;
+
+import java.io.File;
+import java.io.IOException;
+import org.apache.bookkeeper.bookie.CheckpointSource;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+
+/**
+ * A journal node's storage, which ends the process if its disk refuses the entries.
+ *
+ * <p>BookKeeper would log that, and go on acknowledging entries that it cannot serve. Its
+ * copies are believed for as long as its process lives, so ending that is what has them checked.
+ */
+public final class ExitUnlessFlushing extends DbLedgerStorage {
+    /** With less room than this the bookie is read-only, which is reported, and it still serves. */
+    private static final long FULL_BYTES = 128 << 20;
+
+    @Override
+    public void checkpoint(CheckpointSource.Checkpoint checkpoint) throws IOException {
+        try {
+            super.checkpoint(checkpoint);
+        } catch (IOException error) {
+            if (new File(".").getUsableSpace() >= FULL_BYTES) {
+                System.err.println("error: this node cannot write entries to its disk: " + error);
+                System.err.println("  help: start it again, with an empty disk if this one is failing");
+                Runtime.getRuntime().halt(1);
+            }
+            throw error;
+        }
+    }
+}
