@@ -41,6 +41,8 @@ pub struct Executor {
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Cause, u64)>,
+    /// What the last attempt to seal its log ran into.
+    pub why_unsealed: Option<String>,
 
     /// Its programs according to the leader's latest decisions, which may not be saved yet.
     pub owned: BTreeSet<ProgramId>,
@@ -87,6 +89,7 @@ impl Executor {
             strain: Strain::default(),
             departure: Departure::Staying,
             eviction: None,
+            why_unsealed: None,
             owned: BTreeSet::new(),
             assigned: BTreeSet::new(),
             departed: BTreeSet::new(),

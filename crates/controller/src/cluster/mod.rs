@@ -137,6 +137,8 @@ pub enum Input {
     Command(RequestId, Command),
     Committed,
     Sealed(Boot, Range<Position>),
+    /// Why the log cannot be sealed so far. The attempts go on.
+    NotSealed(Boot, String),
     /// A probe found nothing listening at this anchor's address.
     Refused(Boot),
     /// A job has ended, with no finding if it failed.
@@ -401,6 +403,7 @@ impl Cluster {
             Input::Command(request, command) => self.handle_command(request, command),
             Input::Committed => self.handle_committed(),
             Input::Sealed(boot, kept) => self.handle_sealed(boot, kept),
+            Input::NotSealed(boot, why) => self.executor(boot).why_unsealed = Some(why),
             Input::Refused(boot) => self.handle_refused(boot),
             Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),

@@ -95,9 +95,10 @@ impl Cluster {
     fn journal_problems(&self) -> Vec<String> {
         let evicted = || self.executors.values().filter(|it| it.eviction.is_some());
         let unsealed = Names::from_iter(evicted().map(|it| &it.name)).list().map(|names| {
+            let why = evicted().find_map(|it| it.why_unsealed.as_ref());
+            let why = why.map(|why| format!(": {why}")).unwrap_or_default();
             format!(
-                "{} for the journal to seal {names}'s log, which needs two journal nodes, or all \
-                 three if they have restarted",
+                "{} for the journal to seal {names}'s log{why}",
                 programs_wait(evicted().map(|it| it.owned.len()).sum()),
             )
         });

@@ -13,7 +13,7 @@ use std::time::Duration;
 use driftwood_checkpoint::Loss;
 use driftwood_net::{Listener, Network, Socket};
 use driftwood_protocol::control::Down;
-use driftwood_protocol::{ClusterId, Term};
+use driftwood_protocol::{Boot, ClusterId, Term};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -51,6 +51,7 @@ enum Done {
     Input(Input),
     Losses(Vec<Loss>),
     Committed(MetadataWriter),
+    NotSealed(Boot, String),
     Deposed(Deposed),
 }
 
@@ -189,6 +190,10 @@ impl LeaderTerm {
                 self.await_losses(losses);
                 Input::Lost(keys)
             }
+            Done::NotSealed(log, why) => {
+                self.seal(log, true);
+                Input::NotSealed(log, why)
+            }
             Done::Committed(writer) => {
                 self.stores.journal.set_format_level(writer.format());
                 self.writer = Some(writer);
@@ -204,6 +209,16 @@ impl LeaderTerm {
             let task = tasks::next_losses(self.stores.store.clone(), handled);
             self.background.spawn(async move { Done::Losses(task.await) });
         }
+    }
+
+    fn seal(&mut self, log: Boot, is_again: bool) {
+        let task = tasks::seal(self.stores.journal.clone(), log, is_again);
+        self.urgent.spawn(async move {
+            match task.await {
+                Ok(kept) => Done::Input(Input::Sealed(log, kept)),
+                Err(why) => Done::NotSealed(log, why),
+            }
+        });
     }
 
     fn next_id(&mut self) -> u64 {
@@ -275,10 +290,7 @@ impl LeaderTerm {
                         .map_or_else(Done::Deposed, |()| Done::Committed(writer))
                 });
             }
-            Output::Seal(log) => {
-                let task = tasks::seal(self.stores.journal.clone(), log);
-                self.urgent.spawn(async move { Done::Input(Input::Sealed(log, task.await)) });
-            }
+            Output::Seal(log) => self.seal(log, false),
             Output::FindLog(session, log) => {
                 let connection = self.sessions.get(&session).map(mpsc::UnboundedSender::downgrade);
                 let is_wanted = move || connection.as_ref().is_some_and(|it| it.strong_count() > 0);

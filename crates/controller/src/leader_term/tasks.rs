@@ -31,15 +31,20 @@ const TRIAL_KEY: &str = "trial";
 
 type Failure = Box<dyn Error + Send + Sync>;
 
-pub async fn seal(journal: Journal, log: Boot) -> Range<Position> {
-    let mut back_off = SEAL_BACK_OFF.start;
+/// Tries for about half a second, and then says what stands in the way.
+pub async fn seal(journal: Journal, log: Boot, is_again: bool) -> Result<Range<Position>, String> {
+    let mut back_off = if is_again { SEAL_BACK_OFF.end } else { SEAL_BACK_OFF.start };
     loop {
-        match timeout(SEAL_TIMEOUT, journal.seal(log)).await {
-            Ok(Ok(kept)) => return kept,
-            Ok(Err(error)) => tracing::warn!(%log, %error, "cannot seal yet"),
-            Err(_) => tracing::warn!(%log, "sealing takes too long; starting over"),
-        }
+        let why = match timeout(SEAL_TIMEOUT, journal.seal(log)).await {
+            Ok(Ok(kept)) => return Ok(kept),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it takes too long".to_owned(),
+        };
+        tracing::warn!(%log, why, "cannot seal yet");
         sleep(back_off).await;
+        if back_off == SEAL_BACK_OFF.end {
+            return Err(why);
+        }
         back_off = SEAL_BACK_OFF.end.min(back_off * 2);
     }
 }
