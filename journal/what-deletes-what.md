@@ -1,0 +1,57 @@
+# What deletes what, and on what evidence
+
+That the metadata does not mention something is not enough to delete it, since that view can be damaged, stale, empty or another cluster's.
+Only a checksum or a definite "not found" proves a copy bad. A copy goes only once its replacement has been read back. Whoever adds a deletion
+adds a row here. Paths are under `crates/`.
+
+## The controller
+
+All of these rest on the leader's records, so they share three conditions. The stores are those of the controller's own
+[cluster](bug-a-new-cluster-was-made-over-an-old-one.md). The records [add up to the checksum](bug-data-was-deleted-on-one-servers-word.md) in the
+lease, or it does not lead. And housekeeping stops while any record is unreadable, or the metadata store is out.
+
+| What goes | Where | The evidence |
+|---|---|---|
+| A program's older layers | `Job::Collect`, in `controller/src/cluster/housekeeping.rs` | Its saved record names a newer one, and neither that record nor a fork names these. |
+| All its layers | `Job::Collect`, `Job::Purge` | Its end is saved and needs no state. Or it has no record, and its id was handed out, which happens once. No fork names them. |
+| The fallback checkpoint, and so the journal behind it | `cluster/audit` | An executor has read the layers that replace it from the store. Or the fallback itself is lost. |
+| Finished ledgers of a log | `Job::Trim` | They overlap no span of any record, saved or about to be, and lie below a saved watermark. |
+| A whole log, and what a zombie adds to it | `Job::DeleteLog`, `SweepLog`, `ForgetLog` | The end of its boot is saved, no span names it, and it is sealed. A log with no boot is first given two minutes to get one. |
+| Machine code | `Job::DeleteMachineCode` | Nothing has used the module for 15 minutes. It can be compiled again; the module is never deleted. |
+| A program's record | `cluster/saving.rs` | A command, which [carries the program's id](bug-one-stop-ended-two-programs.md). |
+| A span in a record | `cluster/give_ups.rs` | Its owner [says that it wrote nothing](bug-growing-record-deposes-every-leader.md), or the sealed range has been read and is empty. |
+| A boot's record | `forget_old_boots` | It ended 15 minutes ago or is beyond the newest 2,000, and its log is gone. |
+| A data key | `cluster/keys.rs` | An operator retires it, and a census of both stores finds nothing that needs it. |
+
+## Executors
+
+| What goes | Where | The evidence |
+|---|---|---|
+| A program's cached layers | `Pins::discard` | The leader orders it once the store's copies have been [read back](bug-last-copy-discarded-for-an-unread-repair.md) and the program runs or has ended, or once it has been removed. |
+| Cached layers that newer ones replace | `Pins::prune` | They are older than those that the leader names, [a commit in flight included](bug-standby-deletes-layers-of-a-commit-in-flight.md). A standby has first verified the new ones. |
+| A cached copy that is bad | `checkpoint/src/cache.rs` | [A checksum, a short file or "not found"](bug-unreadable-cached-copy-is-deleted.md). A full cache evicts nothing. |
+| Cached modules and machine code | `Pins::keep_modules`, `modules.rs` | The leader's list lacks them. The store keeps the module. |
+| Drafts | `drafts/store.rs` | Age. The journal has the same changes. |
+| A ledger that never joined its chain | `journal/src/writer/linker.rs` | Its own writer has found the log sealed without it. |
+
+## Journal and store nodes
+
+| What goes | Where | The evidence |
+|---|---|---|
+| A journal ledger's entries | `deps/bookie/Tombstones.java` | It has no metadata, and a tombstone. |
+| A store ledger's file | `bookkeeper/src/named/garbage.rs` | The same. The tombstone is made with the deletion, or by a writer that gives up. |
+| Either, with no tombstone | the same two | It has been unmentioned for six hours, and then a follower and the leader both lack it. |
+| The ledger that a name meant | `named/index.rs` | Every copy of its replacement is synced, and one transaction swaps them. |
+| A copy that repair has moved elsewhere | nowhere | It stays until its ledger is deleted, and may [yet save the object](bug-good-copy-is-never-read.md). |
+| A journal node's write-ahead log | BookKeeper | Its entries are flushed. A node whose flush fails [exits](bug-journal-node-that-could-not-flush-stayed-green.md). |
+
+Each collection also checks that the metadata nodes are still those of the disk's own cluster.
+
+## Metadata nodes, and the embedded stores
+
+| What goes | Where | The evidence |
+|---|---|---|
+| A disk that is old or damaged, or a torn end | nowhere | It is [set aside](bug-one-bad-block-on-a-metadata-node-lost-programs.md), for an operator to delete. |
+| ZooKeeper's older logs and snapshots | ZooKeeper | There are three newer snapshots. |
+| The embedded store's older commits and snapshots | `metadata/src/files` | A newer snapshot is synced. |
+| Files that were never finished | `numbered_dir.rs`, `checkpoint/src/files.rs` | They never had a name that a reader looks for. |
