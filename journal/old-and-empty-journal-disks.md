@@ -23,10 +23,10 @@ steps in. An old disk is not noticed at all, and cannot be by looking at it.
 - `driftwood node journal` raises the bookie's boot count in ZooKeeper before each start. A ledger
   notes the counts of its bookies.
 - A ledger ends where **two bookies that have not restarted** lack an entry, or **all three** do.
-  The transaction that closes it checks the counts again.
+  A bookie that the ledger was created without counts as one of the two, unasked. The transaction that closes it checks the counts again.
 - A writer connects before its ledger exists and never reconnects. A restarted bookie is out of its
   reach, so what that bookie remembers of fences does not matter. The writer moves to a new ledger
-  about a second after three bookies answer again.
+  about a second after it loses a bookie, and again once three answer.
 - A closed ledger notes the boot during which each bookie had all of it. When that boot is over,
   repair reads the copy through and fills it in; when the bookie is gone and there is another, it
   makes a new copy. BookKeeper's autorecovery is off, since it closes ledgers by the stock rule.

@@ -5,6 +5,7 @@ use std::io;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
+use crate::bookies::is_disk_error;
 use crate::proto::entry::Entry;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::recovery::{Outcome, ReadOutcome, Recovery};
@@ -17,6 +18,8 @@ const ATTEMPTS: usize = 4;
 enum Answer {
     Fenced(Option<Entry>),
     Read(u64, ReadOutcome),
+    /// To a read from this entry on, or to the fence.
+    DiskError(Option<u64>),
 }
 
 impl Client {
@@ -57,7 +60,7 @@ impl Client {
         let boots = self.catalog.boots(members).await?;
         for ((member, copy_state), now) in members.iter().zip(copy_states).zip(boots) {
             let unchanged = now.filter(|&now| copy_state == CopyState::IntactDuring(now));
-            reliable.push(copy_state == CopyState::Absent || unchanged.is_some());
+            reliable.push(unchanged.is_some());
             relied_on.extend(unchanged.map(|boot| (member.clone(), boot)));
         }
         Ok((reliable, relied_on))
@@ -72,13 +75,23 @@ impl Client {
         let (first, members) = ledger.last_ensemble();
         let mut recovery = Recovery::new(reliable, ledger.acks(), first);
         let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
+        let copy_states = ledger.copy_states().unwrap_or_default();
         for (member, bookie) in members.iter().enumerate() {
-            asked.push(self.ask(id, member, bookie, None));
+            // The ledger is open, so this means that its writer has no connection there.
+            match copy_states.get(member) {
+                Some(CopyState::Absent) => recovery.handle_absent(member),
+                _ => asked.push(self.ask(id, member, bookie, None)),
+            }
         }
         while let Some((member, answer)) = asked.next().await {
             match answer {
                 Ok(Answer::Fenced(last)) => recovery.handle_fenced(member, last.as_ref()),
                 Ok(Answer::Read(first, outcome)) => recovery.handle_read(member, first, outcome),
+                Ok(Answer::DiskError(first)) => {
+                    failures.push(format!("{}: its disk is damaged", members[member]));
+                    failures.dedup();
+                    recovery.handle_disk_error(member, first);
+                }
                 Err(error) => {
                     failures.push(format!("{}: {error}", members[member]));
                     recovery.handle_failure(member);
@@ -115,7 +128,10 @@ impl Client {
                 outcome.map(|outcome| Answer::Read(first, outcome))
             }
         };
-        (member, answer)
+        match answer {
+            Err(error) if is_disk_error(&error) => (member, Ok(Answer::DiskError(read))),
+            answer => (member, answer),
+        }
     }
 
     /// Even a bookie that served an entry gets it again, since it may not have synced it yet.

@@ -14,7 +14,8 @@ use tokio::time::{
 use tracing::warn;
 
 use crate::connection::Connection;
-use crate::proto::ledger::Ledger;
+use crate::create::Ensemble;
+use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::pacing::Pacing;
 use crate::proto::quorum::{Event, Quorum, TICK};
 use crate::proto::wire::{Frame, MAX_PAYLOAD_BYTES, Request};
@@ -49,7 +50,7 @@ pub struct Writer {
 
 enum Rollover {
     None,
-    /// Resolves once a full ensemble is to be had.
+    /// Resolves once a new ledger would be better.
     Searching(BoxFuture<'static, ()>),
     Reported,
 }
@@ -197,8 +198,10 @@ impl Writer {
 
     fn poll_rollover(&mut self, age: Duration, cx: &mut Context<'_>) -> Poll<()> {
         if matches!(self.rollover, Rollover::None) && self.quorum.is_under_replicated() {
-            self.rollover =
-                Rollover::Searching(full_ensemble(self.client.clone(), self.id).boxed());
+            let copy_states = self.ledger.copy_states().unwrap_or_default();
+            let is_recorded = copy_states.contains(&CopyState::Absent);
+            let search = better_ensemble(self.client.clone(), self.id, is_recorded);
+            self.rollover = Rollover::Searching(search.boxed());
         }
         let needs_rollover = match &mut self.rollover {
             Rollover::None => age > ROLLOVER_AGE,
@@ -213,12 +216,15 @@ impl Writer {
     }
 }
 
-async fn full_ensemble(client: Client, id: LedgerId) {
+/// Waits for a full ensemble, or for any if this ledger's metadata does not say that it is short of a
+/// bookie. The next one's will, which is how `status` and a seal come to know.
+async fn better_ensemble(client: Client, id: LedgerId, is_recorded: bool) {
     loop {
         // Waiting first keeps a bookie that answers probes but not entries from causing a spin.
         sleep(ENSEMBLE_CHECK_PERIOD).await;
         let ensemble = client.assemble(id).await;
-        if ensemble.is_ok_and(|members| members.iter().all(|(_, answered)| answered.is_some())) {
+        let is_full = |members: Ensemble| members.iter().all(|(_, answered)| answered.is_some());
+        if ensemble.is_ok_and(|members| !is_recorded || is_full(members)) {
             return;
         }
     }

@@ -9,8 +9,11 @@
 //!
 //! A bookie is reliable if it has not restarted since the ledger was created. The stock protocol
 //! takes any two, so one old disk and one lagging bookie cut off confirmed entries.
+//!
+//! A bookie that the writer was never connected to lacks every entry reliably, without being asked.
+//! One whose disk gives errors may be the one that has forgotten, but no second may.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::entry::Entry;
 
@@ -34,6 +37,8 @@ enum Member {
         reliably: bool,
     },
     Failed,
+    /// It was sent nothing.
+    Absent,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -47,6 +52,8 @@ pub enum Outcome {
 pub struct Recovery {
     members: Vec<Member>,
     reliable: Vec<bool>,
+    /// The members whose disks have given an error.
+    faulty: BTreeSet<usize>,
     acks: usize,
     /// Entries before this are known to be confirmed.
     confirmed: u64,
@@ -58,7 +65,21 @@ impl Recovery {
     /// Starts with a fence on its way to each member.
     pub fn new(reliable: Vec<bool>, acks: usize, confirmed: u64) -> Self {
         let members = vec![Member::Awaited; reliable.len()];
-        Self { members, reliable, acks, confirmed, tail: VecDeque::new() }
+        Self { members, reliable, faulty: BTreeSet::new(), acks, confirmed, tail: VecDeque::new() }
+    }
+
+    /// The ledger was created without `member`, which is not to be asked anything.
+    pub fn handle_absent(&mut self, member: usize) {
+        self.members[member] = Member::Absent;
+    }
+
+    /// The member answered that it cannot read the entry `first`, or, in a fence, its last one. It
+    /// may not be fenced then, but the other two must be for its word to count.
+    pub fn handle_disk_error(&mut self, member: usize, first: Option<u64>) {
+        self.faulty.insert(member);
+        self.reliable[member] = false;
+        self.members[member] =
+            first.map_or(Member::Ready, |entry| Member::Lacks { entry, reliably: false });
     }
 
     /// `last` is only a hint of where to start: after a write-back it may not be the last.
@@ -97,15 +118,16 @@ impl Recovery {
         let next = self.next();
         let (mut denials, mut reliable_denials) = (0, 0);
         for member in &self.members {
-            if let &Member::Lacks { entry, reliably } = member
-                && entry == next
-            {
-                denials += 1;
-                reliable_denials += usize::from(reliably);
-            }
+            let reliably = match *member {
+                Member::Lacks { entry, reliably } if entry == next => reliably,
+                Member::Absent => true,
+                _ => continue,
+            };
+            denials += 1;
+            reliable_denials += usize::from(reliably);
         }
         let size = self.members.len();
-        if reliable_denials > size - self.acks || denials == size {
+        if reliable_denials > size - self.acks || (denials == size && self.faulty.len() <= 1) {
             return Some(Outcome::Ends { entries: next, tail: self.tail.drain(..).collect() });
         }
         let has_more = |member: &Member| *member == Member::Awaited || member.can_be_asked(next);
@@ -122,7 +144,7 @@ impl Member {
         match self {
             Self::Ready => true,
             Self::Lacks { entry, .. } => entry < next,
-            Self::Awaited | Self::Failed => false,
+            Self::Awaited | Self::Failed | Self::Absent => false,
         }
     }
 }
@@ -208,6 +230,35 @@ mod tests {
         recovery.handle_read(1, 5, ReadOutcome::Missing);
         assert_eq!(recovery.poll_outcome(), None);
         recovery.handle_read(2, 5, ReadOutcome::Damaged);
+        assert_eq!(recovery.poll_outcome(), Some(Outcome::Ends { entries: 5, tail: vec![] }));
+    }
+
+    #[test]
+    fn one_disk_that_gives_errors_counts_as_lacking_but_two_do_not() {
+        for (faulty, outcome) in
+            [(1, Outcome::Ends { entries: 5, tail: vec![] }), (2, Outcome::Undecided)]
+        {
+            let mut recovery = Recovery::new(vec![false; 3], 2, 5);
+            (0..faulty).for_each(|member| recovery.handle_disk_error(member, None));
+            (faulty..3).for_each(|member| recovery.handle_fenced(member, None));
+            while let Some((member, first)) = recovery.poll_read() {
+                assert_eq!(recovery.poll_outcome(), None);
+                match member < faulty {
+                    true => recovery.handle_disk_error(member, Some(first)),
+                    false => recovery.handle_read(member, first, ReadOutcome::Missing),
+                }
+            }
+            assert_eq!(recovery.poll_outcome(), Some(outcome));
+        }
+    }
+
+    #[test]
+    fn a_bookie_that_was_sent_nothing_and_a_reliable_one_are_enough_but_a_restarted_one_is_not() {
+        let mut recovery = Recovery::new(vec![true, false, true], 2, 5);
+        recovery.handle_absent(0);
+        recovery.handle_read(1, 5, ReadOutcome::Missing);
+        assert_eq!(recovery.poll_outcome(), None);
+        recovery.handle_read(2, 5, ReadOutcome::Missing);
         assert_eq!(recovery.poll_outcome(), Some(Outcome::Ends { entries: 5, tail: vec![] }));
     }
 

@@ -235,7 +235,8 @@ fn bookie_problem(
             "has not registered with the metadata nodes yet".into()
         }
         (true, BookieState::Writable, missing) => format!(
-            "is catching up, with ledgers left to check: {}; leave the other journal nodes up",
+            "is catching up, or an executor cannot reach it, with ledgers left to check: {}; leave \
+             the other journal nodes up",
             missing?
         ),
     })

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
@@ -157,6 +157,52 @@ impl Cluster {
     pub fn restore(&self, node: Node) {
         self.wipe(node);
         fs::rename(self.path(node, "backup"), self.path(node, "disk")).unwrap();
+    }
+
+    /// The files that hold a bookie's entries.
+    pub fn entry_logs(&self, node: Node) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.path(node, "disk").join("ledgers/current")).unwrap();
+        let files = files.flatten().map(|file| file.path());
+        files.filter(|file| file.extension().is_some_and(|it| it == "log")).collect()
+    }
+
+    /// Deletes a dead bookie's write-ahead log, as it does itself once all of that is flushed.
+    pub fn drop_write_ahead_log(&self, node: Node) {
+        let disk = self.path(node, "disk");
+        let files = fs::read_dir(disk.join("journal/current")).unwrap().flatten();
+        let logs = files.filter(|file| file.path().extension().is_some_and(|it| it == "txn"));
+        logs.for_each(|log| fs::remove_file(log.path()).unwrap());
+        fs::write(disk.join("ledgers/current/lastMark"), [0; 16]).unwrap();
+    }
+
+    /// Keeps a running bookie from making entry logs, and leaves its write-ahead log alone.
+    pub fn obstruct_entry_logs(&self, node: Node) {
+        let dir = self.path(node, "disk").join("ledgers/current");
+        for number in 0..1000 {
+            symlink("no/such/directory", dir.join(format!("{number:x}.log"))).unwrap();
+        }
+    }
+
+    pub fn has_exited(&mut self, node: Node) -> bool {
+        let (_, child) = self.running.iter_mut().find(|(other, _)| *other == node).unwrap();
+        child.try_wait().unwrap().is_some()
+    }
+
+    /// Starts a bookie while a session that never ends holds its registration, as its own
+    /// last one does after an election. Returns once the bookie has it.
+    pub async fn start_behind_a_stale_session(&mut self, node: Node) {
+        let registration = format!("/ledgers/available/{}", self.address(node));
+        let (log, options) =
+            (self.path(node, "log"), CreateMode::Ephemeral.with_acls(Acls::anyone_all()));
+        let zookeeper = zookeeper_client::Client::connect(&self.servers()).await.unwrap();
+        self.spawn(node);
+        // By then it has cleared what its last life left.
+        let is_java =
+            || async { fs::read_to_string(&log).unwrap().contains("starting BookKeeper") };
+        eventually("the JVM", is_java).await;
+        _ = zookeeper.create(&registration, &[], &options).await;
+        let address = self.address(node);
+        eventually("the bookie to serve", || serves(Arc::new(Tcp), &address)).await;
     }
 
     /// The size of the files that hold a bookie's entries.

@@ -3,6 +3,7 @@
 mod cluster;
 mod java;
 
+use std::fs;
 use std::future::poll_fn;
 use std::io::Write;
 use std::net::TcpStream;
@@ -141,6 +142,74 @@ async fn a_bookie_that_cannot_register_exits_and_can_be_started_again() {
     let exit = timeout(Duration::from_secs(180), cluster.start_obstructed(D)).await;
     assert_eq!(exit.expect("it lives on without serving").code(), Some(1));
     cluster.start(&[D]).await;
+}
+
+#[tokio::test]
+async fn a_bookie_takes_its_registration_over_from_a_session_that_does_not_expire() {
+    Cluster::new().await.start_behind_a_stale_session(D).await;
+}
+
+#[tokio::test]
+async fn a_bookie_that_cannot_flush_its_entries_exits() {
+    let mut cluster = Cluster::new().await;
+    cluster.obstruct_entry_logs(A);
+    confirm(&mut full_ledger(&cluster).await, 0..10).await;
+    let exit = async {
+        while !cluster.has_exited(A) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    in_time("the bookie to exit", exit).await;
+}
+
+#[tokio::test]
+async fn one_damaged_entry_log_does_not_keep_a_ledger_open_after_all_three_bookies_restart() {
+    let mut cluster = Cluster::new().await;
+    let mut writer = full_ledger(&cluster).await;
+    // Once a second flush has begun, the first has written the index too.
+    for entries in [0..99, 99..100] {
+        let last = entry(entries.end - 1);
+        confirm(&mut writer, entries).await;
+        let has_last = |log| fs::read(log).unwrap().windows(last.len()).any(|it| it == last);
+        let is_flushed = || async { cluster.entry_logs(A).into_iter().any(has_last) };
+        // The lazy replica gets its entries only while the writer is polled.
+        tokio::select! {
+            () = eventually("a flush", is_flushed) => {}
+            event = outcome(&mut writer) => panic!("{event:?}"),
+        }
+    }
+    cluster.kill(&[A, B, C]);
+    cluster.drop_write_ahead_log(A);
+    for log in cluster.entry_logs(A) {
+        let mut bytes = fs::read(&log).unwrap();
+        bytes.iter_mut().skip(1024).for_each(|byte| *byte = 0);
+        fs::write(log, bytes).unwrap();
+    }
+    cluster.start(&[A, B, C]).await;
+
+    let client = cluster.client(&[]);
+    assert_eq!(client.recover(LEDGER).await, Ok(100));
+    assert_eq!(client.repair(&[LEDGER]).await.unwrap().repaired, 1);
+    let read = cluster.client(&[B, C]).read(LEDGER, 0..100).await;
+    assert_eq!(read, Ok((0..100).map(entry).collect()));
+}
+
+#[tokio::test]
+async fn a_writer_records_a_lost_bookie_and_its_log_is_sealed_without_it_though_another_restarts() {
+    let mut cluster = Cluster::new().await;
+    let mut writer = full_ledger(&cluster).await;
+    confirm(&mut writer, 0..10).await;
+    cluster.kill(&[A]);
+    writer.append(entry(10));
+    while in_time("a rollover", poll_fn(|cx| writer.poll_event(cx))).await != Event::NeedsRollover {
+    }
+
+    let (client, next) = (cluster.client(&[]), LedgerId::new(2));
+    confirm(&mut client.create(next, "next").await.unwrap(), 0..10).await;
+    assert_eq!(client.missing_copies(&[next]).await.unwrap().len(), 1);
+    cluster.kill(&[B]);
+    cluster.start(&[B]).await;
+    assert_eq!(client.recover(next).await, Ok(10));
 }
 
 #[tokio::test]
