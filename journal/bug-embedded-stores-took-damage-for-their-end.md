@@ -17,16 +17,19 @@ A bad block at the end of a ledger was noticed, but its log could then never be 
 - Each of the journal's records has its number, and says how many entries were synced before it was written. At a bad record the reader
   looks further. If a later record or `offsets` shows that it was synced, it is damage, and otherwise a torn write. A seal counts damaged entries, so the
   log keeps its length, and only programs that need those entries are stopped, with an error that names the ledger's directory.
+- A ledger's file is always a multiple of 256 KiB long, so one that has been cut short is named too.
 
 **Tests.**
 
 - `a_missing_file_is_reported_by_name_or_not_needed_and_nothing_is_written_over_it`
 - `damage_in_the_middle_does_not_shorten_the_log_even_without_the_offsets`
 - `damage_to_the_last_acknowledged_entry_is_not_taken_for_a_torn_write`
+- `a_file_that_is_cut_short_is_named_even_without_the_offsets_and_can_be_put_back`
 - `a_gap_in_the_last_write_is_the_end_and_one_in_an_earlier_write_is_not`
 
 **Cost.** A record is 8 bytes longer, and ledgers that an earlier build wrote cannot be read. Each call of the metadata store reads 16 bytes more, and each commit
-writes them. A read that reaches a ledger's end looks through the 256 KiB of zeros after it. None of this was measured.
+writes them. A read that reaches a ledger's end looks through the zeros after it, and creating a ledger takes one more sync. None of this was measured.
 
-**What it does not cover.** A power cut can lose `offsets` and `committed`. If the very last write is then damaged too, it looks like one that was torn.
-Telling those apart would take a second sync for every write.
+**What it does not cover.** A power cut can lose the last seconds of `offsets` and `committed`. If a ledger's last blocks then turn to zeros too,
+with no sound record after them, or it is cut at a multiple of 256 KiB, the writes that were there look as if they had never been made. One block can hold dozens.
+So can the newest commits, if their files are lost. Telling those cases apart would take a second sync for every write.

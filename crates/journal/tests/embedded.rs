@@ -100,3 +100,19 @@ async fn damage_in_the_middle_does_not_shorten_the_log_even_without_the_offsets(
     fs::remove_file(ledger.join("offsets")).unwrap();
     assert_holds(&journal, LOG, 2..5).await;
 }
+
+#[tokio::test]
+async fn a_file_that_is_cut_short_is_named_even_without_the_offsets_and_can_be_put_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let (journal, ledger) = crashed(&dir).await;
+    let sound = fs::read(ledger.join("entries")).unwrap();
+    fs::write(ledger.join("offsets"), []).unwrap();
+    for bytes in [0, 100, 300] {
+        fs::write(ledger.join("entries"), &sound[..bytes]).unwrap();
+        let error = journal.seal(LOG).await.unwrap_err();
+        assert!(error.to_string().contains("`entries` is cut short"), "{error}");
+    }
+    // This lacks only zeros.
+    fs::write(ledger.join("entries"), &sound[..10_000]).unwrap();
+    assert_eq!(journal.seal(LOG).await, Ok(positions(0..5)));
+}

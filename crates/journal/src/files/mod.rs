@@ -1,7 +1,7 @@
 //! Ledgers in a directory that processes on one machine share.
 //!
 //! ```text
-//!   <log>-<index>/entries   the records (see `record`)
+//!   <log>-<index>/entries   the records (see `record`), then zeros up to a multiple of 256 KiB
 //!                 offsets   where each durable record starts; never synced, so only a hint
 //!                 open      empty; exists until the ledger is fenced
 //!                 length    the number of entries, in decimal; exists once that is settled
@@ -38,6 +38,9 @@ const ENTRIES: &str = "entries";
 const OFFSETS: &str = "offsets";
 const OPEN: &str = "open";
 const LENGTH: &str = "length";
+/// The size of `entries` is set, which is atomic, before it is written to, and is a multiple of this.
+/// So a file that has been cut short can be told from one that a power cut tore.
+const SIZE_STEP_BYTES: u64 = 256 << 10;
 
 /// Ledgers on the local disk: one copy, synced before it is acknowledged.
 pub struct Files {

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use super::{ENTRIES, OFFSETS, if_exists, record};
+use super::{ENTRIES, OFFSETS, SIZE_STEP_BYTES, if_exists, record};
 
 const BUFFER_BYTES: usize = 128 << 10;
 const OFFSET_BYTES: u64 = 8;
@@ -34,7 +34,10 @@ impl Reader {
         let offsets = if_exists(File::open(dir.join(OFFSETS)))?;
         let size = offsets.as_ref().map(File::metadata).transpose()?.map_or(0, |it| it.len());
         let indexed = size / OFFSET_BYTES;
-        let entries = BufReader::with_capacity(BUFFER_BYTES, File::open(dir.join(ENTRIES))?);
+        let named =
+            |error: io::Error| io::Error::new(error.kind(), format!("`{ENTRIES}`: {error}"));
+        let entries = File::open(dir.join(ENTRIES)).map_err(named)?;
+        let entries = BufReader::with_capacity(BUFFER_BYTES, entries);
         Ok(Self { entries, offsets, indexed, next: 0 })
     }
 
@@ -59,9 +62,28 @@ impl Reader {
     /// Counts the entries, damaged ones too, and syncs any that the writer did not get to.
     pub fn count_and_sync(mut self) -> io::Result<u64> {
         self.skip_towards(u64::MAX)?;
-        while !matches!(self.step()?, Step::End) {}
+        let mut ends_in_damage = false;
+        let end = loop {
+            let at = self.entries.stream_position()?;
+            match self.step()? {
+                Step::End => break at,
+                step => ends_in_damage = matches!(step, Step::Damaged(_)),
+            }
+        };
+        if !ends_in_damage && self.may_be_cut_at(end)? {
+            let damage = format!("`{ENTRIES}` is cut short after {} entries", self.next);
+            return Err(io::Error::new(ErrorKind::InvalidData, damage));
+        }
         self.entries.get_ref().sync_data()?;
         Ok(self.next)
+    }
+
+    /// Whether the file has lost its end, and with it more than the zeros after `offset`.
+    fn may_be_cut_at(&self, offset: u64) -> io::Result<bool> {
+        let (file, mut next) = (self.entries.get_ref(), [0; 8]);
+        let size = file.metadata()?.len();
+        let has_zeros = file.read_exact_at(&mut next, offset).is_ok() && next == [0; 8];
+        Ok(!has_zeros && (size == 0 || !size.is_multiple_of(SIZE_STEP_BYTES)))
     }
 
     /// Moves as close to entry `target` as `offsets` truthfully can, and no further.

@@ -12,12 +12,9 @@ use bytes::Bytes;
 use tokio::sync::mpsc as async_mpsc;
 use tracing::warn;
 
-use super::{ENTRIES, OFFSETS, OPEN, create_dir_durably, record, sync_dir};
+use super::{ENTRIES, OFFSETS, OPEN, SIZE_STEP_BYTES, create_dir_durably, record, sync_dir};
 use crate::{LedgerEvent, LedgerWriter};
 
-/// A sync that makes a file longer must also commit the file system's own journal. Writing zeros
-/// this far ahead spares most syncs that; `fallocate` would not, as it leaves blocks unwritten.
-const ZEROED_AHEAD_BYTES: usize = 256 << 10;
 /// A group stops taking entries at this size.
 const GROUP_BYTES: usize = 1 << 20;
 const EVENTS_QUEUED: usize = 16;
@@ -41,6 +38,10 @@ impl Writer {
             end: 0,
             zeroed_to: 0,
         };
+        if appender.entries.metadata()?.len() == 0 {
+            appender.entries.set_len(SIZE_STEP_BYTES)?;
+        }
+        appender.entries.sync_data()?;
         sync_dir(dir)?;
 
         let (entries, queue) = mpsc::channel();
@@ -101,9 +102,12 @@ impl Appender {
     fn commit(&mut self, records: &mut Vec<u8>, offsets: &[u8]) -> io::Result<LedgerEvent> {
         let start = self.end;
         self.end += records.len() as u64;
+        // A sync that gives a file more blocks must also commit the file system's own journal. Writing
+        // zeros ahead spares most syncs that; `fallocate` would not, as it leaves blocks unwritten.
         if self.end > self.zeroed_to {
-            records.resize(records.len() + ZEROED_AHEAD_BYTES, 0);
-            self.zeroed_to = start + records.len() as u64;
+            self.zeroed_to = self.end.next_multiple_of(SIZE_STEP_BYTES);
+            self.entries.set_len(self.zeroed_to)?;
+            records.resize(usize::try_from(self.zeroed_to - start).map_err(io::Error::other)?, 0);
         }
         self.entries.write_all_at(records, start)?;
         self.entries.sync_data()?;
