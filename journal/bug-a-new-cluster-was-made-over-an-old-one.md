@@ -36,5 +36,5 @@ votes for being ahead of another empty one, which would have let one lagging dis
 
 **Cost.** A new cluster waits for its checkpoint store to answer. With two metadata disks empty, the third no longer
 refills them unless one is given `--trust-disk`. A start of a metadata node waits up to 1 s for a peer that is frozen, and one of a controller or an executor up to
-2 s for a silent store. Each ZooKeeper session costs one more read, and each controller lists one directory of S3 every 10 s. None of this was
+2 s for a silent S3, or 10 s for a directory that hangs. Each ZooKeeper session costs one more read, and each controller lists one directory of S3 every 10 s. None of this was
 measured. Clusters that were made before this have no id, and are refused.

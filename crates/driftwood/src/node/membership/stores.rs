@@ -140,8 +140,12 @@ impl<'a> Joining<'a> {
             let is_known = read(metadata, &self.store_url_key()).await?.is_some();
             let mut ownership =
                 Ownership { store: store.clone(), cluster, is_controller, is_known };
-            match timeout(STORE_PATIENCE, ownership.check()).await {
+            match timeout(self.store_patience(), ownership.check()).await {
                 Ok(Ok(())) if is_controller && !is_known => self.record_store_url(metadata).await?,
+                Ok(Err(doubt @ Doubt::Foreign { .. })) => {
+                    let problem = format!("cannot use {}: {doubt}", self.store_name());
+                    return Err(failure(problem, "each cluster needs a store of its own"));
+                }
                 Ok(Err(Doubt::Unclaimed(_))) if !is_known => {
                     return Err(failure(
                         format!("{} is not the store of cluster {cluster}", self.store_name()),
@@ -157,6 +161,12 @@ impl<'a> Joining<'a> {
         }
         remember(self.dir, cluster);
         Ok(cluster)
+    }
+
+    /// A directory that is slow to answer is on a busy machine, and not down. The store has a limit
+    /// of its own for one that hangs.
+    fn store_patience(&self) -> Duration {
+        directory(&self.urls.store).map_or(STORE_PATIENCE, |_| Duration::MAX)
     }
 
     /// Store nodes are found through the metadata nodes, which are asked whose they are.
@@ -177,7 +187,7 @@ impl<'a> Joining<'a> {
     async fn claims(&self, store: &Store) -> anyhow::Result<Vec<Claim>> {
         let mut claims = self.local_claims()?;
         if self.needs_claim()
-            && let Ok(Ok(owners)) = timeout(STORE_PATIENCE, store.owners()).await
+            && let Ok(Ok(owners)) = timeout(self.store_patience(), store.owners()).await
         {
             claims.extend(claims_of(self.store_name(), owners));
         }
