@@ -6,8 +6,9 @@ the call again, under a new key. Anthropic's SDKs for Python and JavaScript did 
 **The cause.** The guest's connection was reset in the body, and these SDKs take that for a reason to try again.
 
 **The fix.** The host shows the guest nothing of a document until it is whole (`runtime/src/host/net/gathering.rs`). If it breaks off, the guest gets the 502 with
-`x-should-retry: false`, and the request is not sent again. Streams must not wait, and a head does not always say that it begins one. So a document is what has a length, or is the JSON that
-the request asked for, and never the answer to a `GET`, which is harmless to repeat and is how APIs offer endless JSON.
+`x-should-retry: false`, and the request is not sent again. Streams must not wait, and a head does not always say that it begins one. So a document is what has a length, or is JSON for a request
+with those SDKs' `X-Stainless-Lang` header, and never the answer to a `GET`, which is harmless to repeat. The first version held all JSON that `Accept` had asked for. An independent
+review showed that this hangs on an endless stream of JSON values, which some APIs give to a `POST`.
 
 It does not cover other answers without a length, such as speech, nor what exceeds 64 MiB for one program. A library that reads those whole may still call again.
 

@@ -9,13 +9,15 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::hub::Port;
 use crate::wire::Wire;
 
 /// How much of a prompt is copied or written before other tasks get a turn.
 pub const SLICE_BYTES: usize = 64 << 10;
+/// A server that has answered, and then takes nothing for this long, does not want the rest.
+const UNREAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel has no event for a send queue that has emptied.
 const QUEUE_POLL_EVERY: Duration = Duration::from_millis(10);
 
@@ -51,6 +53,17 @@ impl Upload {
 
     /// Writes the rest, and returns whether it was all delivered. Cancel safe.
     pub async fn deliver(&mut self, wire: &mut Wire, port: &Port) -> bool {
+        loop {
+            let before = (self.unsent.len(), wire.queued_bytes());
+            match timeout(UNREAD_TIMEOUT, self.write_and_drain(wire, port)).await {
+                Ok(()) => return self.is_done(),
+                Err(_) if before == (self.unsent.len(), wire.queued_bytes()) => return false,
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn write_and_drain(&mut self, wire: &mut Wire, port: &Port) {
         poll_fn(|cx| {
             self.advance(wire, port, cx);
             if self.is_over() { Poll::Ready(()) } else { Poll::Pending }
@@ -61,7 +74,6 @@ impl Upload {
             // A reset empties the queue too.
             self.has_succeeded = Some(wire.socket.writer.write(&[]).await.is_ok());
         }
-        self.is_done()
     }
 
     /// Writes one slice, and has the task woken for the next. A failure is left for the reader to

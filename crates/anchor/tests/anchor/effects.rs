@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, Retry, Serial};
 use tokio::io::AsyncWriteExt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::executor::Executor;
 use crate::rig::{Peer, Rig, SWITCHING};
@@ -130,6 +130,20 @@ async fn a_server_that_accepts_a_request_before_reading_it_gets_all_of_it() {
     executor.read_head(serial).await;
     executor.close(serial);
     executor.during(upstream.read(32 << 20)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_accepts_a_request_is_waited_for_while_it_reads_and_no_longer() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let (serial, mut upstream) = begin_upload(&rig, &mut executor, 32 << 20).await;
+    upstream.write(OK).await;
+    for _ in 0..16 {
+        executor.during(sleep(Duration::from_secs(5))).await;
+        upstream.read(1 << 20).await;
+    }
+    let ended = timeout(Duration::from_secs(3600), executor.read_to_end(serial)).await;
+    assert_eq!(ended, Ok((String::new(), Ending::Broken(Failure::PeerLost))));
 }
 
 #[tokio::test]

@@ -170,7 +170,7 @@ fn an_answer_that_has_begun_is_never_spliced_with_another() {
     });
 }
 
-const ASKS_FOR_JSON: &str = "POST /v1 HTTP/1.1\r\nAccept: application/json\r\n\r\n";
+const SDK_CALL: &str = "POST /v1 HTTP/1.1\r\nX-Stainless-Lang: python\r\n\r\n";
 
 fn chunked(content_type: &str) -> String {
     format!("HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\nTransfer-Encoding: chunked\r\n\r\n")
@@ -182,7 +182,7 @@ fn a_document_that_breaks_off_becomes_an_answer_that_forbids_retrying() {
     for begun in [ANSWER.trim_end_matches('k'), &json] {
         under_every_disruption(|guest| {
             let fd = guest.connect("model:80").unwrap();
-            guest.write(fd, ASKS_FOR_JSON).unwrap();
+            guest.write(fd, SDK_CALL).unwrap();
             guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
             assert_eq!(guest.read(fd), Err(AGAIN));
             guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
@@ -196,10 +196,10 @@ fn a_document_that_breaks_off_becomes_an_answer_that_forbids_retrying() {
 #[test]
 fn what_may_be_a_stream_is_not_held_back() {
     for (request, begun) in [
-        (ASKS_FOR_JSON, chunked("text/event-stream")),
-        (ASKS_FOR_JSON, chunked("audio/mpeg")),
-        (REQUEST, chunked("application/json")),
-        (&ASKS_FOR_JSON.replace("POST", "GET"), chunked("application/json")),
+        (SDK_CALL, chunked("text/event-stream")),
+        (SDK_CALL, chunked("audio/mpeg")),
+        ("POST /watch HTTP/1.1\r\nAccept: application/json\r\n\r\n", chunked("application/json")),
+        (&SDK_CALL.replace("POST", "GET"), chunked("application/json")),
     ] {
         under_every_disruption(|guest| {
             let fd = guest.connect("model:80").unwrap();
@@ -240,7 +240,7 @@ fn a_document_longer_than_a_window_is_held_back_and_then_read_whole_or_not_at_al
 fn a_document_too_long_to_hold_back_is_shown_as_it_comes() {
     let mut guest = ScriptedGuest::new();
     let fd = guest.connect("model:80").unwrap();
-    guest.write(fd, ASKS_FOR_JSON).unwrap();
+    guest.write(fd, SDK_CALL).unwrap();
     let begun = chunked("application/json") + "ffffffff\r\n" + &"x".repeat(66 << 20);
     guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
     assert_eq!(guest.read(fd), Ok(begun[..800].into()));

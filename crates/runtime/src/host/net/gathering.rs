@@ -11,30 +11,33 @@ pub(super) const BUDGET_BYTES: usize = 64 << 20;
 /// A shorter answer waits in its stream, and is never copied.
 pub(super) const TAKE_AT_BYTES: usize = WINDOW_BYTES / 2;
 
+/// OpenAI's and Anthropic's SDKs send it in every language, as do all others from their generator.
+const MODEL_SDK_HEADER: &str = "x-stainless-lang";
 const JSON: &[u8] = b"application/json";
 const STREAM_TYPES: [&[u8]; 3] =
     [b"text/event-stream", b"application/x-ndjson", b"application/jsonl"];
 
 /// Whether the answer that begins with `received` is one document, to a request that does something.
 ///
-/// An answer without a length may never end, so it is held back only if it is the JSON that was asked for.
+/// An answer without a length may never end, even if it is JSON. So it is held back only from clients
+/// whose servers label every stream as one.
 pub(super) fn is_held_back(request: &[u8], received: &[u8]) -> bool {
     let (Ok(Some((request, _))), Ok(Some((answer, _)))) =
         (Request::parse(request), Response::parse(received))
     else {
         return false;
     };
-    let has_type = |kind| names(&answer.headers, "content-type", kind);
+    let has_type = |kind| has_media_type(&answer.headers, kind);
     if matches!(&*request.method, "GET" | "HEAD") || STREAM_TYPES.into_iter().any(has_type) {
         return false;
     }
     match answer.body(false) {
         Ok(Body::Sized(bytes)) => bytes <= BUDGET_BYTES as u64,
-        _ => has_type(JSON) && names(&request.headers, "accept", JSON),
+        _ => has_type(JSON) && request.headers.contains(MODEL_SDK_HEADER),
     }
 }
 
-fn names(headers: &Headers, name: &str, media_type: &[u8]) -> bool {
-    let mut parts = headers.values(name).flat_map(|it| it.split(|byte| b",;".contains(byte)));
+fn has_media_type(headers: &Headers, media_type: &[u8]) -> bool {
+    let mut parts = headers.values("content-type").flat_map(|it| it.split(|byte| *byte == b';'));
     parts.any(|part| part.trim_ascii().eq_ignore_ascii_case(media_type))
 }
