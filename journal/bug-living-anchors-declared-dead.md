@@ -23,7 +23,7 @@ Effects that can be repeated still leave a silent anchor after 20 s.
 `an_anchor_outlives_any_number_of_short_spells_of_refusals`, `an_anchor_is_not_told_of_a_verdict_that_is_never_saved`,
 `a_paused_anchor_lives_until_its_users_would_have_stalled_too_long`, `an_anchor_that_executors_reach_lives_whatever_the_controller_hears` and
 `a_namesake_at_another_address_waits_for_the_verdict_on_a_silent_anchor`. The simulation now fails a seed in which a living anchor is evicted
-before both the controllers and the executors have missed it for 30 s. It had allowed that after 15 s, of the controllers alone.
+before faults have kept it from some controller and from some executor for 30 s. It had allowed that after 15 s, and asked nothing of the executors.
 
 **Cost.** A program hears later that its anchor has really gone. These are single runs on a loaded machine, from the fault to the verdict:
 

@@ -146,10 +146,12 @@ impl History {
             let sources: Vec<_> = sources.collect();
             if sources.is_empty() {
                 violate(format!("wrong answer: effect {id:x?} got the start of one nobody gave"));
+            } else if command != Command::DialRaw && !sources.iter().any(|it| it.is_stream) {
+                violate(format!("wrong answer: effect {id:x?} got only part of a document"));
             }
             sources.into_iter().find_map(|attempt| self.explain_lost_attempt(attempt))
         } else if String::from_utf8_lossy(answer).contains(PARTLY_ANSWERED) {
-            self.attempts(id).iter().find_map(|attempt| self.explain_lost_attempt(attempt))
+            self.held_back(id).find_map(|attempt| self.explain_lost_attempt(attempt))
         } else if command == Command::AskModel {
             self.explain_exhaustion(self.attempts(id), &time)
         } else if let [attempt] = self.attempts(id) {

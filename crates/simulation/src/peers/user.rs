@@ -238,7 +238,9 @@ impl Visit<'_> {
         if now() > began + STALL_MAX {
             let since = self.stall_counts_from(&history, began);
             // Its outages can follow each other, and an anchor rightly goes on dialling through them.
-            let model_down_for = match self.transcript.awaits_model() {
+            let may_be_dialling = self.transcript.awaits_model()
+                && self.transcript.effect_tied_to_an_anchor().is_none();
+            let model_down_for = match may_be_dialling {
                 true => history.model_down_for(since),
                 false => Duration::ZERO,
             };
