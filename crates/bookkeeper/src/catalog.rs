@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Error, LedgerId};
+use crate::{Error, LedgerId, ServedBoots};
 
 /// A bookie's `HOST:PORT`, which is also its id.
 pub type Address = String;
@@ -65,6 +65,11 @@ pub trait Catalog: Send + Sync + 'static {
 
     /// The boot counts of `bookies`, in the same order.
     async fn boots(&self, bookies: &[Address]) -> Result<Vec<Option<BootCount>>, Error>;
+
+    /// What the present disks of `bookies` have served, in the same order, for those that have said.
+    async fn disks(&self, bookies: &[Address]) -> Result<Vec<Option<ServedBoots>>, Error> {
+        Ok(vec![None; bookies.len()])
+    }
 
     /// A ledger's metadata.
     async fn get(&self, ledger: LedgerId) -> Result<Option<(Bytes, Version)>, Error>;

@@ -32,6 +32,7 @@ mod read;
 mod recent;
 mod recover;
 mod repair;
+mod served;
 #[cfg(feature = "simulated")]
 pub mod simulated;
 mod start_tls;
@@ -50,6 +51,7 @@ pub use proto::wire::MAX_PAYLOAD_BYTES;
 pub use proto::{COPIES, LedgerId};
 pub use recent::Recent;
 pub use repair::Repairs;
+pub use served::ServedBoots;
 pub use start_tls::transport;
 pub use writer::Writer;
 pub use zookeeper::ZooKeeper;

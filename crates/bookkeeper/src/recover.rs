@@ -33,7 +33,12 @@ impl Client {
                 return Ok(entries);
             }
             let (reliable, boots) = self.reliable_members(&ledger).await?;
-            let (entries, tail) = self.find_end(id, &ledger, reliable).await?;
+            let changed = self.changed_disks(&ledger, &reliable).await?;
+            let (entries, tail) = self.find_end(id, &ledger, reliable.clone(), &changed).await?;
+            // A bookie's disk is registered before it answers, but perhaps only after we had looked.
+            if self.changed_disks(&ledger, &reliable).await? != changed {
+                continue;
+            }
             self.write_back(id, &ledger, &tail).await?;
             let length = self.length(id, &ledger, entries, &tail).await?;
             ledger.close(entries, length, |_| false);
@@ -45,6 +50,14 @@ impl Client {
             }
         }
         Err(Error::Unavailable(format!("ledger {id} or its bookies keep changing")))
+    }
+
+    /// Whether so many of a ledger's bookies have restarted on other disks that its end cannot be
+    /// found. Its writer, which never reconnects, can then have nothing confirmed either.
+    pub async fn has_lost_its_disks(&self, id: LedgerId) -> Result<bool, Error> {
+        let (ledger, _) = self.ledger(id).await?;
+        let (reliable, _) = self.reliable_members(&ledger).await?;
+        Ok(self.changed_disks(&ledger, &reliable).await?.len() > reliable.len() - ledger.acks())
     }
 
     /// Which members are reliable, and the boots that must still be current for that to be so.
@@ -66,14 +79,33 @@ impl Client {
         Ok((reliable, relied_on))
     }
 
+    /// The members that have restarted on another disk than the one that the ledger was written to.
+    async fn changed_disks(&self, ledger: &Ledger, reliable: &[bool]) -> Result<Vec<usize>, Error> {
+        let copy_states = ledger.copy_states().unwrap_or_default().into_iter().enumerate();
+        let restarted = Vec::from_iter(copy_states.filter_map(|(member, state)| match state {
+            CopyState::IntactDuring(boot) if !reliable[member] => Some((member, boot)),
+            _ => None,
+        }));
+        if restarted.is_empty() {
+            return Ok(Vec::new());
+        }
+        let disks = self.catalog.disks(ledger.last_ensemble().1).await?;
+        let is_changed = |&(member, boot): &(usize, BootCount)| {
+            disks[member].as_ref().is_some_and(|served| !served.contains(boot))
+        };
+        Ok(restarted.into_iter().filter(is_changed).map(|(member, _)| member).collect())
+    }
+
     async fn find_end(
         &self,
         id: LedgerId,
         ledger: &Ledger,
         reliable: Vec<bool>,
+        changed: &[usize],
     ) -> Result<(u64, Vec<Entry>), Error> {
         let (first, members) = ledger.last_ensemble();
         let mut recovery = Recovery::new(reliable, ledger.acks(), first);
+        changed.iter().for_each(|&member| recovery.handle_changed_disk(member));
         let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
         let copy_states = ledger.copy_states().unwrap_or_default();
         for (member, bookie) in members.iter().enumerate() {
@@ -105,6 +137,16 @@ impl Client {
             while let Some((member, first)) = recovery.poll_read() {
                 asked.push(self.ask(id, member, &members[member], Some(first)));
             }
+        }
+        if !changed.is_empty() {
+            let changed =
+                changed.iter().map(|&member| format!("the earlier disk of {}", members[member]));
+            return Err(Error::Unavailable(format!(
+                "the end of ledger {id} cannot be known without {}; bring that back, and check what is \
+                 mounted. If two disks are lost for good, start their nodes once with --trust-disk, \
+                 which can set programs back",
+                Vec::from_iter(changed.chain(failures)).join(" or ")
+            )));
         }
         Err(Error::Unavailable(format!(
             "the end of ledger {id} cannot be known without {}; start that node again, with an \

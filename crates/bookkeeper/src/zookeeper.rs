@@ -7,6 +7,7 @@
 //!            cookies/<address>               must match the file VERSION on the bookie's disk
 //!   /bookie-boots/<address>                  ours: the rack; the node's version is the boot count
 //!                                            and `\nfailing` follows while the bookie is
+//!   /bookie-disks/<address>                  ours: the boots that its present disk has served
 //!   /deleted-ledgers/<id % 1024>             ours: the last ids that were deleted, 8 bytes each
 //! ```
 //!
@@ -35,7 +36,9 @@ use zookeeper_client::{
 };
 
 use crate::named::index;
-use crate::{Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Version};
+use crate::{
+    Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, ServedBoots, Version,
+};
 
 const ROOT: &str = "/ledgers";
 pub const INSTANCE: &str = "/ledgers/INSTANCEID";
@@ -44,6 +47,7 @@ const READ_ONLY: &str = "/ledgers/available/readonly";
 const COOKIES: &str = "/ledgers/cookies";
 const BOOTS: &str = "/bookie-boots";
 pub const FAILING_SUFFIX: &[u8] = b"\nfailing";
+const DISKS: &str = "/bookie-disks";
 const DELETED: &str = "/deleted-ledgers";
 const DELETED_BUCKETS: u64 = 1024;
 /// At ten deletions a second, a tombstone lasts for about an hour.
@@ -136,6 +140,19 @@ impl ZooKeeper {
         .await
     }
 
+    /// Says which boots the disk has served that the bookie at `address` is about to start on.
+    pub async fn register_disk(&self, address: &str, served: &ServedBoots) -> Result<(), Error> {
+        let (path, served) = (&format!("{DISKS}/{address}"), &served.to_string());
+        self.repeat(|zk| async move {
+            if if_exists(zk.set_data(path, served.as_bytes(), None).await)?.is_none() {
+                zk.mkdir(DISKS, &PERSISTENT).await?;
+                zk.create(path, served.as_bytes(), &PERSISTENT).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     fn ledger_path(&self, ledger: LedgerId) -> String {
         if self.is_for_named { index::ledger_path(ledger) } else { format!("{ROOT}/L{ledger:010}") }
     }
@@ -200,6 +217,15 @@ impl Catalog for ZooKeeper {
             let stats: Vec<_> = bookies.iter().map(|b| zk.check_stat(&boot_path(b))).collect();
             let ((), stats) = try_join!(synced, try_join_all(stats))?;
             Ok(stats.into_iter().map(|stat| stat.map(|stat| BootCount(stat.version))).collect())
+        })
+        .await
+    }
+
+    async fn disks(&self, bookies: &[Address]) -> Result<Vec<Option<ServedBoots>>, Error> {
+        self.repeat(|zk| async move {
+            let nodes = read_data(&zk, bookies.iter().map(|bookie| format!("{DISKS}/{bookie}")));
+            let ((), nodes) = try_join!(zk.sync(BOOTS), nodes)?;
+            Ok(nodes.into_iter().map(|node| Some(ServedBoots::parse(&node?.0))).collect())
         })
         .await
     }

@@ -42,6 +42,13 @@ impl Ledgers for BookKeeper {
         Ok(self.0.recover(number(id)).await?)
     }
 
+    async fn fence_unwanted(&self, id: LedgerId) -> Result<u64, Error> {
+        match self.fence(id).await {
+            Err(_) if self.0.has_lost_its_disks(number(id)).await == Ok(true) => Ok(0),
+            outcome => outcome,
+        }
+    }
+
     async fn read(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
         match self.0.read(number(id), entries).await {
             Err(bookkeeper::Error::NoLedger(_)) => Ok(Vec::new()),

@@ -92,7 +92,7 @@ impl Journal {
     /// told, lies before it. A log that the metadata store lacks is [`Error::Absent`], never empty:
     /// its writer may have been given another store.
     pub async fn seal(&self, log: Boot) -> Result<Range<Position>, Error> {
-        seal::seal(self, log).await
+        seal::seal(self, log, seal::Entries::Kept).await
     }
 
     /// Returns all of `range`, or an error.
@@ -130,7 +130,7 @@ impl Journal {
 
     /// Seals a log and deletes all its entries. It stays sealed.
     pub async fn delete(&self, log: Boot) -> Result<(), Error> {
-        match self.seal(log).await {
+        match seal::seal(self, log, seal::Entries::Unwanted).await {
             Err(Error::Absent(_)) => return Ok(()),
             sealed => sealed?,
         };

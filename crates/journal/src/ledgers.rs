@@ -59,6 +59,11 @@ pub trait Ledgers: Send + Sync + 'static {
     /// Stops the ledger's writer for good, and returns how many entries the ledger has.
     async fn fence(&self, id: LedgerId) -> Result<u64, Error>;
 
+    /// The same for a ledger that is about to be deleted, so the count may be too low.
+    async fn fence_unwanted(&self, id: LedgerId) -> Result<u64, Error> {
+        self.fence(id).await
+    }
+
     /// Returns `entries`, up to the first that is not found.
     ///
     /// It does not disturb the writer, and may return entries that are not durable yet.

@@ -10,14 +10,22 @@ use futures::future::try_join_all;
 use crate::chain::Segment;
 use crate::{Error, Journal, LedgerId, Ledgers, header};
 
-pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error> {
+/// What becomes of the log's entries.
+#[derive(Clone, Copy)]
+pub enum Entries {
+    Kept,
+    /// They are about to be deleted, so it does not matter if some cannot be found.
+    Unwanted,
+}
+
+pub async fn seal(journal: &Journal, log: Boot, fate: Entries) -> Result<Range<Position>, Error> {
     let chain = journal.chains.freeze(log).await?;
     if let Some(range) = chain.sealed_range() {
         return Ok(range);
     }
 
     let fences =
-        chain.open().iter().map(|&index| fence(&*journal.ledgers, LedgerId { log, index }));
+        chain.open().iter().map(|&index| fence(&*journal.ledgers, LedgerId { log, index }, fate));
     let fenced = match try_join_all(fences).await {
         Ok(fenced) => fenced,
         // A faster sealer may have finished, and the ledgers been trimmed, in the meantime.
@@ -37,8 +45,11 @@ pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error
 }
 
 /// Fences a ledger and returns the positions that it holds.
-async fn fence(ledgers: &dyn Ledgers, id: LedgerId) -> Result<Segment, Error> {
-    let entries = ledgers.fence(id).await?;
+async fn fence(ledgers: &dyn Ledgers, id: LedgerId, fate: Entries) -> Result<Segment, Error> {
+    let entries = match fate {
+        Entries::Kept => ledgers.fence(id).await?,
+        Entries::Unwanted => ledgers.fence_unwanted(id).await?,
+    };
     if entries <= header::ENTRIES {
         return Ok(Segment::empty(id.index));
     }

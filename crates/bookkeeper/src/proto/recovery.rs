@@ -11,7 +11,8 @@
 //! takes any two, so one old disk and one lagging bookie cut off confirmed entries.
 //!
 //! A bookie that the writer was never connected to lacks every entry reliably, without being asked.
-//! One whose disk gives errors may be the one that has forgotten, but no second may.
+//! One whose disk gives errors, or is not the disk that the ledger was written to, may be the one that
+//! has forgotten, but no second may.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -52,7 +53,7 @@ pub enum Outcome {
 pub struct Recovery {
     members: Vec<Member>,
     reliable: Vec<bool>,
-    /// The members whose disks have given an error.
+    /// The members whose disks have given an error, or have been changed.
     faulty: BTreeSet<usize>,
     acks: usize,
     /// Entries before this are known to be confirmed.
@@ -71,6 +72,11 @@ impl Recovery {
     /// The ledger was created without `member`, which is not to be asked anything.
     pub fn handle_absent(&mut self, member: usize) {
         self.members[member] = Member::Absent;
+    }
+
+    /// The member runs on another disk than when the ledger was created.
+    pub fn handle_changed_disk(&mut self, member: usize) {
+        self.faulty.insert(member);
     }
 
     /// The member answered that it cannot read the entry `first`, or, in a fence, its last one. It

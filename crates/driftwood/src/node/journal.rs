@@ -77,6 +77,9 @@ pub struct Args {
     #[arg(long, value_name = "MIB", default_value_t = 64)]
     #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     cache_mib: u32,
+    /// Speak for this node's earlier disks; if two were lost, programs can go back in time
+    #[arg(long, env = "DRIFTWOOD_TRUST_JOURNAL_DISK")]
+    trust_disk: bool,
 }
 
 impl Args {
@@ -90,6 +93,7 @@ impl Args {
             async |_, _| pending().await,
             security,
         )?;
+        bookie.register_disk(self.trust_disk)?;
         fs::write(bookie.dir.join(LEDGER_INDEX_FILE), LEDGER_INDEX_SETTINGS)
             .with_context(|| format!("cannot write to {}", bookie.dir.display()))?;
         let settings = format!(

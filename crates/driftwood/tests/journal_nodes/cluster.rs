@@ -37,7 +37,7 @@ pub struct Cluster {
     /// A loopback network of its own spares each test the hunt for free ports.
     network: String,
     running: Vec<(Node, Child)>,
-    bookie_flags: &'static [&'static str],
+    pub bookie_flags: &'static [&'static str],
 }
 
 impl Cluster {
@@ -148,6 +148,15 @@ impl Cluster {
         copy.arg("-a").arg(self.path(node, "disk")).arg(self.path(node, "backup"));
         assert!(copy.status().unwrap().success());
         self.resume(node);
+    }
+
+    /// Exchanges a dead node's disk for its other one, which is empty at first.
+    pub fn swap_disk(&self, node: Node) {
+        let [disk, other, spare] = ["disk", "other", "spare"].map(|kind| self.path(node, kind));
+        fs::create_dir_all(&other).unwrap();
+        for (from, to) in [(&disk, &spare), (&other, &disk), (&spare, &other)] {
+            fs::rename(from, to).unwrap();
+        }
     }
 
     pub fn wipe(&self, node: Node) {

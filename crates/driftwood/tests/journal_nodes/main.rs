@@ -260,6 +260,39 @@ async fn an_empty_disk_and_a_lagging_bookie_do_not_shorten_a_ledger() {
 }
 
 #[tokio::test]
+async fn bookies_without_their_disks_end_no_ledger_until_those_are_back_or_an_operator_says_so() {
+    let mut cluster = Cluster::new().await;
+    let (client, later) = (cluster.client(&[]), LedgerId::new(2));
+    let swap_disks = async |cluster: &mut Cluster| {
+        cluster.kill(&[A, B, C]);
+        [A, B, C].into_iter().for_each(|node| cluster.swap_disk(node));
+        cluster.start(&[A, B, C]).await;
+    };
+    let assert_waits = async |id| {
+        let error = client.recover(id).await.unwrap_err().to_string();
+        assert!(error.contains("the earlier disk of"), "{error}");
+    };
+    confirm(&mut full_ledger(&cluster).await, 0..40).await;
+    swap_disks(&mut cluster).await;
+    assert_waits(LEDGER).await;
+    confirm(&mut client.create(later, "later").await.unwrap(), 0..5).await;
+    let journal = cluster.journal();
+    commit(&mut journal.create(LOG).await.unwrap(), 0..5).await;
+
+    swap_disks(&mut cluster).await;
+    assert_eq!(client.recover(LEDGER).await, Ok(40));
+    assert_waits(later).await;
+    // Nobody need know where a log ends to delete it.
+    assert!(journal.seal(LOG).await.is_err());
+    assert_eq!(journal.delete(LOG).await, Ok(()));
+
+    cluster.bookie_flags = &["--trust-disk"];
+    cluster.kill(&[A, B, C]);
+    cluster.start(&[A, B, C]).await;
+    assert_eq!(client.recover(later).await, Ok(0));
+}
+
+#[tokio::test]
 async fn zombie_cannot_append_through_a_bookie_that_forgot_the_fence() {
     let mut cluster = Cluster::new().await;
     let mut zombie = full_ledger(&cluster).await;

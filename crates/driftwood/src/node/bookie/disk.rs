@@ -3,6 +3,7 @@
 //! ```text
 //!   journal/current/   the write-ahead log, synced before an entry is acknowledged
 //!   ledgers/current/   entry logs and their index, synced before the write-ahead log is cut
+//!   ledgers/boots      on a journal node: the boots that this disk has served
 //!   scratch/           native libraries that Java unpacks at every start
 //! ```
 //!
@@ -13,6 +14,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use driftwood_bookkeeper::ServedBoots;
 use driftwood_tls::Role;
 use tempfile::NamedTempFile;
 
@@ -23,6 +25,7 @@ pub(super) const JOURNAL: &str = "journal";
 pub(super) const LEDGERS: &str = "ledgers";
 pub(super) const SCRATCH: &str = "scratch";
 const COOKIE: &str = "VERSION";
+const BOOTS: &str = "boots";
 const CLUSTER_FIELD: &str = "instanceId: ";
 
 pub struct Disk(PathBuf);
@@ -77,7 +80,8 @@ impl Disk {
             let dir = self.0.join(part).join("current");
             let found = fs::read_to_string(dir.join(COOKIE)).unwrap_or_default();
             if found != cookie {
-                stamp(&dir, &cookie).with_context(|| format!("cannot write {}", dir.display()))?;
+                stamp(&dir, COOKIE, &cookie)
+                    .with_context(|| format!("cannot write {}", dir.display()))?;
             }
         }
         // A killed JVM leaves its unpacked libraries behind.
@@ -85,6 +89,17 @@ impl Disk {
         fs::remove_dir_all(&scratch).ok();
         fs::create_dir(&scratch).with_context(|| format!("cannot create {}", scratch.display()))?;
         Ok(cookie)
+    }
+
+    pub fn served_boots(&self) -> io::Result<ServedBoots> {
+        match fs::read(self.0.join(LEDGERS).join(BOOTS)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ServedBoots::default()),
+            text => Ok(ServedBoots::parse(&text?)),
+        }
+    }
+
+    pub fn set_served_boots(&self, served: &ServedBoots) -> io::Result<()> {
+        stamp(&self.0.join(LEDGERS), BOOTS, &served.to_string())
     }
 
     /// The cluster that the disk was claimed for.
@@ -111,12 +126,12 @@ impl Disk {
     }
 }
 
-fn stamp(dir: &Path, cookie: &str) -> io::Result<()> {
+fn stamp(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     let mut staged = NamedTempFile::new_in(dir)?;
-    staged.write_all(cookie.as_bytes())?;
+    staged.write_all(text.as_bytes())?;
     staged.as_file().sync_data()?;
-    staged.persist(dir.join(COOKIE))?;
+    staged.persist(dir.join(name))?;
     // Up to the parent of the node's directory, since all of them may be new.
     dir.ancestors().take(4).try_for_each(|dir| File::open(dir)?.sync_all())
 }

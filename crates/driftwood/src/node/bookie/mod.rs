@@ -15,7 +15,7 @@ use std::time::Duration;
 use std::vec::IntoIter;
 
 use anyhow::Context;
-use driftwood_bookkeeper::{Error, ZooKeeper};
+use driftwood_bookkeeper::{Catalog, Error, ServedBoots, ZooKeeper};
 use driftwood_tls::Role;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -72,6 +72,23 @@ impl Registered<'_> {
         let Self { args, mut java, catalog, host, dir, .. } = self;
         config::apply(&mut java, args, tuning, &host, &catalog, security.tls(), &dir)?;
         servers::exec(java)
+    }
+
+    /// Notes on the disk that it serves this boot, and tells the catalog all that it has served.
+    /// A disk that `is_trusted` stands in for every earlier one.
+    pub fn register_disk(&self, is_trusted: bool) -> anyhow::Result<()> {
+        let (disk, address) = (Disk::new(&self.dir), std::slice::from_ref(&self.address));
+        let register = async {
+            let boots = retry_forever(async || self.catalog.boots(address).await).await;
+            let boot = boots[0].context("its boot count has vanished")?;
+            let mut served = disk.served_boots()?;
+            served.add(boot);
+            let served = if is_trusted { ServedBoots::all(boot) } else { served };
+            disk.set_served_boots(&served)?;
+            retry_forever(async || self.catalog.register_disk(&self.address, &served).await).await;
+            anyhow::Ok(())
+        };
+        block_on(register).with_context(|| format!("cannot register {}", self.dir.display()))
     }
 
     /// Deletes what is left of the write-ahead log, for a bookie that keeps none.
