@@ -15,9 +15,9 @@ use crate::proto::entry::Entry;
 use crate::proto::ledger::Ledger;
 use crate::proto::recovery::ReadOutcome;
 use crate::proto::wire::Priority;
-use crate::{Bookie, Error, LedgerId};
+use crate::{Bookie, BookieState, Error, LedgerId};
 
-/// For a bookie that is neither in service nor meant to have a copy. Its address may be long dead.
+/// For a bookie that is neither registered nor meant to have a copy. Its address may be long dead.
 const OUTSIDER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a name meant when it was looked up.
@@ -64,12 +64,15 @@ impl NamedLedgers {
             Err(failure) => failure,
         };
         let bookie_list = client.catalog.bookies().await?;
-        let is_member = |bookie: &Bookie| ledger.last_ensemble().1.contains(&bookie.address);
+        let must_answer = |bookie: &Bookie| {
+            bookie.state != BookieState::Unregistered
+                || ledger.last_ensemble().1.contains(&bookie.address)
+        };
         let mut answers = FuturesUnordered::new();
         for bookie in &bookie_list {
             let read = client.bookies.read(&bookie.address, id, wanted(), Priority::Bulk);
             answers.push(async move {
-                if bookie.is_in_service() || is_member(bookie) {
+                if must_answer(bookie) {
                     return (bookie, read.await);
                 }
                 let answer = timeout(OUTSIDER_TIMEOUT, read).await;
@@ -83,7 +86,7 @@ impl NamedLedgers {
                 Ok(ReadOutcome::Missing | ReadOutcome::Damaged) => {}
                 Err(error) if is_disk_error(&error) => verdict = Error::Stranded(id),
                 Err(_) if bookie.is_in_service() => is_certain = false,
-                Err(_) if is_member(bookie) => verdict = Error::Stranded(id),
+                Err(_) if must_answer(bookie) => verdict = Error::Stranded(id),
                 Err(_) => {}
             }
         }

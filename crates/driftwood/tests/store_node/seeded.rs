@@ -105,7 +105,7 @@ fn every_answer_is_right_and_every_object_keeps_two_copies_as_metadata_and_store
     faults?;
 
     rig.await_green()?;
-    for key in rig.list()? {
+    for key in wait::for_value("a listing", wait::TIMEOUT, || Ok(rig.list().ok()))? {
         let copies =
             NODES.iter().filter(|node| rig.file_of(node, &key).is_ok_and(|it| it.exists()));
         ensure!(copies.count() >= 2, "the status is green, and {key} lacks a copy");

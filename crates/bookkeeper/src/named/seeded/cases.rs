@@ -154,3 +154,19 @@ fn a_lost_nodes_copy_is_made_though_the_repairer_beside_the_other_never_lasts_a_
         .await;
     });
 }
+
+#[test]
+fn an_object_is_not_called_lost_while_a_former_holder_is_registered_and_slow_to_answer() {
+    for_seeds(SEEDS, async |seed| {
+        let (world, ledgers, [former, _]) = with_an_object("abc", seed).await;
+        world.lock().nodes[former].is_paused = true;
+        until("repair", async || world.lock().at_risk(&[former]).is_empty()).await;
+        for node in (0..3).filter(|&node| node != former) {
+            world.lock().nodes[node].entries.clear();
+        }
+        let answer = read(&ledgers, NAME).await;
+        assert!(matches!(answer, Err(Error::Stranded(_) | Error::Unavailable(_))), "{answer:?}");
+        world.lock().nodes[former].is_paused = false;
+        until_readable(&ledgers).await;
+    });
+}
