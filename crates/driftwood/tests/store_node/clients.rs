@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::BufMut;
 use driftwood_lab::wait;
 
-use crate::rig::{NODES, Rig, builder, contents, key};
+use crate::rig::{NODES, Rig, builder, key};
 
 /// More than a node has room for, and far more than it has threads.
 const CLIENTS: usize = 200;
@@ -17,10 +17,9 @@ const ENTRY_BYTES: u32 = 2 << 20;
 /// A cluster in which every node has the one object, whose first entry is a full one.
 fn rig_with_an_object() -> Result<(Rig, u64)> {
     let rig = Rig::up(builder().executors(1).anchors(1), "?copies=3")?;
-    let put = || rig.runtime.block_on(rig.store.put(&key(0), contents(0, 0)));
-    wait::until("a write", || Ok(put().is_ok()))?;
-    let ledger = rig.runtime.block_on(rig.ledgers.open(&key(0)))?.context("it is not there")?;
-    Ok((rig, ledger.id().to_string().parse()?))
+    rig.put(0, 0)?;
+    let file = rig.file_of(NODES[0], &key(0))?;
+    Ok((rig, file.file_name().context("no name")?.to_string_lossy().parse()?))
 }
 
 /// A request for a ledger's first entry, in version 2 of BookKeeper's protocol.
@@ -79,8 +78,8 @@ fn frozen_readers_and_writers_neither_hold_up_others_nor_fill_a_nodes_memory() -
     for _ in 0..5 {
         wait::until("an entry", || is_served(&address, ledger))?;
     }
-    let put = || rig.runtime.block_on(rig.store.put(&key(8), contents(8, 0)));
-    wait::until("a write to every node", || Ok(put().is_ok()))?;
+    // Every node has to take a copy.
+    rig.put(8, 0)?;
     let peak_mib = peak_memory_mib(node.pid)?;
     ensure!(node.is_alive() && peak_mib < 900, "the node took {peak_mib} MiB");
     Ok(())

@@ -13,9 +13,9 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use driftwood_bookkeeper::Mark;
 use driftwood_checkpoint::{Error, contract};
 use driftwood_lab::{Load, Range, Workload, corrupt, tree, wait};
-use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 
 use self::rig::{NODES, OBJECTS, Rig, builder, contents, key};
@@ -127,7 +127,7 @@ fn an_object_with_no_copy_left_is_not_found_or_listed_until_a_disk_that_has_it_r
         assert_eq!(rig.get(n).err(), lost.contains(&n).then(|| Error::NotFound(key(n))));
     }
     // This is what the audit does, if an executor has the object.
-    rig.runtime.block_on(rig.store.put(&key(lost[0]), contents(lost[0], 0)))?;
+    rig.put(lost[0], 0)?;
     assert_eq!(rig.list()?.len(), listed.len() + 1);
     // The controller deletes what this lists.
     assert_eq!(rig.runtime.block_on(rig.store.list_for_deletion("test/"))?.len(), OBJECTS);
@@ -170,7 +170,7 @@ fn an_object_whose_nodes_never_answer_again_is_unlisted_so_that_it_is_written_ag
         assert!(matches!(rig.get(n), Err(Error::Unavailable(_))), "object {n} may still exist");
     }
     let rewritten = *stranded.first().context("the two share no object")?;
-    rig.runtime.block_on(rig.store.put(&key(rewritten), contents(rewritten, 0)))?;
+    rig.put(rewritten, 0)?;
     assert!(rig.list()?.contains(&key(rewritten)));
 
     rig.cluster.restart(NODES[0])?;
@@ -207,11 +207,15 @@ fn copies_that_had_to_share_a_rack_are_reported_and_then_moved_apart() -> Result
     let rig = Rig::up(builder().executors(2).anchors(1), "")?;
     let (alone, same_rack) = (NODES[1], [NODES[0], NODES[2]]);
     rig.await_green()?;
-    // It refuses writes but stays registered, so no repairer sees a change.
     rig.cluster.fill_disk(alone)?;
-    let put = async |n| rig.store.put(&key(n), contents(n, 0)).await;
-    rig.runtime.block_on(join_all((0..OBJECTS).map(put))).into_iter().try_for_each(|it| it)?;
-    rig.await_problem(&format!("objects have two copies in one rack: {OBJECTS}"))?;
+    wait::for_all(&Vec::from_iter(0..OBJECTS), OBJECTS, |n| rig.put(*n, 0))?;
+    // The cluster's own few objects join them, if the node is out of service for long enough.
+    wait::until("every one of them to be reported", || {
+        let marked = rig.runtime.block_on(rig.ledgers.catalog().count_marked(Mark::Crowded));
+        let marked = marked.unwrap_or(0) as usize;
+        let problem = format!("objects have two copies in one rack: {marked};");
+        Ok(marked >= OBJECTS && rig.problems()?.iter().any(|it| it.starts_with(&problem)))
+    })?;
 
     rig.cluster.free_disk(alone)?;
     rig.await_green()?;

@@ -53,11 +53,14 @@ impl Rig {
         Ok(nodes.find(|it| it.name == node).context("no such store node")?.address(0))
     }
 
+    /// Waits out an outage.
+    pub fn put(&self, n: usize, version: u8) -> Result<()> {
+        let put = || self.runtime.block_on(self.store.put(&key(n), contents(n, version)));
+        wait::until("a write", || Ok(put().is_ok()))
+    }
+
     pub fn put_all(&self, version: u8) -> Result<()> {
-        (0..OBJECTS).try_for_each(|n| {
-            let put = || self.runtime.block_on(self.store.put(&key(n), contents(n, version)));
-            wait::until("a write", || Ok(put().is_ok()))
-        })
+        (0..OBJECTS).try_for_each(|n| self.put(n, version))
     }
 
     pub fn get(&self, n: usize) -> Result<Bytes, Error> {
