@@ -58,8 +58,13 @@ static OUTCOMES: LazyLock<Result<BTreeMap<(&str, Place), Outcome>>> = LazyLock::
         let here = outcome(project.driftwood().args(["run", "agent", "--", cases]))?;
         outcomes.insert((cases, Place::Program), here);
         if cases != "nesting" {
-            let mut python = Command::new("python3");
-            python.arg("-B").arg(project.path("main.py")).arg(cases).env("PORT", port.to_string());
+            // A shell's background job ignores SIGINT, and Python then raises no `KeyboardInterrupt`.
+            let mut python = Command::new("env");
+            python
+                .args(["--default-signal=INT", "python3", "-B"])
+                .arg(project.path("main.py"))
+                .arg(cases)
+                .env("PORT", port.to_string());
             outcomes.insert((cases, Place::Native), outcome(&mut python)?);
         }
     }
