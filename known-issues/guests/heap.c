@@ -10,7 +10,6 @@
 #include <wasi/api.h>
 
 __attribute__((import_module("driftwood"), import_name("listen"))) int dw_listen(int *);
-__attribute__((import_module("driftwood"), import_name("connect"))) int dw_connect(const char *, int, int *);
 
 enum { WORDS = 512, PAGES_MAX = 1 << 19 };
 static uint64_t *heap, *sums, pages, total, seed = 88172645463325252ull;
@@ -44,7 +43,7 @@ static void send_all(int fd, const char *bytes, long count) {
 }
 
 int main(void) {
-    static char in[4096], out[4096], answer[4096];
+    static char in[4096], out[4096];
     int listener, user, tick_ms = -1, per_tick = 0;
     long requests = 0;
     sums = calloc(PAGES_MAX, 8);
@@ -59,13 +58,11 @@ int main(void) {
         long a = 0, b = 0;
         sscanf(in, "GET /%31[a-z]/%63[^/ ]/%ld", command, text, &b);
         a = atol(text);
-        answer[0] = 0;
 #define IS(name) !strcmp(command, name)
         if (IS("grow")) {  // by A MiB, of which B per cent are filled with noise
             uint64_t *more = (uint64_t *)(__builtin_wasm_memory_grow(0, a * 16) << 16), first = pages;
             if (!heap) heap = more;
             for (pages += a * 256; first < pages; first++) if (next() % 100 < b) fill(first);
-        } else if (IS("rewrite")) { for (uint64_t page = 0; page < pages; page++) fill(page);
         } else if (IS("mutate")) { while (a--) mutate();
         } else if (IS("tick")) { tick_ms = a, per_tick = b;  // B changes every A ms from now on
         } else if (IS("verify")) {
@@ -74,21 +71,9 @@ int main(void) {
             if (found != total) __builtin_trap();
         } else if (IS("compute")) { for (long i = 0; i < a; i++) for (int j = 0; j < 1000000; j++) sink = next();
         } else if (IS("await")) { while (flag == 0x1122334455667788ull) {}
-        } else if (IS("tool")) {  // waits for the answer of the server at A
-            int tool;
-            dw_connect(text, strlen(text), &tool);
-            send_all(tool, out, sprintf(out, "GET /%ld HTTP/1.1\r\nHost: %s\r\n\r\n", b, text));
-            answer[read(tool, answer, 12) == 12 ? 12 : 0] = 0;
-            close(tool);
-        } else if (IS("download")) {  // reads and drops all that the server at A sends
-            static char dropped[1 << 16];
-            int server;
-            dw_connect(text, strlen(text), &server);
-            while (read(server, dropped, sizeof dropped) > 0) {}
-            close(server);
         }
         char body[200];
-        int size = sprintf(body, "%ld %llx %s", ++requests, total, answer);
+        int size = sprintf(body, "%ld %llx", ++requests, total);
         send_all(user, out, sprintf(out, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", size, body));
         close(user);
     }

@@ -12,13 +12,7 @@ import urllib.request
 import psutil
 
 from .paths import BIN, WORK
-from .waiting import each, until
 from .web import get
-
-# Programs fall asleep after a second, so that no test has to wait for that.
-DROWSY = {"DRIFTWOOD_SLEEP_AFTER_MS": "1000", "DRIFTWOOD_CHECKPOINT_AFTER_MS": "1000"}
-# As for sleepers that no executor's cache has room for: the store has the only copies.
-NO_CACHE = {**DROWSY, "DRIFTWOOD_CACHE_GIB": "0"}
 
 
 class Cluster:
@@ -27,8 +21,6 @@ class Cluster:
     def __init__(self, *flags, directory=f"{WORK}/cluster", env={}):
         self.dir, self.flags = directory, flags
         self.env = {**os.environ, "DRIFTWOOD_DIR": self.dir, **env}
-        # Arguments of `subprocess.run` that say whom commands run as.
-        self.identity = {}
 
     def __enter__(self):
         shutil.rmtree(self.dir, ignore_errors=True)
@@ -43,7 +35,7 @@ class Cluster:
     def run(self, *command, timeout=None):
         words = [str(word) for word in command]
         options = dict(env=self.env, cwd="/", capture_output=True, text=True, timeout=timeout)
-        return subprocess.run(words, **options, **self.identity)
+        return subprocess.run(words, **options)
 
     def cli(self, *args, check=True, timeout=None):
         """What `driftwood ARGS` prints. Without `check` it may fail, and its errors are included."""
@@ -77,9 +69,6 @@ class Cluster:
     def is_green(self):
         return not self.problems()
 
-    def turns_green(self, seconds=60):
-        return until(self.is_green, seconds, 0.5)
-
     # Programs
 
     def start_program(self, app, name):
@@ -101,31 +90,6 @@ class Cluster:
 
     def states(self):
         return {program["name"]: program["state"] for program in self.json("ps")}
-
-    def sleepers(self, count, heap_mb=0, prefix="p"):
-        """Starts programs of the app `counter`, has each count to 1, and waits until all sleep.
-        Returns their URLs by name."""
-
-        def start(name):
-            url = self.start_program("counter", name)
-            get(f"{url}/fill?mb={heap_mb}")
-            assert get(f"{url}/inc") == "1"
-            return name, url
-
-        def are_asleep():
-            return all(state == "sleeping" for name, state in self.states().items() if name in urls)
-
-        urls = dict(each(start, [f"{prefix}{n}" for n in range(count)], 4))
-        assert until(are_asleep, 120, 0.5), "the programs did not fall asleep"
-        return urls
-
-    def outlive_fallbacks(self, names):
-        """Waits until the journal can no longer rebuild these sleepers, which takes a minute."""
-
-        def have_none():
-            return not any(self.inspect(name)["history"]["fallback"] for name in names)
-
-        assert until(have_none, 120, 1), "the fallbacks were not dropped"
 
     # Nodes
 
@@ -168,49 +132,6 @@ class Cluster:
     def revive(self, name):
         time.sleep(0.3)
         self.cli("up", "--detach", "--only", name)
-
-    def replace_disk(self, name):
-        """Kills a node, and starts it again with an empty disk."""
-        self.kill(name)
-        time.sleep(0.5)
-        shutil.rmtree(f"{self.dir}/{name}")
-        self.revive(name)
-
-    def crash(self):
-        """Ends every node at once."""
-        for how in signal.SIGSTOP, signal.SIGKILL:
-            for node in self.info()["nodes"]:
-                self.kill(node["name"], how)
-        time.sleep(1)
-
-    def start_again(self, timeout):
-        return self.cli("up", "--detach", *self.flags, check=False, timeout=timeout)
-
-
-class Unprivileged(Cluster):
-    """A cluster that does not run as root, as under deploy/driftwood@.service. Root is exempt from
-    some limits."""
-
-    def __init__(self, *flags, env={}):
-        home = f"{WORK}/home"
-        os.makedirs(home)
-        env = {"XDG_CACHE_HOME": f"{home}/cache", **env}
-        super().__init__(*flags, directory=f"{home}/cluster", env=env)
-        if os.getuid() == 0:
-            user = 40_000 + os.getpid() % 20_000
-            os.chown(home, user, user)
-            self.identity = dict(user=user, group=user, extra_groups=[])
-
-    def __exit__(self, *_):
-        super().__exit__()
-        if self.identity:
-            shutil.rmtree(f"/tmp/driftwood-ports-{self.identity['user']}", ignore_errors=True)
-
-    def limit_tasks(self, processes, soft):
-        """Sets the limit that `TasksMax=` or a container would. With 1, they can start nothing."""
-        for process in processes:
-            done = self.run("prlimit", "--pid", process.pid, f"--nproc={soft}:")
-            assert done.returncode == 0, done.stderr
 
 
 def signal_tree(pid, how):

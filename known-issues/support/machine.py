@@ -48,20 +48,6 @@ def is_isolated():
     return "KNOWN_ISSUES_ISOLATED" in os.environ
 
 
-def small_disk(path, megabytes):
-    """Mounts a disk that can be filled."""
-    assert is_isolated(), "call isolate() first"
-    os.makedirs(path, exist_ok=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", path], check=True)
-
-
-def zero_block(path, offset):
-    """Turns the 4 KiB block that holds `offset` to zeros, and keeps the file's length."""
-    start = offset // 4096 * 4096
-    with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes(min(4096, os.path.getsize(path) - start)), start)
-
-
 def as_user(uid, work):
     """Runs `work` in a process of that user. Returns a function that waits for its result, as text."""
     ours, theirs = os.pipe()
