@@ -6,8 +6,9 @@
 
 **The fix.** If a server accepts a request before its machine has acknowledged all of it, the bytes that complete the answer are held until it has. If the upload fails, or the server takes
 nothing for 10 s, the answer breaks. An independent review found that the first version waited for such a server without end. If the guest is content with the status and closes, the upload goes on for the minute that any abandoned request gets. A refusal, from 300 up, still comes at once.
+The review also found that a reset which came together with the answer made the send queue look empty, so that 7 cut uploads in 40 still looked whole. What a reset has thrown away now counts as undelivered.
 
-**Tests.** `a_server_that_accepts_a_request_is_waited_for_while_it_reads_and_no_longer`,
+**Tests.** `a_cut_upload_does_not_look_whole_if_the_reset_comes_with_the_answer`, `a_server_that_accepts_a_request_is_waited_for_while_it_reads_and_no_longer`,
 `a_server_that_accepts_a_request_before_reading_it_gets_all_of_it` and `an_answer_is_never_whole_if_a_reset_has_cut_it_or_the_request_that_it_accepted`.
 
 **The cost.** A server that answers 200 to a request of some hundred kilobytes or more, and never reads it, gives the guest an error: at once if it closes, and otherwise

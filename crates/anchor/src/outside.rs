@@ -122,12 +122,16 @@ impl Resetting {
 
 impl SendQueue for Resetting {
     fn bytes(&self) -> usize {
+        let has_peer = self.0.lock().peer_addr().is_ok();
+        if has_peer { self.undelivered_bytes() } else { 0 }
+    }
+
+    fn undelivered_bytes(&self) -> usize {
         let stream = self.0.lock();
         let mut bytes: libc::c_int = 0;
         // SAFETY: the descriptor is open, and this request (`SIOCOUTQ`) writes one `int`.
         unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
-        // After a reset the kernel still counts what it has thrown away, but there is no peer.
-        usize::try_from(bytes).ok().filter(|_| stream.peer_addr().is_ok()).unwrap_or(0)
+        usize::try_from(bytes).unwrap_or(0)
     }
 }
 

@@ -56,6 +56,9 @@ pub trait Listener: Send + 'static {
 pub trait SendQueue: Send + Sync {
     /// Its size, which is zero once the connection is dead.
     fn bytes(&self) -> usize;
+
+    /// The same, with what a reset has thrown away.
+    fn undelivered_bytes(&self) -> usize;
 }
 
 /// A connection, which closes once all of its parts are dropped.

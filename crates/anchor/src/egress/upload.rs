@@ -46,9 +46,9 @@ impl Upload {
         self.has_succeeded == Some(false)
     }
 
-    /// Whether the server's machine has all of it, unless it has reset the connection.
+    /// Whether the server's machine has acknowledged all of it.
     pub fn is_delivered(&self, wire: &Wire) -> bool {
-        self.is_done() && wire.queued_bytes() == 0
+        self.is_done() && wire.socket.send_queue.iter().all(|it| it.undelivered_bytes() == 0)
     }
 
     /// Writes the rest, and returns whether it was all delivered. Cancel safe.
@@ -71,8 +71,8 @@ impl Upload {
         .await;
         while self.is_done() && !self.is_delivered(wire) {
             sleep(QUEUE_POLL_EVERY).await;
-            // A reset empties the queue too.
-            self.has_succeeded = Some(wire.socket.writer.write(&[]).await.is_ok());
+            let is_open = wire.socket.writer.write(&[]).await.is_ok();
+            self.has_succeeded = Some(is_open || self.is_delivered(wire));
         }
     }
 

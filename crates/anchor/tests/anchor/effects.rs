@@ -163,6 +163,19 @@ async fn an_answer_is_never_whole_if_a_reset_has_cut_it_or_the_request_that_it_a
 }
 
 #[tokio::test]
+async fn a_cut_upload_does_not_look_whole_if_the_reset_comes_with_the_answer() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    let (serial, mut upstream) = begin_upload(&rig, &mut executor, 1 << 20).await;
+    // Time for the anchor's kernel to take all of it. The server's takes only some.
+    executor.during(sleep(Duration::from_millis(200))).await;
+    upstream.write(OK).await;
+    drop(upstream);
+    let (read, ending) = executor.read_to_end(serial).await;
+    assert!(ending != Ending::Clean && read != OK, "{read}");
+}
+
+#[tokio::test]
 async fn a_guest_that_speaks_http_1_0_is_given_no_chunks() {
     let rig = Rig::on_pipes().await;
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
