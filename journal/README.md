@@ -4,6 +4,9 @@ One entry for each decision: the problem, the options and their numbers, and wha
 is written when its decision is made, so its figures are of that day. Current ones are in
 [the benchmarks](../docs/benchmarks.md).
 
+The files named `bug-…` each tell of one bug: how it showed, its cause, its fix, its test and what the fix cost. Older bugs are in [one list](bugs.md).
+[What deletes what](what-deletes-what.md) has every place that deletes data, with the evidence that it needs.
+
 **One program**
 - [Prior art](prior-art.md)
 - [Saving a call stack](continuations.md), and [Wasm exceptions](exceptions.md)
