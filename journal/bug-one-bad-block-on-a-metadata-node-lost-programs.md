@@ -32,7 +32,8 @@ its logs, which may have gone bad since it started.
 - `a_node_that_has_lost_the_end_of_its_log_and_a_lagging_node_wait_for_the_third`
 - `a_write_that_a_power_cut_tore_on_all_three_nodes_is_no_damage`
 
-**Checked by hand.** 108 kills of one to three nodes, during 700,000 pipelined transactions, tore logs and snapshots and had no disk called damaged.
+**Checked by hand.** With either half switched off, the first case lost no program: without this half, store nodes kept the files that were missing
+from the tree, and a controller refused to lead. 108 kills of one to three nodes, during 700,000 pipelined transactions, tore logs and snapshots and had no disk called damaged.
 Then a block was zeroed, a bit flipped, or the file cut short or deleted, in each kind of file of one node of a replicated cluster at a time. The node was restarted after each,
 others now and then, and all in turn after each role. No program was lost in 161 cases. Metadata nodes needed no operator in any of their 32. A journal node would not start in 18
 of 84, for its index or a missing write-ahead log, and a store node in one, for a changed cluster id. Each said why, and was refilled once it was given an empty disk.
