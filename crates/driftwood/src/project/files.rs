@@ -105,7 +105,7 @@ mod tests {
         let top = tempfile::tempdir().unwrap();
         let cluster = r#"{"api": "", "apis": [], "token": "secret", "nodes": []}"#;
         let script = format!(
-            "set -e; mkdir -p shared project/data; echo >shared/key; cd project; echo >data/a
+            "set -e; mkdir -p outside project/data; echo >outside/key; cd project; echo >data/a
              up() {{ mkdir -p $1/embedded; echo >$1/embedded/x; echo '{cluster}' >$1/cluster.json; }}
              {script}"
         );
@@ -124,11 +124,11 @@ mod tests {
             ("up .driftwood", ".", ".driftwood/"),
             ("up .driftwood", ".driftwood/embedded", ".driftwood/embedded"),
             ("up .driftwood; ln -s ../.driftwood/cluster.json data/b", "data", "data/b"),
-            ("ln -s ../../shared/key data/b", "data", "data/b"),
-            ("ln -s ../../shared data/b", "data", "data/b"),
-            ("ln -s ../shared linked", "linked", "linked"),
-            ("ln -s ../shared linked", "linked/.", "linked"),
-            ("ln -s .. linked", "linked/shared", "linked"),
+            ("ln -s ../../outside/key data/b", "data", "data/b"),
+            ("ln -s ../../outside data/b", "data", "data/b"),
+            ("ln -s ../outside linked", "linked", "linked"),
+            ("ln -s ../outside linked", "linked/.", "linked"),
+            ("ln -s .. linked", "linked/outside", "linked"),
             ("ln -s . data/b", "data", "data/b"),
         ] {
             let refusal = packed(script, files).expect_err(script);
@@ -140,6 +140,6 @@ mod tests {
     fn links_within_the_project_and_a_directory_that_the_manifest_names_are_packed() {
         let script = "up .; echo >b; ln -s ../b data/b; echo {} >data/cluster.json";
         assert_eq!(packed(script, "data").unwrap(), ["a", "b", "cluster.json"]);
-        assert_eq!(packed("", "../shared").unwrap(), ["key"]);
+        assert_eq!(packed("", "../outside").unwrap(), ["key"]);
     }
 }
