@@ -27,3 +27,6 @@ CPython 3.11's own tests of `queue`, `contextvars`, `sched`, `threading.local` a
 what 3.14 has changed or WASI lacks, on interrupting a thread that never waits, and on which object an unraisable exception names.
 
 **Cost.** `sleep` and `poll` always go through the scheduler, even with one thread. Not measured.
+
+**What a review found.** Keeping `__main__` alive lost what a file that was left open had buffered, so every file is now flushed at the end. And `reprlib` had kept the original
+`get_ident`, so that one thread's `repr` looked like recursion to another. Both have cases in those tests.

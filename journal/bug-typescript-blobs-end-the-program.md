@@ -14,3 +14,5 @@ never frees a `File`, or a compression stream that does not reach its end.
 **Cost.** Gzip in `fetch` and in the compression streams now runs in the interpreter, as `node:zlib` did already, and is slower;
 not measured. `fetch` asks for no compression. `structuredClone` of a Blob now throws. It used to give a copy that had lost its
 type.
+
+**What a review found.** The new parser of forms took a file for a text field if it could not read `filename`. It now throws, as Node.js does.

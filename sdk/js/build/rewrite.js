@@ -62,7 +62,7 @@ export function findEdits(source, { usesContext }) {
       case "ReturnStatement":
         return node.argument && visitResult(node.argument, owner);
       case "TryStatement":
-        if (node.handler) insert(node.handler.body.start + 1, RESTORE);
+        if (node.handler) restoreInHandler(node.handler);
         if (node.finalizer) insert(node.finalizer.start + 1, RESTORE);
         return children();
       case "ForOfStatement":
@@ -102,20 +102,42 @@ export function findEdits(source, { usesContext }) {
     surround(value.start, before, () => visit(value, owner), value.end, after);
   }
 
+  /** A pattern can run getters and defaults, so it is bound only once the context is back. */
+  function restoreInHandler({ param, body }) {
+    if (!param || param.type === "Identifier") return insert(body.start + 1, RESTORE);
+    insert(param.start, `__caught) { ${RESTORE} let `);
+    insert(param.end, " = (__caught");
+    insert(body.start, "; ");
+    insert(body.end, " }");
+  }
+
+  /** Likewise. Returns the statement that binds the loop's pattern, if it has one. */
+  function moveLoopPattern(left, owner) {
+    const first = edits.length;
+    visit(left, owner);
+    if ((left.declarations?.[0].id ?? left).type === "Identifier") return "";
+    const inner = edits.splice(first).map((edit) => ({ ...edit, at: edit.at - left.start }));
+    const pattern = applyEdits(source.slice(left.start, left.end), inner.sort(byPlace));
+    insert(left.start, "const __item ", left.end - left.start);
+    return left.declarations ? `${pattern} = __item; ` : `(${pattern} = __item); `;
+  }
+
   /** The loop awaits before each pass of its body, and once more as it ends in any way. */
   function visitForAwait({ left, right, body, end }, owner, start) {
     insert(start, "try { ");
-    visit(left, owner);
+    const binding = moveLoopPattern(left, owner);
     surround(right.start, " __driftwood.suspend(__driftwood.iterate(", () => visit(right, owner), right.end, `, ${ITERATING}), ${SAVE})`);
     const pause = `__driftwood.suspend(void 0, ${SAVE})`;
-    surround(body.start, `{ ${RESTORE} try { `, () => visit(body, owner), body.end, ` } finally { ${RESTORE} ${pause} } }`);
+    surround(body.start, `{ ${RESTORE} try { ${binding}`, () => visit(body, owner), body.end, ` } finally { ${RESTORE} ${pause} } }`);
     insert(end, ` } finally { ${RESTORE} }`);
   }
 
   visit(parse(source, { ecmaVersion: "latest", sourceType: "module", preserveParens: true }), null);
   // The sort is stable, which keeps edits at one place properly nested.
-  return edits.sort((one, other) => one.at - other.at);
+  return edits.sort(byPlace);
 }
+
+const byPlace = (one, other) => one.at - other.at;
 
 /** Code that a compiler has lowered for old engines knows `Promise` by another name. */
 function mayMakePromise({ type, callee, arguments: args }) {

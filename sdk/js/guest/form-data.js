@@ -5,6 +5,9 @@ import { URLSearchParams } from "whatwg-url-minimum";
 
 import { Blob, File } from "./blob.js";
 
+/** A parameter that could not be read might be the one that makes the part a file. */
+const DISPOSITION = /^form-data(?:\s*;\s*[\w*-]+=(?:"[^"]*"|[^;\s"]*))*\s*;?$/i;
+
 export class FormData {
   #entries = [];
 
@@ -129,7 +132,7 @@ function* parseMultipart(body, boundary) {
     const disposition = field("content-disposition") ?? "";
     const [name, plain, extended] = ["name", "filename", "filename*"].map((key) => parameter(disposition, key));
     const isTransformed = !/^(binary|[78]bit)$/i.test(field("content-transfer-encoding") ?? "binary");
-    if (name === undefined || isTransformed) throw malformed();
+    if (name === undefined || isTransformed || !DISPOSITION.test(disposition)) throw malformed();
     const filename = extended ? decodeURIComponent(extended.replace(/^utf-8'[^']*'/i, "")) : plain && unescaped(plain);
     const type = field("content-type") ?? "text/plain";
     yield [unescaped(name), filename === undefined ? content.toString() : new File([content], filename, { type })];

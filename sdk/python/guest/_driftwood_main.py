@@ -14,6 +14,9 @@ import _driftwood.threads
 import _driftwood.blocking
 
 import atexit
+import contextlib
+import gc
+import io
 import os
 import shutil
 import threading
@@ -54,6 +57,7 @@ class Run(exports.Run):
         for stream in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__):
             if stream is not None and not getattr(stream, "closed", False) and not succeeds(lambda: stream.flush()):
                 status = FLUSH_FAILED
+        flush_open_files()
         exit_with_code(status & 0xFF)
 
 
@@ -75,6 +79,14 @@ def run_main():
         succeeds(lambda: sys.excepthook(type(error), error, error.__traceback__))
         return 1
     return 0
+
+
+def flush_open_files():
+    """CPython does so as it frees them at its end. A program's end frees nothing."""
+    for it in gc.get_objects():
+        if issubclass(type(it), (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)):
+            with contextlib.suppress(Exception):
+                it.flush()
 
 
 def succeeds(step):

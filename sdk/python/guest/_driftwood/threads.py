@@ -8,6 +8,7 @@ import collections
 import functools
 import gc
 import itertools
+import reprlib
 import sys
 import types
 
@@ -268,6 +269,8 @@ builtin.replace(
     start_new=_start_new_thread,
     start_new_thread=_start_new_thread,
 )
+# These two were imported before, and have kept the originals.
+functools.RLock, reprlib.get_ident = _thread.RLock, _thread.get_ident
 sys.modules["_queue"] = types.ModuleType("_queue")
 vars(sys.modules["_queue"]).update(Empty=Empty, SimpleQueue=SimpleQueue)
 

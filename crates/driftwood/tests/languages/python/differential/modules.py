@@ -136,5 +136,9 @@ def case_clocks_count_from_the_start_of_the_program():
 
 
 def at_the_end():
+    global left_open
+    sys.stdout.flush()
+    left_open = open(sys.stdout.fileno(), "w", 4096, closefd=False)
+    left_open.write("this is flushed only as the program ends")
     sys.excepthook = lambda kind, error, trace: print("the hook was given", repr(error))
     raise KeyError("the end")

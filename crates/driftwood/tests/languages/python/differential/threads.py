@@ -14,6 +14,7 @@ import logging
 import math
 import pickle
 import queue
+import reprlib
 import selectors
 import sys
 import threading
@@ -353,6 +354,19 @@ def case_the_collector_stays_as_it_was_set():
     after = gc.isenabled()
     gc.enable()
     return inside, after, in_threads(1, lambda _: gc.isenabled()), gc.isenabled()
+
+
+def case_one_threads_repr_is_no_recursion_for_another():
+    both_inside = threading.Barrier(2)
+
+    class Shared:
+        @reprlib.recursive_repr()
+        def __repr__(self):
+            both_inside.wait(60)
+            return "whole"
+
+    shared = Shared()
+    return in_threads(2, lambda _: repr(shared))
 
 
 def case_a_thread_runs_once():

@@ -94,6 +94,12 @@ probeEach("form", {
     const whole = new Response(sampleForm());
     return new Response((await whole.arrayBuffer()).slice(0, -60), whole).formData();
   },
+  "with parameters that cannot be read": () => {
+    const headers = { "content-type": "multipart/form-data; boundary=b" };
+    const part = (rest) => `--b\r\nContent-Disposition: form-data; name="f"; ${rest}\r\n\r\nx\r\n--b--\r\n`;
+    const read = (rest) => new Response(part(rest), { headers }).formData().then(() => "read", (error) => error.name);
+    return Promise.all(['filename="y.txt"', 'filename = "y.txt"', 'filename="x\\"y.txt"'].map(read));
+  },
   "of another type": () => new Response("a=b").formData(),
 });
 

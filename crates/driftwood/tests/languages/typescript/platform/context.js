@@ -141,6 +141,20 @@ probe("context of a delegating generator is its caller's", async () => {
   return [await storage.run(1, () => outer.next()), await storage.run(2, () => outer.next()), await storage.run(3, () => outer.next())];
 });
 
+probe("context in the patterns of a loop and of a handler", () =>
+  storage.run("mine", async () => {
+    const seen = [];
+    for await (const { who = storage.getStore(), other = await 1 } of [{}, {}]) seen.push(who, other);
+    for await ([seen[4] = storage.getStore()] of [[]]);
+    try {
+      await Promise.reject({});
+    } catch ({ who = storage.getStore() }) {
+      seen.push(who);
+    }
+    return seen;
+  }),
+);
+
 probe("context is not left to the next job", async () => {
   // The build cannot rewrite this.
   const unseen = new Function("ready, look", "return (async () => (await ready, look()))()");
