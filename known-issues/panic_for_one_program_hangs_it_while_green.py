@@ -25,7 +25,7 @@ from support.cluster import Cluster
 from support.guests import guest
 from support.machine import need_root
 from support.paths import REPOSITORY
-from support.verdict import broken, held, say
+from support.verdict import broken, held, say, unsure
 from support.web import get
 
 PIDFD_GETFD = 438
@@ -40,7 +40,7 @@ def variant_number(name):
 def status(cpu_seconds):
     # No commands, blocked, no job, and one byte of memory.
     body = bytes([variant_number("Status"), 0, 1, 0, 0, 1]) + cpu_seconds + b"\0"
-    return struct.pack("<I", len(body)) + body
+    return struct.pack("<Q", len(body)) + body
 
 
 need_root("to borrow a socket with pidfd_getfd")
@@ -80,4 +80,6 @@ if "no answer" in stop or "timed out" in answer and not problems:
     )
 if panics and any("is down" in it for it in problems):
     broken("the panic ended the whole executor")
+if not panics and "is too long" in c.log(executor["name"]):
+    unsure("the frames were malformed: the worker's channel has changed")
 held("the program was restarted or ended, and could be stopped")
