@@ -3,8 +3,8 @@
 Promise 41: a program computes what the same source does natively.
 
 What shows: cookies are joined with a comma, errors with different causes are equal, the length of
-malformed hex is counted where Node estimates it, a body counts as used once it is locked, and a
-thenable that settles a subclass of Promise has no context.
+malformed hex is counted where Node estimates it, a body counts as used once it is locked, different
+Blobs are equal, and a thenable that settles a subclass of Promise has no context.
 
 Takes about 60 s.
 """
@@ -19,6 +19,7 @@ import { isDeepStrictEqual } from "node:util";
 
 console.log("cookies", new Headers([["cookie", "a"], ["cookie", "b"]]).get("cookie"));
 console.log("causes", isDeepStrictEqual(new Error("a", { cause: 1 }), new Error("a", { cause: 2 })));
+console.log("blobs", isDeepStrictEqual(new Blob(["a"]), new Blob(["bb"])));
 console.log("hex", Buffer.byteLength("zzzz", "hex"));
 
 const answer = new Response("text");
@@ -30,7 +31,7 @@ const storage = new AsyncLocalStorage();
 const thenable = { then: (settle) => settle(storage.getStore()) };
 storage.run("mine", () => new Subclass((settle) => settle(thenable)).then((it) => console.log("context", it)));
 """
-NODES = {"cookies": "a; b", "causes": "false", "hex": "2", "used": "false", "context": "mine"}
+NODES = dict(cookies="a; b", causes="false", blobs="false", hex="2", used="false", context="mine")
 
 if wrong := compare(project({"main.js": SOURCE}), NODES):
     broken("; ".join(wrong))
