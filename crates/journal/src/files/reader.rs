@@ -147,6 +147,7 @@ mod tests {
                     bytes[start..].fill(0);
                 }
             }
+            bytes.resize(SIZE_STEP_BYTES.try_into().unwrap(), 0);
             std::fs::write(dir.path().join(ENTRIES), bytes).unwrap();
             assert_eq!(Reader::open(dir.path()).unwrap().count_and_sync().unwrap(), count);
         }
