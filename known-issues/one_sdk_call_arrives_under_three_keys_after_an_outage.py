@@ -28,6 +28,8 @@ from support.waiting import until
 from support.web import header, read_head, serve
 
 OUTAGE_S, TIMEOUT_S = 19, 8
+# The call must come after the anchors have been declared dead, or it just fails with one of them.
+DELAY_S = 12
 keys = []
 
 
@@ -45,13 +47,13 @@ server = f"http://127.0.0.1:{serve(model)}"
 module = guest("openai-call")
 with Cluster() as c:
     c.deploy("app", module, f'[[egress]]\nto = "{server}"\nretry = "never"')
-    settings = [f"OPENAI_BASE_URL={server}", "DELAY=5", f"TIMEOUT={TIMEOUT_S}"]
+    settings = [f"OPENAI_BASE_URL={server}", f"DELAY={DELAY_S}", f"TIMEOUT={TIMEOUT_S}"]
     c.cli("start", "app", "--name", "p", *[f"--env={it}" for it in settings])
     if not until(lambda: "ready" in c.cli("logs", "p"), 60):
         unsure("the program did not start")
     c.kill("anchor-0")
     c.kill("anchor-1")
-    time.sleep(5 + OUTAGE_S)
+    time.sleep(DELAY_S + OUTAGE_S)
     say(f"after {OUTAGE_S} s without an anchor, the server has seen {len(keys)} requests")
     c.revive("anchor-0")
     if not until(lambda: "result:" in c.cli("logs", "p"), 60):
