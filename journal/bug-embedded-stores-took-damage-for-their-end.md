@@ -30,6 +30,5 @@ A bad block at the end of a ledger was noticed, but its log could then never be 
 **Cost.** A record is 8 bytes longer, and ledgers that an earlier build wrote cannot be read. Each call of the metadata store reads 16 bytes more, and each commit
 writes them. A read that reaches a ledger's end looks through the zeros after it, and creating a ledger takes one more sync. None of this was measured.
 
-**What it does not cover.** A power cut can lose the last seconds of `offsets` and `committed`. If a ledger's last blocks then turn to zeros too,
-with no sound record after them, or it is cut at a multiple of 256 KiB, the writes that were there look as if they had never been made. One block can hold dozens.
-So can the newest commits, if their files are lost. Telling those cases apart would take a second sync for every write.
+**What it did not cover.** A power cut could lose the last seconds of `offsets` and `committed`, and with them the evidence of damage at the very end.
+[A second sync for every write](bug-embedded-stores-stepped-back-after-a-power-cut.md) has since closed that.

@@ -1,7 +1,7 @@
 //! The backends that need no server: the contract, and what files make of a damaged disk.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use driftwood_encryption::{Keys, ciphertext_bytes};
@@ -54,6 +54,13 @@ fn damage(path: PathBuf, position: usize) {
     fs::write(path, bytes).unwrap();
 }
 
+/// Leaves the records as the only evidence of what was synced.
+fn empty_all_but_the_entries(ledger: &Path) {
+    for name in ["offsets", "acknowledged"] {
+        fs::write(ledger.join(name), []).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn offsets_lost_or_scrambled_by_a_power_cut_cost_nothing() {
     for offsets in [&[][..], &[0; 48], &[0xff; 21]] {
@@ -93,7 +100,7 @@ async fn damage_in_the_middle_does_not_shorten_the_log_even_without_the_offsets(
         commit(&mut writer, position..position + 1).await;
     }
     drop(writer);
-    fs::write(ledger.join("offsets"), []).unwrap();
+    empty_all_but_the_entries(&ledger);
     damage(ledger.join("entries"), 1);
     assert_eq!(journal.seal(LOG).await, Ok(positions(0..5)));
     assert!(matches!(journal.read(LOG, positions(0..5)).await, Err(Error::Corrupt(_))));
@@ -106,7 +113,7 @@ async fn a_file_that_is_cut_short_is_named_even_without_the_offsets_and_can_be_p
     let dir = tempfile::tempdir().unwrap();
     let (journal, ledger) = crashed(&dir).await;
     let sound = fs::read(ledger.join("entries")).unwrap();
-    fs::write(ledger.join("offsets"), []).unwrap();
+    empty_all_but_the_entries(&ledger);
     for bytes in [0, 100, 300] {
         fs::write(ledger.join("entries"), &sound[..bytes]).unwrap();
         let error = journal.seal(LOG).await.unwrap_err();
@@ -115,4 +122,35 @@ async fn a_file_that_is_cut_short_is_named_even_without_the_offsets_and_can_be_p
     // This lacks only zeros.
     fs::write(ledger.join("entries"), &sound[..10_000]).unwrap();
     assert_eq!(journal.seal(LOG).await, Ok(positions(0..5)));
+}
+
+#[tokio::test]
+async fn acknowledged_entries_that_turn_to_zeros_in_a_power_cut_still_count() {
+    let dir = tempfile::tempdir().unwrap();
+    let (journal, mut writer, ledger) = begun(&dir).await;
+    commit(&mut writer, 0..2).await;
+    let older = ["entries", "offsets"].map(|it| (it, fs::read(ledger.join(it)).unwrap()));
+    commit(&mut writer, 2..5).await;
+    drop(writer);
+    for (name, bytes) in older {
+        fs::write(ledger.join(name), bytes).unwrap();
+    }
+    assert_eq!(journal.seal(LOG).await, Ok(positions(0..5)));
+    assert!(matches!(journal.read(LOG, positions(2..5)).await, Err(Error::Corrupt(_))));
+    assert_holds(&journal, LOG, 0..2).await;
+}
+
+#[tokio::test]
+async fn a_ledger_whose_first_block_is_bad_is_sealed_and_its_later_entries_are_read() {
+    for file in ["entries", "acknowledged"] {
+        let dir = tempfile::tempdir().unwrap();
+        let (journal, mut writer, ledger) = begun(&dir).await;
+        commit(&mut writer, 0..200).await;
+        drop(writer);
+        let mut bytes = fs::read(ledger.join(file)).unwrap();
+        bytes.iter_mut().take(4096).for_each(|byte| *byte = 0);
+        fs::write(ledger.join(file), bytes).unwrap();
+        assert_eq!(journal.seal(LOG).await, Ok(positions(0..200)));
+        assert_holds(&journal, LOG, 150..200).await;
+    }
 }

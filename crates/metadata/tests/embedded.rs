@@ -78,13 +78,16 @@ async fn a_missing_file_is_reported_by_name_or_not_needed_and_nothing_is_written
     for (name, is_needed) in [
         ("commits/260", true),
         ("commits/200", false),
-        ("committed", false),
-        // From here on, it is as after a power cut: `committed` says nothing.
+        ("acknowledged/260", false),
+        // For these, only the other commits show how many there were.
         ("commits/258", true),
         ("snapshots/256", true),
     ] {
         let path = dir.path().join(name);
         fs::rename(&path, &lost_and_found).unwrap();
+        if name == "commits/258" || name == "snapshots/256" {
+            fs::remove_file(dir.path().join("acknowledged/260")).unwrap();
+        }
         let store = Files::open(dir.path()).unwrap();
         if is_needed {
             let error = store.commit(vec![put("a", "b", Expect::Absent)]).await.unwrap_err();
@@ -95,6 +98,23 @@ async fn a_missing_file_is_reported_by_name_or_not_needed_and_nothing_is_written
         }
         assert_eq!(read_number(&store, "count").await.unwrap().0, COMMITS, "{name}");
     }
+}
+
+#[tokio::test]
+async fn the_newest_commit_is_missed_even_if_its_writer_died_before_it_could_say_so() {
+    let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    for (dir, commits) in [(&dir, 2), (&other, 3)] {
+        let store = Files::open(dir.path()).unwrap();
+        for _ in 0..commits {
+            increment(&store).await.unwrap();
+        }
+    }
+    let newest = dir.path().join("commits/3");
+    fs::copy(other.path().join("commits/3"), &newest).unwrap();
+    assert_eq!(read_number(&Files::open(dir.path()).unwrap(), "count").await.unwrap().0, 3);
+    fs::remove_file(newest).unwrap();
+    let error = Files::open(dir.path()).unwrap().get("count").await.unwrap_err();
+    assert!(error.to_string().contains("commits/3 is missing"), "{error}");
 }
 
 struct Writer(Child);

@@ -1,22 +1,25 @@
 //! Ledgers in a directory that processes on one machine share.
 //!
 //! ```text
-//!   <log>-<index>/entries   the records (see `record`), then zeros up to a multiple of 256 KiB
-//!                 offsets   where each durable record starts; never synced, so only a hint
-//!                 open      empty; exists until the ledger is fenced
-//!                 length    the number of entries, in decimal; exists once that is settled
+//!   <log>-<index>/entries       the records (see `record`), then zeros up to a multiple of 256 KiB
+//!                 acknowledged  how many are durable, and a copy of the first (see `acknowledged`)
+//!                 offsets       where each durable record starts; never synced, so only a hint
+//!                 open          empty; exists until the ledger is fenced
+//!                 length        the number of entries, in decimal; exists once that is settled
 //! ```
 //!
 //! There are no locks, because a stopped process would hold one for ever. Order does the work:
 //!
 //! ```text
-//!   writer:  write ─▶ sync ─▶ `open` still there? ─▶ acknowledge
+//!   writer:  write ─▶ sync ─▶ `open` still there? ─▶ sync `acknowledged` ─▶ acknowledge
 //!   fencer:  remove `open` ─▶ count the records ─▶ sync ─▶ publish `length`, unless it exists
 //! ```
 //!
 //! If the writer saw `open`, its write came before the fencer's count. A deleted ledger has no
-//! `open` either, so a fence is never forgotten.
+//! `open` either, so a fence is never forgotten. Without the second sync, damage to the last records
+//! could not be told from a write that a power cut tore.
 
+mod acknowledged;
 mod reader;
 mod record;
 mod writer;
@@ -35,6 +38,7 @@ use self::writer::Writer;
 use crate::{Error, LedgerId, LedgerWriter, Ledgers};
 
 const ENTRIES: &str = "entries";
+const ACKNOWLEDGED: &str = "acknowledged";
 const OFFSETS: &str = "offsets";
 const OPEN: &str = "open";
 const LENGTH: &str = "length";

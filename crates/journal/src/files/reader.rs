@@ -8,7 +8,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use super::{ENTRIES, OFFSETS, SIZE_STEP_BYTES, if_exists, record};
+use super::acknowledged::Acknowledged;
+use super::{ACKNOWLEDGED, ENTRIES, OFFSETS, SIZE_STEP_BYTES, if_exists, record};
 
 const BUFFER_BYTES: usize = 128 << 10;
 const OFFSET_BYTES: u64 = 8;
@@ -16,8 +17,11 @@ const OFFSET_BYTES: u64 = 8;
 pub struct Reader {
     entries: BufReader<File>,
     offsets: Option<File>,
-    /// How many entries have offsets. They were all synced, so none of them can be torn.
+    acknowledged: Option<Acknowledged>,
+    /// How many entries have offsets.
     indexed: u64,
+    /// How many are known to have been synced, so that none of them can be torn.
+    synced: u64,
     /// The number of the entry that `entries` is at.
     next: u64,
 }
@@ -34,17 +38,21 @@ impl Reader {
         let offsets = if_exists(File::open(dir.join(OFFSETS)))?;
         let size = offsets.as_ref().map(File::metadata).transpose()?.map_or(0, |it| it.len());
         let indexed = size / OFFSET_BYTES;
+        let acknowledged = if_exists(File::open(dir.join(ACKNOWLEDGED)))?.map(Acknowledged);
+        let synced = acknowledged.as_ref().map_or(0, Acknowledged::count).max(indexed);
         let named =
             |error: io::Error| io::Error::new(error.kind(), format!("`{ENTRIES}`: {error}"));
         let entries = File::open(dir.join(ENTRIES)).map_err(named)?;
         let entries = BufReader::with_capacity(BUFFER_BYTES, entries);
-        Ok(Self { entries, offsets, indexed, next: 0 })
+        Ok(Self { entries, offsets, acknowledged, indexed, synced, next: 0 })
     }
 
-    pub fn read(mut self, wanted: Range<u64>) -> io::Result<Vec<Bytes>> {
+    pub fn read(mut self, mut wanted: Range<u64>) -> io::Result<Vec<Bytes>> {
+        let copy = self.acknowledged.as_mut().filter(|_| wanted.contains(&0));
+        let mut found = Vec::from_iter(copy.and_then(Acknowledged::first_entry));
+        wanted.start += found.len() as u64;
         self.skip_towards(wanted.start)?;
-        let mut found = Vec::new();
-        while self.next < wanted.end {
+        while self.next.max(wanted.start) < wanted.end {
             match self.step()? {
                 Step::Entry(entry) if self.next > wanted.start => found.push(entry),
                 Step::Damaged(lost) if lost.end > wanted.start => {
@@ -115,7 +123,7 @@ impl Reader {
         let mut later =
             record::search(&rest, number).filter(|(_, it)| it.number > number).peekable();
         let resumed = later.peek().map(|(offset, it)| (at + *offset as u64, it.number));
-        if number >= self.indexed && !later.any(|(_, it)| it.synced > number) {
+        if number >= self.synced && !later.any(|(_, it)| it.synced > number) {
             return Ok(Step::End);
         }
         // A live writer may have got to it only just now.
@@ -124,7 +132,7 @@ impl Reader {
             self.next += 1;
             return Ok(Step::Entry(entry));
         }
-        let (offset, next) = resumed.unwrap_or((at + rest.len() as u64, self.indexed));
+        let (offset, next) = resumed.unwrap_or((at + rest.len() as u64, self.synced));
         self.entries.seek(SeekFrom::Start(offset))?;
         self.next = next;
         Ok(Step::Damaged(number..next))

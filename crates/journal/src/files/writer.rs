@@ -1,4 +1,4 @@
-//! Appending to a ledger's file from a thread of its own: one sync for all that has queued up.
+//! Appending to a ledger's file from a thread of its own: two syncs for all that has queued up.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -12,7 +12,10 @@ use bytes::Bytes;
 use tokio::sync::mpsc as async_mpsc;
 use tracing::warn;
 
-use super::{ENTRIES, OFFSETS, OPEN, SIZE_STEP_BYTES, create_dir_durably, record, sync_dir};
+use super::acknowledged::Acknowledged;
+use super::{
+    ACKNOWLEDGED, ENTRIES, OFFSETS, OPEN, SIZE_STEP_BYTES, create_dir_durably, record, sync_dir,
+};
 use crate::{LedgerEvent, LedgerWriter};
 
 /// A group stops taking entries at this size.
@@ -32,6 +35,7 @@ impl Writer {
             |name| File::options().write(true).create(true).truncate(false).open(dir.join(name));
         let appender = Appender {
             entries: create(ENTRIES)?,
+            acknowledged: Acknowledged(create(ACKNOWLEDGED)?),
             offsets: create(OFFSETS)?,
             open: create(OPEN).map(|_| dir.join(OPEN))?,
             count: 0,
@@ -66,6 +70,7 @@ impl LedgerWriter for Writer {
 
 struct Appender {
     entries: File,
+    acknowledged: Acknowledged,
     offsets: File,
     open: PathBuf,
     count: u64,
@@ -80,6 +85,7 @@ impl Appender {
             records.clear();
             offsets.clear();
             let synced = self.count;
+            let header = (synced == 0).then(|| first.clone());
             for entry in std::iter::once(first).chain(queue.try_iter()) {
                 offsets.extend((self.end + records.len() as u64).to_le_bytes());
                 record::encode(self.count, synced, &entry, &mut records);
@@ -89,17 +95,23 @@ impl Appender {
                 }
             }
             // After a failed sync nothing is known about the file, so it is never tried again.
-            let event = self.commit(&mut records, &offsets).unwrap_or_else(|error| {
-                warn!(ledger = ?self.open.parent(), %error, "cannot append");
-                LedgerEvent::Broken
-            });
+            let event =
+                self.commit(&mut records, &offsets, header.as_deref()).unwrap_or_else(|error| {
+                    warn!(ledger = ?self.open.parent(), %error, "cannot append");
+                    LedgerEvent::Broken
+                });
             if report.blocking_send(event).is_err() || event != LedgerEvent::Durable(self.count) {
                 return;
             }
         }
     }
 
-    fn commit(&mut self, records: &mut Vec<u8>, offsets: &[u8]) -> io::Result<LedgerEvent> {
+    fn commit(
+        &mut self,
+        records: &mut Vec<u8>,
+        offsets: &[u8],
+        header: Option<&[u8]>,
+    ) -> io::Result<LedgerEvent> {
         let start = self.end;
         self.end += records.len() as u64;
         // A sync that gives a file more blocks must also commit the file system's own journal. Writing
@@ -114,6 +126,7 @@ impl Appender {
         if !self.open.try_exists()? {
             return Ok(LedgerEvent::Fenced);
         }
+        self.acknowledged.save(self.count, header)?;
         self.offsets.write_all(offsets)?;
         Ok(LedgerEvent::Durable(self.count))
     }

@@ -7,7 +7,7 @@
 //! ```text
 //! commits/N      the Nth change; linked into place complete and synced
 //! snapshots/N    the whole table after N commits
-//! committed      the number of some commit that is durable; never synced, so only a lower bound
+//! acknowledged/N empty; made and synced once commit N is durable, before anyone is told of that
 //! scratch/       files being written
 //! ```
 //!
@@ -19,7 +19,6 @@
 //! A file that has been lost would look like the end of the sequence too. So a reader first notes how
 //! many commits there are sure to be, and reports the one that keeps it from getting that far.
 
-mod lower_bound;
 mod numbered_dir;
 
 use std::path::Path;
@@ -29,7 +28,6 @@ use std::{fs, io};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use self::lower_bound::LowerBound;
 use self::numbered_dir::{NumberedDir, Staged};
 use crate::op::{validate_commit, validate_key};
 use crate::table::Table;
@@ -104,7 +102,7 @@ impl Metadata for Files {
 struct Replica {
     commits: NumberedDir,
     snapshots: NumberedDir,
-    committed: LowerBound,
+    acknowledged: NumberedDir,
     table: Table,
 }
 
@@ -114,8 +112,8 @@ impl Replica {
         fs::create_dir_all(&scratch)?;
         Ok(Self {
             commits: NumberedDir::open(dir.join("commits"), scratch.clone())?,
-            snapshots: NumberedDir::open(dir.join("snapshots"), scratch)?,
-            committed: LowerBound::open(&dir.join("committed"))?,
+            snapshots: NumberedDir::open(dir.join("snapshots"), scratch.clone())?,
+            acknowledged: NumberedDir::open(dir.join("acknowledged"), scratch)?,
             table: Table::default(),
         })
     }
@@ -131,7 +129,7 @@ impl Replica {
         let mut table = std::mem::take(&mut self.table);
         let known = table.commits();
         let listed = if known == 0 { self.commits.newest()? } else { None };
-        let at_least = self.committed.get().max(listed.unwrap_or(0));
+        let at_least = self.acknowledged.newest()?.max(listed).unwrap_or(0);
         loop {
             let from = table.commits();
             while let Some(change) = self.commits.read(table.commits() + 1)? {
@@ -147,11 +145,23 @@ impl Replica {
             return Err(self.missing(table.commits() + 1, at_least));
         }
         if table.commits() != known {
-            // The writer may not have synced its link yet, and what is read must not be lost.
-            self.commits.sync()?;
+            // The writer may not have got this far yet, and what is read must not be lost.
+            self.acknowledge(table.commits())?;
         }
         self.table = table;
         Ok(&self.table)
+    }
+
+    /// Makes commit `number` durable, and then the fact that it is, so that its loss would be noticed.
+    /// Unlike a number in a file, the newest name cannot be set back by a process that was paused.
+    fn acknowledge(&self, number: u64) -> io::Result<()> {
+        self.commits.sync()?;
+        if self.acknowledged.newest()? >= Some(number) {
+            return self.acknowledged.sync();
+        }
+        self.acknowledged.touch(number)?;
+        self.acknowledged.sync()?;
+        self.acknowledged.delete_through(number - 1)
     }
 
     fn missing(&self, number: u64, newest: u64) -> io::Error {
@@ -189,8 +199,7 @@ impl Replica {
                     "this process was paused for too long during a commit",
                 ));
             }
-            self.commits.sync()?;
-            self.committed.set(number);
+            self.acknowledge(number)?;
             self.table.apply(change);
             if number.is_multiple_of(SNAPSHOT_EVERY) {
                 self.compact()?;

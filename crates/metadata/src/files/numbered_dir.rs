@@ -56,6 +56,12 @@ impl NumberedDir {
         }
     }
 
+    /// Gives the name `number` to an empty file, which is never read.
+    pub fn touch(&self, number: u64) -> io::Result<()> {
+        let path = self.path(number);
+        File::create(&path).map(drop).map_err(at(&path))
+    }
+
     /// Makes every name published so far durable.
     pub fn sync(&self) -> io::Result<()> {
         File::open(&self.dir).and_then(|dir| dir.sync_all()).map_err(at(&self.dir))
