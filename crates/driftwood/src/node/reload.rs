@@ -76,7 +76,7 @@ pub fn follow(credentials: Option<&Credentials>, period: Duration) -> anyhow::Re
     on_hangup(period, move || Ok(credentials.iter().try_for_each(Credentials::reload)?))
 }
 
-/// For a process that is to become a Java server, which would end. Those watch their files.
+/// For a process that is to become a Java server, which would end. Those look at their files.
 pub fn ignore_hangups() {
     // SAFETY: this installs no handler.
     unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };

@@ -8,6 +8,7 @@ use anyhow::Result;
 use driftwood_lab::certificate::Certificate;
 use driftwood_lab::{Cluster, Load, Node, Options, Role, Workload, wait};
 use driftwood_tls::{Authority, Credentials, Roles};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Signal, kill_process};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -65,6 +66,30 @@ fn users_are_shown_a_renewed_certificate_but_never_a_broken_one_and_nobody_is_dr
     load.wait_until_served()?;
     assert_eq!(load.finish()?.reconnects, 0);
     Ok(())
+}
+
+/// As a mounted secret is renewed, which tells nobody who watches the old files.
+#[test]
+fn a_metadata_node_shows_the_certificate_of_a_folder_that_was_replaced_whole() -> Result<()> {
+    let cluster = cluster().replicated(true).tls(true).up()?;
+    let (certs, node) = (cluster.dir().join("certs"), cluster.node("metadata-0")?);
+    let (dir, next) = (certs.join(&node.name), certs.join("next"));
+    Authority::open(&certs)?.issue(&["localhost", "127.0.0.1"], Roles::ALL, &next)?;
+    renameat_with(CWD, &next, CWD, &dir, RenameFlags::EXCHANGE)?;
+    let renewed = CertificateDer::from_pem_file(dir.join("node.pem"))?;
+    let member = Credentials::load(&dir)?;
+    let shows_it = |port| {
+        wait::until(&format!("it to show on port {port}"), || {
+            let shown = shown_at(port, member.connector().config());
+            Ok(shown.is_ok_and(|shown| shown == renewed))
+        })
+    };
+    shows_it(node.ports[0])?;
+    shows_it(node.ports[2])?;
+
+    // Its peers must still be able to hold an election.
+    std::fs::write(dir.join("node.pem"), "half a file")?;
+    shows_it(node.ports[2])
 }
 
 #[test]

@@ -38,9 +38,8 @@ const TLS_SETTINGS: &str = "\
 # With no clientPort and no port unification, nothing answers plaintext.
 serverCnxnFactory=org.apache.zookeeper.server.NettyServerCnxnFactory
 sslQuorum=true
-# It watches its certificates' files, in place of reading them on SIGHUP.
-sslQuorumReloadCertFiles=true
-client.certReload=true";
+# It looks at its certificates' files for each connection, in place of reading them on SIGHUP.
+ssl.quorum.context.supplier.class=driftwood.QuorumCertificates";
 
 /// What depends on the size of the tree, which the operator implies by the size of the heap.
 struct Scale {
