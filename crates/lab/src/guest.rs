@@ -49,8 +49,16 @@ pub fn build_project(client: &Client, project: &str) -> Result<PathBuf> {
 
 /// Builds a Go package, given relative to the repository, as a WASI 0.1 module.
 pub fn build_wasm(package: &str) -> Result<PathBuf> {
+    let sdk = repository().join("sdk/go");
+    // One caller at a time puts the tool into Go's cache, where it cannot be run while it is written.
+    let lock = File::create(scratch()?.join("wasm-build.lock"))?;
+    lock.lock()?;
+    // The build reports what is wrong with Go.
+    _ = Command::new("go").current_dir(&sdk).args(["tool", "-n", "wasm-build"]).output();
+    drop(lock);
+
     let mut go = Command::new("go");
-    go.current_dir(repository().join("sdk/go"));
+    go.current_dir(sdk);
     build(go.args(["tool", "wasm-build"]).arg(repository().join(package)), package, "wasm")
 }
 

@@ -7,8 +7,8 @@ use anyhow::Context;
 use driftwood_runtime::{Files, attach_files};
 
 use super::embedded::{GO_SDK, JS_SDK, JS_TOOLCHAIN};
-use super::sdk;
 use super::tool::{GO, NODE, NPM, run};
+use super::{lock, sdk};
 use crate::report::Help;
 
 /// Where the SDKs' build scripts leave their result.
@@ -22,7 +22,9 @@ const NPM_FLAGS: [&str; 4] =
 pub fn go(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     GO.require()?;
     let output = work.join("module.wasm");
-    let mut go = GO.command(&sdk::unpack("go", &[], GO_SDK, |_| Ok(()))?);
+    let sdk = sdk::unpack("go", &[], GO_SDK, |_| Ok(()))?;
+    cache_go_tool(&sdk)?;
+    let mut go = GO.command(&sdk);
     go.args(["tool", "wasm-build"]).arg(dir);
     if !dir.join("vendor").exists() {
         // Adds to go.mod whatever the source has come to import.
@@ -34,6 +36,13 @@ pub fn go(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
         }
         built => built.map(|()| output),
     }
+}
+
+/// Go writes a tool into its cache in place, and a file that is open for writing cannot be run. So
+/// builds that found it missing together would fail each other with "text file busy".
+fn cache_go_tool(sdk: &Path) -> anyhow::Result<()> {
+    let _one_at_a_time = lock(sdk)?;
+    run(GO.command(sdk).args(["tool", "-n", "wasm-build"]))
 }
 
 pub fn typescript(dir: &Path, main: &str, work: &Path) -> anyhow::Result<PathBuf> {

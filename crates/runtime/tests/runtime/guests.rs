@@ -56,8 +56,14 @@ pub fn map(artifact: &Path) -> Code {
 
 /// Builds a Go package, given relative to the guests' sources, as `driftwood build` would.
 pub fn go(package: &str) -> Vec<u8> {
+    let sdk = sources().join("../../../../sdk/go");
+    // A tool cannot be run while another test is still writing it into Go's cache.
+    let caching = lock("wasm-build");
+    Command::new("go").current_dir(&sdk).args(["tool", "-n", "wasm-build"]).output().unwrap();
+    drop(caching);
+
     let mut go = Command::new("go");
-    go.current_dir(sources().join("../../../../sdk/go"));
+    go.current_dir(sdk);
     go_output(go.args(["tool", "wasm-build"]).arg(sources().join(package)), package)
 }
 

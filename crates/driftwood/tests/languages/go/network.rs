@@ -89,3 +89,30 @@ fn a_go_that_was_downloaded_into_the_module_cache_can_build() -> Result<()> {
     let mut build = project.driftwood();
     output(build.args(["build", APP]).env("GOROOT", root).env("GOMODCACHE", cache.path())).map(drop)
 }
+
+/// The real race is lost once in some 700 builds, so this `go` is slow to cache the tool.
+#[test]
+fn builds_that_start_together_do_not_run_a_tool_that_is_still_being_cached() -> Result<()> {
+    let (dir, real) = (tempfile::tempdir()?, installed_go()?.join("bin/go"));
+    let script = format!(
+        r#"#!/bin/sh
+        if [ "$1" = tool ] && [ ! -e "$0.cached" ]; then
+            mkdir "$0.writing" || {{ echo text file busy >&2; exit 1; }}
+            sleep 2
+            touch "$0.cached"
+        fi
+        exec {real:?} "$@""#
+    );
+    // By another process, since a child that another test forks would hold our descriptor open.
+    let install = r#"printf %s "$0" >go && chmod +x go"#;
+    output(Command::new("sh").current_dir(&dir).args(["-c", install, &script]))?;
+    let path = format!("{}:{}", dir.path().display(), std::env::var("PATH")?);
+    let build = || {
+        let project = Project::copy_of(CHECKS)?;
+        output(project.driftwood().args(["build", APP]).env("PATH", &path)).map(drop)
+    };
+    thread::scope(|scope| {
+        let other = scope.spawn(build);
+        build().and(other.join().unwrap())
+    })
+}
