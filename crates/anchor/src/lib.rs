@@ -15,6 +15,7 @@
 //! disk: a restarted anchor is a new boot, and its streams are gone. One that is replaced in place
 //! makes a `handover` instead, and stays the same boot.
 
+mod budget;
 mod egress;
 mod handover;
 mod hub;
@@ -35,6 +36,7 @@ mod switchboard;
 mod trust;
 mod wire;
 
+pub use budget::REQUEST_BYTES_DEFAULT;
 pub use handover::{Arrivals, Departures, Frozen, Handover};
 pub use ingress::{Proxies, PublicUrl};
 pub use linger::LINGER_DEFAULT;
@@ -44,5 +46,4 @@ pub use outside::OutsideTcp;
 pub use reserved::{FilteredTcp, Reserved};
 pub use scheduler::paced_runtime;
 pub use site::Domain;
-pub use switchboard::REQUEST_BYTES_DEFAULT;
 pub use trust::Trust;

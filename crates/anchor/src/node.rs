@@ -21,9 +21,9 @@ use crate::egress::Upstreams;
 use crate::handover::{Frozen, Handover, Stage};
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
-use crate::switchboard::{Phase, REQUEST_BYTES_DEFAULT};
+use crate::switchboard::Phase;
 use crate::{
-    Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, Trust, ingress, link,
+    Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Trust, ingress, link,
 };
 
 /// How often to ask the controller whether programs that peers are waiting for have ended.
@@ -70,7 +70,8 @@ pub struct Options {
     pub proxies: Vec<Proxies>,
     /// How long a peer may take no output at all, once its program has finished with it.
     pub linger: Duration,
-    /// The memory that all programs share for requests that have not been sent yet.
+    /// The memory that all programs share for requests that have not been sent yet. They share as much
+    /// again for the bytes that wait in their streams.
     pub request_bytes: usize,
 }
 

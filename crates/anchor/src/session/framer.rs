@@ -58,6 +58,23 @@ impl Framer {
         outbox.append(&mut self.partial);
     }
 
+    pub fn gathered_bytes(&self) -> usize {
+        self.partial.len()
+    }
+
+    /// Treats the present frame as one that is too long to hold.
+    pub fn stop_gathering(&mut self, outbox: &mut Vec<u8>) {
+        if let Some(header) = self.header(&[]) {
+            self.begin_passing(header, outbox);
+        }
+    }
+
+    fn begin_passing(&mut self, header: Header, outbox: &mut Vec<u8>) {
+        self.closed |= header.opcode == CLOSE;
+        self.passing_bytes = header.frame_bytes - self.partial.len();
+        outbox.extend(std::mem::take(&mut self.partial));
+    }
+
     fn pass(&mut self, bytes: &[u8], outbox: &mut Vec<u8>) -> usize {
         let count = self.passing_bytes.min(bytes.len());
         outbox.extend_from_slice(&bytes[..count]);
@@ -79,9 +96,7 @@ impl Framer {
             self.partial.extend_from_slice(bytes);
             return bytes.len();
         }
-        outbox.extend(std::mem::take(&mut self.partial));
-        self.closed |= header.opcode == CLOSE;
-        self.passing_bytes = missing;
+        self.begin_passing(header, outbox);
         self.pass(bytes, outbox)
     }
 

@@ -15,7 +15,7 @@ mod reuse;
 
 use driftwood_http::websocket::{self, frame};
 use driftwood_http::{Body, Malformed, Notice, Request, ResponseReader, StatusCode};
-use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
+use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES, WINDOW_BYTES_MIN};
 use framer::Framer;
 use pings::{Piece, PingFilter};
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,9 @@ use serde::{Deserialize, Serialize};
 use crate::site::Site;
 use crate::switchboard::{Demand, Output, Stream};
 
-/// Twice the window, so that pings are still found behind input that a stalled program leaves.
 const INPUT_BYTES_MAX: usize = 2 * WINDOW_BYTES;
+/// A ping can be found only by reading all that a stalled program has left before it.
+const WEBSOCKET_INPUT_BYTES_MAX: usize = 64 << 20;
 /// Bounds what a client may send before its upgrade is answered, and the pongs that it leaves unread.
 const UNASKED_BYTES_MAX: usize = 64 << 10;
 const PULL_BYTES: usize = 64 << 10;
@@ -108,7 +109,11 @@ impl Session {
             }
             _ => self.pong_bytes,
         };
-        unasked_bytes < UNASKED_BYTES_MAX && stream.demand(INPUT_BYTES_MAX) != Demand::Full
+        let limit_bytes = match self.stage {
+            Stage::WebSocket(..) => WEBSOCKET_INPUT_BYTES_MAX,
+            _ => INPUT_BYTES_MAX,
+        };
+        unasked_bytes < UNASKED_BYTES_MAX && stream.demand(limit_bytes) != Demand::Full
     }
 
     pub fn handle_input(&mut self, bytes: &[u8], stream: &mut Stream) {
@@ -143,10 +148,23 @@ impl Session {
         stream.end(ending);
     }
 
-    /// Fills an empty outbox from the stream. Returns whether the stream may hold more.
+    /// Fills an empty outbox from the stream. Returns whether to call it again once that is written.
     ///
     /// It takes one slice at most, even if none of that is for the peer: the anchor's lock is held.
     pub fn pull(&mut self, stream: &mut Stream) -> bool {
+        let has_more = self.pull_slice(stream);
+        let mut gathered_bytes = 0;
+        if let Stage::WebSocket(_, framer) = &mut self.stage {
+            if !stream.may_hold(framer.gathered_bytes()) {
+                framer.stop_gathering(&mut self.outbox);
+            }
+            gathered_bytes = framer.gathered_bytes();
+        }
+        stream.set_unwritten_bytes(self.outbox.len() + gathered_bytes);
+        has_more || self.outbox.len() >= WINDOW_BYTES_MIN
+    }
+
+    fn pull_slice(&mut self, stream: &mut Stream) -> bool {
         let mut has_pulled = false;
         while self.shutdown.is_none() {
             if let Stage::Answering { answer, next: Some(_), .. } = &self.stage

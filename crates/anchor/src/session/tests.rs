@@ -1,8 +1,11 @@
+use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::{Boot, Frame, Offset, ProgramId, Serial};
 use proptest::prelude::*;
 
 use super::frame::{BINARY, CLOSE, CONTINUATION, Header, PING, PONG, TEXT};
 use super::framer::WHOLE_FRAME_BYTES_MAX;
 use super::*;
+use crate::switchboard::{LinkId, Switchboard};
 
 const FIN: u8 = 0x80;
 const RSV1: u8 = 0x40;
@@ -73,6 +76,48 @@ fn a_frame_too_long_to_hold_streams_out_and_is_never_interrupted() {
     assert_eq!(outbox, frame[..100]);
     framer.push(&frame[100..], &mut outbox);
     assert!(outbox == [frame, unmasked(FIN | PONG, b"?")].concat());
+}
+
+#[test]
+fn frames_that_a_program_never_finishes_are_held_back_only_within_its_share() {
+    const BUDGET_BYTES: usize = 16 << 20;
+    let (mut board, program, link) = (Switchboard::new(BUDGET_BYTES), ProgramId(1), LinkId(1));
+    board.allow(&[Boot(1)]);
+    assert!(board.open_link(link, Boot(1)));
+    let (epoch, app, max_delay_ms, holdings) = Default::default();
+    board.handle_message(link, ToAnchor::Attach { program, epoch, app, max_delay_ms, holdings });
+
+    let frame = unmasked(FIN | BINARY, &vec![7; 2 << 20]);
+    let (most, last) = frame.split_at(frame.len() - 1);
+    let write = |board: &mut Switchboard, user: &mut (_, _, Session, Vec<u8>), bytes: &[u8]| {
+        let (serial, slot, session, received) = user;
+        for piece in bytes.chunks(PULL_BYTES) {
+            let offset = Offset((received.len() + gathered_bytes(session)) as u64);
+            let data = Frame::Data { offset, bytes: piece.to_vec().into() };
+            board.handle_message(link, ToAnchor::Frame(program, *serial, data));
+            while {
+                let again = board.with(*slot, |stream| session.pull(stream));
+                received.extend(session.outbox());
+                session.handle_written(session.outbox().len());
+                again
+            } {}
+        }
+    };
+    let mut users = Vec::from_iter((1..=16).map(|number| {
+        let stage = Stage::WebSocket(PingFilter::new(false), Framer::default());
+        let session = Session { stage, ..Session::raw() };
+        (Serial::Ingress(number), board.connect(program).unwrap(), session, Vec::new())
+    }));
+    users.iter_mut().for_each(|user| write(&mut board, user, most));
+    let held = Vec::from_iter(users.iter().map(|(.., received)| most.len() - received.len()));
+    assert!(held[0] == most.len() && held.iter().sum::<usize>() < BUDGET_BYTES / 2);
+    users.iter_mut().for_each(|user| write(&mut board, user, last));
+    assert!(users.iter().all(|(.., received)| *received == frame));
+}
+
+fn gathered_bytes(session: &Session) -> usize {
+    let Stage::WebSocket(_, framer) = &session.stage else { return 0 };
+    framer.gathered_bytes()
 }
 
 #[test]

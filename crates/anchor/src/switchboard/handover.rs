@@ -56,10 +56,12 @@ impl Switchboard {
                 program.streams.insert(stream.serial, *slot);
             }
             if stream.charged_bytes > 0 {
-                self.budget.hold(stream.program, &program.app, stream.charged_bytes);
+                self.requests.hold(stream.program, &program.app, stream.charged_bytes);
             }
         }
+        let slots: Vec<_> = streams.iter().map(|(slot, _)| *slot).collect();
         self.streams = streams.into_iter().map(|(slot, stream)| (slot.0, stream)).collect();
+        slots.into_iter().for_each(|slot| self.count_buffers(slot));
         true
     }
 }

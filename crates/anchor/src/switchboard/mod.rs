@@ -5,7 +5,6 @@
 
 mod access;
 mod attach;
-mod budget;
 mod gathering;
 mod handover;
 mod links;
@@ -16,8 +15,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use budget::Budget;
-pub use budget::REQUEST_BYTES_DEFAULT;
 use driftwood_protocol::control::{Access, UrlId};
 use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
@@ -28,6 +25,8 @@ use links::Links;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 pub use stream::{Demand, Output, Stream};
+
+use crate::budget::Budget;
 
 /// The most users, and the most egress streams, that one program may have here.
 const STREAMS_PER_PROGRAM_MAX: usize = 4096;
@@ -106,13 +105,16 @@ pub struct Switchboard {
     streams: Slab<Stream>,
     phase: Phase,
     sockets: usize,
-    budget: Budget,
+    requests: Budget,
+    /// Apart from `requests`, so that input which piles up in a stall gets no effect refused.
+    buffers: Budget,
 }
 
 impl Switchboard {
-    /// Its programs share `request_bytes` for their requests.
+    /// Its programs share `request_bytes` for their requests, and as much for their streams' buffers.
     pub fn new(request_bytes: usize) -> Self {
-        Self { budget: Budget::new(request_bytes), ..Self::default() }
+        let [requests, buffers] = [request_bytes; 2].map(Budget::of_memory);
+        Self { requests, buffers, ..Self::default() }
     }
 }
 
@@ -367,7 +369,11 @@ impl Switchboard {
     }
 
     pub fn with<T>(&mut self, slot: Slot, act: impl FnOnce(&mut Stream) -> T) -> T {
-        let result = act(&mut self.streams[slot.0]);
+        let stream = &mut self.streams[slot.0];
+        // While a program holds anything, the budget knows its app.
+        stream.room_bytes =
+            (stream.counted_bytes > 0).then(|| self.buffers.room(stream.program, ""));
+        let result = act(stream);
         self.after_change(slot);
         result
     }
@@ -377,8 +383,8 @@ impl Switchboard {
         let stream = &mut self.streams[slot.0];
         let app = self.programs.get(&stream.program).map_or("", |program| &program.app);
         if bytes <= stream.charged_bytes {
-            self.budget.give_back(stream.program, stream.charged_bytes - bytes);
-        } else if !self.budget.take(stream.program, app, bytes - stream.charged_bytes) {
+            self.requests.give_back(stream.program, stream.charged_bytes - bytes);
+        } else if !self.requests.take(stream.program, app, bytes - stream.charged_bytes) {
             return false;
         }
         stream.charged_bytes = bytes;
@@ -435,9 +441,22 @@ impl Switchboard {
         self.after_change(slot);
     }
 
+    fn count_buffers(&mut self, slot: Slot) {
+        let stream = &mut self.streams[slot.0];
+        let bytes = stream.excess_bytes();
+        let before = std::mem::replace(&mut stream.counted_bytes, bytes);
+        if bytes < before {
+            self.buffers.give_back(stream.program, before - bytes);
+        } else if bytes > before {
+            let app = self.programs.get(&stream.program).map_or("", |program| &program.app);
+            self.buffers.hold(stream.program, app, bytes - before);
+        }
+    }
+
     /// Must follow every change to a stream. Queues it on its link if it has frames to send, and
     /// frees it once both the program and the socket are done with it.
     fn after_change(&mut self, slot: Slot) {
+        self.count_buffers(slot);
         let stream = &mut self.streams[slot.0];
         if stream.orphaned {
             let program = self.programs.entry(stream.program).or_default();

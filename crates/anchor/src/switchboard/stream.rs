@@ -7,7 +7,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use driftwood_protocol::stream::{
-    ACK_BYTES, Ending, Failure, Progress, Receiver, Sender, Violation, WINDOW_BYTES,
+    ACK_BYTES, Ending, Failure, Progress, Receiver, Sender, Violation, WINDOW_BYTES, WINDOW_BYTES_MIN,
 };
 use driftwood_protocol::{Frame, ProgramId, Serial};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,14 @@ pub struct Stream {
     pub(super) awaits_tick: bool,
     /// Its share of the budget for buffered requests.
     pub(super) charged_bytes: usize,
+    /// Its share of the budget for buffers, and if it has any, what is left of its program's.
+    #[serde(skip)]
+    pub(super) counted_bytes: usize,
+    #[serde(skip)]
+    pub(super) room_bytes: Option<usize>,
+    /// Output that has been consumed, and that the socket has yet to take.
+    #[serde(skip)]
+    unwritten_bytes: usize,
     input: Sender,
     input_changed: bool,
     gathering: Gathering,
@@ -81,9 +89,18 @@ impl Stream {
     pub fn demand(&self, limit_bytes: usize) -> Demand {
         match self.input.kept_bytes() {
             _ if !self.input.is_open() => Demand::Gone,
-            kept if kept < limit_bytes => Demand::More,
+            kept if kept < limit_bytes && self.may_hold(kept) => Demand::More,
             _ => Demand::Full,
         }
+    }
+
+    /// Whether a buffer of `bytes` may grow. It must leave as much for the program's other streams.
+    pub fn may_hold(&self, bytes: usize) -> bool {
+        bytes < WINDOW_BYTES_MIN || self.room_bytes.is_none_or(|room| bytes < room)
+    }
+
+    pub fn set_unwritten_bytes(&mut self, bytes: usize) {
+        self.unwritten_bytes = bytes;
     }
 
     pub fn write(&mut self, bytes: &[u8]) {
@@ -163,6 +180,9 @@ impl Stream {
             queued: false,
             awaits_tick: false,
             charged_bytes: 0,
+            counted_bytes: 0,
+            room_bytes: None,
+            unwritten_bytes: 0,
             input: Sender::default(),
             input_changed: false,
             gathering: Gathering::new(period),
@@ -220,6 +240,12 @@ impl Stream {
         self.output.progress()
     }
 
+    /// What it holds beyond the little that every stream may.
+    pub(super) fn excess_bytes(&self) -> usize {
+        let bytes = self.input.kept_bytes() + self.output.unread().len() + self.unwritten_bytes;
+        bytes.saturating_sub(WINDOW_BYTES_MIN - 1)
+    }
+
     /// The program will neither send nor receive anything more.
     pub(super) fn orphan(&mut self) {
         self.orphaned = true;
@@ -265,7 +291,7 @@ impl Stream {
     }
 
     pub(super) fn hang_up(&mut self) {
-        (self.hung_up, self.waker) = (true, None);
+        (self.hung_up, self.waker, self.unwritten_bytes) = (true, None, 0);
         self.cut(Failure::PeerLost);
     }
 

@@ -1,10 +1,11 @@
 use bytes::Bytes;
 use driftwood_protocol::Offset;
 use driftwood_protocol::link::{Holdings, Seen};
-use driftwood_protocol::stream::{Ending, FRAME_BYTES, Receiver, Sender};
+use driftwood_protocol::stream::{Ending, FRAME_BYTES, Receiver, Sender, WINDOW_BYTES_MIN};
 use proptest::prelude::*;
 
 use super::*;
+use crate::budget::PROGRAM_BYTES_MAX;
 
 const PROGRAM: ProgramId = ProgramId(7);
 const USER: Serial = Serial::Ingress(1);
@@ -348,11 +349,51 @@ fn a_token_waits_behind_one_frame_of_a_large_upload_at_most() {
 fn one_program_cannot_use_up_the_room_for_requests() {
     let (mut board, greedy) = with_user();
     let (sibling, neighbour) = (board.admit(PROGRAM).unwrap(), board.admit(ProgramId(8)).unwrap());
-    assert!(board.charge(greedy, budget::PROGRAM_BYTES_MAX));
+    assert!(board.charge(greedy, PROGRAM_BYTES_MAX));
     assert!(!board.charge(sibling, 1));
     assert!(board.charge(neighbour, 1));
     board.hang_up(greedy);
     assert!(board.charge(sibling, 1));
+}
+
+/// Sends for as long as the anchor would read, up to 2 MiB. Returns how much that was.
+fn fill(board: &mut Switchboard, slot: Slot) -> usize {
+    let mut write = || {
+        board.with(slot, |stream| {
+            let is_wanted = stream.demand(2 * WINDOW_BYTES) == Demand::More;
+            is_wanted.then(|| stream.write(&[0; FRAME_BYTES]))
+        })
+    };
+    std::iter::from_fn(&mut write).count() * FRAME_BYTES
+}
+
+#[test]
+fn the_users_of_a_program_that_reads_nothing_hold_only_its_share_even_once_they_have_left() {
+    const BUDGET_BYTES: usize = 64 << 20;
+    let mut board = Switchboard::new(BUDGET_BYTES);
+    board.allow(&[Boot(1)]);
+    assert!(board.open_link(A, Boot(1)));
+    attach(&mut board, A, 1, Holdings::default());
+    let mut come_and_go = |_| {
+        let user = board.admit(PROGRAM).unwrap();
+        let sent = fill(&mut board, user);
+        board.hang_up(user);
+        sent
+    };
+    let sent: Vec<_> = (0..100).map(&mut come_and_go).collect();
+    assert!(sent.iter().all(|bytes| *bytes >= WINDOW_BYTES_MIN), "each can make progress");
+    assert!(sent.iter().sum::<usize>() < BUDGET_BYTES / 2);
+
+    let mut successor = Switchboard::new(BUDGET_BYTES);
+    assert!(successor.load(board.save(), Vec::new()));
+    for board in [&mut board, &mut successor] {
+        let [late, neighbour] = [PROGRAM, ProgramId(8)].map(|id| board.admit(id).unwrap());
+        assert_eq!([fill(board, late), fill(board, neighbour)], [WINDOW_BYTES_MIN, sent[0]]);
+        assert!(board.charge(late, 8 << 20), "its requests still have room");
+        board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
+        board.hang_up(neighbour);
+        assert!(board.buffers.is_unused());
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::io::ErrorKind;
 
 use driftwood_protocol::stream::{Ending, WINDOW_BYTES};
+use driftwood_protocol::timeouts::STALL_MAX;
+use tokio::time::timeout;
 
 use crate::rig::{FORWARDED, Rig, SWITCHING};
 
@@ -152,6 +154,23 @@ async fn pings_are_answered_while_the_program_is_away_mid_frame_with_its_window_
     assert_eq!(user.read(7).await, b"\x81\x05hello");
     let without_ping = [upload, frame(true, 1)].concat();
     assert!(executor.read(serial, without_ping.len()).await == without_ping);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ping_behind_a_large_message_is_answered_while_the_program_is_away() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let (mut user, serial) = rig.websocket(&mut executor).await;
+    executor.crash();
+
+    let upload = frame(true, 10 << 20);
+    let ping = async {
+        user.write([&upload, PING].concat()).await;
+        user.read(3).await
+    };
+    assert_eq!(timeout(STALL_MAX, ping).await.unwrap(), PONG);
+    executor.resume(rig.link().await).await;
+    assert!(executor.read(serial, upload.len()).await == upload);
 }
 
 #[tokio::test]

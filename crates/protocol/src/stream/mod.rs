@@ -34,6 +34,10 @@ pub const FRAME_BYTES: usize = 32 << 10;
 /// A receiver acknowledges only this often, because each acknowledgement to a program is journaled.
 pub const ACK_BYTES: usize = 32 << 10;
 
+/// An anchor that is short of memory runs only this far ahead. So a program's host must consume what
+/// it has before it waits for more than [`ACK_BYTES`].
+pub const WINDOW_BYTES_MIN: usize = 2 * ACK_BYTES;
+
 /// Names a stream among those between one program and one anchor.
 ///
 /// Each side numbers the streams that it opens from 1 upwards and opens them in that order, so
@@ -187,9 +191,9 @@ pub enum Violation {
 fn discard(buffer: &mut bytes::BytesMut, count: usize) {
     const IDLE_BYTES_MAX: usize = 2 << 10;
     const WORTH_FREEING_BYTES: usize = 2 * ACK_BYTES;
-    let allocated = buffer.capacity();
     bytes::Buf::advance(buffer, count);
-    if allocated > WORTH_FREEING_BYTES && buffer.len() < allocated / 8 {
+    // `capacity` leaves out the unused part that comes before the bytes, and this does not.
+    if buffer.try_reclaim(WORTH_FREEING_BYTES.max(4 * buffer.len()) + 1) {
         *buffer = bytes::BytesMut::from(&buffer[..]);
     } else if buffer.is_empty() && buffer.try_reclaim(IDLE_BYTES_MAX + 1) {
         // The stream may now be idle for days, and must not keep one long message's buffer all that

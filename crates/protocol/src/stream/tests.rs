@@ -179,3 +179,12 @@ fn a_receiver_that_stops_says_so_once_on_each_link_and_the_sender_then_keeps_not
     assert!(sender.is_stopped() && sender.is_finished());
     assert_eq!((sender.kept_bytes(), sender.poll_frame()), (0, None));
 }
+
+#[test]
+fn a_large_buffer_is_freed_even_if_what_is_left_lies_at_its_very_end() {
+    let mut buffer = bytes::BytesMut::zeroed(WINDOW_BYTES);
+    while buffer.len() > ACK_BYTES {
+        discard(&mut buffer, ACK_BYTES);
+    }
+    assert!(!buffer.try_reclaim(WINDOW_BYTES / 2));
+}

@@ -4,12 +4,14 @@
 //! key. While the guest has seen nothing, it can be given a 502 that forbids this instead.
 
 use driftwood_http::{Body, Headers, Request, Response};
-use driftwood_protocol::stream::WINDOW_BYTES;
+use driftwood_protocol::stream::{ACK_BYTES, WINDOW_BYTES, WINDOW_BYTES_MIN};
 
 /// All that one program has held back beyond its streams' windows. More is shown as it comes.
 pub(super) const BUDGET_BYTES: usize = 64 << 20;
 /// A shorter answer waits in its stream, and is never copied.
-pub(super) const TAKE_AT_BYTES: usize = WINDOW_BYTES / 2;
+pub(super) const TAKE_AT_BYTES: usize = WINDOW_BYTES_MIN - ACK_BYTES;
+/// More than any reader needs to see in one piece.
+pub(super) const TOP_UP_BELOW_BYTES: usize = WINDOW_BYTES / 2;
 
 /// OpenAI's and Anthropic's SDKs send it in every language, as do all others from their generator.
 const MODEL_SDK_HEADER: &str = "x-stainless-lang";

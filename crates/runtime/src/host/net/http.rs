@@ -259,7 +259,7 @@ impl Connection {
     /// must be in one piece with those that follow them.
     fn top_up(&mut self, streams: &mut Streams) {
         if let Answer::Streaming(stream) = self.answer
-            && (1..gathering::TAKE_AT_BYTES).contains(&self.gathered.len())
+            && (1..gathering::TOP_UP_BELOW_BYTES).contains(&self.gathered.len())
         {
             self.take_unread(stream, streams);
         }

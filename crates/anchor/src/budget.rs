@@ -1,4 +1,4 @@
-//! Shares out the memory for requests that have not been sent yet.
+//! Shares out something that all programs need, such as memory or ports.
 //!
 //! Nothing can be taken back once it is held, so each holder has to leave room for those that come
 //! later, as with the dynamic thresholds of a network switch's buffer. An app may take three quarters
@@ -6,6 +6,7 @@
 //! that. Enough holders could still leave next to nothing, so a small amount is never refused.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use driftwood_protocol::ProgramId;
 
@@ -17,8 +18,10 @@ const GUARANTEED_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub struct Budget {
-    limit_bytes: usize,
-    held_bytes: usize,
+    limit: usize,
+    /// The least and the most that a program's share can be.
+    shares: RangeInclusive<usize>,
+    held: usize,
     /// Both have only those that hold something.
     apps: BTreeMap<String, usize>,
     programs: BTreeMap<ProgramId, Holder>,
@@ -27,57 +30,69 @@ pub struct Budget {
 #[derive(Debug)]
 struct Holder {
     app: String,
-    bytes: usize,
+    held: usize,
 }
 
 impl Budget {
-    pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, held_bytes: 0, apps: BTreeMap::new(), programs: BTreeMap::new() }
+    pub fn new(limit: usize, shares: RangeInclusive<usize>) -> Self {
+        Self { limit, shares, held: 0, apps: BTreeMap::new(), programs: BTreeMap::new() }
     }
 
-    /// Lets `program` hold `bytes` more, unless that would be more than its share.
-    pub fn take(&mut self, program: ProgramId, app: &str, bytes: usize) -> bool {
+    pub fn of_memory(limit_bytes: usize) -> Self {
+        Self::new(limit_bytes, GUARANTEED_BYTES..=PROGRAM_BYTES_MAX)
+    }
+
+    /// What is left of `program`'s share.
+    pub fn room(&self, program: ProgramId, app: &str) -> usize {
         let holder = self.programs.get(&program);
-        let (app, of_program) = holder.map_or((app, 0), |it| (&it.app, it.bytes));
+        let (app, of_program) = holder.map_or((app, 0), |it| (&it.app, it.held));
         let of_app = self.apps.get(app).copied().unwrap_or(0);
-        let app_share = self.limit_bytes.saturating_sub(self.held_bytes - of_app) / 4 * 3;
+        let app_share = self.limit.saturating_sub(self.held - of_app) / 4 * 3;
         let share = app_share.saturating_sub(of_app - of_program) / 2;
-        if of_program + bytes > share.clamp(GUARANTEED_BYTES, PROGRAM_BYTES_MAX) {
-            return false;
+        share.clamp(*self.shares.start(), *self.shares.end()).saturating_sub(of_program)
+    }
+
+    /// Lets `program` hold `amount` more, unless that would be more than its share.
+    pub fn take(&mut self, program: ProgramId, app: &str, amount: usize) -> bool {
+        let fits = amount <= self.room(program, app);
+        if fits {
+            self.hold(program, app, amount);
         }
-        let app = app.to_owned();
-        self.hold(program, &app, bytes);
-        true
+        fits
     }
 
-    /// Counts `bytes` more for `program`, whatever its share is.
-    pub fn hold(&mut self, program: ProgramId, app: &str, bytes: usize) {
+    /// Counts `amount` more for `program`, whatever its share is.
+    pub fn hold(&mut self, program: ProgramId, app: &str, amount: usize) {
         let holder = self.programs.entry(program);
-        let holder = holder.or_insert_with(|| Holder { app: app.to_owned(), bytes: 0 });
-        holder.bytes += bytes;
-        self.held_bytes += bytes;
-        *self.apps.entry(holder.app.clone()).or_default() += bytes;
+        let holder = holder.or_insert_with(|| Holder { app: app.to_owned(), held: 0 });
+        holder.held += amount;
+        self.held += amount;
+        *self.apps.entry(holder.app.clone()).or_default() += amount;
     }
 
-    /// `bytes` must have been [taken](Self::take).
-    pub fn give_back(&mut self, program: ProgramId, bytes: usize) {
+    /// `amount` must have been [taken](Self::take).
+    pub fn give_back(&mut self, program: ProgramId, amount: usize) {
         let Some(holder) = self.programs.get_mut(&program) else { return };
         let of_app = self.apps.get_mut(&holder.app).expect("an app holds what its programs do");
-        self.held_bytes -= bytes;
-        holder.bytes -= bytes;
-        *of_app -= bytes;
+        self.held -= amount;
+        holder.held -= amount;
+        *of_app -= amount;
         if *of_app == 0 {
             self.apps.remove(&holder.app);
         }
-        if holder.bytes == 0 {
+        if holder.held == 0 {
             self.programs.remove(&program);
         }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.held == 0
     }
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self::new(REQUEST_BYTES_DEFAULT)
+        Self::of_memory(REQUEST_BYTES_DEFAULT)
     }
 }
 
@@ -108,6 +123,6 @@ mod tests {
         assert_eq!(taken.last(), Some(&1));
         assert!(taken.iter().sum::<usize>() <= REQUEST_BYTES_DEFAULT / MIB + taken.len());
         (0..).zip(taken).for_each(|(n, mib)| budget.give_back(ProgramId(n), mib * MIB));
-        assert!(budget.held_bytes == 0 && budget.apps.is_empty() && budget.programs.is_empty());
+        assert!(budget.is_unused() && budget.apps.is_empty() && budget.programs.is_empty());
     }
 }
