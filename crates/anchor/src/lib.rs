@@ -37,6 +37,7 @@ mod trust;
 mod wire;
 
 pub use budget::REQUEST_BYTES_DEFAULT;
+pub use egress::LOCAL_PORTS_DEFAULT;
 pub use handover::{Arrivals, Departures, Frozen, Handover};
 pub use ingress::{Proxies, PublicUrl};
 pub use linger::LINGER_DEFAULT;

@@ -17,13 +17,14 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
-use crate::egress::Upstreams;
+use crate::egress::{LOCAL_PORTS_DEFAULT, Upstreams};
 use crate::handover::{Frozen, Handover, Stage};
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
 use crate::switchboard::Phase;
 use crate::{
-    Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Trust, ingress, link,
+    Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Trust,
+    ingress, link,
 };
 
 /// How often to ask the controller whether programs that peers are waiting for have ended.
@@ -73,6 +74,8 @@ pub struct Options {
     /// The memory that all programs share for requests that have not been sent yet. They share as much
     /// again for the bytes that wait in their streams.
     pub request_bytes: usize,
+    /// How many ports the machine has for its connections to one server. Programs share them.
+    pub local_ports: usize,
 }
 
 impl Default for Options {
@@ -84,6 +87,7 @@ impl Default for Options {
             proxies: Vec::new(),
             linger: LINGER_DEFAULT,
             request_bytes: REQUEST_BYTES_DEFAULT,
+            local_ports: LOCAL_PORTS_DEFAULT,
         }
     }
 }
@@ -173,7 +177,7 @@ impl Anchor {
         let hub = Hub::new(
             config.boot,
             scheduler.clone(),
-            Upstreams::new(config.outside, config.trust),
+            Upstreams::new(config.outside, config.trust, options.local_ports),
             options,
             has_tls,
             stage,

@@ -8,6 +8,7 @@ use driftwood_net::Socket;
 use driftwood_tls::Records;
 use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf, join};
 
+use crate::egress::Lease;
 use crate::outside;
 
 const WRITE_BYTES_MAX: usize = 64 << 10;
@@ -17,6 +18,8 @@ const READS_PER_TURN: usize = 4;
 pub struct Wire {
     pub socket: Socket,
     pub tls: Option<Box<Records>>,
+    /// The local port, if this process has dialled the connection.
+    pub _lease: Option<Box<Lease>>,
 }
 
 type Halves<'a> =
@@ -24,7 +27,11 @@ type Halves<'a> =
 
 impl Wire {
     pub fn plain(socket: Socket) -> Self {
-        Self { socket, tls: None }
+        Self::new(socket, None)
+    }
+
+    pub fn new(socket: Socket, tls: Option<Box<Records>>) -> Self {
+        Self { socket, tls, _lease: None }
     }
 
     /// The socket as one stream, for a handshake.
@@ -54,7 +61,7 @@ impl AsyncRead for Wire {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, tls } = self.get_mut();
+        let Self { socket, tls, .. } = self.get_mut();
         let Some(tls) = tls else { return Pin::new(&mut socket.reader).poll_read(cx, buffer) };
         for _ in 0..READS_PER_TURN {
             if let Some(read) = tls.read(buffer.remaining(), |data| buffer.put_slice(data)) {

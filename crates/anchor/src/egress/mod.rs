@@ -3,6 +3,7 @@
 mod answer;
 mod children;
 mod effect;
+mod local_ports;
 mod pool;
 mod public;
 mod request;
@@ -19,6 +20,7 @@ pub use children::Children;
 use driftwood_protocol::EgressRule;
 use driftwood_protocol::stream::{Failure, Opening};
 pub use effect::{Effect, resume};
+pub use local_ports::{LOCAL_PORTS_DEFAULT, Lease};
 pub use upstreams::Upstreams;
 
 use crate::handover::Task;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use driftwood_net::{Network, Socket};
+use driftwood_net::Network;
 use driftwood_protocol::{EgressRule, ProgramId};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, timeout};
 
+use super::local_ports::LocalPorts;
 use super::pool::Pool;
 use super::public;
 use crate::resolver::{Asker, Resolver};
@@ -25,6 +26,7 @@ pub struct Upstreams {
     trust: Trust,
     /// For the names that wildcards allow. The network looks up all others.
     resolver: Resolver,
+    ports: LocalPorts,
     idle: Mutex<Pool<Idle>>,
 }
 
@@ -35,34 +37,52 @@ struct Idle {
 }
 
 impl Upstreams {
-    pub fn new(network: Arc<dyn Network>, trust: Trust) -> Self {
-        Self { network, trust, resolver: Resolver::default(), idle: Mutex::new(Pool::new()) }
+    pub fn new(network: Arc<dyn Network>, trust: Trust, local_ports: usize) -> Self {
+        let (ports, idle) = (LocalPorts::new(local_ports), Mutex::new(Pool::new()));
+        Self { network, trust, resolver: Resolver::default(), ports, idle }
     }
 
+    /// Waits for as long as the asker has used up its share of the ports to that server.
     pub async fn dial(&self, rule: &EgressRule, asker: Asker<'_>) -> io::Result<Wire> {
         let (to, authority) = (&rule.to, rule.to.authority());
-        let dial = async {
-            let mut wire = Wire::plain(match rule.public_only {
-                true => self.connect_in_public(&authority, asker).await?,
-                false => self.network.connect(&authority).await?,
-            });
-            if to.scheme.is_encrypted() {
-                self.trust.secure(&to.host, &mut wire).await?;
-            }
-            Ok(wire)
+        let mut time_left = CONNECT_TIMEOUT;
+        let mut wire = match rule.public_only {
+            true => self.connect_in_public(&authority, asker, &mut time_left).await?,
+            false => self.connect(&authority, asker, &mut time_left).await?,
         };
-        timeout(CONNECT_TIMEOUT, dial).await?
+        if to.scheme.is_encrypted() {
+            within(&mut time_left, self.trust.secure(&to.host, &mut wire)).await?;
+        }
+        Ok(wire)
     }
 
-    async fn connect_in_public(&self, authority: &str, asker: Asker<'_>) -> io::Result<Socket> {
+    async fn connect_in_public(
+        &self,
+        authority: &str,
+        asker: Asker<'_>,
+        time_left: &mut Duration,
+    ) -> io::Result<Wire> {
         let mut outcome = Err(io::ErrorKind::NotFound.into());
-        for address in public::resolve(&self.resolver, authority, asker).await? {
-            outcome = self.network.connect(&address.to_string()).await;
-            if outcome.is_ok() {
+        for address in within(time_left, public::resolve(&self.resolver, authority, asker)).await? {
+            outcome = self.connect(&address.to_string(), asker, time_left).await;
+            if outcome.is_ok() || time_left.is_zero() {
                 break;
             }
         }
         outcome
+    }
+
+    async fn connect(
+        &self,
+        server: &str,
+        asker: Asker<'_>,
+        time_left: &mut Duration,
+    ) -> io::Result<Wire> {
+        let mut lease = self.ports.lease(server, asker).await;
+        let socket = within(time_left, self.network.connect(server)).await?;
+        // Over loopback, Linux uses a port again after a second.
+        lease.outlasts_close = !socket.peer.is_some_and(|peer| peer.ip().is_loopback());
+        Ok(Wire { socket, tls: None, _lease: Some(Box::new(lease)) })
     }
 
     /// An idle connection of this program's, on which the server has neither sent anything nor
@@ -86,6 +106,7 @@ impl Upstreams {
 
     pub fn close_idle(&self) {
         self.resolver.forget_idle();
+        self.ports.expire();
         let now = Instant::now();
         std::iter::from_fn(|| self.idle.lock().poll_expired(now)).for_each(|it| close(it.wire));
     }
@@ -94,6 +115,17 @@ impl Upstreams {
         let idle = std::mem::replace(&mut *self.idle.lock(), Pool::new());
         idle.into_connections().for_each(|it| close(it.wire));
     }
+}
+
+/// Runs one step of a dial, and takes its time from what the dial has left.
+async fn within<T>(
+    time_left: &mut Duration,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let began_at = Instant::now();
+    let outcome = timeout(*time_left, step).await;
+    *time_left = time_left.saturating_sub(began_at.elapsed());
+    outcome?
 }
 
 /// Closes cleanly if that needs no waiting, to spare the server's log a reset.
@@ -109,9 +141,11 @@ fn is_quiet(wire: &mut Wire) -> bool {
 #[cfg(test)]
 mod tests {
     use async_trait::async_trait;
-    use driftwood_net::Listener;
+    use driftwood_net::{Listener, Socket};
 
     use super::*;
+
+    const PORTS: usize = 1000;
 
     /// Connects to anything, and notes where.
     #[derive(Default)]
@@ -132,7 +166,7 @@ mod tests {
     #[tokio::test]
     async fn a_wildcard_dials_the_public_address_that_it_checked_and_only_a_name_a_private_one() {
         let network = Arc::new(Everywhere::default());
-        let upstreams = Upstreams::new(network.clone(), Trust::nobody());
+        let upstreams = Upstreams::new(network.clone(), Trust::nobody(), PORTS);
         let rules = ["http://*", "http://10.0.0.2"].map(|to| EgressRule::new(to.parse().unwrap()));
         for host in ["0x1010101", "10.0.0.1", "10.0.0.2"] {
             let rule = EgressRule::select(&rules, host, 80).next().unwrap();
@@ -141,9 +175,33 @@ mod tests {
         assert_eq!(*network.0.lock(), ["1.1.1.1:80", "10.0.0.2:80"]);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_program_that_dials_quickly_waits_and_leaves_ports_to_that_server_for_the_others() {
+        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody(), PORTS);
+        let dial = async |program, app, to: &str| {
+            let (rule, began_at) = (EgressRule::new(to.parse().unwrap()), Instant::now());
+            upstreams.dial(&rule, Asker { program: ProgramId(program), app }).await.unwrap();
+            began_at.elapsed()
+        };
+        let flood = async |program, app| {
+            let mut count = 0;
+            while count < PORTS
+                && timeout(Duration::ZERO, dial(program, app, "tcp://model:80")).await.is_ok()
+            {
+                count += 1;
+            }
+            count
+        };
+        let counts = [flood(1, "noisy").await, flood(2, "noisy").await, flood(3, "other").await];
+        assert!(counts.iter().all(|count| *count > 100) && counts.iter().sum::<usize>() < PORTS);
+        assert_eq!(dial(1, "noisy", "tcp://tool:80").await, Duration::ZERO);
+        assert!(dial(1, "noisy", "tcp://model:80").await > CONNECT_TIMEOUT);
+        assert!(flood(1, "noisy").await >= counts[0] - 1);
+    }
+
     #[tokio::test]
     async fn a_wildcard_is_not_given_an_idle_connection_to_a_private_address() {
-        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody());
+        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody(), PORTS);
         let named = EgressRule::new("http://10.0.0.2".parse().unwrap());
         let wildcard = EgressRule { public_only: true, ..named.clone() };
         for (rule, is_given) in [(&named, true), (&wildcard, false)] {

@@ -81,7 +81,7 @@ impl Handover {
         let mut sockets = sockets.into_iter();
         let park = |Connection { slot, has_socket, tls, task }| {
             let socket = if has_socket { sockets.next() } else { None };
-            let wire = socket.map(|socket| Wire { socket, tls });
+            let wire = socket.map(|socket| Wire::new(socket, tls));
             Parked { port: Port::new(self.0.clone(), slot), wire, task }
         };
         Ok(Frozen { hub: self.0.clone(), parked: connections.into_iter().map(park).collect() })
@@ -150,7 +150,7 @@ pub struct Departures(mpsc::UnboundedReceiver<Visitor>);
 impl Departures {
     /// The state and the socket of the next. Once there is none, the process has nothing left to do.
     pub async fn next(&mut self, level: FormatLevel) -> Option<(Vec<u8>, Socket)> {
-        let Visitor { wire: Wire { socket, tls }, received } = self.0.recv().await?;
+        let Visitor { wire: Wire { socket, tls, .. }, received } = self.0.recv().await?;
         Some((format::encode(level, &format::Visitor { tls, received }), socket))
     }
 }
@@ -165,7 +165,7 @@ impl Arrivals {
     /// Serves one.
     pub fn welcome(&self, state: &[u8], socket: Socket) -> io::Result<()> {
         let format::Visitor { tls, received } = format::decode(state)?;
-        let visitor = Visitor { wire: Wire { socket, tls }, received };
+        let visitor = Visitor { wire: Wire::new(socket, tls), received };
         ingress::await_request(self.hub.clone(), visitor, self.exit.clone());
         Ok(())
     }

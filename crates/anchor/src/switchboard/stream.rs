@@ -7,7 +7,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use driftwood_protocol::stream::{
-    ACK_BYTES, Ending, Failure, Progress, Receiver, Sender, Violation, WINDOW_BYTES, WINDOW_BYTES_MIN,
+    ACK_BYTES, Ending, Failure, Progress, Receiver, Sender, Violation, WINDOW_BYTES,
+    WINDOW_BYTES_MIN,
 };
 use driftwood_protocol::{Frame, ProgramId, Serial};
 use serde::{Deserialize, Serialize};

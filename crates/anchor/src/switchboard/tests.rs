@@ -385,7 +385,8 @@ fn the_users_of_a_program_that_reads_nothing_hold_only_its_share_even_once_they_
     assert!(sent.iter().sum::<usize>() < BUDGET_BYTES / 2);
 
     let mut successor = Switchboard::new(BUDGET_BYTES);
-    assert!(successor.load(board.save(), Vec::new()));
+    let saved = postcard::to_extend(&board.save(), Vec::new()).unwrap();
+    assert!(successor.load(postcard::from_bytes(&saved).unwrap(), Vec::new()));
     for board in [&mut board, &mut successor] {
         let [late, neighbour] = [PROGRAM, ProgramId(8)].map(|id| board.admit(id).unwrap());
         assert_eq!([fill(board, late), fill(board, neighbour)], [WINDOW_BYTES_MIN, sent[0]]);

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_anchor::{
-    Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, Listeners, Membership, Options,
-    OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Reserved, Trust, paced_runtime,
+    Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, LOCAL_PORTS_DEFAULT, Listeners,
+    Membership, Options, OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Reserved, Trust,
+    paced_runtime,
 };
 use driftwood_protocol::Boot;
 use driftwood_tls::{Acceptor, Credentials};
@@ -74,7 +75,8 @@ pub struct Args {
     /// Drop a peer that takes no output for this long, once its program has closed the connection
     #[arg(long, env = "DRIFTWOOD_LINGER_S", default_value_t = LINGER_DEFAULT.as_secs())]
     linger_s: u64,
-    /// The memory that all programs share for requests that have not been sent yet
+    /// The memory that all programs share for requests that have not been sent yet. They share as
+    /// much again for input and output that wait
     #[arg(long, env = "DRIFTWOOD_REQUESTS_MIB", default_value_t = REQUEST_BYTES_DEFAULT >> 20)]
     requests_mib: usize,
     /// The most cores to use. Only one is used until that one falls behind
@@ -198,6 +200,7 @@ impl Args {
             proxies: self.trusted_proxies.clone(),
             linger: Duration::from_secs(self.linger_s),
             request_bytes: self.requests_mib.saturating_mul(1 << 20),
+            local_ports: local_ports().unwrap_or(LOCAL_PORTS_DEFAULT),
         };
         let listeners = Listeners {
             users: OutsideTcp::listener(share(&ports.users)?),
@@ -222,6 +225,14 @@ impl Args {
         ];
         parts.map(|(what, value)| (what.into(), value.into())).into()
     }
+}
+
+/// How many ports the kernel chooses from for a connection.
+fn local_ports() -> Option<usize> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let mut ends = range.split_whitespace().map(|port| port.parse::<usize>().ok());
+    let (first, last) = (ends.next()??, ends.next()??);
+    Some(last.checked_sub(first)? + 1)
 }
 
 /// The original is kept for a successor.
