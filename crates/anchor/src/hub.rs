@@ -11,17 +11,15 @@ use std::time::Duration;
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{Access, AnchorSettings};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::SetOnce;
 
 use crate::egress::{Children, Upstreams};
 use crate::handover::{Gate, Parked, Stage, Task};
-use crate::ingress::Front;
+use crate::ingress::{Front, IdleUsers};
 use crate::scheduler::Scheduler;
 use crate::switchboard::{Slot, Stream, Switchboard};
 use crate::wire::Wire;
 use crate::{Domain, Options};
-
-const IDLE_USERS_MAX: usize = 8192;
 
 pub struct Hub {
     pub boot: Boot,
@@ -29,8 +27,7 @@ pub struct Hub {
     pub linger: Duration,
     pub domain: Option<Domain>,
     pub front: Front,
-    /// A permit for each connection that is kept open for another request.
-    pub idle_users: Semaphore,
+    pub idle_users: IdleUsers,
     pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
     pub children: Children,
@@ -56,7 +53,7 @@ impl Hub {
             linger: options.linger,
             domain: options.domain,
             front: Front { has_tls, proxies: options.proxies },
-            idle_users: Semaphore::new(IDLE_USERS_MAX),
+            idle_users: IdleUsers::default(),
             scheduler,
             upstreams,
             children: Children::default(),
@@ -128,6 +125,11 @@ impl Port {
 
     pub fn app(&self) -> String {
         self.hub.switchboard().app(self.slot).to_owned()
+    }
+
+    /// How many of its program's requests and dials have been refused, with this one.
+    pub fn count_refusal(&self) -> u64 {
+        self.hub.switchboard().count_refusal(self.slot)
     }
 
     pub fn access(&self) -> Option<Arc<Access>> {

@@ -1,5 +1,6 @@
 //! Sockets to users and upstream servers.
 
+use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -17,6 +18,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::scheduler::yield_turn;
 use crate::wire::Wire;
 
 const READ_BYTES: usize = 16 << 10;
@@ -42,8 +44,19 @@ impl OutsideTcp {
     }
 
     /// Both ends of a connection over loopback, on which nothing has to be waited for.
+    ///
+    /// All use one listener. A port that has been listened on is kept from every dial, to any server,
+    /// until a minute after the close.
     pub(crate) fn pair() -> io::Result<(Socket, Socket)> {
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        static LISTENER: Mutex<Option<std::net::TcpListener>> = Mutex::new(None);
+        let mut kept = LISTENER.lock();
+        if let Some(Ok(pair)) = kept.as_ref().map(Self::pair_on) {
+            return Ok(pair);
+        }
+        Self::pair_on(kept.insert(std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?))
+    }
+
+    fn pair_on(listener: &std::net::TcpListener) -> io::Result<(Socket, Socket)> {
         let near = std::net::TcpStream::connect_timeout(&listener.local_addr()?, PAIR_TIMEOUT)?;
         let (far, caller) = listener.accept()?;
         if caller != near.local_addr()? {
@@ -195,5 +208,34 @@ pub fn closed() -> io::Error {
 /// Closes cleanly, and waits for the peer to: unread input would turn the close into a reset.
 pub async fn close_gracefully(mut wire: Wire) -> io::Result<()> {
     wire.shutdown().await?;
-    tokio::io::copy(&mut wire, &mut tokio::io::sink()).await.map(drop)
+    while poll_fn(|cx| poll_read(&mut wire, cx, <[u8]>::len)).await? > 0 {
+        yield_turn().await;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::task::coop::unconstrained;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn calls_to_children_take_no_listening_port_each_and_survive_a_stranger() {
+        let port = || OutsideTcp::pair().unwrap().0.peer.unwrap();
+        let first = port();
+        assert_eq!([port(), port()], [first; 2]);
+        let _stranger = std::net::TcpStream::connect(first).unwrap();
+        let (mut near, mut far) = OutsideTcp::pair().unwrap();
+        near.writer.write_u8(7).await.unwrap();
+        assert_eq!(far.reader.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_floods_a_closing_connection_does_not_keep_the_thread() {
+        let flood = tokio::io::join(tokio::io::repeat(0).take(1 << 20), tokio::io::sink());
+        let closing = close_gracefully(Wire::plain(Socket::new(flood)));
+        assert!(unconstrained(closing).now_or_never().is_none());
+    }
 }

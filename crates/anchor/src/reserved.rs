@@ -95,8 +95,8 @@ impl Network for FilteredTcp {
         for &to in &found {
             for reserved in self.given.iter().chain(&*from_controller) {
                 if reserved.covers(to, &self.resolver).await {
-                    tracing::warn!("refusing to dial {address}: {to} is the cluster's own");
-                    return Err(io::ErrorKind::PermissionDenied.into());
+                    let problem = format!("refusing to dial {address}: it is the cluster's own");
+                    return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
                 }
             }
         }

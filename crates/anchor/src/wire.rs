@@ -12,7 +12,7 @@ use crate::egress::Lease;
 use crate::outside;
 
 const WRITE_BYTES_MAX: usize = 64 << 10;
-/// A peer can send any number of records that hold no data, and must not keep a thread with them.
+/// A peer can send records that hold no data, and must not keep a thread with them.
 const READS_PER_TURN: usize = 4;
 
 pub struct Wire {
@@ -66,6 +66,10 @@ impl AsyncRead for Wire {
         for _ in 0..READS_PER_TURN {
             if let Some(read) = tls.read(buffer.remaining(), |data| buffer.put_slice(data)) {
                 return Poll::Ready(read);
+            }
+            if tls.has_backlog() {
+                tls.handle_received(&[]);
+                break;
             }
             let is_open = ready!(outside::poll_read(&mut socket.reader, cx, |bytes| {
                 tls.handle_received(bytes);

@@ -30,6 +30,9 @@ use crate::resolver::Asker;
 use crate::session::Session;
 use crate::wire::Wire;
 
+/// After so many of one program's, ever fewer are logged, so that it cannot fill the disk.
+const REFUSALS_LOGGED: u64 = 100;
+
 /// Finds a socket for a stream that a program has opened.
 pub fn open(port: Port, opening: Opening) {
     match opening {
@@ -78,7 +81,10 @@ fn log_failed_dial(port: &Port, rule: &EgressRule, error: &io::Error) {
 /// The program is told too, but may not pass it on.
 fn log_refusal(port: &Port, rule: &EgressRule, why: &dyn Display) {
     let (program, app) = (port.with(|stream| stream.program()), port.app());
-    tracing::warn!(%program, app, to = %rule.to, "refused: {why}");
+    let count = port.count_refusal();
+    if count <= REFUSALS_LOGGED || count.is_power_of_two() {
+        tracing::warn!(%program, app, to = %rule.to, count, "refused: {why}");
+    }
 }
 
 #[cfg(test)]

@@ -1,7 +1,9 @@
 //! Turns the request that a guest wrote into the bytes that every attempt sends.
 
 use bytes::Bytes;
-use driftwood_http::{Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Request, StatusCode};
+use driftwood_http::{
+    Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Request, StatusCode, may_have_ended,
+};
 use driftwood_protocol::EgressRule;
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
@@ -92,8 +94,11 @@ impl Outgoing {
         match &mut self.stage {
             Stage::Refused(_) => {}
             Stage::Head => {
+                let seen_bytes = self.bytes.len();
                 self.bytes.extend_from_slice(bytes);
-                if let Some((request, length)) = Request::parse(&self.bytes)? {
+                if may_have_ended(&self.bytes, seen_bytes)
+                    && let Some((request, length)) = Request::parse(&self.bytes)?
+                {
                     let rest = std::mem::take(&mut self.bytes).split_off(length);
                     self.asks_for_head = request.method == "HEAD";
                     self.in_http_1_0 = request.minor_version == 0;

@@ -135,7 +135,9 @@ pub fn close(mut wire: Wire) {
 
 fn is_quiet(wire: &mut Wire) -> bool {
     let mut cx = Context::from_waker(Waker::noop());
-    outside::poll_read(wire, &mut cx, |_| ()).is_pending()
+    // A read that has put work off is pending too.
+    let is_pending = outside::poll_read(wire, &mut cx, |_| ()).is_pending();
+    is_pending && wire.tls.as_ref().is_none_or(|tls| tls.is_drained())
 }
 
 #[cfg(test)]

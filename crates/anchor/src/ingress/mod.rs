@@ -2,8 +2,10 @@
 
 mod forwarded;
 mod host_paths;
+mod idle;
 mod route;
 
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +16,14 @@ use driftwood_protocol::control::AnchorSettings;
 use driftwood_tls::{Acceptor, Records};
 pub use forwarded::{Front, Proxies, PublicUrl};
 pub use host_paths::refuse as refuse_host_paths;
+pub use idle::IdleUsers;
 use route::Route;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
 use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
+use crate::scheduler::yield_turn;
 use crate::session::Session;
 use crate::switchboard::{Phase, Refusal};
 use crate::wire::Wire;
@@ -43,7 +47,7 @@ pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>, tls: Option<Acce
         let (hub, tls, exit) = (hub.clone(), tls.clone(), hub.gate.exit());
         async move {
             if let Some(wire) = secure(socket, tls).await {
-                _ = attend(&hub, Visitor { wire, received: Vec::new() }, exit).await;
+                _ = attend(&hub, Visitor { wire, received: Vec::new() }, exit, pending()).await;
             }
         }
     })
@@ -53,10 +57,7 @@ pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>, tls: Option<Acce
 /// Serves a visitor who has been here before, or at the process that this one has replaced.
 pub fn await_request(hub: Arc<Hub>, visitor: Visitor, exit: Option<Exit>) {
     hub.clone().scheduler.spawn(async move {
-        _ = match hub.idle_users.try_acquire() {
-            Ok(_permit) => attend(&hub, visitor, exit).await,
-            Err(_) => close(visitor.wire).await,
-        };
+        _ = attend(&hub, visitor, exit, hub.idle_users.until_displaced()).await;
     });
 }
 
@@ -71,7 +72,12 @@ async fn secure(socket: Socket, tls: Option<Acceptor>) -> Option<Wire> {
     Some(wire)
 }
 
-async fn attend(hub: &Arc<Hub>, mut visitor: Visitor, exit: Option<Exit>) -> io::Result<()> {
+async fn attend(
+    hub: &Arc<Hub>,
+    mut visitor: Visitor,
+    exit: Option<Exit>,
+    displaced: impl Future<Output = ()>,
+) -> io::Result<()> {
     let admission = tokio::select! {
         biased;
         () = hub.gate.until(Stage::HandedOver) => {
@@ -82,6 +88,7 @@ async fn attend(hub: &Arc<Hub>, mut visitor: Visitor, exit: Option<Exit>) -> io:
         }
         admission = receive(hub, &mut visitor) => admission.ok(),
         () = sleep(IDLE_TIMEOUT) => None,
+        () = displaced => None,
     };
     let mut wire = visitor.wire;
     let Some(admission) = admission else { return close(wire).await };
@@ -93,7 +100,7 @@ async fn attend(hub: &Arc<Hub>, mut visitor: Visitor, exit: Option<Exit>) -> io:
         Ok(Admission::Answered(answer)) => answer,
         Err(notice) => notice.to_user(),
     };
-    wire.write_all(&answer).await?;
+    timeout(IDLE_TIMEOUT, wire.write_all(&answer)).await??;
     close(wire).await
 }
 
@@ -134,6 +141,7 @@ async fn read_until_head_may_end(Visitor { wire, received }: &mut Visitor) -> io
         if may_have_ended(received, seen_bytes) {
             return Ok(());
         }
+        yield_turn().await;
     }
 }
 

@@ -87,6 +87,8 @@ struct Program {
     users: usize,
     #[serde(skip)]
     dials: usize,
+    #[serde(skip)]
+    refusals: u64,
 }
 
 impl Program {
@@ -394,6 +396,12 @@ impl Switchboard {
     /// The app of the program that has the stream.
     pub fn app(&self, slot: Slot) -> &str {
         self.programs.get(&self.streams[slot.0].program).map_or("", |program| &program.app)
+    }
+
+    pub fn count_refusal(&mut self, slot: Slot) -> u64 {
+        let program = self.programs.entry(self.streams[slot.0].program).or_default();
+        program.refusals += 1;
+        program.refusals
     }
 
     /// How far ahead of its program an answer may be read. One that asks much at once gets less.

@@ -111,3 +111,21 @@ async fn a_server_with_an_unknown_or_anothers_certificate_is_unreachable() {
         assert_eq!(executor.read_to_end(serial).await.1, Ending::Broken(Failure::Unreachable));
     }
 }
+
+#[tokio::test]
+async fn many_small_tls_records_that_come_at_once_are_all_read() {
+    let (rig, tls) = with_certificate().await;
+    let mut executor = rig.executor().await;
+    let (mut server, rule) = rig.server("tls://localhost").await;
+    let serial = executor.open(Opening::Raw(rule));
+    let Socket { reader, writer, .. } = server.accept().await.0;
+    let mut secured = tls.accept(tokio::io::join(reader, writer)).await.unwrap();
+    let (socket, connection) = secured.get_mut();
+    let mut records = Vec::new();
+    for _ in 0..1000 {
+        io::Write::write_all(&mut connection.writer(), b".").unwrap();
+        while connection.write_tls(&mut records).unwrap() > 0 {}
+    }
+    socket.write_all(&records).await.unwrap();
+    assert_eq!(executor.read(serial, 1000).await, [b'.'; 1000]);
+}

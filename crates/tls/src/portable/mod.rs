@@ -17,6 +17,9 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, Connection, KeyLog, ServerConfig, ServerConnection};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+/// The longest chain of certificates, in the shortest records that a peer can ask for, needs half.
+const HANDSHAKE_RECORDS_MAX: usize = 256;
+
 impl Records {
     /// Answers a client's handshake.
     pub async fn accept(
@@ -49,7 +52,7 @@ async fn shake_hands(
     secrets: &TrafficSecrets,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<Records> {
-    let mut received = Vec::new();
+    let (mut received, mut count) = (Vec::new(), 0);
     send_pending(&mut connection, stream).await?;
     while connection.is_handshaking() {
         let Some(length) = records::whole_record(&received).map_err(invalid)? else {
@@ -59,6 +62,10 @@ async fn shake_hands(
             }
             continue;
         };
+        count += 1;
+        if count > HANDSHAKE_RECORDS_MAX {
+            return Err(invalid("the handshake is cut into too many records"));
+        }
         let handled = handle_record(&mut connection, &received[..length]);
         received.drain(..length);
         // After a failure, this sends the alert that says why.

@@ -12,6 +12,11 @@ const DATA_BYTES_MAX: usize = 16 << 10;
 /// TLS 1.2 allows this much for a record's protection, and TLS 1.3 less.
 const RECORD_BYTES_MAX: usize = DATA_BYTES_MAX + 2048;
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
+/// Key updates, tickets, warnings and empty records, with no data either way between them. Other
+/// libraries allow as many.
+const IDLE_RECORDS_MAX: usize = 32;
+/// A key update takes 27 bytes to send, and as long to handle as several kilobytes of data.
+const RECORDS_PER_CALL: usize = 32;
 /// A connection may be idle for days, and must not keep one long message's buffers all that time.
 const IDLE_BUFFER_BYTES_MAX: usize = 512;
 
@@ -34,7 +39,7 @@ pub struct Records {
     pub(super) sending: Keys,
     pub(super) receiving: Keys,
     is_client: bool,
-    /// The start of a record.
+    /// The start of a record, after any that are [waiting](Self::has_backlog).
     partial_record: Vec<u8>,
     /// The start of a handshake message, which may span records.
     partial_message: Vec<u8>,
@@ -46,6 +51,8 @@ pub struct Records {
     /// before our next data, so a peer that asks and never reads makes nothing grow.
     owes_update: bool,
     is_closed: bool,
+    #[serde(skip)]
+    idle_records: usize,
 }
 
 impl Records {
@@ -62,16 +69,21 @@ impl Records {
             unsent,
             owes_update: false,
             is_closed: false,
+            idle_records: 0,
         };
         records.handle_received(received);
         records
     }
 
-    /// Takes bytes from the socket. The caller bounds them by reading all the data first.
+    /// Takes bytes from the socket. The caller bounds them by reading all the data, and working
+    /// off the [backlog](Self::has_backlog), first.
     pub fn handle_received(&mut self, bytes: &[u8]) {
         let (mut received, mut start) = (std::mem::take(&mut self.partial_record), 0);
         received.extend_from_slice(bytes);
-        while self.ending.is_none() {
+        for _ in 0..RECORDS_PER_CALL {
+            if self.ending.is_some() {
+                break;
+            }
             let handled = match whole_record(&received[start..]) {
                 Ok(None) => break,
                 Ok(Some(length)) => {
@@ -86,6 +98,16 @@ impl Records {
         }
         discard(&mut received, start);
         self.partial_record = received;
+    }
+
+    /// Whether [`Self::handle_received`] has more to do, even without more bytes.
+    pub fn has_backlog(&self) -> bool {
+        self.ending.is_none() && whole_record(&self.partial_record) != Ok(None)
+    }
+
+    /// Whether all that has been received has been read, and more may come.
+    pub fn is_drained(&self) -> bool {
+        self.ending.is_none() && self.unread.is_empty() && !self.has_backlog()
     }
 
     /// Gives `take` up to `limit` bytes of data, or none at a clean end. Returns nothing if more
@@ -114,6 +136,7 @@ impl Records {
                 self.sending.update().ok_or_else(|| invalid("cannot derive a key"))?;
             }
             self.seal(APPLICATION_DATA, data)?;
+            self.idle_records = 0;
         }
         Ok(())
     }
@@ -142,12 +165,19 @@ impl Records {
 
     fn handle_record(&mut self, record: &mut [u8]) -> Result<(), String> {
         let (kind, data) = self.receiving.open(record).ok_or("cannot decrypt the peer's record")?;
+        let has_data = kind == APPLICATION_DATA && !data.is_empty();
+        self.idle_records = if has_data { 0 } else { self.idle_records + 1 };
         match (kind, data) {
+            (ALERT, [_, CLOSE_NOTIFY]) if self.partial_message.is_empty() => {
+                self.ending = Some(Ok(()));
+            }
+            _ if self.idle_records > IDLE_RECORDS_MAX => {
+                return Err("too many TLS records in a row hold no data".into());
+            }
             _ if data.len() > DATA_BYTES_MAX => return Err("a TLS record is too long".into()),
             (HANDSHAKE, [_, ..]) => return self.handle_messages(data),
             _ if !self.partial_message.is_empty() => return Err("a TLS message is cut".into()),
             (APPLICATION_DATA, _) => self.unread.extend_from_slice(data),
-            (ALERT, [_, CLOSE_NOTIFY]) => self.ending = Some(Ok(())),
             (ALERT, [WARNING, USER_CANCELED]) => {}
             (ALERT, [WARNING, _]) if !self.receiving.is_tls_13() => {}
             (ALERT, &[_, code]) => {

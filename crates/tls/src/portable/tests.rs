@@ -156,3 +156,43 @@ async fn a_key_that_is_used_up_is_replaced_or_else_used_no_more() {
         assert_eq!(read_all(&mut peer).0, b"more");
     }
 }
+
+#[tokio::test]
+async fn a_flood_of_records_without_data_is_an_error_and_any_number_between_data_are_not() {
+    for (ours, _) in pairs().await {
+        let idle = |peer: &mut Keys, wire: &mut Vec<u8>, updates: bool| {
+            if updates {
+                peer.seal(22, &[24, 0, 0, 1, 0], wire).and_then(|()| peer.update()).unwrap();
+            } else {
+                peer.seal(records::APPLICATION_DATA, b"", wire).unwrap();
+            }
+        };
+        for updates in [false, ours.receiving.is_tls_13()] {
+            let (mut ours, mut peer, mut wire) = (ours.clone(), ours.receiving.clone(), Vec::new());
+            for _ in 0..100 {
+                (0..10).for_each(|_| idle(&mut peer, &mut wire, updates));
+                peer.seal(records::APPLICATION_DATA, b".", &mut wire).unwrap();
+            }
+            ours.handle_received(&std::mem::take(&mut wire));
+            let mut count = read_all(&mut ours).0.len();
+            assert!(count < 10, "one call must not do all of that work");
+            while ours.has_backlog() {
+                ours.handle_received(&[]);
+                count += read_all(&mut ours).0.len();
+            }
+            assert_eq!(count, 100);
+
+            for _ in 0..100 {
+                idle(&mut peer, &mut wire, updates);
+                ours.handle_received(&std::mem::take(&mut wire));
+                ours.write(b"a stream that only we write to").unwrap();
+            }
+            assert!(read_all(&mut ours).1.is_none());
+            for _ in 0..100 {
+                idle(&mut peer, &mut wire, updates);
+                ours.handle_received(&std::mem::take(&mut wire));
+            }
+            assert!(matches!(read_all(&mut ours), (_, Some(Err(_)))));
+        }
+    }
+}
