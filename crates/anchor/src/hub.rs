@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::egress::{Children, Upstreams};
 use crate::handover::{Gate, Parked, Stage, Task};
 use crate::ingress::{Front, IdleUsers};
 use crate::scheduler::Scheduler;
-use crate::switchboard::{Slot, Stream, Switchboard};
+use crate::switchboard::{Phase, Slot, Stream, Switchboard};
 use crate::wire::Wire;
 use crate::{Domain, Options};
 
@@ -32,6 +33,8 @@ pub struct Hub {
     pub upstreams: Upstreams,
     pub children: Children,
     pub gate: Gate,
+    /// Whether it has gone for a while without a link to any executor.
+    pub is_cut_off: AtomicBool,
     /// The latest settings from the controller. They stay in force while it is down.
     settings: Mutex<Arc<AnchorSettings>>,
     /// Not a `watch`, which wakes its waiters in a random order that no simulation could repeat.
@@ -58,6 +61,7 @@ impl Hub {
             upstreams,
             children: Children::default(),
             gate: Gate::new(stage),
+            is_cut_off: AtomicBool::new(false),
             settings: Mutex::default(),
             has_settings: SetOnce::new(),
             switchboard: Mutex::new(Switchboard::new(options.request_bytes)),
@@ -80,6 +84,17 @@ impl Hub {
 
     pub fn has_settings(&self) -> bool {
         self.has_settings.initialized()
+    }
+
+    /// Why a load balancer should send it no more users.
+    pub fn problem(&self) -> Option<&'static str> {
+        match self.switchboard().phase() {
+            _ if !self.has_settings() => Some("it has not heard from a controller yet"),
+            Phase::Draining | Phase::Closed => Some("it is draining"),
+            Phase::Serving => {
+                self.is_cut_off.load(Ordering::Relaxed).then_some("no executor reaches it")
+            }
+        }
     }
 
     pub fn adopt(&self, settings: AnchorSettings) {

@@ -12,8 +12,6 @@ pub struct Monitor(pub(crate) Arc<Hub>);
 /// An anchor's state at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct AnchorStatus {
-    /// Whether a controller has told it enough to let users in.
-    pub has_joined: bool,
     /// Whether it turns new users away.
     pub is_draining: bool,
     /// Users' connections, raw connections and effects.
@@ -25,11 +23,15 @@ pub struct AnchorStatus {
 }
 
 impl Monitor {
+    /// Why it should be sent no more users, if it should not.
+    pub fn problem(&self) -> Option<&'static str> {
+        self.0.problem()
+    }
+
     /// Looks at the anchor now.
     pub fn read(&self) -> AnchorStatus {
         let switchboard = self.0.switchboard();
         AnchorStatus {
-            has_joined: self.0.has_settings(),
             is_draining: switchboard.phase() != Phase::Serving,
             connections: switchboard.connections(),
             undelivered: switchboard.undelivered(),

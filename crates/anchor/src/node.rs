@@ -5,12 +5,14 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
 };
+use driftwood_protocol::timeouts::LAG_MAX;
 use driftwood_protocol::{Boot, ClusterId, FormatRange, UnsupportedFormat};
 use driftwood_tls::Acceptor;
 use tokio::sync::{mpsc, watch};
@@ -295,7 +297,7 @@ impl Anchor {
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let mut shutdown = pin!(shutdown);
-        let mut ticks = interval(INQUIRY_PERIOD);
+        let (mut ticks, mut missed_for) = (interval(INQUIRY_PERIOD), Duration::ZERO);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let deadline = self.drain_deadline;
@@ -328,6 +330,9 @@ impl Anchor {
                 _ = ticks.tick() => {
                     self.inquire(|is_awaited| is_awaited, &report);
                     self.hub.upstreams.close_idle();
+                    let is_missed = self.hub.switchboard().misses_all_executors();
+                    missed_for = if is_missed { missed_for + INQUIRY_PERIOD } else { Duration::ZERO };
+                    self.hub.is_cut_off.store(missed_for > LAG_MAX, Ordering::Relaxed);
                 }
             }
         }

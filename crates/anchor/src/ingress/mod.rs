@@ -25,7 +25,7 @@ use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
 use crate::scheduler::yield_turn;
 use crate::session::Session;
-use crate::switchboard::{Phase, Refusal};
+use crate::switchboard::Refusal;
 use crate::wire::Wire;
 use crate::{outside, relay};
 
@@ -147,11 +147,9 @@ async fn read_until_head_may_end(Visitor { wire, received }: &mut Visitor) -> io
 
 /// For a load balancer, which knows only the users' port.
 fn health(hub: &Hub) -> Notice {
-    let unavailable = |message| Notice::new(StatusCode::SERVICE_UNAVAILABLE, message);
-    match hub.switchboard().phase() {
-        _ if !hub.has_settings() => unavailable("it has not heard from a controller yet"),
-        Phase::Draining | Phase::Closed => unavailable("it is draining"),
-        Phase::Serving => Notice::new(StatusCode::OK, "ok"),
+    match hub.problem() {
+        Some(problem) => Notice::new(StatusCode::SERVICE_UNAVAILABLE, problem),
+        None => Notice::new(StatusCode::OK, "ok"),
     }
 }
 

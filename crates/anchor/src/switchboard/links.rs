@@ -137,6 +137,11 @@ impl Links {
         self.allow_unlisted();
     }
 
+    /// Whether no executor has a link, unless the controller says that there is none.
+    pub fn are_all_missing(&self) -> bool {
+        self.open.is_empty() && (self.allows_unlisted || !self.executors.is_empty())
+    }
+
     pub fn is_open(&self, link: LinkId) -> bool {
         self.open.contains_key(&link)
     }

@@ -197,6 +197,10 @@ impl Switchboard {
         self.links.close(link);
     }
 
+    pub fn misses_all_executors(&self) -> bool {
+        self.links.are_all_missing()
+    }
+
     /// How many notices wait to be sent on a link, or nothing once it is closed.
     pub fn backlog(&mut self, link: LinkId) -> Option<usize> {
         self.links.get(link).map(|link| link.notices.len())

@@ -7,6 +7,7 @@ use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_net::{Encoding, Network, Pipes, handshake};
 use driftwood_protocol::FormatRange;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::timeouts::{HANDOVER_MAX, KEEPALIVE, STALL_MAX};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +28,34 @@ async fn no_stall_is_too_long_even_with_the_controller_gone() {
     executor.write(serial, b"\x81\x01a");
     assert_eq!(user.read(3).await, b"\x81\x01a");
     rig.websocket(&mut executor).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_no_executor_reaches_fails_its_health_check_and_keeps_its_users() {
+    for loses_controller in [false, true] {
+        let rig = Rig::on_pipes().await;
+        let is_healthy = async || {
+            let head = rig.user("GET /healthz HTTP/1.1\r\n\r\n").await.read_head().await;
+            head.starts_with("HTTP/1.1 200")
+        };
+        let mut executor = rig.executor().await;
+        let (mut user, serial) = rig.websocket(&mut executor).await;
+        if loses_controller {
+            rig.controller.abort();
+        }
+        sleep(STALL_MAX).await;
+        executor.crash();
+        sleep(HANDOVER_MAX).await;
+        assert!(is_healthy().await);
+        sleep(STALL_MAX / 3).await;
+        assert!(!is_healthy().await);
+
+        executor.resume(rig.link().await).await;
+        executor.write(serial, b"\x81\x01a");
+        assert_eq!(user.read(3).await, b"\x81\x01a");
+        sleep(KEEPALIVE).await;
+        assert!(is_healthy().await);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -46,10 +46,7 @@ impl Monitored for driftwood_executor::Monitor {
 
 impl Monitored for driftwood_anchor::Monitor {
     async fn problem(&self) -> Option<&'static str> {
-        match self.read() {
-            it if !it.has_joined => Some("it has not heard from a controller yet"),
-            it => it.is_draining.then_some("it is draining"),
-        }
+        Self::problem(self)
     }
 
     async fn measure(&self, page: &mut Page) {
