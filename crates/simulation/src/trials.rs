@@ -107,6 +107,7 @@ impl Trial {
             Self::PausedExecutor { .. } => nemesis.inject(Fault::Pause, victim, length),
             Self::CutFromJournal => {
                 bookies.into_iter().for_each(|it| nemesis.block(victim, it, [true, true], length));
+                cluster.time_log_wait(victim);
             }
         }
         until

@@ -14,6 +14,8 @@ use driftwood_controller::{Handle, Leadership};
 use driftwood_encryption::{Keys, Place};
 use driftwood_executor::{CheckpointLimits, Monitor, TailLimit};
 use driftwood_journal::Rolling;
+use driftwood_protocol::control::millis;
+use driftwood_protocol::timeouts::LOG_SUSPECT_AFTER;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -203,6 +205,18 @@ impl Cluster {
             (computer.controller, computer.executor) = (None, None);
             computer.process.take()
         })
+    }
+
+    /// Tallies how long from now the log of the executor on `host` begins a wait that does not end.
+    pub fn time_log_wait(&self, host: Host) {
+        let found = self.on(host, |computer| computer.process.zip(computer.executor.clone()));
+        let (pid, monitor) = found.expect("the executor runs");
+        world::spawn_in(pid, async move {
+            world::sleep(LOG_SUSPECT_AFTER).await;
+            let waited_ms = monitor.vitals().expect("it has not been evicted yet").stalled_ms;
+            let idle_ms = millis(LOG_SUSPECT_AFTER).saturating_sub(waited_ms);
+            world::tally_many("ms until the log waits", idle_ms);
+        });
     }
 
     fn on<T>(&self, host: Host, act: impl FnOnce(&mut Computer) -> T) -> T {

@@ -194,6 +194,12 @@ pub fn spawn(host: Host, main: impl Future<Output = ()> + Send + 'static) -> Pid
     })
 }
 
+/// Adds a task to a living process, whose clock it then reads.
+pub fn spawn_in(pid: Pid, task: impl Future<Output = ()> + Send + 'static) {
+    with(|kernel| kernel.processes[pid.index].runtime.as_ref().map(|it| it.spawn(task)));
+    schedule_turn(pid);
+}
+
 pub(super) fn kill(pid: Pid) {
     with(|kernel| kernel.processes[pid.index].is_alive = false);
     // A runtime cannot be dropped inside another.

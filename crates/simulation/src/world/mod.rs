@@ -11,7 +11,7 @@ mod pipe;
 mod verdict;
 
 pub use kernel::{
-    Host, Pid, allow_time, at, current, now, pause, schedule_turn, sleep, spawn, timeout,
+    Host, Pid, allow_time, at, current, now, pause, schedule_turn, sleep, spawn, spawn_in, timeout,
 };
 pub use verdict::{Timeline, tally, tally_many, violate};
 
