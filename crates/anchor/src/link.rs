@@ -8,13 +8,14 @@ use std::task::{Context, Poll};
 
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pre_auth};
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
-use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
+use driftwood_protocol::timeouts::{KEEPALIVE, LIFELINE_AGE_MAX, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange};
 use driftwood_tls::Role;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::egress;
+use crate::handover::Stage;
 use crate::hub::{Hub, Port};
 use crate::rhythm::Rhythm;
 use crate::scheduler::yield_turn;
@@ -41,16 +42,39 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
     let roles = socket.roles;
     let handshaken = handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await;
     let Ok((mut inbound, outbound)) = handshaken else { return };
-    let Ok(ToAnchor::Hello { executor, anchor }) = inbound.recv().await else { return };
-    if !roles.contains(Role::Executor) {
-        tracing::warn!("refusing a caller that acts as executor: its certificate is for {roles}");
-    } else if anchor == hub.boot && open(&hub, link, executor) {
-        let task_hub = hub.clone();
-        hub.scheduler.spawn(async move {
-            let error = run_link(&task_hub, link, inbound, outbound).await;
-            tracing::info!(%executor, %error, "a link closed");
-            task_hub.switchboard().close_link(link);
-        });
+    let Ok(greeting) = inbound.recv().await else { return };
+    match greeting {
+        _ if !roles.contains(Role::Executor) => {
+            tracing::warn!(
+                "refusing a caller that acts as executor: its certificate is for {roles}"
+            );
+        }
+        ToAnchor::Hello { executor, anchor }
+            if anchor == hub.boot && open(&hub, link, executor) =>
+        {
+            let task_hub = hub.clone();
+            hub.scheduler.spawn(async move {
+                let error = run_link(&task_hub, link, inbound, outbound).await;
+                tracing::info!(%executor, %error, "a link closed");
+                task_hub.switchboard().close_link(link);
+            });
+        }
+        ToAnchor::Lifeline(anchor) if anchor == hub.boot => {
+            let task_hub = hub.clone();
+            hub.scheduler.spawn(async move {
+                _ = timeout(LIFELINE_AGE_MAX, hold_lifeline(&task_hub, inbound, outbound)).await;
+            });
+        }
+        _ => {}
+    }
+}
+
+async fn hold_lifeline(hub: &Hub, mut inbound: Inbound, mut outbound: Outbound) -> io::Result<()> {
+    outbound.send(&FromAnchor::Pong).await?;
+    tokio::select! {
+        biased;
+        () = hub.gate.until(Stage::HandedOver) => Ok(()),
+        closed = inbound.recv::<ToAnchor>() => closed.map(drop),
     }
 }
 

@@ -12,6 +12,7 @@ use driftwood_worker::{Anchor, Anchors};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::lifeline::Lifeline;
 use crate::link::{Dialler, Links};
 use crate::mail::{News, Outbox};
 use crate::succession::Succession;
@@ -22,7 +23,8 @@ struct Connection {
     since: Duration,
     /// How long there has been none, counted in ticks so that our own pauses are left out.
     missed_for: Duration,
-    _task: AbortOnDropHandle<()>,
+    lifeline: Arc<Lifeline>,
+    _tasks: [AbortOnDropHandle<()>; 2],
 }
 
 pub struct Connections {
@@ -60,6 +62,7 @@ impl Connections {
         self.all.retain(|anchor, _| contacts.contains_key(anchor));
         for (anchor, AnchorContact { link_address, draining }) in contacts {
             let connection = self.all.entry(anchor).or_insert_with(|| {
+                let lifeline = Lifeline::new(self.network.clone(), anchor, link_address.clone());
                 let dialler = Dialler {
                     network: self.network.clone(),
                     executor: self.executor,
@@ -70,8 +73,10 @@ impl Connections {
                 let outbox = self.outbox.clone();
                 let run = dialler.run(move || outbox.tell(News::Link(anchor)));
                 let task = self.runtime.spawn(self.diallers.follow(anchor, run));
-                let (anchor, missed_for) = Default::default();
-                Connection { anchor, since: now, missed_for, _task: AbortOnDropHandle::new(task) }
+                let tasks = [task, self.runtime.spawn(lifeline.clone().run())];
+                let ((anchor, missed_for), _tasks) =
+                    (Default::default(), tasks.map(AbortOnDropHandle::new));
+                Connection { anchor, since: now, missed_for, lifeline, _tasks }
             });
             connection.anchor.draining = draining;
         }
@@ -95,6 +100,12 @@ impl Connections {
 
     pub fn anchors(&self) -> Anchors {
         Arc::new(self.all.iter().map(|(boot, connection)| (*boot, connection.anchor)).collect())
+    }
+
+    /// The anchors that have no link, though their lifeline is open.
+    pub fn lifelines(&self) -> Vec<Boot> {
+        let down = self.all.iter().filter(|(_, it)| it.anchor.link.is_none());
+        down.filter(|(_, it)| it.lifeline.is_open()).map(|(boot, _)| *boot).collect()
     }
 
     /// The anchors that have no link, and for how many milliseconds.

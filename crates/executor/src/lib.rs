@@ -31,6 +31,7 @@ mod roster;
 mod scheduled_worker;
 
 mod audit;
+mod lifeline;
 mod link;
 
 mod connections;

@@ -181,6 +181,7 @@ impl Supervisor {
         self.announce_anchors();
 
         vitals.unreachable = self.unreachable();
+        vitals.lifelines = self.connections.lifelines();
         vitals.memory = self.ports.platform.memory();
         vitals.programs = self.slots.len() + self.preparations.len();
         vitals.memory_bytes = 0;

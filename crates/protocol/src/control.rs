@@ -382,6 +382,8 @@ pub struct Vitals {
     pub unreached_ms: u64,
     /// Anchors that it has no working link to, and for how many milliseconds.
     pub unreachable: BTreeMap<Boot, u64>,
+    /// Those of them to which its [lifeline](crate::link::ToAnchor::Lifeline) is still open.
+    pub lifelines: Vec<Boot>,
     /// Whether it is repeating a call that the checkpoint store has failed.
     pub store_down: bool,
     /// Whether the metadata store has stopped answering it. It can then read no log.

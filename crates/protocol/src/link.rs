@@ -50,6 +50,9 @@ pub enum ToAnchor {
     /// that has gone silent. An executor pings all its anchors at once, which keeps them in step when
     /// they gather events.
     Ping,
+    /// In place of `Hello`, makes the connection a lifeline to this boot. After one `Pong` nothing is
+    /// sent on it, so no firewall has a packet to reject, and it ends when the anchor's process does.
+    Lifeline(Boot),
 }
 
 impl ToAnchor {

@@ -101,8 +101,12 @@ pub const ANCHOR_SUSPECT_AFTER: Duration = ms(300);
 /// An anchor is declared dead once neither the leader nor any executor has reached it for longer. That
 /// resets its connections, so all of the allowed stall is waited out first.
 pub const ANCHOR_SILENCE_MAX: Duration = ms(31_000);
-/// Or once its port has also refused connections for longer, as a firewall's may for a moment.
+/// Or once no executor has a lifeline to it, and its port has also refused connections for longer.
 pub const ANCHOR_REFUSED_MAX: Duration = ms(5_000);
+/// How often an executor replaces a lifeline, since a NAT forgets an idle connection without a word.
+pub const LIFELINE_RENEW_EVERY: Duration = ms(60_000);
+/// An anchor closes a lifeline that is older. Its executor's machine may have gone.
+pub const LIFELINE_AGE_MAX: Duration = ms(120_000);
 /// How long an anchor stands still for the process that is to replace it, before it goes on itself.
 pub const HANDOVER_MAX: Duration = ms(2_000);
 /// How long the end of a program is repeated to an anchor that the leader does not hear.
@@ -187,6 +191,11 @@ const _: () = {
     fits(&[HANDOVER_MAX, KEEPALIVE], LAG_MAX, "a failed handover must move no program");
     fits(&[LAG_MAX; 3], AWAY_AFTER, "programs must first be moved to an executor with a link");
     fits(&[STALL_MAX, KEEPALIVE], ANCHOR_SILENCE_MAX, "a stall that is allowed must reset nobody");
+    fits(
+        &[LIFELINE_RENEW_EVERY, ANCHOR_SILENCE_MAX, LAG_MAX],
+        LIFELINE_AGE_MAX,
+        "a lifeline must outlast a firewall for as long as silence is borne",
+    );
     fits(&[HANDOVER_MAX, KEEPALIVE], ANCHOR_REFUSED_MAX, "a handover must not pass for a death");
     fits(
         &[LINK_SILENCE_MAX, AWAY_AFTER, LAG_MAX],

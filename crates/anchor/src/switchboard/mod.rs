@@ -227,7 +227,7 @@ impl Switchboard {
             }
             ToAnchor::Retire(retirement) => self.retire(retirement),
             ToAnchor::Ping => self.links.notify(link, FromAnchor::Pong),
-            ToAnchor::Hello { .. } => self.links.close(link),
+            ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.links.close(link),
         }
         None
     }

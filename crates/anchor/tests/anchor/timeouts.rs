@@ -7,7 +7,7 @@ use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_net::{Encoding, Network, Pipes, handshake};
 use driftwood_protocol::FormatRange;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
-use driftwood_protocol::timeouts::{HANDOVER_MAX, KEEPALIVE, STALL_MAX};
+use driftwood_protocol::timeouts::{HANDOVER_MAX, KEEPALIVE, LIFELINE_AGE_MAX, STALL_MAX};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
@@ -116,6 +116,25 @@ async fn a_link_that_falls_silent_is_closed() {
     assert_eq!(inbound.recv::<FromAnchor>().await.unwrap(), FromAnchor::Pong);
     let closed = tokio::time::timeout(HOUR, inbound.recv::<FromAnchor>()).await;
     assert!(closed.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lifeline_to_this_boot_is_held_in_silence_until_it_is_old_or_the_anchor_dies() {
+    let rig = Rig::on_pipes().await;
+    let dial = async |anchor| {
+        let socket = rig.link_socket().await;
+        let (mut inbound, mut outbound) =
+            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.unwrap();
+        outbound.send(&ToAnchor::Lifeline(anchor)).await.unwrap();
+        inbound.recv::<FromAnchor>().await.map(|_| (inbound, outbound, Instant::now()))
+    };
+    assert!(dial(EXECUTOR).await.is_err());
+    let (mut inbound, _outbound, began_at) = dial(ANCHOR).await.unwrap();
+    assert!(inbound.recv::<FromAnchor>().await.is_err() && began_at.elapsed() >= LIFELINE_AGE_MAX);
+
+    let (mut inbound, _outbound, began_at) = dial(ANCHOR).await.unwrap();
+    rig.anchor.abort();
+    assert!(inbound.recv::<FromAnchor>().await.is_err() && began_at.elapsed() < KEEPALIVE);
 }
 
 #[tokio::test(start_paused = true)]

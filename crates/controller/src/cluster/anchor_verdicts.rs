@@ -2,7 +2,8 @@
 //! evidence than an executor's eviction, which only costs time.
 //!
 //! The leader and the executors must all have missed it for longer than a stall may last, or for some
-//! seconds while its port refused connections. Time counts only while the leader can commit and hears
+//! seconds while its port refused connections. Refusals alone may be a firewall's, so they prove nothing
+//! while an executor's lifeline to it is open. Time counts only while the leader can commit and hears
 //! most executors: otherwise it may be the one that is cut off.
 
 use std::time::Duration;
@@ -86,7 +87,9 @@ impl Cluster {
 
             let Absence { missed_for, refused_for, since_refusal } = anchor.absence;
             let is_silent = self.detector.verdict(boot) == Verdict::Failed(Cause::Silent);
-            if counts && refused_for > ANCHOR_REFUSED_MAX && since_refusal == Some(TICK) {
+            let is_refusing = refused_for > ANCHOR_REFUSED_MAX && since_refusal == Some(TICK);
+            let has_lifeline = heard.iter().any(|it| it.vitals.lifelines.contains(&boot));
+            if counts && is_refusing && !has_lifeline {
                 dead.push((boot, Cause::Dropped));
             } else if counts && missed_for > ANCHOR_SILENCE_MAX && is_silent {
                 dead.push((boot, Cause::Silent));
