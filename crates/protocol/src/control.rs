@@ -600,6 +600,8 @@ pub struct ChildRequest {
     pub app: String,
     /// What the parent calls the child.
     pub name: String,
+    /// The key that the host gave the effect. It tells a late copy of an old request from a new one.
+    pub key: String,
     /// What is to be done.
     pub action: ChildAction,
 }

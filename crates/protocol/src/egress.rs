@@ -11,6 +11,19 @@ const OWN_DOMAIN: &str = ".driftwood";
 const APP_DOMAIN: &str = ".app.driftwood";
 const HOST_BYTES_MAX: usize = 253;
 
+/// Whether one program's code began the effect with `key` before the one with `other`.
+///
+/// The host's keys are `UID-N`, where the uid is the spec's and `N` counts up.
+pub fn is_earlier_key(key: &str, other: &str) -> bool {
+    matches!([key, other].map(split_key), [Some((a, m)), Some((b, n))] if a == b && m < n)
+}
+
+/// The uid and the number in one of the host's keys.
+pub fn split_key(key: &str) -> Option<(&str, u64)> {
+    let (uid, number) = key.rsplit_once('-')?;
+    Some((uid, number.parse().ok()?))
+}
+
 impl EgressRule {
     /// Allows any request to `to`, and adds nothing.
     pub fn new(to: Target) -> Self {

@@ -6,7 +6,7 @@
 //! | `DELETE /NAME` | Stops it and removes it. |
 //! | any method, `/NAME/PATH` | Reaches it as a request for `/PATH`. No URL is involved. |
 //!
-//! Each is safe to repeat, or else is an ordinary effect with its key, so a failover changes nothing.
+//! The controller orders them by their effects' keys, so a copy that is repeated or late changes nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,7 +34,7 @@ const BODY_BYTES_MAX: usize = 64 << 10;
 const KNOWN_MAX: usize = 65_536;
 
 /// A parent, an app and a name.
-type Key = (ProgramId, String, String);
+type FullName = (ProgramId, String, String);
 
 /// Asks the controller about children, and remembers them, so that calls do not depend on it.
 #[derive(Default)]
@@ -45,7 +45,8 @@ struct Directory {
     reports: Option<mpsc::UnboundedSender<AnchorReport>>,
     last_id: u64,
     waiting: BTreeMap<u64, oneshot::Sender<ChildAnswer>>,
-    known: BTreeMap<Key, ProgramId>,
+    /// With the key of the effect that found each. An earlier effect may mean an earlier child.
+    known: BTreeMap<FullName, (ProgramId, String)>,
 }
 
 /// What becomes of a request.
@@ -64,7 +65,7 @@ struct Start {
 }
 
 /// Cancel safe. After a refusal, this attempt has done nothing.
-pub async fn handle(port: &Port, app: &str, request: &[u8]) -> Result<Handled, Notice> {
+pub async fn handle(port: &Port, app: &str, key: &str, request: &[u8]) -> Result<Handled, Notice> {
     let (mut head, length) = Request::parse(request)?.ok_or(Malformed::LONG_HEAD)?;
     let (body, target) = (&request[length..], head.target.clone());
     let path = target.split('?').next().unwrap_or_default();
@@ -72,7 +73,7 @@ pub async fn handle(port: &Port, app: &str, request: &[u8]) -> Result<Handled, N
         return Err(Malformed("servers could read its path in different ways").into());
     }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
-    let key = (port.with(|stream| stream.program()), app.to_owned(), name.to_owned());
+    let full_name = (port.with(|stream| stream.program()), app.to_owned(), name.to_owned());
     let action = match (&*head.method, rest) {
         ("PUT", "") => ChildAction::Start(read_start(body)?.env),
         ("DELETE", "") => ChildAction::Remove,
@@ -85,11 +86,11 @@ pub async fn handle(port: &Port, app: &str, request: &[u8]) -> Result<Handled, N
             head.target = target[1 + name.len()..].to_owned();
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
-            let wire = connect(port, &key).await?;
+            let wire = connect(port, &full_name, key).await?;
             return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
         }
     };
-    port.hub.children.ask(&key, action).await?;
+    port.hub.children.ask(&full_name, key, action).await?;
     Ok(Handled::Done(b"HTTP/1.1 204 No Content\r\n\r\n"))
 }
 
@@ -107,13 +108,13 @@ fn read_start(body: &[u8]) -> Result<Start, Notice> {
 }
 
 /// The two streams are joined by a real connection, so that each is handed over like any other.
-async fn connect(port: &Port, key: &Key) -> Result<Wire, Notice> {
+async fn connect(port: &Port, full_name: &FullName, key: &str) -> Result<Wire, Notice> {
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
-    let mut remembered = hub.children.0.lock().known.get(key).copied();
+    let mut remembered = hub.children.remembered(full_name, key);
     let slot = loop {
         let child = match remembered {
             Some(child) => child,
-            None => hub.children.ask(key, ChildAction::Find).await?.ok_or_else(ended)?,
+            None => hub.children.ask(full_name, key, ChildAction::Find).await?.ok_or_else(ended)?,
         };
         hub.gate.until(Stage::Open).await;
         let mut switchboard = hub.switchboard();
@@ -144,10 +145,21 @@ impl Children {
         }
     }
 
+    fn remembered(&self, full_name: &FullName, key: &str) -> Option<ProgramId> {
+        let directory = self.0.lock();
+        let (child, found_by) = directory.known.get(full_name)?;
+        (!egress::is_earlier_key(key, found_by)).then_some(*child)
+    }
+
     /// Waits for as long as there is no controller, as a program does for any store. Returns the
     /// child, unless it has been removed.
-    async fn ask(&self, key: &Key, action: ChildAction) -> Result<Option<ProgramId>, Notice> {
-        let ((parent, app, name), (waiter, mut answer)) = (key.clone(), oneshot::channel());
+    async fn ask(
+        &self,
+        full_name: &FullName,
+        key: &str,
+        action: ChildAction,
+    ) -> Result<Option<ProgramId>, Notice> {
+        let ((parent, app, name), (waiter, mut answer)) = (full_name.clone(), oneshot::channel());
         let (id, reports) = {
             let mut directory = self.0.lock();
             directory.waiting.retain(|_, waiter| !waiter.is_closed());
@@ -159,7 +171,8 @@ impl Children {
         let reports = reports.ok_or_else(|| {
             Notice::new(StatusCode::NOT_IMPLEMENTED, "only in a cluster can programs have children")
         })?;
-        let (request, mut pause) = (ChildRequest { id, parent, app, name, action }, FIRST_PAUSE);
+        let (request, mut pause) =
+            (ChildRequest { id, parent, app, name, key: key.to_owned(), action }, FIRST_PAUSE);
         let answer = loop {
             _ = reports.send(AnchorReport::Child(request.clone()));
             match timeout(pause, &mut answer).await {
@@ -168,13 +181,13 @@ impl Children {
             }
         };
         let known = &mut self.0.lock().known;
-        known.remove(key);
+        known.remove(full_name);
         match answer {
             ChildAnswer::Is(child) => {
                 if known.len() >= KNOWN_MAX {
                     known.pop_first();
                 }
-                known.insert(key.clone(), child);
+                known.insert(full_name.clone(), (child, key.to_owned()));
                 Ok(Some(child))
             }
             ChildAnswer::Removed => Ok(None),

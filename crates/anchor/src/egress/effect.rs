@@ -60,6 +60,7 @@ enum Stage {
         outgoing: Box<Outgoing>,
     },
     Dialling {
+        key: String,
         request: Bytes,
         info: RequestInfo,
         failures: u8,
@@ -128,11 +129,11 @@ impl Attempt<'_> {
         loop {
             *stage = match stage {
                 Stage::Receiving { key, outgoing } => self.receive(key, outgoing).await?,
-                Stage::Dialling { request, info, failures } => {
+                Stage::Dialling { key, request, info, failures } => {
                     *wire = Some(match self.rule.to.app() {
                         // Boxed, or every effect's task would carry the room for it.
                         Some(app) => {
-                            self.unless_cut(Box::pin(self.call(app, request, info))).await?
+                            self.unless_cut(Box::pin(self.call(app, key, request, info))).await?
                         }
                         None => self.unless_cut(self.dial(*info, failures)).await?,
                     });
@@ -191,13 +192,21 @@ impl Attempt<'_> {
         }
         let for_head = outgoing.asks_for_head();
         match std::mem::take(outgoing).finish() {
-            Ok((request, info)) => Some(Stage::Dialling { request, info, failures: 0 }),
+            Ok((request, info)) => {
+                Some(Stage::Dialling { key: key.to_owned(), request, info, failures: 0 })
+            }
             Err(notice) => self.refuse(&notice, for_head),
         }
     }
 
-    async fn call(&self, app: &str, request: &mut Bytes, info: &mut RequestInfo) -> Option<Wire> {
-        match children::handle(self.port, app, request).await {
+    async fn call(
+        &self,
+        app: &str,
+        key: &str,
+        request: &mut Bytes,
+        info: &mut RequestInfo,
+    ) -> Option<Wire> {
+        match children::handle(self.port, app, key, request).await {
             Ok(Handled::Call(wire, rewritten)) => {
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)

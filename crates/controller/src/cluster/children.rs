@@ -3,18 +3,25 @@
 //! A child is named after its parent, and its `start` request names the parent's id. So starting it
 //! again finds the same one, and no other program can reach it, not even a later one of that name.
 //!
-//! An anchor repeats its request until it is answered, and so nothing here waits or is remembered.
+//! An anchor repeats its request until it is answered, and so nothing here waits. One that was paused
+//! or cut off does that long after another has carried the effect out, when the name may be a later
+//! child's. So a request never undoes, or reaches the child of, one that the parent made after it.
 
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{AnchorOrder, ChildAction, ChildAnswer, ChildRequest};
+use driftwood_protocol::egress::{is_earlier_key, split_key};
 
+use super::program::Program;
 use super::{Cluster, Output, SessionId};
 use crate::manifest::check_name;
+use crate::records::Key;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending, Unavailable};
 use crate::view::{Refusal, Start};
 
 /// Children, their children and so on, so that no program can fill the cluster.
 const DESCENDANTS_MAX: usize = 256;
+const REMOVALS_MAX: usize = 32;
+const KEY_BYTES_MAX: usize = 128;
 const REQUEST_PREFIX: &str = "child of ";
 
 impl Cluster {
@@ -32,14 +39,31 @@ impl Cluster {
     }
 
     fn advance_child(&mut self, request: ChildRequest) -> Result<ChildAnswer, Refusal> {
-        let ChildRequest { parent, app, name, action, id: _ } = request;
-        let (name, app) = self.authorize_child(parent, &app, &name)?;
+        let ChildRequest { parent, app, name: own_name, key, action, id: _ } = request;
+        let (name, app) = self.authorize_child(parent, &app, &own_name)?;
+        if key.len() > KEY_BYTES_MAX {
+            return Err(Invalid.because("the effect's key is too long"));
+        }
         let mark = Some(format!("{REQUEST_PREFIX}{parent}"));
         let is_theirs = |id: &ProgramId| {
             self.programs[id].record.request == mark && self.programs[id].spec.app == app
         };
         let pending = || Pending.because("the metadata store has not confirmed it");
-        match (self.names.get(&name).copied().filter(is_theirs), action) {
+        let Program { spec, record, .. } = &self.programs[&parent];
+        let is_current = |key| split_key(key).is_some_and(|(uid, _)| uid == spec.uid);
+        let is_before =
+            |other| is_earlier_key(&key, other) || is_current(other) && !is_current(&key);
+        let is_undone = record.removals.iter().any(|(it, by)| *it == own_name && is_before(by));
+        let is_later =
+            |id: &ProgramId| self.programs[id].record.started_by.as_deref().is_some_and(is_before);
+        let child = self.names.get(&name).copied().filter(is_theirs);
+        let is_late = child.as_ref().is_some_and(is_later);
+        match (child, action) {
+            (None, ChildAction::Start(_)) if is_undone => Ok(ChildAnswer::Removed),
+            (_, ChildAction::Remove) if is_late => Ok(ChildAnswer::Removed),
+            (_, ChildAction::Find) if is_late => {
+                Err(NotFound.because(format!("`{name}` was started after this call was made")))
+            }
             (None, ChildAction::Remove) => Ok(ChildAnswer::Removed),
             (None, ChildAction::Find) => {
                 Err(NotFound.because(format!("`{name}` has not been started")))
@@ -49,10 +73,13 @@ impl Cluster {
             }
             (None, ChildAction::Start(env)) => {
                 self.check_room_in_family(&name)?;
-                self.start(Start { app, name, env, request: mark, ..Start::default() })?;
+                let child =
+                    self.start(Start { app, name, env, request: mark, ..Start::default() })?;
+                self.program(child).record.started_by = Some(key);
                 Err(pending())
             }
             (Some(child), ChildAction::Remove) => {
+                self.note_removal(parent, (own_name, key));
                 let program = &self.programs[&child];
                 if program.record.outcome.is_none() {
                     self.stop(&name)?;
@@ -66,6 +93,17 @@ impl Cluster {
                 let is_settled = program.saved.is_some() && !program.removed;
                 is_settled.then_some(ChildAnswer::Is(child)).ok_or_else(pending)
             }
+        }
+    }
+
+    /// It is saved no later than the removal itself.
+    fn note_removal(&mut self, parent: ProgramId, removal: (String, String)) {
+        let removals = &mut self.program(parent).record.removals;
+        if !removals.contains(&removal) {
+            removals.retain(|(name, key)| *name != removal.0 || !is_earlier_key(key, &removal.1));
+            removals.push(removal);
+            removals.drain(..removals.len().saturating_sub(REMOVALS_MAX));
+            self.unsaved.urgently(Key::Program(parent));
         }
     }
 

@@ -156,6 +156,12 @@ pub struct ProgramRecord {
     pub started_at_ms: u64,
     /// The caller's id for its `start` request, by which a repeat is recognised.
     pub request: Option<String>,
+    /// The key of the effect by which its parent started it, if it is a child.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub started_by: Option<String>,
+    /// The children that it removed last, oldest first: each one's name, and the effect's key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removals: Vec<(String, String)>,
 }
 
 impl ProgramRecord {

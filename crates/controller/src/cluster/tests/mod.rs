@@ -4,6 +4,7 @@ mod anchors;
 mod audit;
 mod changes;
 mod chaos;
+mod children;
 mod commands;
 mod failover;
 mod format_level;

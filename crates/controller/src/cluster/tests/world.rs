@@ -321,7 +321,8 @@ impl World {
                         assert!(all.len() <= LIST_ITEMS_MAX);
                         self.node(&name).retired.extend(all);
                     }
-                    AnchorOrder::Access(_) | AnchorOrder::Child(..) => {}
+                    AnchorOrder::Child(_, answer) => self.node(&name).child_answer = Some(answer),
+                    AnchorOrder::Access(_) => {}
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }
