@@ -54,7 +54,13 @@ impl Args {
         let dir = discovery.dir()?;
         let mut interrupted = std::pin::pin!(interruption()?);
         if let Some(name) = &self.replace {
-            let old = replace(discovery, name).await?;
+            let old = tokio::select! {
+                biased;
+                old = replace(discovery, name) => old?,
+                () = &mut interrupted => {
+                    bail!("interrupted; the old process of {name} goes on, unless it had just let go")
+                }
+            };
             tokio::select! {
                 () = until_gone(&old) => {}
                 () = interrupted => {}

@@ -21,11 +21,13 @@ use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_protocol::FormatLevel;
 use driftwood_tls::{Authority, Roles};
 use rustix::process::{Signal, geteuid};
+use tokio::time::timeout;
 
 pub use self::layout::Shape;
 use self::ports::Ports;
@@ -35,6 +37,9 @@ use crate::cluster_file::{ClusterFile, Node, Role};
 use crate::replacement::Outcome;
 use crate::report::failure;
 use crate::servers;
+
+/// Longer than all that a successor waits for, unless it or the old process is paused.
+const REPLACEMENT_MAX: Duration = Duration::from_secs(65);
 
 /// Whether the file of this name in a cluster's directory is one of the cluster's own.
 pub fn owns(cluster: &ClusterFile, name: &str) -> bool {
@@ -124,6 +129,7 @@ impl Locked {
         if cluster.node_key.is_empty() {
             cluster.node_key = format!("{:032x}", rand::random::<u128>());
         }
+        find_successors(cluster);
         let due = |node: &Node| chosen(node) && process::settled_state(node) == State::Gone;
         let due: Vec<usize> =
             (0..cluster.nodes.len()).filter(|i| due(&cluster.nodes[*i])).collect();
@@ -143,7 +149,11 @@ impl Locked {
 
     /// Has a process of this binary take over from the anchor at `index`. Returns the old one, which
     /// may still be finishing handshakes.
-    pub async fn replace(&self, cluster: &mut ClusterFile, index: usize) -> anyhow::Result<Node> {
+    ///
+    /// It lets go of the lock while it waits, perhaps for a controller that has yet to be started.
+    /// Dropping the future calls the replacement off, unless it is too late for that.
+    pub async fn replace(self, cluster: &mut ClusterFile, index: usize) -> anyhow::Result<Node> {
+        find_successors(cluster);
         let (old, mut new) = (cluster.nodes[index].clone(), cluster.nodes[index].clone());
         let name = &old.name;
         if old.role != Role::Anchor {
@@ -164,7 +174,19 @@ impl Locked {
         }));
         let outcome = Outcome::of(&mut command)?;
         let mut started = process::spawn(command, &mut new, Lifetime::Detached)?;
-        if !outcome.wait() {
+        started.release();
+        let Self { dir, _lock } = self;
+        drop(_lock);
+        let Ok(has_taken_over) = timeout(REPLACEMENT_MAX, outcome.wait()).await else {
+            return Err(failure(
+                format!(
+                    "the new process of {name} (pid {}) has neither taken over nor ended",
+                    new.pid
+                ),
+                "send SIGCONT to either process if it is paused; the old one goes on unless it has let go",
+            ));
+        };
+        if !has_taken_over? {
             let tail = started.log_tail();
             // The old one may have died meanwhile, or have let go just before the new one did.
             let what = match crate::node::anchor::is_serving(&old.dir).await {
@@ -176,9 +198,15 @@ impl Locked {
             };
             return Err(failure(what, format!("its log is {}", old.log.display())));
         }
-        started.release();
-        cluster.nodes[index] = new;
-        cluster.write(&self.dir)?;
+        let locked = Self::acquire(&dir)?;
+        *cluster = locked.read()?.context("cluster.json has been deleted")?;
+        // Another command may have stopped it since, or have replaced it in turn.
+        let recorded = &cluster.nodes[index];
+        let is_superseded = recorded.pid != old.pid && recorded.pid_started > new.pid_started;
+        if !is_superseded {
+            cluster.nodes[index] = new;
+            cluster.write(&dir)?;
+        }
         Ok(old)
     }
 
@@ -200,7 +228,11 @@ impl Locked {
 
     /// Kills every node, paused or not, and returns how many there were. Data stays.
     pub fn stop(&self, cluster: &ClusterFile) -> anyhow::Result<usize> {
-        let live: Vec<_> = cluster.nodes.iter().filter(|node| state(node) != State::Gone).collect();
+        let anchors: Vec<_> =
+            cluster.with_role(Role::Anchor).flat_map(process::of_anchor).collect();
+        let unrecorded = anchors.iter().filter(|it| !cluster.nodes.contains(it));
+        let all = cluster.nodes.iter().chain(unrecorded);
+        let live: Vec<_> = all.filter(|node| state(node) != State::Gone).collect();
         // Stop them all before killing any. Otherwise the last ones would start failovers.
         for signal in [Signal::STOP, Signal::KILL] {
             live.iter().try_for_each(|node| process::signal(node, signal))?;
@@ -211,6 +243,19 @@ impl Locked {
                 format!("{} (pid {}) was killed but has not ended", node.name, node.pid),
                 "it is probably waiting for a disk; try again once that answers",
             )),
+        }
+    }
+}
+
+/// Notes the processes that have taken anchors over without a command that lived to record it.
+fn find_successors(cluster: &mut ClusterFile) {
+    for node in cluster.nodes.iter_mut().filter(|node| node.role == Role::Anchor) {
+        // One that only waits for its turn holds no port, and is no reason not to start another.
+        if process::settled_state(node) == State::Gone
+            && crate::node::anchor::is_listened_to(&node.dir)
+            && let Some(successor) = process::of_anchor(node).pop()
+        {
+            *node = successor;
         }
     }
 }

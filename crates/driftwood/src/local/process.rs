@@ -4,14 +4,16 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal, setsid};
+use rustix::process::{
+    Pid, Signal, geteuid, kill_process, set_parent_process_death_signal, setsid,
+};
 
 use crate::cluster_file::Node;
 
@@ -122,6 +124,25 @@ pub(super) fn environment(node: &Node) -> Vec<(OsString, OsString)> {
         Some((OsStr::from_bytes(name).into(), OsStr::from_bytes(&value[1..]).into()))
     });
     variables.collect()
+}
+
+/// Each of our processes that runs as the anchor `node`, oldest first. It has several while it is being
+/// replaced, and only one of them is in cluster.json.
+pub(super) fn of_anchor(node: &Node) -> Vec<Node> {
+    let as_node = |entry: fs::DirEntry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        entry.metadata().ok().filter(|it| it.uid() == geteuid().as_raw())?;
+        let line = fs::read(entry.path().join("cmdline")).ok()?;
+        let args: Vec<_> = line.split(|byte| *byte == 0).map(OsStr::from_bytes).collect();
+        let is_anchor = args.get(1..3).is_some_and(|it| it == ["node", "anchor"]);
+        let has_dir = args.windows(2).any(|it| it[0] == "--dir" && it[1] == node.dir);
+        let (_, pid_started) = (is_anchor && has_dir).then(|| inspect(pid))??;
+        Some(Node { pid, pid_started, ..node.clone() })
+    };
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let mut found: Vec<_> = entries.filter_map(as_node).collect();
+    found.sort_by_key(|it| it.pid_started);
+    found
 }
 
 /// The state of the process last started for `node`.

@@ -38,7 +38,7 @@ impl Args {
         let outcome = Outcome::of(anchor.arg("node").args(self.command))?;
         anchor.spawn().context("cannot start the new process")?;
         drop(anchor);
-        if !outcome.wait() {
+        if !outcome.blocking_wait() {
             bail!("the new process has ended. Unless it had just taken over, the old one goes on");
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::os::unix::net::UnixDatagram;
+use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 
@@ -134,6 +134,68 @@ fn a_replacement_waits_for_a_leader_and_says_what_has_become_of_the_old_process(
     Ok(())
 }
 
+fn child_of(parent: u32) -> Result<i32> {
+    let child = std::fs::read_dir("/proc")?.flatten().find_map(|process| {
+        let status = std::fs::read_to_string(process.path().join("status")).ok()?;
+        let pid = process.file_name().to_str()?.parse().ok();
+        pid.filter(|_| status.contains(&format!("\nPPid:\t{parent}\n")))
+    });
+    child.context("it has no child")
+}
+
+#[test]
+fn a_replacement_that_waits_holds_up_no_command_and_can_be_called_off() -> Result<()> {
+    let cluster = cluster().anchors(1).up()?;
+    let (old, log) = (cluster.node("anchor-0")?, cluster.dir().join("logs/anchor-0.log"));
+    let count = |text| anyhow::Ok(std::fs::read_to_string(&log)?.matches(text).count());
+    let begin = || {
+        let (before, mut up) = (count("to lead")?, cluster.command());
+        let up =
+            up.args(["up", "--detach", "--replace", "anchor-0"]).stderr(Stdio::null()).spawn()?;
+        wait::until("the successor to wait", || Ok(count("to lead")? > before))?;
+        let successor = child_of(up.id())?;
+        anyhow::Ok((up, successor))
+    };
+    cluster.kill("controller-0")?;
+
+    let (mut up, successor) = begin()?;
+    signal(successor, Signal::TERM)?;
+    assert!(!up.wait()?.success() && count("this process was told to end")? == 1);
+    for (ended, how) in (1..).zip([Signal::INT, Signal::KILL]) {
+        let (mut up, _) = begin()?;
+        signal(up.id().cast_signed(), how)?;
+        assert!(!up.wait()?.success());
+        wait::until("it to give up", || Ok(count("that started it has ended")? == ended))?;
+    }
+    assert!(old.is_alive() && cluster.node("anchor-0")?.pid == old.pid);
+
+    let (mut up, successor) = begin()?;
+    signal(successor, Signal::STOP)?;
+    cluster.restart("controller-0")?;
+    cluster.cli(&["down"])?;
+    assert!(!up.wait()?.success());
+    Ok(())
+}
+
+#[test]
+fn commands_find_an_anchor_that_was_replaced_without_them() -> Result<()> {
+    let cluster = cluster().anchors(1).up()?;
+    let replace_by_hand = || {
+        let old = cluster.node("anchor-0")?;
+        assert!(reload(&old, |reload| reload)?);
+        wait::until("the old process to end", || Ok(!old.is_alive()))
+    };
+    replace_by_hand()?;
+    assert!(cluster.restart("anchor-0").is_err() && cluster.node("anchor-0")?.is_alive());
+    replace_by_hand()?;
+    cluster.replace("anchor-0")?;
+    replace_by_hand()?;
+    cluster.cli(&["down"])?;
+    let anchor = cluster.node("anchor-0")?;
+    assert!(UnixStream::connect(anchor.dir.join("handover.sock")).is_err());
+    Ok(())
+}
+
 /// What systemd runs for `reload`. Returns whether it succeeded.
 fn reload(
     node: &driftwood_lab::Node,
@@ -143,7 +205,8 @@ fn reload(
     let (args, variables) = (list("cmdline")?, list("environ")?);
     let mut reload = Command::new(DRIFTWOOD);
     reload.args(["node", "reload", &node.pid.to_string()]);
-    reload.args(args.split_terminator('\0').skip(2)).stdout(Stdio::null()).stderr(Stdio::null());
+    reload.args(args.split_terminator('\0').skip(2).filter(|arg| *arg != "--replace"));
+    reload.stdout(Stdio::null()).stderr(Stdio::null());
     reload.envs(variables.split('\0').filter_map(|variable| variable.split_once('=')));
     Ok(adjust(&mut reload).status()?.success())
 }

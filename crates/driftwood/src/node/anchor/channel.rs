@@ -17,7 +17,7 @@ use std::path::Path;
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+    SendAncillaryMessage, SendFlags, Shutdown, recv, recvmsg, sendmsg, shutdown,
 };
 use rustix::process::{Pid, geteuid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
@@ -53,6 +53,11 @@ fn address(dir: &File) -> String {
     format!("/proc/self/fd/{}/handover.sock", dir.as_raw_fd())
 }
 
+/// Whether some process listens there, even one that is paused.
+pub fn is_listened_to(dir: &Path) -> bool {
+    File::open(dir).is_ok_and(|dir| std::os::unix::net::UnixStream::connect(address(&dir)).is_ok())
+}
+
 impl Channel {
     pub async fn connect(dir: &Path) -> io::Result<Self> {
         Self::new(UnixStream::connect(address(&File::open(dir)?)).await?)
@@ -69,6 +74,11 @@ impl Channel {
     /// The process that has connected.
     pub fn caller(&self) -> Option<Pid> {
         Pid::from_raw(self.0.peer_cred().ok()?.pid()?)
+    }
+
+    /// Makes the other's sends fail from now on. What it has sent already can still be received.
+    pub fn refuse_more(&self) -> io::Result<()> {
+        Ok(shutdown(&self.0, Shutdown::Read)?)
     }
 
     /// A message that has neither a body nor descriptors is sent whole or not at all.
@@ -91,6 +101,12 @@ impl Channel {
             self.0.async_io(Interest::WRITABLE, send).await?;
         }
         self.0.write_all(body).await
+    }
+
+    /// Waits until there is something to receive, or an end. Cancel safe.
+    pub async fn until_readable(&self) -> io::Result<()> {
+        let peek = || Ok(recv(&self.0, &mut [0], RecvFlags::PEEK).map(drop)?);
+        self.0.async_io(Interest::READABLE, peek).await
     }
 
     pub async fn receive(&mut self, step: Step) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use driftwood_anchor::{
     Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, LOCAL_PORTS_DEFAULT, Listeners,
     Membership, Options, OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Reserved, Trust,
@@ -18,9 +18,10 @@ use driftwood_anchor::{
 };
 use driftwood_protocol::Boot;
 use driftwood_tls::{Acceptor, Credentials};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 
+pub use self::channel::is_listened_to;
 pub use self::succession::is_serving;
 use self::succession::{Incumbent, Ports, Predecessor};
 use super::flags::{Controllers, Identity};
@@ -111,10 +112,17 @@ impl Args {
         let (tls, trust) = self.certificates(security)?;
         let cluster = membership::recall(dir).first().copied();
         let (predecessor, ports) = if self.replace {
-            let controllers = &self.controllers.controllers;
-            let welcome = welcome::check(&*security.network(), controllers, cluster).await;
-            welcome.context("cannot take over: no controller lets us in")?;
-            Predecessor::call(dir).await.map(|(predecessor, ports)| (Some(predecessor), ports))?
+            let call = async {
+                let controllers = &self.controllers.controllers;
+                let welcome = welcome::check(&*security.network(), controllers, cluster).await;
+                welcome.context("cannot take over: no controller lets us in")?;
+                Predecessor::call(dir).await
+            };
+            tokio::select! {
+                biased;
+                why = called_off(&mut terminate) => return Err(why.context("cannot take over")),
+                called = call => called.map(|(predecessor, ports)| (Some(predecessor), ports))?,
+            }
         } else {
             (None, Ports::bind(dir, &self.listen, &self.link_listen, self.metrics.address())?)
         };
@@ -127,7 +135,8 @@ impl Args {
         }
         // Nothing that can fail may come after this.
         if let Some(predecessor) = predecessor {
-            predecessor.replace(&mut anchor, &identity).await.context("cannot take over")?;
+            let replaced = predecessor.replace(&mut anchor, &identity, called_off(&mut terminate));
+            replaced.await.context("cannot take over")?;
             replacement::report_success();
         }
 
@@ -224,6 +233,14 @@ impl Args {
             ("address for executors", anchor.link_address()),
         ];
         parts.map(|(what, value)| (what.into(), value.into())).into()
+    }
+}
+
+/// A successor that took over only to end would close every connection.
+async fn called_off(terminate: &mut Signal) -> anyhow::Error {
+    tokio::select! {
+        _ = terminate.recv() => anyhow!("this process was told to end"),
+        () = replacement::until_abandoned() => anyhow!("the command that started it has ended"),
     }
 }
 

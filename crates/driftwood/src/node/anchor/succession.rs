@@ -12,8 +12,8 @@
 //! ```
 //!
 //! The old process alone decides, by sending `Go` or not. Until then it can go on, since the new one
-//! touches no socket. So the new one never gives up once it has said `Loaded`, and the old one never
-//! goes on once it has said `Go`.
+//! touches no socket. So once the new one has said `Loaded`, it gives up only by making a `Go` fail,
+//! and the old one never goes on once it has said `Go`.
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -21,6 +21,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 use std::{env, io};
 
@@ -195,7 +196,12 @@ impl Predecessor {
     }
 
     /// Once this has succeeded, `anchor` has all the connections. Otherwise the old process has.
-    pub async fn replace(mut self, anchor: &mut Anchor, ours: &Identity) -> anyhow::Result<()> {
+    pub async fn replace(
+        mut self,
+        anchor: &mut Anchor,
+        ours: &Identity,
+        called_off: impl Future<Output = anyhow::Error>,
+    ) -> anyhow::Result<()> {
         for (what, old) in &self.offer.identity {
             if let Some(new) = ours.get(what).filter(|new| *new != old) {
                 return Err(failure(
@@ -205,13 +211,25 @@ impl Predecessor {
             }
         }
         let (channel, handover) = (&mut self.channel, anchor.handover());
-        channel.send(Step::Freeze, &[], &[]).await?;
-        let state = timeout(PREPARATION_MAX, channel.receive(Step::State)).await;
+        let mut called_off = pin!(called_off);
+        let state = tokio::select! {
+            biased;
+            why = &mut called_off => return Err(why),
+            state = timeout(PREPARATION_MAX, async {
+                channel.send(Step::Freeze, &[], &[]).await?;
+                channel.receive(Step::State).await
+            }) => state,
+        };
         let (state, sockets) = state?.context("the old process has sent no state")?;
         let sockets = sockets.into_iter().map(OutsideTcp::inherit).collect::<io::Result<_>>()?;
         let loaded = handover.load(&state, sockets)?;
         channel.send(Step::Loaded, &[], &[]).await?;
-        channel.receive(Step::Go).await.context("the old process has not let go")?;
+        let why = tokio::select! {
+            biased;
+            why = called_off => channel.refuse_more().map(|()| why).unwrap_or_else(Into::into),
+            _ = channel.until_readable() => anyhow!("the old process has not let go"),
+        };
+        channel.receive(Step::Go).await.map_err(|_| why)?;
         anchor.take_over(loaded);
 
         let arrivals = handover.arrivals();
