@@ -39,4 +39,4 @@ that anchor from one that is about to come back. The simulation allows such a tu
 
 While no executor is up, no anchor is declared dead. While an anchor is silent, the leader renews its lease four times a second. No format changes.
 
-**What is left.** A firewall that refuses an anchor's connections to the leader and to all executors for over 5 s still passes for its death.
+A firewall that refused for over 5 s still passed for a death, until [lifelines](bug-firewall-passes-for-an-anchors-death.md).

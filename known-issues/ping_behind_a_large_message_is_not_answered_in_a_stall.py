@@ -1,10 +1,10 @@
-"""While a program is stalled, a ping that follows a message of over 2 MiB gets no answer.
+"""While a program is stalled, a ping that follows a message of over 64 MiB gets no answer.
 
-Promise 8: clients' pings are answered meanwhile. No document gives a limit.
+Promise 8: clients' pings are answered meanwhile.
 
-The executors are paused for 10 s. One user sends 1 MB and a ping, and another 3 MB, such as a
-photo, and a ping. The anchor stops reading the second at 2 MiB, so a client with a heartbeat gives
-up on a connection that is sound.
+The executors are paused for 10 s. One user sends 3 MB and a ping, and another 90 MB and a ping. The
+anchor stops reading the second at 64 MiB, so a client with a heartbeat gives up on a connection
+that is sound. A ping can be found only by reading all that comes before it, so some limit must stay.
 
 Takes about 40 s.
 """
@@ -36,7 +36,7 @@ with Cluster() as c:
     c.cli("start", "app", "--name", "p")
     url = urlparse(c.url("p"))
     users = {}
-    for size in (1_000_000, 3_000_000):
+    for size in (3_000_000, 90_000_000):
         users[size] = socket.create_connection((url.hostname, url.port), timeout=10)
         users[size].sendall(
             f"GET {url.path}/socket HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\r\n".encode()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"strconv"
 )
@@ -34,20 +33,6 @@ func main() {
 	http.HandleFunc("/post", func(w http.ResponseWriter, r *http.Request) {
 		io.ReadAll(r.Body)
 		fmt.Fprint(w, post(r.URL.Query().Get("url"), number(r, "bytes")))
-	})
-	// Opens and closes `count` connections to `to`, 64 at a time, and does not wait.
-	http.HandleFunc("/dials", func(w http.ResponseWriter, r *http.Request) {
-		for range 64 {
-			go func() {
-				for range number(r, "count") / 64 {
-					if server, err := net.Dial("tcp", r.URL.Query().Get("to")); err == nil {
-						server.(*net.TCPConn).CloseWrite()
-						io.ReadAll(server)
-						server.Close()
-					}
-				}
-			}()
-		}
 	})
 	// Accepts a WebSocket, and reads all that comes.
 	http.HandleFunc("/socket", func(w http.ResponseWriter, r *http.Request) {
