@@ -27,6 +27,9 @@ pub struct ClusterFile {
     /// is never sent.
     #[serde(default)]
     pub node_key: String,
+    /// Whether the metadata, journal and store nodes speak TLS, though the API does not.
+    #[serde(default)]
+    pub tls_for_stores_only: bool,
     /// Every node, running or not.
     pub nodes: Vec<Node>,
 }
@@ -98,7 +101,7 @@ impl ClusterFile {
         SharedKey::new(Secret(self.node_key.clone()))
     }
 
-    /// Whether its nodes speak TLS.
+    /// Whether all its ports speak TLS.
     pub fn has_tls(&self) -> bool {
         self.api.starts_with("https:")
     }
@@ -109,9 +112,9 @@ impl ClusterFile {
         address.parse().ok().filter(|_| !self.apis.contains(&self.api))
     }
 
-    /// The credentials with which commands reach any node, if they speak TLS. `dir` is the cluster's.
+    /// The credentials with which commands reach any node that speaks TLS. `dir` is the cluster's.
     pub fn certs(&self, dir: &Path) -> Option<PathBuf> {
-        self.has_tls().then(|| dir.join("certs/localhost"))
+        (self.has_tls() || self.tls_for_stores_only).then(|| dir.join("certs/localhost"))
     }
 
     /// The nodes of one role, in order.

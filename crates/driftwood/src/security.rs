@@ -15,6 +15,8 @@ use crate::report::failure;
 #[derive(Clone, Debug, Default)]
 pub struct Security {
     credentials: Option<Credentials>,
+    /// Whether the credentials are used with the stores alone.
+    is_for_stores_only: bool,
     node_key: Option<SharedKey>,
     is_insecure: bool,
 }
@@ -25,7 +27,14 @@ impl Security {
         let credentials = certs.map(Credentials::load).transpose().map_err(|error| {
             failure(error.to_string(), "--certs takes a machine's folder from `driftwood certs`")
         })?;
-        Ok(Self { credentials, node_key: None, is_insecure })
+        Ok(Self { credentials, is_insecure, ..Self::default() })
+    }
+
+    /// Keeps TLS to ZooKeeper and BookKeeper, which cannot be taught a node key. Every other port
+    /// is as it would be without credentials.
+    #[must_use]
+    pub fn for_stores_only(self, is_for_stores_only: bool) -> Self {
+        Self { is_for_stores_only, ..self }
     }
 
     /// Without TLS, has nodes prove to each other that they know `key`, if there is one.
@@ -34,25 +43,31 @@ impl Security {
         Self { node_key: key.map(Secret).map(SharedKey::new), ..self }
     }
 
-    /// This machine's credentials, if the cluster speaks TLS.
+    /// This machine's credentials, if the stores speak TLS.
     pub fn tls(&self) -> Option<&Credentials> {
         self.credentials.as_ref()
     }
 
+    /// The same, if our own ports speak it too.
+    pub fn own_tls(&self) -> Option<&Credentials> {
+        self.tls().filter(|_| !self.is_for_stores_only)
+    }
+
     /// What nodes prove to each other, if they have no TLS.
     pub fn node_key(&self) -> Option<SharedKey> {
-        self.node_key.clone().filter(|_| self.tls().is_none())
+        self.node_key.clone().filter(|_| self.own_tls().is_none())
     }
 
     /// How executors, anchors and controllers reach each other.
     pub fn network(&self) -> Arc<dyn Network> {
-        match (self.tls(), &self.node_key) {
+        match (self.own_tls(), &self.node_key) {
+            (Some(credentials), _) => Arc::new(MutualTls(credentials.clone())),
             (None, Some(key)) => Arc::new(key.clone()),
-            _ => self.server_network(),
+            (None, None) => Arc::new(Tcp),
         }
     }
 
-    /// How to reach ZooKeeper and HTTP servers, which know nothing of a node key.
+    /// How to reach ZooKeeper, which knows nothing of a node key.
     pub fn server_network(&self) -> Arc<dyn Network> {
         match self.tls() {
             Some(credentials) => Arc::new(MutualTls(credentials.clone())),
@@ -70,7 +85,7 @@ impl Security {
     /// Asks callers for no certificate. Operators and scrapers must not need one, since it would
     /// also let them into the stores.
     pub fn for_anyone(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
-        match self.tls() {
+        match self.own_tls() {
             Some(credentials) => with_tls(listener, credentials.for_anyone().clone()),
             None => listener,
         }
@@ -78,7 +93,7 @@ impl Security {
 
     /// The scheme of the API.
     pub fn http_scheme(&self) -> &'static str {
-        if self.tls().is_some() { "https" } else { "http" }
+        if self.own_tls().is_some() { "https" } else { "http" }
     }
 
     /// Fails if other nodes would not take this machine for one of `role`.
@@ -94,7 +109,7 @@ impl Security {
 
     /// Fails if listening for other nodes on `address` would admit unauthenticated peers.
     pub fn check_listener(&self, address: &str) -> anyhow::Result<()> {
-        if self.tls().is_some() {
+        if self.own_tls().is_some() {
             return Ok(());
         }
         self.check_plaintext(address, "make certificates with `driftwood certs` and pass --certs")

@@ -33,13 +33,15 @@ pub fn java() -> anyhow::Result<Command> {
 }
 
 /// The `ssl.` settings that ZooKeeper's server and its Java client share.
-pub fn zookeeper_tls(tls: &Credentials) -> [(&'static str, String); 7] {
+pub fn zookeeper_tls(tls: &Credentials) -> [(&'static str, String); 8] {
     [
         ("keyStore.location", tls.identity_file().display().to_string()),
         ("keyStore.type", "PEM".into()),
         ("trustStore.location", tls.authority_file().display().to_string()),
         ("trustStore.type", "PEM".into()),
         ("enabledProtocols", "TLSv1.3".into()),
+        // Java's own handshakes take so much CPU that clients who redial in an election prolong it.
+        ("sslProvider", "OPENSSL".into()),
         ("clientAuth", "need".into()),
         // It would look a client's address up in reverse, which says nothing about membership.
         ("clientHostnameVerification", "false".into()),
@@ -57,6 +59,7 @@ pub fn companion(subcommand: &str, security: &Security) -> anyhow::Result<Comman
     companion.args(["node", subcommand, &format!("--server-pid={}", std::process::id())]);
     if let Some(tls) = security.tls() {
         companion.arg("--certs").arg(tls.dir());
+        companion.args(security.own_tls().is_none().then_some("--tls-for-stores-only"));
     }
     Ok(companion)
 }

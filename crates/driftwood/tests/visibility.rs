@@ -120,7 +120,8 @@ fn each_store_reports_when_it_hangs_and_its_endpoints_end_and_return_with_it() -
 #[test]
 fn asking_who_leads_the_metadata_nodes_does_not_fill_the_leaders_log() -> Result<()> {
     const QUESTIONS: usize = 30;
-    let cluster = Cluster::builder(DRIFTWOOD).replicated(true).executors(1).anchors(1).up()?;
+    let cluster =
+        Cluster::builder(DRIFTWOOD).replicated(true).insecure(true).executors(1).anchors(1).up()?;
     let file = ClusterFile::read(cluster.dir())?.context("no cluster.json")?;
     for node in file.with_role(cluster_file::Role::Metadata) {
         for _ in 0..QUESTIONS {

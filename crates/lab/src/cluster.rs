@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use driftwood_tls::Credentials;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
@@ -87,6 +88,7 @@ pub struct ClusterBuilder {
     shape: Shape,
     replicated: bool,
     tls: bool,
+    insecure: bool,
     outside_tls: bool,
     cpus: Option<Cpus>,
     settings: Settings,
@@ -111,6 +113,11 @@ impl ClusterBuilder {
     /// Mutual TLS between the nodes.
     pub fn tls(self, tls: bool) -> Self {
         Self { tls, ..self }
+    }
+
+    /// Replicated stores without TLS, unless every node is to have it.
+    pub fn insecure(self, insecure: bool) -> Self {
+        Self { insecure, ..self }
     }
 
     /// Has anchors show users the lab's [certificate](CERTIFICATE), and trust servers that show it.
@@ -141,7 +148,8 @@ impl ClusterBuilder {
 
     /// Returns once the cluster serves.
     pub fn up(self) -> Result<Cluster> {
-        let Self { binary, shape, replicated, tls, outside_tls, cpus, mut settings } = self;
+        let Self { binary, shape, replicated, tls, insecure, outside_tls, cpus, mut settings } =
+            self;
         let Shape { executors, racks, anchors } = shape;
         let mut dir = TempDir::with_prefix_in("cluster-", guest::scratch()?)?;
         dir.disable_cleanup(std::env::var_os("DRIFTWOOD_LAB_KEEP").is_some());
@@ -155,8 +163,10 @@ impl ClusterBuilder {
         let (revocations, damaging) = Default::default();
         let cluster = Cluster { client, dir, replicated, show_logs: true, revocations, damaging };
         let up = format!("up --detach --executors {executors} --racks {racks} --anchors {anchors}");
-        let flags = [replicated.then_some("--replicated"), tls.then_some("--tls")];
-        let args: Vec<_> = up.split(' ').chain(flags.into_iter().flatten()).collect();
+        let flags =
+            [(replicated, "--replicated"), (tls, "--tls"), (insecure && !tls, "--insecure")];
+        let flags = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag));
+        let args: Vec<_> = up.split(' ').chain(flags).collect();
         cluster.cli(&args)?;
         Ok(cluster)
     }
@@ -171,6 +181,7 @@ impl Cluster {
             shape,
             replicated: false,
             tls: false,
+            insecure: false,
             outside_tls: false,
             cpus: None,
             settings: Vec::new(),
@@ -180,6 +191,12 @@ impl Cluster {
     /// The directory that holds `cluster.json`.
     pub fn dir(&self) -> &Path {
         self.dir.path()
+    }
+
+    /// What opens its replicated stores, unless they are [insecure](ClusterBuilder::insecure).
+    pub fn store_credentials(&self) -> Result<Option<Credentials>> {
+        let certs = self.dir().join("certs/store-0");
+        Ok(certs.exists().then(|| Credentials::load(&certs)).transpose()?)
     }
 
     pub(crate) fn is_replicated(&self) -> bool {

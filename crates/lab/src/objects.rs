@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use driftwood_bookkeeper::{NamedLedgers, ZooKeeper, transport};
-use driftwood_tls::Credentials;
 use futures::TryStreamExt;
 use tokio::runtime::Runtime;
 
@@ -26,8 +25,7 @@ impl Objects {
             let scratch = cluster.dir().to_owned();
             return Ok(Self::Embedded { dir: scratch.join("embedded/store"), scratch });
         }
-        let certs = cluster.dir().join("certs/store-0");
-        let tls = certs.exists().then(|| Credentials::load(&certs)).transpose()?;
+        let tls = cluster.store_credentials()?;
         let metadata = cluster.nodes()?.into_iter().filter(|node| node.role == Role::Metadata);
         let servers: Vec<_> = metadata.map(|node| format!("127.0.0.1:{}", node.ports[0])).collect();
         let catalog = ZooKeeper::new(&servers.join(",")).context("no metadata nodes")?;

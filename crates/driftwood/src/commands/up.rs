@@ -25,9 +25,12 @@ pub struct Args {
     /// Keep data in BookKeeper and ZooKeeper, and run two controllers
     #[arg(long)]
     replicated: bool,
-    /// Use mutual TLS between the nodes, and serve the API over https
+    /// Use mutual TLS between all the nodes, not only with the stores, and serve the API over https
     #[arg(long)]
     tls: bool,
+    /// Run the replicated stores without TLS. Any user of this machine can then read and change all
+    #[arg(long, conflicts_with = "tls")]
+    insecure: bool,
     /// How many executors [default: 3]
     #[arg(long, value_name = "N", value_parser = count())]
     executors: Option<usize>,
@@ -124,9 +127,11 @@ impl Args {
     }
 
     fn shape(&self, otherwise: Shape) -> Shape {
+        let replicated = self.replicated || otherwise.replicated;
         Shape {
-            replicated: self.replicated || otherwise.replicated,
+            replicated,
             tls: self.tls || otherwise.tls,
+            insecure: (self.insecure && replicated) || otherwise.insecure,
             executors: self.executors.unwrap_or(otherwise.executors),
             racks: self.racks.unwrap_or(otherwise.racks),
             anchors: self.anchors.unwrap_or(otherwise.anchors),
@@ -201,11 +206,9 @@ async fn watch(dir: &Path, mut started: Vec<Started>) -> anyhow::Result<()> {
 
 fn summary(cluster: &ClusterFile, dir: &Path) -> String {
     let shape = Shape::of(cluster);
-    let caveat = match shape {
-        Shape { replicated: true, tls: false, .. } => {
-            "\nWithout --tls, this machine's other users can reach the three stores."
-        }
-        _ => "",
+    let caveat = match shape.insecure {
+        true => "\nThis machine's other users can change the stores, and so take over the cluster.",
+        false => "",
     };
     format!(
         "The cluster is up: {}.\n  API   {}\n  logs  {}\n\
@@ -216,13 +219,17 @@ fn summary(cluster: &ClusterFile, dir: &Path) -> String {
     )
 }
 
-fn describe(Shape { replicated, tls, executors, racks, anchors }: Shape) -> String {
+fn describe(Shape { replicated, tls, insecure, executors, racks, anchors }: Shape) -> String {
     format!(
         "{} in {}, {}, {} stores{}",
         counted(executors, "executor"),
         counted(racks, "rack"),
         counted(anchors, "anchor"),
         if replicated { "replicated" } else { "embedded" },
-        if tls { ", mutual TLS" } else { "" },
+        match (tls, insecure) {
+            (true, _) => ", mutual TLS",
+            (_, true) => " without TLS",
+            _ => "",
+        },
     )
 }

@@ -17,8 +17,10 @@ pub(super) const SECRETS_KEY: &str = "secrets.key";
 pub struct Shape {
     /// Whether the stores are servers, and not files.
     pub replicated: bool,
-    /// Whether nodes speak TLS to each other.
+    /// Whether every port speaks TLS.
     pub tls: bool,
+    /// Whether replicated stores do without it, and so are open to the machine's other users.
+    pub insecure: bool,
     /// How many executors.
     pub executors: usize,
     /// How many racks the executors are dealt over.
@@ -29,7 +31,7 @@ pub struct Shape {
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { replicated: false, tls: false, executors: 3, racks: 3, anchors: 2 }
+        Self { replicated: false, tls: false, insecure: false, executors: 3, racks: 3, anchors: 2 }
     }
 }
 
@@ -37,9 +39,11 @@ impl Shape {
     /// The shape that `cluster` has.
     pub fn of(cluster: &ClusterFile) -> Self {
         let racks: BTreeSet<_> = cluster.with_role(Role::Executor).map(|node| &node.rack).collect();
+        let replicated = cluster.with_role(Role::Metadata).next().is_some();
         Self {
-            replicated: cluster.with_role(Role::Metadata).next().is_some(),
+            replicated,
             tls: cluster.has_tls(),
+            insecure: replicated && !cluster.has_tls() && !cluster.tls_for_stores_only,
             executors: cluster.with_role(Role::Executor).count(),
             racks: racks.len(),
             anchors: cluster.with_role(Role::Anchor).count(),
@@ -97,7 +101,9 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
         [only] => only.clone(),
         _ => format!("{scheme}://127.0.0.1:{}", ports.take(1)?[0]),
     };
-    Ok(ClusterFile { made_at_format: Some(FormatLevel::NEWEST), api, apis, token, node_key, nodes })
+    let tls_for_stores_only = shape.replicated && !shape.tls && !shape.insecure;
+    let made_at_format = Some(FormatLevel::NEWEST);
+    Ok(ClusterFile { made_at_format, api, apis, token, node_key, tls_for_stores_only, nodes })
 }
 
 fn scheme(has_tls: bool) -> &'static str {
@@ -156,6 +162,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     command.env_remove("DRIFTWOOD_CERTS");
     if let Some(certs) = cluster.certs(dir) {
         command.arg("--certs").arg(certs.with_file_name(&node.name));
+        command.args(cluster.tls_for_stores_only.then_some("--tls-for-stores-only"));
     }
     command.env("DRIFTWOOD_TOKEN", &cluster.token).env("DRIFTWOOD_NODE_KEY", &cluster.node_key);
     command.stdin(Stdio::null());

@@ -3,7 +3,7 @@
 //! ```text
 //! DIR/cluster.json      the nodes, their ports and their pids
 //! DIR/secrets.key       what the controllers encrypt secrets with
-//! DIR/certs/            under --tls: the authority, each node's credentials, and the commands'
+//! DIR/certs/            the authority, each node's credentials, and the commands', if any speak TLS
 //! DIR/NODE/             each node's disk
 //! DIR/logs/NODE.log     each node's output
 //! DIR/embedded/         the three stores, unless they are replicated

@@ -23,6 +23,8 @@ const GREEN_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_STATUS_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(25);
+/// Each poll costs every server a handshake, while it is busy starting.
+const POLL_TLS_EVERY: Duration = Duration::from_millis(100);
 /// How long a node that cannot serve yet is watched, in case it fails outright.
 const STARTUP_GRACE: Duration = Duration::from_millis(500);
 
@@ -39,8 +41,9 @@ pub async fn wait_until_serving(
     loop {
         // Other commands may be starting other nodes.
         let cluster = ClusterFile::read(dir)?.context("cluster.json was deleted")?;
+        let security = Security::load(cluster.certs(dir).as_deref(), false)?;
         let snapshot =
-            Snapshot::take(&cluster, Security::load(cluster.certs(dir).as_deref(), false)?).await;
+            Snapshot::take(&cluster, security.for_stores_only(cluster.tls_for_stores_only)).await;
         let (mut laggard, mut lacking) = (None, None);
         for node in started.iter_mut() {
             if let Some(status) = node.exit_status() {
@@ -60,7 +63,7 @@ pub async fn wait_until_serving(
             }
             Some(laggard) => waiting_for(&laggard.node),
         }
-        sleep(POLL_EVERY).await;
+        sleep(if snapshot.security.tls().is_some() { POLL_TLS_EVERY } else { POLL_EVERY }).await;
     }
 }
 

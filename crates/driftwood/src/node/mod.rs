@@ -47,6 +47,9 @@ pub struct Args {
     #[arg(long, global = true, env = "DRIFTWOOD_NODE_KEY", hide_env_values = true)]
     #[arg(help_heading = "Every role", value_name = "KEY")]
     node_key: Option<String>,
+    /// Use --certs with the metadata, journal and store nodes alone, and the node key elsewhere
+    #[arg(long, global = true, help_heading = "Every role")]
+    tls_for_stores_only: bool,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -78,8 +81,9 @@ impl Args {
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         // Heaps and journals hold private conversations. The servers that we become inherit this.
         umask(Mode::RWXG | Mode::RWXO);
-        let security =
-            &Security::load(cluster.certs(), self.insecure)?.with_node_key(self.node_key);
+        let security = &Security::load(cluster.certs(), self.insecure)?
+            .for_stores_only(self.tls_for_stores_only)
+            .with_node_key(self.node_key);
         let acting_as = |role| security.check_role(role).map(|()| security);
         match self.launcher {
             Launcher::Controller(_) | Launcher::Executor(_) => {

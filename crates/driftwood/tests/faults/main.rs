@@ -32,8 +32,10 @@ use rustix::process::{Pid, Signal, kill_process};
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 
+/// Replicated stores have no TLS, which doubles the CPU that they take to restart, while a test may have
+/// less than one core. The smoke test and `security` have it.
 fn cluster() -> ClusterBuilder {
-    Cluster::builder(DRIFTWOOD)
+    Cluster::builder(DRIFTWOOD).insecure(true)
 }
 
 fn inspect(cluster: &Cluster, program: &str) -> anyhow::Result<Inspection> {

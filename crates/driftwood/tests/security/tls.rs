@@ -21,7 +21,7 @@ use crate::{DRIFTWOOD, cluster, file_of, restart_with};
 
 const TLS_ALERT: u8 = 0x15;
 /// BookKeeper's "unauthorised".
-const EUA: i32 = 102;
+pub const EUA: i32 = 102;
 
 #[test]
 fn a_replicated_cluster_under_tls_keeps_its_promises_through_a_death_in_every_role() -> Result<()> {
@@ -158,7 +158,7 @@ pub async fn open_ports(file: &ClusterFile) -> Vec<(Role, usize, String)> {
 }
 
 /// Whether it hangs up with no more than an alert, on a question for ZooKeeper and on one in HTTP.
-async fn ignores_plaintext(address: &str) -> Result<bool> {
+pub async fn ignores_plaintext(address: &str) -> Result<bool> {
     for question in ["srvr and more", PLAIN_REQUEST] {
         let mut socket = Tcp.connect(address).await?;
         socket.writer.write_all(question.as_bytes()).await?;

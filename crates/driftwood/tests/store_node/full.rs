@@ -119,7 +119,8 @@ fn a_full_store_holds_checkpoints_up_says_so_loses_nothing_and_recovers_by_itsel
 #[test]
 fn a_read_only_node_that_restarts_has_its_copies_checked_and_not_made_again() -> Result<()> {
     with_own_mounts(|| {
-        let rig = Rig::new()?;
+        // Under TLS it must also have room to unpack a library.
+        let rig = Rig::up(builder().insecure(false).executors(1).anchors(1), "")?;
         let (_disk, full) = (SmallDisks::mount(&rig, &NODES[..1])?, NODES[0]);
         rig.put_all(0)?;
         let foreign = fill_with_a_foreign_file(&rig, full)?;

@@ -18,8 +18,9 @@ pub const NODES: [&str; 3] = ["store-0", "store-1", "store-2"];
 /// Enough that every pair of nodes is all but sure to share one.
 pub const OBJECTS: usize = 40;
 
+/// TLS doubles the CPU that nine JVMs take to start, so only the tests that it may affect have it.
 pub fn builder() -> ClusterBuilder {
-    Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).replicated(true)
+    Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).replicated(true).insecure(true)
 }
 
 pub struct Rig {
@@ -35,10 +36,11 @@ impl Rig {
         let file = ClusterFile::read(cluster.dir())?.context("no cluster.json")?;
         let servers = file.with_role(cluster_file::Role::Metadata).map(|node| node.address(0));
         let url = format!("bk://{}{query}", Vec::from_iter(servers).join(","));
+        let tls = cluster.store_credentials()?;
         Ok(Self {
             cluster,
-            ledgers: store_nodes(&url, None).context("bad URL")?,
-            store: Store::open(&url, None, Keys::for_tests())?,
+            ledgers: store_nodes(&url, tls.as_ref()).context("bad URL")?,
+            store: Store::open(&url, tls.as_ref(), Keys::for_tests())?,
             runtime: Runtime::new()?,
         })
     }

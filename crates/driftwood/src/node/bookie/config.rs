@@ -41,6 +41,10 @@ tlsEnabledProtocols=TLSv1.3
 tlsKeyStoreType=PEM
 tlsTrustStoreType=PEM
 tlsClientAuthentication=true
+# Paths are not written here, where they would be read as Latin-1 and split at their commas.
+tlsKeyStore=${sys:zookeeper.ssl.keyStore.location}
+tlsCertificatePath=${sys:zookeeper.ssl.keyStore.location}
+tlsTrustStore=${sys:zookeeper.ssl.trustStore.location}
 # It looks for new certificates when it is dialled, in place of reading them on SIGHUP.
 tlsCertFilesRefreshDurationSeconds=1
 ";
@@ -103,7 +107,8 @@ pub(super) fn apply(
         particular.push("listeningInterface=default".to_owned());
     }
     if let Some(tls) = tls {
-        particular.extend(tls_settings(tls));
+        particular.extend(TLS_SETTINGS.lines().map(String::from));
+        particular.push(format!("authorizedRoles={MEMBER_ROLE}"));
         java.args(TLS_JAVA_OPTIONS);
         java.args(zookeeper_tls(tls).map(|(key, value)| format!("-Dzookeeper.ssl.{key}={value}")));
     }
@@ -140,15 +145,6 @@ fn disk_settings(space: Space) -> [String; 3] {
         format!("diskUsageWarnThreshold={writable}"),
         format!("diskUsageLwmThreshold={writable}"),
     ]
-}
-
-fn tls_settings(tls: &Credentials) -> impl Iterator<Item = String> {
-    TLS_SETTINGS.lines().map(String::from).chain([
-        format!("authorizedRoles={MEMBER_ROLE}"),
-        format!("tlsKeyStore={}", tls.identity_file().display()),
-        format!("tlsCertificatePath={}", tls.identity_file().display()),
-        format!("tlsTrustStore={}", tls.authority_file().display()),
-    ])
 }
 
 fn key(setting: &str) -> &str {

@@ -82,6 +82,8 @@ const JAVA_OPTIONS: &[&str] = &[
     "-Dorg.slf4j.simpleLogger.log.org.apache.zookeeper.server.NettyServerCnxn=error",
     // Under TLS, this prints a stack trace for each client that tries the leader, which takes none.
     "-Dorg.slf4j.simpleLogger.log.io.netty.util.concurrent.DefaultPromise=error",
+    // And this a line for each connection.
+    "-Dorg.slf4j.simpleLogger.log.org.apache.zookeeper.server.auth.X509AuthenticationProvider=warn",
 ];
 
 /// The three servers, and which of them this is.
@@ -165,6 +167,8 @@ pub(super) fn apply(
         lines.push(format!("server.{id}={host}:{}:{}", port + 1, port + 2));
     }
     if let Some(tls) = tls {
+        // It unpacks its TLS library, which /tmp may not be allowed to run.
+        java.arg(format!("-Dio.netty.native.workdir={}", dir.display()));
         lines.push(TLS_SETTINGS.to_owned());
         for (key, value) in zookeeper_tls(tls) {
             lines.extend(["ssl", "ssl.quorum"].map(|to| format!("{to}.{key}={}", escape(&value))));
