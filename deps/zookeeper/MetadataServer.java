@@ -11,6 +11,7 @@ import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
@@ -63,6 +64,11 @@ public final class MetadataServer extends QuorumPeerMain {
             public void setAcceptedEpoch(long epoch) throws IOException {
                 note(EPOCH_AT, epoch);
                 super.setAcceptedEpoch(epoch);
+            }
+
+            @Override
+            protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+                return new OneEpochServer(files, this, getZkDb()).getLeader();
             }
         };
     }

@@ -484,3 +484,15 @@ async fn empty_disks_neither_make_a_cluster_where_one_has_run_nor_outvote_the_re
     }
     ensemble.assert_all_have_everything().await;
 }
+
+#[tokio::test]
+async fn a_write_that_was_numbered_in_one_epoch_is_not_proposed_in_the_next() {
+    let (dir, [b, c]) =
+        (tempfile::tempdir().unwrap(), [(); 2].map(|()| rand::random_range(1..=254)));
+    let mut java = tokio::process::Command::from(driftwood::servers::java().unwrap());
+    java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"]);
+    java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/LateProposal.java"));
+    java.arg(dir.path()).arg(format!("127.{b}.{c}")).kill_on_drop(true);
+    let output = tokio::time::timeout(TIMEOUT * 4, java.output()).await.unwrap().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

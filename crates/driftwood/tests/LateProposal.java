@@ -1,0 +1,120 @@
+import driftwood.MetadataServer;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooDefs.Ids;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/**
+ * Holds up a leader's thread with a write that it has numbered, until that server leads again.
+ *
+ * <p>The three servers run in this process, which exits with 0 once they all have a later write.
+ *
+ * <pre>
+ *   LateProposal DIR NETWORK      the servers listen on NETWORK.1 to NETWORK.3
+ * </pre>
+ */
+public class LateProposal {
+    public static void main(String[] args) throws Exception {
+        System.setProperty("driftwood.cluster", "1");
+        for (int id = 1; id <= 3; id++) {
+            start(Files.createDirectory(Path.of(args[0], "node-" + id)), args[1], id);
+        }
+        for (int tries = 0; tries < 30 && holdAWriteThroughAnElection() != leader(); tries++) {
+            // Another server won.
+        }
+        connect(leader()).create("/later", null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+        until(() -> peers().allMatch(peer -> peer.getActiveServer().getZKDatabase().getNode("/later") != null));
+        Runtime.getRuntime().halt(0);
+    }
+
+    /** Returns the server that led before. */
+    private static QuorumPeer holdAWriteThroughAnElection() throws Exception {
+        QuorumPeer peer = leader();
+        Leader deposed = peer.leader;
+        ZooKeeper client = connect(peer);
+        Field changes = ZooKeeperServer.class.getDeclaredField("outstandingChanges");
+        Method depose = Leader.class.getDeclaredMethod("shutdown", String.class);
+        changes.setAccessible(true);
+        depose.setAccessible(true);
+
+        Thread preparer;
+        synchronized (changes.get(peer.getActiveServer())) {
+            client.create("/late", null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT, (code, path, it, name) -> {}, null);
+            preparer = threads().filter(thread -> thread.getName().startsWith("ProcessThread")).findAny().get();
+            until(() -> preparer.getState() == Thread.State.BLOCKED);
+            depose.invoke(deposed, "the test says so");
+            until(() -> leader().leader != deposed);
+        }
+        preparer.join();
+        return peer;
+    }
+
+    private static void start(Path dir, String network, int id) throws Exception {
+        String settings = """
+                tickTime=2000
+                initLimit=30
+                syncLimit=30
+                minSessionTimeout=600000
+                maxSessionTimeout=600000
+                preAllocSize=64
+                admin.enableServer=false
+                dataDir=%1$s
+                server.1=%2$s.1:2282:2283;%2$s.1:2281
+                server.2=%2$s.2:2282:2283;%2$s.2:2281
+                server.3=%2$s.3:2282:2283;%2$s.3:2281
+                """;
+        Files.writeString(dir.resolve("myid"), "" + id);
+        Path file = Files.writeString(dir.resolve("zoo.cfg"), settings.formatted(dir, network));
+        Thread server = new Thread(() -> MetadataServer.main(new String[] {file.toString()}));
+        server.setDaemon(true);
+        server.start();
+    }
+
+    /** Waits until all three serve. */
+    private static QuorumPeer leader() throws Exception {
+        while (true) {
+            List<QuorumPeer> serving = peers().filter(LateProposal::serves).toList();
+            for (QuorumPeer peer : serving) {
+                if (serving.size() == 3 && peer.leader != null) {
+                    return peer;
+                }
+            }
+            Thread.sleep(10);
+        }
+    }
+
+    private static boolean serves(QuorumPeer peer) {
+        ZooKeeperServer server = peer.getActiveServer();
+        return peer.getZabState() == QuorumPeer.ZabState.BROADCAST && server != null && server.isRunning();
+    }
+
+    private static ZooKeeper connect(QuorumPeer peer) throws Exception {
+        String host = peer.getQuorumAddress().getOne().getHostString();
+        ZooKeeper client = new ZooKeeper(host + ":2281", 600_000, event -> {});
+        until(() -> client.getState().isConnected());
+        return client;
+    }
+
+    private static Stream<Thread> threads() {
+        return Thread.getAllStackTraces().keySet().stream();
+    }
+
+    private static Stream<QuorumPeer> peers() {
+        return threads().filter(QuorumPeer.class::isInstance).map(QuorumPeer.class::cast);
+    }
+
+    private static void until(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(10);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package driftwood;
+
+import java.io.IOException;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/**
+ * A leader's request processors, which propose writes only in the epoch that numbered them.
+ *
+ * <p>ZooKeeper does not wait for their threads when it stops leading, and they propose to whichever
+ * {@link Leader} the peer has by then. Followers log such a write, and exit at the next commit.
+ */
+final class OneEpochServer extends LeaderZooKeeperServer {
+    private final Leader leader;
+
+    OneEpochServer(FileTxnSnapLog files, QuorumPeer peer, ZKDatabase database) throws IOException {
+        super(files, peer, database);
+        leader = new Leader(peer, this);
+    }
+
+    @Override
+    public Leader getLeader() {
+        return leader;
+    }
+}
