@@ -39,8 +39,8 @@ fn describe_v1() -> String {
     }
     trace! {
         Checkpoint Summary Spec
-        Answer Channel Chunking Content Dialogue Ending Error Event Exchange Failure Framing Future Input
-        IpAddress JournalMode Object Opening Output Place Pollable Record Resource Retry Scheme
+        Answer Channel Chunking Content Dialogue Ending Error Event Exchange Failure Fate Framing Future
+        Input IpAddress JournalMode Object Opening Output Place Pollable Record Resource Retry Scheme
         Serial Socket Stage TcpStage Value
     }
     let types = tracer.registry().expect("every enum is in the list above");

@@ -246,6 +246,141 @@ fn a_document_too_long_to_hold_back_is_shown_as_it_comes() {
     assert_eq!(guest.read(fd), Ok(begun[..800].into()));
 }
 
+/// A model SDK's request, after so many tries of the same call.
+fn sdk_try(count: u8, prompt: &str) -> String {
+    let length = prompt.len();
+    format!(
+        "POST /v1 HTTP/1.1\r\nX-Stainless-Retry-Count: {count}\r\nContent-Length: {length}\r\n\r\n{prompt}"
+    )
+}
+
+fn ask(guest: &mut ScriptedGuest, address: &str, request: &str) -> u64 {
+    let fd = guest.connect(address).unwrap();
+    guest.write(fd, request).unwrap();
+    fd
+}
+
+fn time_out(guest: &mut ScriptedGuest, address: &str, request: &str) {
+    let fd = ask(guest, address, request);
+    guest.close(fd);
+}
+
+#[test]
+fn a_call_that_an_sdk_repeats_while_there_is_no_anchor_arrives_once_and_is_answered() {
+    for address in ["bank:443", "model:80"] {
+        under_every_disruption(|guest| {
+            guest.program.deliver(Input::Route(None));
+            time_out(guest, address, REQUEST);
+            (0..2).for_each(|count| time_out(guest, address, &sdk_try(count, "pay")));
+            let fd = ask(guest, address, &sdk_try(2, "pay"));
+            guest.program.deliver(Input::Route(Some(ANCHOR)));
+            assert_eq!(effect(guest, egress(ANCHOR, 1)).1, REQUEST, "nobody has repeated this one");
+            assert_eq!(effect(guest, egress(ANCHOR, 2)).1, sdk_try(2, "pay"));
+            answer(guest, egress(ANCHOR, 2));
+            assert_eq!((guest.read(fd), guest.peers.len()), (Ok(ANSWER.into()), 2));
+        });
+    }
+}
+
+#[test]
+fn a_call_that_an_sdk_repeats_after_its_timeout_keeps_its_key_and_its_bytes() {
+    under_every_disruption(|guest| {
+        (0..2).for_each(|count| time_out(guest, "model:80", &sdk_try(count, "pay")));
+        let fd = ask(guest, "model:80", &sdk_try(2, "pay"));
+        for serial in 1..=3 {
+            assert_eq!(effect(guest, egress(ANCHOR, serial)), ("uid-1".into(), sdk_try(0, "pay")));
+        }
+        let opening = guest.peer(egress(ANCHOR, 3)).opening.clone();
+        assert!(matches!(opening, Some(Opening::Effect { attempt: 3, .. })));
+        answer(guest, egress(ANCHOR, 3));
+        assert_eq!(guest.read(fd), Ok(ANSWER.into()));
+        // The rig's anchor had acknowledged neither.
+        for serial in 1..=2 {
+            let called_off = Some(Frame::Reset(Failure::Aborted));
+            assert_eq!(guest.peer(egress(ANCHOR, serial)).final_frame, called_off);
+        }
+    });
+}
+
+#[test]
+fn a_repeat_that_may_not_be_another_attempt_gets_an_answer_that_forbids_retrying() {
+    let upload = |count, boundary: &str| {
+        let form = format!("--{boundary}\r\n\r\nsound\r\n--{boundary}--\r\n");
+        let content_type = format!("Content-Type: multipart/form-data; boundary={boundary}\r\nX-");
+        sdk_try(count, &form).replace("X-", &content_type)
+    };
+    for (address, first, second) in [
+        ("bank:443", sdk_try(0, "pay"), sdk_try(1, "pay")),
+        ("model:80", upload(0, "abc"), upload(1, "defg")),
+    ] {
+        under_every_disruption(|guest| {
+            time_out(guest, address, &first);
+            let fd = ask(guest, address, &second);
+            assert_error(guest.read(fd), "502");
+            assert_eq!((effect(guest, egress(ANCHOR, 1)).1, guest.peers.len()), (first.clone(), 1));
+        });
+    }
+}
+
+#[test]
+fn an_sdk_cannot_repeat_a_call_whose_answer_had_begun() {
+    let speech = chunked("audio/mpeg");
+    for (begun, ending) in [
+        (&*speech, Some(Ending::Broken(Failure::AnchorLost))),
+        (&*speech, None),
+        (ANSWER, Some(Ending::Clean)),
+    ] {
+        under_every_disruption(|guest| {
+            let fd = ask(guest, "model:80", &sdk_try(0, "say"));
+            guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
+            ending.into_iter().for_each(|it| guest.peer(egress(ANCHOR, 1)).sender.end(it));
+            assert_eq!(guest.read(fd), Ok(begun.into()));
+            guest.close(fd);
+            let fd = ask(guest, "model:80", &sdk_try(1, "say"));
+            assert_error(guest.read(fd), "502");
+            assert_eq!(guest.peers.len(), 1);
+        });
+    }
+}
+
+#[test]
+fn a_new_call_and_a_repeat_that_the_server_invited_are_new_effects() {
+    under_every_disruption(|guest| {
+        let [served, declined] = [(); 2].map(|()| ask(guest, "bank:443", &sdk_try(0, "pay")));
+        let busy = "HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\n\r\n";
+        guest.peer(egress(ANCHOR, 2)).sender.write(busy.as_bytes());
+        guest.peer(egress(ANCHOR, 2)).sender.end(Ending::Clean);
+        answer(guest, egress(ANCHOR, 1));
+        assert_eq!(
+            [declined, served].map(|fd| guest.read(fd)),
+            [Ok(busy.into()), Ok(ANSWER.into())]
+        );
+
+        guest.write(declined, &sdk_try(1, "pay")).unwrap();
+        assert_eq!(effect(guest, egress(ANCHOR, 3)), ("uid-3".into(), sdk_try(1, "pay")));
+        ask(guest, "bank:443", &sdk_try(1, "something else"));
+        assert_eq!(effect(guest, egress(ANCHOR, 4)).0, "uid-4");
+        guest.write(served, &sdk_try(1, "pay")).unwrap();
+        assert_error(guest.read(served), "502");
+    });
+}
+
+#[test]
+fn a_long_answer_is_remembered_however_many_calls_were_made_meanwhile() {
+    let mut guest = ScriptedGuest::new();
+    let long = ask(&mut guest, "model:80", &sdk_try(0, "say"));
+    guest.peer(egress(ANCHOR, 1)).sender.write(chunked("audio/mpeg").as_bytes());
+    let fd = guest.connect("model:80").unwrap();
+    for serial in 2..600 {
+        guest.write(fd, &sdk_try(0, &serial.to_string())).unwrap();
+        answer(&mut guest, egress(ANCHOR, serial));
+        guest.read(fd).unwrap();
+    }
+    guest.close(long);
+    guest.write(fd, &sdk_try(1, "say")).unwrap();
+    assert_error(guest.read(fd), "502");
+}
+
 #[test]
 fn effects_leave_through_the_anchor_of_the_newest_user_who_is_still_there() {
     let mut guest = ScriptedGuest::new();

@@ -19,6 +19,35 @@ pub(crate) struct Net {
 pub(crate) struct EffectKeys {
     pub uid: String,
     pub issued: u64,
+    pub tries: Vec<Remembered>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Remembered {
+    pub of: Try,
+    pub fate: Fate,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Try {
+    pub call: u64,
+    pub count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Fate {
+    Declined,
+    Abandoned(Abandoned),
+    Taken,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Abandoned {
+    pub key: String,
+    pub stream: u64,
+    pub sends: u8,
+    pub count: u32,
+    pub digest: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -139,6 +168,7 @@ pub(crate) struct HttpConnection {
     pub splitter: Splitter,
     pub waiting: Vec<Request>,
     pub answer: Answer,
+    pub sdk_try: Option<Try>,
     pub gathered: Bytes,
     pub closing: bool,
     pub refusal: Option<Bytes>,

@@ -13,6 +13,7 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame};
 
 use super::gathering;
+use super::repeats::{Abandoned, Fate, Tries, Try};
 use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
@@ -27,10 +28,23 @@ const DESCRIPTION_CHARS_MAX: usize = 128;
 
 /// Hands out idempotency keys.
 pub(super) struct EffectKeys {
-    pub uid: String,
-    pub issued: u64,
+    uid: String,
+    issued: u64,
+    /// Tells which requests must not get a new one.
+    tries: Tries,
     /// The effects that have been given one since somebody began to watch.
     pub watched: Option<Vec<SentEffect>>,
+}
+
+impl EffectKeys {
+    pub fn new(uid: &str) -> Self {
+        Self { uid: uid.to_owned(), issued: 0, tries: Tries::default(), watched: None }
+    }
+
+    pub fn fork(&mut self, uid: &str) {
+        *self = Self { tries: std::mem::take(&mut self.tries), ..Self::new(uid) };
+        self.tries.fork();
+    }
 }
 
 pub(super) struct Connection {
@@ -40,6 +54,8 @@ pub(super) struct Connection {
     waiting: VecDeque<Request>,
     waiting_bytes: usize,
     answer: Answer,
+    /// What is being answered, if a model SDK asked and may [repeat](super::repeats) it.
+    sdk_try: Option<Try>,
     /// The start of a long answer that was [held back](gathering), taken from its stream to make room.
     gathered: BytesMut,
     /// No more requests will be taken, and the connection ends when those it has are answered.
@@ -77,6 +93,7 @@ impl Connection {
             waiting,
             waiting_bytes: 0,
             answer: Answer::Idle,
+            sdk_try: None,
             gathered: BytesMut::new(),
             closing: false,
             refusal: None,
@@ -225,17 +242,30 @@ impl Connection {
     }
 
     /// Cancels the answer, and the requests behind it. One that is on its way is still delivered.
-    pub fn abandon(&mut self, streams: &mut Streams) {
+    pub fn abandon(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
+        let mut abandoned = None;
         match std::mem::replace(&mut self.answer, Answer::Idle) {
-            Answer::Awaited(effect) => streams.close(effect.stream),
+            Answer::Awaited(Effect { request, key, stream, sends }) => {
+                if self.sdk_try.is_some() && !streams.get(stream).has_received() {
+                    abandoned = Abandoned::new(&request.bytes, key, stream, sends);
+                }
+                streams.close(stream);
+            }
             Answer::Streaming(stream) if streams.get(stream).ending().is_some() => {
                 streams.forget(stream, Frame::Release)
             }
             Answer::Streaming(stream) => streams.forget(stream, Frame::Reset(Failure::Aborted)),
             Answer::Idle | Answer::Local(_) | Answer::Broken => {}
         }
+        self.settle(abandoned.map_or(Fate::Taken, Fate::Abandoned), keys);
         self.drop_unsent();
         (self.gathered, self.refusal) = Default::default();
+    }
+
+    fn settle(&mut self, fate: Fate, keys: &mut EffectKeys) {
+        if let Some(sdk_try) = self.sdk_try.take() {
+            keys.tries.settle(sdk_try, fate);
+        }
     }
 
     pub fn gathered_bytes(&self) -> usize {
@@ -277,12 +307,16 @@ impl Connection {
         while !self.cannot_advance(streams) {
             self.answer = match std::mem::replace(&mut self.answer, Answer::Idle) {
                 Answer::Awaited(effect) if self.may_show(&effect, streams) => {
+                    let unread = streams.get(effect.stream).receiver.unread();
+                    let received = if self.gathered.is_empty() { unread } else { &self.gathered };
+                    self.sdk_try.take_if(|it| !keys.tries.handle_answer(*it, received));
                     Answer::Streaming(effect.stream)
                 }
                 Answer::Awaited(effect) => self.unanswered(effect, streams),
                 Answer::Streaming(stream) => {
                     let whole = streams.get(stream).ending() == Some(Ending::Clean);
                     streams.forget(stream, Frame::Release);
+                    self.settle(Fate::Taken, keys);
                     if whole { Answer::Idle } else { Answer::Broken }
                 }
                 Answer::Local(_) | Answer::Broken => Answer::Idle,
@@ -329,7 +363,16 @@ impl Connection {
             return self.refusal.take().or(proceed).map(Answer::Local);
         };
         self.waiting_bytes -= request.bytes.len() + REQUEST_OVERHEAD_BYTES;
+        self.sdk_try = Try::of(&request.bytes, &self.rule);
+        match self.sdk_try.and_then(|it| keys.tries.take_earlier(it)) {
+            None | Some(Fate::Declined) => {}
+            Some(Fate::Abandoned(it)) if it.sends == 1 && streams.was_never_placed(it.stream) => {
+                streams.call_off(it.stream);
+            }
+            Some(earlier) => return Some(self.repeat(earlier, request, streams, keys)),
+        }
         if streams.is_full() {
+            self.sdk_try.take().into_iter().for_each(|it| keys.tries.add(it, Fate::Declined));
             let reason = "this program has too many connections and requests under way";
             let notice = Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason);
             return Some(Answer::local(&notice, Outcome::NotSent, &request));
@@ -337,8 +380,34 @@ impl Connection {
         keys.issued += 1;
         let key = format!("{}-{}", keys.uid, keys.issued);
         keys.watched.iter_mut().for_each(|watched| watched.push(self.describe(&request, &key)));
+        self.sdk_try.into_iter().for_each(|it| keys.tries.add(it, Fate::Taken));
         let stream = self.send(&request, &key, 1, None, streams);
         Some(Answer::Awaited(Effect { request, key, stream, sends: 1 }))
+    }
+
+    /// An SDK repeats a call that may have been carried out. That is one more attempt at the same
+    /// effect, if there may be one.
+    fn repeat(
+        &mut self,
+        earlier: Fate,
+        mut request: Request,
+        streams: &mut Streams,
+        keys: &mut EffectKeys,
+    ) -> Answer {
+        self.sdk_try.into_iter().for_each(|it| keys.tries.add(it, Fate::Taken));
+        if let Fate::Abandoned(earlier) = earlier
+            && earlier.sends < self.rule.retry.attempts_max()
+            && !streams.is_full()
+            && let Some(bytes) = earlier.request_from(&request.bytes)
+        {
+            streams.call_off(earlier.stream);
+            request.bytes = bytes;
+            let (key, sends) = (earlier.key, earlier.sends + 1);
+            let stream = self.send(&request, &key, sends, None, streams);
+            return Answer::Awaited(Effect { request, key, stream, sends });
+        }
+        let reason = "an earlier try timed out or broke off, and the call must not be made twice";
+        Answer::local(&Notice::new(StatusCode::BAD_GATEWAY, reason), Outcome::Unknown, &request)
     }
 
     fn send(
@@ -404,9 +473,9 @@ impl Answer {
     }
 }
 
-convert!(struct EffectKeys as stored::EffectKeys { uid, issued } without { watched });
+convert!(struct EffectKeys as stored::EffectKeys { uid, issued, tries } without { watched });
 convert!(struct Connection as stored::HttpConnection {
-    rule, splitter, waiting, answer, gathered, closing, refusal,
+    rule, splitter, waiting, answer, sdk_try, gathered, closing, refusal,
 } without { waiting_bytes } then Self::recounted);
 convert!(enum Answer as stored::Answer {
     Idle, Awaited(effect), Streaming(stream), Local(bytes), Broken,

@@ -3,6 +3,7 @@
 mod dialogue;
 mod gathering;
 mod http;
+mod repeats;
 mod request;
 mod stream;
 mod streams;
@@ -46,8 +47,7 @@ enum Socket {
 impl Net {
     pub(super) fn new(uid: &str) -> Self {
         let (streams, sockets, last_socket) = Default::default();
-        let keys = EffectKeys { uid: uid.to_owned(), issued: 0, watched: None };
-        Self { streams, sockets, last_socket, keys }
+        Self { streams, sockets, last_socket, keys: EffectKeys::new(uid) }
     }
 
     pub(super) fn connect(&mut self, rule: &EgressRule) -> Result<SocketId, Error> {
@@ -88,7 +88,7 @@ impl Net {
         self.with(
             socket,
             |stream| stream.receiver.consume(count),
-            |http, streams| http.consume(count, streams),
+            |http, streams, _| http.consume(count, streams),
         );
     }
 
@@ -137,13 +137,19 @@ impl Net {
     }
 
     pub fn shut_write(&mut self, socket: SocketId) {
-        self.with(socket, |stream| stream.sender.end(Ending::Clean), |http, _| http.shut_write());
+        self.with(
+            socket,
+            |stream| stream.sender.end(Ending::Clean),
+            |http, _, _| http.shut_write(),
+        );
     }
 
     pub fn close(&mut self, socket: SocketId) {
         match self.sockets.remove(&socket) {
             Some(Socket::Stream(key)) => self.streams.close(key),
-            Some(Socket::Http(mut connection)) => connection.abandon(&mut self.streams),
+            Some(Socket::Http(mut connection)) => {
+                connection.abandon(&mut self.streams, &mut self.keys)
+            }
             None => {}
         }
     }
@@ -203,7 +209,7 @@ impl Net {
     }
 
     pub(super) fn fork(&mut self, uid: &str) {
-        self.keys = EffectKeys { uid: uid.to_owned(), issued: 0, watched: None };
+        self.keys.fork(uid);
         self.streams.fork();
         self.advance_all(Connection::fork);
     }
@@ -251,12 +257,12 @@ impl Net {
         &mut self,
         socket: SocketId,
         on_stream: impl FnOnce(&mut stream::Stream),
-        on_http: impl FnOnce(&mut Connection, &mut Streams),
+        on_http: impl FnOnce(&mut Connection, &mut Streams, &mut EffectKeys),
     ) {
         match self.sockets.get_mut(&socket) {
             Some(Socket::Stream(key)) => on_stream(self.streams.touch(*key)),
             Some(Socket::Http(connection)) => {
-                on_http(connection, &mut self.streams);
+                on_http(connection, &mut self.streams, &mut self.keys);
                 connection.advance(&mut self.streams, &mut self.keys);
             }
             None => {}

@@ -167,6 +167,18 @@ impl Streams {
         }
     }
 
+    /// Whether no anchor has ever been chosen for this stream, which the guest has closed.
+    pub(super) fn was_never_placed(&self, key: Key) -> bool {
+        self.all.get(&key).is_some_and(|it| it.closed && matches!(it.place, Place::Unrouted { .. }))
+    }
+
+    /// Calls off a stream that the guest has closed, if its output is still on its way.
+    pub(super) fn call_off(&mut self, key: Key) {
+        if self.all.get(&key).is_some_and(|stream| stream.closed) {
+            self.forget(key, Frame::Reset(Failure::Aborted));
+        }
+    }
+
     fn insert(&mut self, stream: Stream) -> Key {
         self.last_key.0 += 1;
         self.all.insert(self.last_key, stream);
