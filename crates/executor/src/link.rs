@@ -163,8 +163,8 @@ impl Dialler {
             FromAnchor::Gathered(program, serial, frame) => {
                 (program, Mail::Frame(StreamId { anchor, serial }, frame, Urgency::Gathered))
             }
-            FromAnchor::Attached { program, epoch, seen, opened } => {
-                (program, Mail::Attached { anchor, epoch, seen, opened })
+            FromAnchor::Attached { program, epoch, seen, used } => {
+                (program, Mail::Attached { anchor, epoch, seen, used })
             }
             FromAnchor::Pong => return,
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Incarnation, Report, Standby, Status};
-use driftwood_protocol::link::Seen;
+use driftwood_protocol::link::{Seen, Serials};
 use driftwood_protocol::{
     Boot, Checkpoint, ClockShift, Epoch, FormatLevel, Frame, Layer, Offset, Position, ProgramId,
     Spec, StreamId,
@@ -37,7 +37,7 @@ pub enum Mail {
         anchor: Boot,
         epoch: Epoch,
         seen: Vec<Seen>,
-        opened: u64,
+        used: Serials,
     },
     Anchors(Anchors),
     FormatLevel(FormatLevel),

@@ -4,7 +4,7 @@
 //!   executor                                anchor
 //!      ── Hello ──────────────────────────────▶     closes unless it is that boot, or if the executor's was sealed
 //!      ── Attach { program, epoch, holdings } ▶     ignored if it has seen a higher epoch
-//!      ◀─ Attached { epoch, seen, opened } ────     then resends whatever `holdings` lacks
+//!      ◀─ Attached { epoch, seen, used } ──────     then resends whatever `holdings` lacks
 //!      ◀─ Frame ──────────────────────────────▶     the program resends whatever `seen` lacks
 //! ```
 //!
@@ -75,9 +75,9 @@ pub enum FromAnchor {
         /// What peers have really seen: every stream that the anchor still holds and that the
         /// program knows of. Those in `holdings` that it has forgotten get a `Reset` next.
         seen: Vec<Seen>,
-        /// The highest egress serial that the program has ever opened there. A replay that has not
-        /// come so far has lost a connection or an effect, even if that stream is long gone.
-        opened: u64,
+        /// The last streams of which the program has ever sent a frame there. A replay that has not
+        /// come so far has lost a user, a connection or an effect, even if that stream is long gone.
+        used: Serials,
     },
     /// A frame of one of an attached program's streams.
     Frame(ProgramId, Serial, Frame),
@@ -97,6 +97,22 @@ pub struct Holdings {
     pub accepted: u64,
     /// Its streams there.
     pub streams: Vec<Seen>,
+}
+
+/// The highest serial of each kind that a program has used at one anchor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serials {
+    /// Of users' streams.
+    pub ingress: u64,
+    /// Of those that it has opened.
+    pub egress: u64,
+}
+
+impl Serials {
+    /// Whether neither of `other` is higher.
+    pub fn covers(self, other: Self) -> bool {
+        self.ingress >= other.ingress && self.egress >= other.egress
+    }
 }
 
 /// How much one end has received on a stream.

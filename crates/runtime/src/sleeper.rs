@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
 
@@ -52,9 +52,9 @@ impl Sleeper {
         self.streams.holdings(anchor)
     }
 
-    /// The highest egress serial that it has used at an anchor.
-    pub fn opened_at(&self, anchor: Boot) -> u64 {
-        self.streams.opened_at(anchor)
+    /// The highest serials that it has used at an anchor.
+    pub fn serials_at(&self, anchor: Boot) -> Serials {
+        self.streams.serials_at(anchor)
     }
 
     /// If the anchor has seen exactly what the program has said, the acknowledgements that may have

@@ -52,6 +52,11 @@ impl Attachments {
         self.attached.insert(anchor);
     }
 
+    /// Whether an anchor that is within reach has yet to answer.
+    pub fn awaits_answer(&self) -> bool {
+        self.anchors.iter().any(|(boot, it)| it.link.is_some() && !self.attached.contains(boot))
+    }
+
     pub fn handle_user(&mut self, anchor: Boot) {
         self.home = Some(anchor);
     }

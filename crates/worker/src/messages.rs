@@ -22,7 +22,7 @@ use bytes::Bytes;
 use driftwood_image::Source;
 use driftwood_protocol::clip::{CONSOLE_BYTES_MAX, Clip};
 use driftwood_protocol::fork::SentEffect;
-use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spec, StreamId};
@@ -56,8 +56,8 @@ pub enum Command {
         anchor: Boot,
         /// The streams that it still holds.
         seen: Vec<Seen>,
-        /// The highest egress serial that it has been asked to open.
-        opened: u64,
+        /// The last streams of which it has had a frame.
+        used: Serials,
     },
     /// End replay. The guest's clock goes on from where its last live incarnation's stopped.
     GoLive {
@@ -129,7 +129,7 @@ pub enum Event {
     },
     /// The answer to `Prefetch`.
     Prefetched,
-    /// Every living anchor that holds one of its streams has seen what the replay says it has.
+    /// Every anchor that holds one of its streams, or is within reach, has seen what the replay says.
     Agreed,
     /// The answer to `GoLive`.
     Live {

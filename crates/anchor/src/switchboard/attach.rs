@@ -29,7 +29,7 @@ impl Switchboard {
         }
         (program.epoch, program.retired, program.link) = (epoch, false, Some(link));
         (program.app, program.period) = (app, period_within(max_delay));
-        let (ours, egress_watermark) = (program.streams.clone(), program.egress_watermark);
+        let (ours, used) = (program.streams.clone(), program.used);
         let held: BTreeMap<_, _> = theirs.streams.iter().map(|s| (s.serial, s.progress)).collect();
         let is_new = |serial| matches!(serial, Serial::Ingress(number) if number > theirs.accepted);
 
@@ -38,11 +38,11 @@ impl Switchboard {
             .filter(|(serial, _)| !is_new(**serial))
             .map(|(&serial, slot)| Seen { serial, progress: self.streams[slot.0].progress() })
             .collect();
-        let attached = FromAnchor::Attached { program: id, epoch, seen, opened: egress_watermark };
+        let attached = FromAnchor::Attached { program: id, epoch, seen, used };
         self.links.notify(link, attached);
 
         for &serial in held.keys().filter(|serial| !ours.contains_key(serial)) {
-            let open_is_yet_to_come = matches!(serial, Serial::Egress(n) if n > egress_watermark);
+            let open_is_yet_to_come = matches!(serial, Serial::Egress(n) if n > used.egress);
             if !open_is_yet_to_come {
                 let reset = Frame::Reset(Failure::Unknown);
                 self.links.notify(link, FromAnchor::Frame(id, serial, reset));

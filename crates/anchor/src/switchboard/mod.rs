@@ -16,7 +16,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Access, UrlId};
-use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
+use driftwood_protocol::link::{FromAnchor, Retirement, Serials, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
 use driftwood_protocol::{Boot, Epoch, Frame, ProgramId, Serial};
 pub use handover::SavedSwitchboard;
@@ -79,8 +79,8 @@ struct Program {
     url_generation: u32,
     access: Option<Arc<Access>>,
     last_ingress: u64,
-    /// The highest egress serial opened here. None at or below it is ever dialled again.
-    egress_watermark: u64,
+    /// The last streams of which it has sent a frame. No egress serial up to that is dialled again.
+    used: Serials,
     #[serde(skip)]
     streams: BTreeMap<Serial, Slot>,
     #[serde(skip)]
@@ -282,7 +282,10 @@ impl Switchboard {
         serial: Serial,
         frame: Frame,
     ) -> Option<Dial> {
-        let program = self.programs.get(&id).filter(|program| program.link == Some(link))?;
+        let program = self.programs.get_mut(&id).filter(|program| program.link == Some(link))?;
+        if let Serial::Ingress(number) = serial {
+            program.used.ingress = program.used.ingress.max(number);
+        }
         match (program.streams.get(&serial).copied(), serial, frame) {
             (Some(slot), _, frame) => {
                 if let Err(violation) = self.streams[slot.0].handle_frame(frame) {
@@ -307,14 +310,14 @@ impl Switchboard {
         opening: Opening,
     ) -> Option<Dial> {
         let program = self.programs.get_mut(&id)?;
-        let refusal = if number <= program.egress_watermark {
+        let refusal = if number <= program.used.egress {
             Some(Failure::Unknown)
         } else if self.phase == Phase::Closed {
             Some(Failure::AnchorLost)
         } else {
             (program.dials >= STREAMS_PER_PROGRAM_MAX).then_some(Failure::Unreachable)
         };
-        program.egress_watermark = program.egress_watermark.max(number);
+        program.used.egress = program.used.egress.max(number);
 
         let serial = Serial::Egress(number);
         if let Some(failure) = refusal {

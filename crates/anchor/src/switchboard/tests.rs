@@ -59,7 +59,9 @@ fn received(board: &mut Switchboard, link: LinkId) -> Vec<FromAnchor> {
 }
 
 fn attached(epoch: u64, seen: &[Seen]) -> FromAnchor {
-    FromAnchor::Attached { program: PROGRAM, epoch: Epoch(epoch), seen: seen.to_vec(), opened: 0 }
+    // In these tests the program has written to just those users whose streams it still holds.
+    let used = Serials { ingress: seen.len() as u64, egress: 0 };
+    FromAnchor::Attached { program: PROGRAM, epoch: Epoch(epoch), seen: seen.to_vec(), used }
 }
 
 fn on(serial: Serial, frame: Frame) -> FromAnchor {

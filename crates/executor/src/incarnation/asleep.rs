@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use driftwood_protocol::link::{Seen, ToAnchor};
+use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::{Boot, ClockShift, Epoch, Frame, Spec, StreamId};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::Anchors;
@@ -66,10 +66,10 @@ impl Asleep {
         &mut self,
         anchor: Boot,
         seen: &[Seen],
-        opened: u64,
+        used: Serials,
     ) -> Option<Vec<(StreamId, Frame)>> {
         self.attached.insert(anchor);
-        self.sleeper.resync(anchor, seen).filter(|_| opened <= self.sleeper.opened_at(anchor))
+        self.sleeper.resync(anchor, seen).filter(|_| self.sleeper.serials_at(anchor).covers(used))
     }
 
     /// Whether the frame would be news to the program.

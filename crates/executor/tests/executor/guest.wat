@@ -4,13 +4,15 @@
 ;;   q  say "q", compute, and exit without another host call
 ;;   l  loop for ever, if it was given arguments
 ;;   t  wait for an hour        n  send a request, and say nothing
-;; It echoes the others, but for `b`, `n` and `r`, once it has done so.
+;;   h  hang up, and wait for the next user
+;; It echoes the others, but for `b`, `h`, `n` and `r`, once it has done so.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "sock_accept" (func $accept (param i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_read" (func $read (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "fd_close" (func $close (param i32) (result i32)))
   (import "wasi_snapshot_preview1" "args_sizes_get" (func $count_args (param i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
   (memory (export "memory") 1)
@@ -64,6 +66,8 @@
       (local.set $byte (i32.load8_u (i32.const 262)))
       (if (i32.eq (local.get $byte) (i32.const 0x62))
         (then (call $send (global.get $user) (i32.const 1024) (i32.const 40004)) (br $next)))
+      (if (i32.eq (local.get $byte) (i32.const 0x68))
+        (then (drop (call $close (global.get $user))) (call $await_user) (br $next)))
       (if (i32.eq (local.get $byte) (i32.const 0x63)) (then (call $compute)))
       (if (i32.eq (local.get $byte) (i32.const 0x65)) (then (call $request)))
       (if (i32.eq (local.get $byte) (i32.const 0x6e)) (then (call $request) (br $next)))

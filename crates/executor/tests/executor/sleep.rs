@@ -124,6 +124,21 @@ async fn a_sleeper_that_has_lost_only_an_effect_is_diverged_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sleeper_that_has_lost_all_of_a_user_who_has_left_is_diverged_too() {
+    let mut rig = Rig::new().await;
+    let address = rig.start_anchor().await;
+    rig.assign();
+    let history = history_at_sleep(&mut rig).await;
+    let mut user = rig.connect(&address).await;
+    user.say(b'h').await;
+    rig.during(user.until_closed()).await;
+    drop(user);
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    let why = verdict_with(&mut rig, history).await;
+    assert!(why.contains("only 0 were admitted") && why.contains("checkpoint before"), "{why}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sleeper_whose_checkpoint_is_lost_wakes_from_its_fallback_with_its_clock() {
     let (mut rig, mut user) = Rig::with_user().await;
     let began = Instant::now();

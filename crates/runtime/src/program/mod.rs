@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_image::Image;
-use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, Frame, Offset, ProgramId, Spec, StreamId};
 use parking_lot::Mutex;
@@ -144,9 +144,9 @@ impl Program {
         self.recorder.lock().state.host.net.streams.holdings(anchor)
     }
 
-    /// The highest egress serial that it has used at an anchor.
-    pub fn opened_at(&self, anchor: Boot) -> u64 {
-        self.recorder.lock().state.host.net.streams.opened_at(anchor)
+    /// The highest serials that it has used at an anchor.
+    pub fn serials_at(&self, anchor: Boot) -> Serials {
+        self.recorder.lock().state.host.net.streams.serials_at(anchor)
     }
 
     /// Checks what an anchor has received against this program's output, and sends again whatever

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_protocol::link::Serials;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
@@ -18,8 +19,8 @@ const LEGACY_PIECE_BYTES: usize = 1 << 20;
 
 pub struct Live {
     attachments: Attachments,
-    /// The highest egress serial at each anchor, when the program last attached there.
-    opened: BTreeMap<Boot, u64>,
+    /// The highest serials at each anchor, when the program last attached there.
+    used: BTreeMap<Boot, Serials>,
     phase: Phase,
     capture: Option<Capture>,
     handover: Option<Box<Handover>>,
@@ -45,7 +46,7 @@ impl Live {
     pub fn new(program: &Program) -> Self {
         Self {
             attachments: Attachments::new(program.id().0),
-            opened: BTreeMap::new(),
+            used: BTreeMap::new(),
             phase: Phase::Agreeing,
             capture: None,
             handover: None,
@@ -62,8 +63,8 @@ impl Live {
     ) -> Result<(), Fault> {
         match command {
             Command::Anchors(anchors) => self.handle_anchors(anchors, program, outbox),
-            Command::Attached { anchor, seen, opened } => {
-                self.check_opened(anchor, opened, program)?;
+            Command::Attached { anchor, seen, used } => {
+                self.check_used(anchor, used, program)?;
                 program.resync(anchor, &seen)?;
                 self.attachments.handle_attached(anchor);
             }
@@ -150,25 +151,37 @@ impl Live {
 
     fn has_heard_from_all(&self, program: &Program) -> bool {
         let Self { attachments, .. } = self;
-        program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
+        // An anchor may also have served streams of which the replay knows nothing.
+        !attachments.awaits_answer()
+            && program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
     }
 
     /// What the program has opened since it attached must not pass for what the anchor saw before.
-    fn check_opened(&self, anchor: Boot, theirs: u64, program: &Program) -> Result<(), Fault> {
-        let ours = self.opened.get(&anchor).copied().unwrap_or_else(|| program.opened_at(anchor));
-        if theirs <= ours {
+    fn check_used(&self, anchor: Boot, theirs: Serials, program: &Program) -> Result<(), Fault> {
+        let ours = self.used.get(&anchor).copied().unwrap_or_else(|| program.serials_at(anchor));
+        let actual = if ours.covers(theirs) {
             return Ok(());
-        }
+        } else if theirs.egress > ours.egress {
+            format!(
+                "it has dialled {} streams, and only {} were opened",
+                theirs.egress, ours.egress
+            )
+        } else {
+            format!(
+                "it has served user {}, and only {} were admitted",
+                theirs.ingress, ours.ingress
+            )
+        };
         Err(Fault::Diverged {
             call: program.calls(),
             expected: format!("to agree with what anchor {anchor} saw"),
-            actual: format!("it has dialled {theirs} streams, and only {ours} were opened"),
+            actual,
         })
     }
 
     fn handle_anchors(&mut self, anchors: Anchors, program: &Program, outbox: &mut Outbox) {
         for (anchor, link) in self.attachments.handle_anchors(anchors) {
-            self.opened.insert(anchor, program.opened_at(anchor));
+            self.used.insert(anchor, program.serials_at(anchor));
             outbox.events.push_back(Event::Attach(anchor, link, program.attach(anchor)));
         }
         // What came over a link that has gone will come again over the next.

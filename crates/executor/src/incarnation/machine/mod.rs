@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::{self, Assignment, Outcome, Recovery, Report};
-use driftwood_protocol::link::{Seen, ToAnchor};
+use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::{Boot, ClockShift, FormatLevel, Frame, Layer, Position, Spec, StreamId};
 use driftwood_worker::{Activity, Anchors, Command};
 
@@ -235,8 +235,8 @@ impl Incarnation {
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
         match mail {
             Mail::Frame(stream, frame, urgency) => self.handle_frame(now, stream, frame, urgency),
-            Mail::Attached { anchor, epoch, seen, opened } if epoch == self.id.epoch => {
-                self.handle_attached(anchor, seen, opened);
+            Mail::Attached { anchor, epoch, seen, used } if epoch == self.id.epoch => {
+                self.handle_attached(anchor, seen, used);
             }
             // It was meant for an earlier incarnation.
             Mail::Attached { .. } => {}
@@ -283,16 +283,16 @@ impl Incarnation {
         }
     }
 
-    fn handle_attached(&mut self, anchor: Boot, seen: Vec<Seen>, opened: u64) {
+    fn handle_attached(&mut self, anchor: Boot, seen: Vec<Seen>, used: Serials) {
         let frames = match &mut self.state {
-            State::Asleep(asleep) => asleep.handle_attached(anchor, &seen, opened),
+            State::Asleep(asleep) => asleep.handle_attached(anchor, &seen, used),
             _ => None,
         };
         let Some(frames) = frames else {
             if !matches!(self.state, State::Live(_)) {
                 self.first_seen.entry(anchor).or_insert_with(|| seen.clone());
             }
-            self.command(Command::Attached { anchor, seen, opened });
+            self.command(Command::Attached { anchor, seen, used });
             return self.wake();
         };
         let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link) else { return };

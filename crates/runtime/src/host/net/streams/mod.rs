@@ -12,6 +12,7 @@ mod severing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use driftwood_protocol::link::Serials;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
@@ -75,13 +76,6 @@ pub(crate) struct Streams {
     final_frames: VecDeque<(StreamId, Frame)>,
     /// Whether the guest has written to any peer since it began to answer the host's call.
     has_spoken_since_answer: bool,
-}
-
-/// The highest serial of each kind that has been used at one anchor.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Serials {
-    ingress: u64,
-    egress: u64,
 }
 
 /// Operations for the guest's calls, and helpers that `arrivals` and `output` share.
@@ -207,7 +201,7 @@ impl Streams {
         }
     }
 
-    fn serials_at(&self, anchor: Boot) -> Serials {
+    pub fn serials_at(&self, anchor: Boot) -> Serials {
         self.serials.get(&anchor).copied().unwrap_or_default()
     }
 

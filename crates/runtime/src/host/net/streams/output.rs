@@ -61,10 +61,6 @@ impl Streams {
         }
     }
 
-    pub fn opened_at(&self, anchor: Boot) -> u64 {
-        self.serials_at(anchor).egress
-    }
-
     /// Fails, with a description, if the anchor has received output that this program did not
     /// produce.
     pub fn resync(&mut self, anchor: Boot, seen: &[Seen]) -> Result<(), String> {

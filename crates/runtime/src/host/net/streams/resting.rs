@@ -75,12 +75,12 @@ impl RestingStreams {
         }
     }
 
-    pub fn opened_at(&self, anchor: Boot) -> u64 {
-        self.serials.get(&anchor).map_or(0, |it| it.egress)
+    pub fn serials_at(&self, anchor: Boot) -> Serials {
+        self.serials.get(&anchor).copied().unwrap_or_default()
     }
 
     fn accepted(&self, anchor: Boot) -> u64 {
-        self.serials.get(&anchor).map_or(0, |it| it.ingress)
+        self.serials_at(anchor).ingress
     }
 
     fn at(&self, anchor: Boot) -> impl Iterator<Item = (&StreamId, &Resting)> {
