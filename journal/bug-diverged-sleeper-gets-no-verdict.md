@@ -17,8 +17,8 @@ An anchor's answer to an attach now has the highest egress serial that the progr
 program that had not come so far when it attached has diverged. An anchor also drops a stream for which the program asks for input that it had
 acknowledged. So an incarnation keeps each anchor's first answer until it is live, and checks every attempt against that too.
 
-What still goes unnoticed, asleep or awake, is a journal that has lost synced entries of which no anchor has a trace: a user's whole
-connection, or input that caused no output.
+What still goes unnoticed, asleep or awake, is a journal that has lost synced entries of which no anchor has a trace: input that caused
+no output. A user's whole connection [has one since](bug-lost-request-gets-no-verdict.md).
 
 **Tests.** `a_sleeper_that_has_lost_what_it_said_is_tried_from_its_fallback_and_is_then_diverged`,
 `a_sleeper_that_has_lost_only_an_effect_is_diverged_too`, `a_sleeper_that_has_lost_input_which_it_had_acknowledged_is_diverged_too`,

@@ -10,7 +10,7 @@ the call again, under a new key. Anthropic's SDKs for Python and JavaScript did 
 with those SDKs' `X-Stainless-Lang` header, and never the answer to a `GET`, which is harmless to repeat. The first version held all JSON that `Accept` had asked for. An independent
 review showed that this hangs on an endless stream of JSON values, which some APIs give to a `POST`.
 
-It does not cover other answers without a length, such as speech, nor what exceeds 64 MiB for one program. A library that reads those whole may still call again.
+It does not cover other answers without a length, such as speech, nor what exceeds 64 MiB for one program. For those, [the SDK's repeat is refused](bug-sdk-call-arrives-under-several-keys.md).
 
 **Tests.** `a_document_that_breaks_off_becomes_an_answer_that_forbids_retrying`, `a_document_longer_than_a_window_is_held_back_and_then_read_whole_or_not_at_all`,
 `a_document_too_long_to_hold_back_is_shown_as_it_comes` and `what_may_be_a_stream_is_not_held_back`.
