@@ -28,7 +28,6 @@ class User:
         self.waiting = collections.deque()
         self.length, self.link = 0, "0"
         self.answers, self.longest = 0, 0
-        self.pong_at = time.time()
 
     def stall(self):
         """For how long it has been waiting now."""
@@ -112,7 +111,6 @@ class User:
         try:
             while True:
                 await (await socket.ping())
-                self.pong_at = time.time()
                 await asyncio.sleep(1)
         except websockets.ConnectionClosed:
             pass

@@ -10,8 +10,6 @@ import (
 	"strconv"
 )
 
-var sink uint64
-
 func number(r *http.Request, name string) int {
 	n, _ := strconv.Atoi(r.URL.Query().Get(name))
 	return n
@@ -40,12 +38,6 @@ func main() {
 		defer user.Close()
 		fmt.Fprint(user, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\r\n")
 		io.Copy(io.Discard, user)
-	})
-	// Computes for ever, without a host call.
-	http.HandleFunc("/spin", func(w http.ResponseWriter, r *http.Request) {
-		for {
-			sink++
-		}
 	})
 	log.Fatal(http.ListenAndServe("localhost:8080", nil))
 }
