@@ -27,6 +27,7 @@ type Opened = Result<Arc<dyn ObjectStore>, Box<dyn Error>>;
 pub(crate) enum Kind {
     StoreNodes(Arc<Ledgers>),
     Files(PathBuf),
+    S3,
     Other,
 }
 
@@ -36,7 +37,7 @@ pub(crate) fn open(
 ) -> Result<(Arc<dyn ObjectStore>, Kind), Box<dyn Error>> {
     match url.split_once("://") {
         Some(("file", dir)) if !dir.is_empty() => Ok((files(dir)?, Kind::Files(dir.into()))),
-        Some(("s3", _)) => Ok((s3(&Url::parse(url)?, tls)?, Kind::Other)),
+        Some(("s3", _)) => Ok((s3(&Url::parse(url)?, tls)?, Kind::S3)),
         Some(("bk", _)) => {
             let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
             let ledgers = Arc::new(Ledgers(store_nodes(url, tls).ok_or(expected)?));

@@ -134,7 +134,30 @@ impl Store {
         within(TIMEOUT, key, self.objects.put(&path(key)?, Bytes::new().into())).await.map(drop)
     }
 
-    /// While there is a `reason`, every call but those two is [unavailable](Error::Unavailable),
+    /// Whether another directory or bucket can take its place under the same URL. Store nodes are
+    /// found through the metadata, and so cannot.
+    pub fn can_be_swapped(&self) -> bool {
+        matches!(self.kind, Kind::Files(_) | Kind::S3)
+    }
+
+    /// Leaves an empty object by which this store can be told from any other.
+    pub async fn put_witness(&self, number: u64) -> Result<(), Error> {
+        let key = &witness_key(number);
+        within(TIMEOUT, key, self.objects(key)?.put(&path(key)?, Bytes::new().into()))
+            .await
+            .map(drop)
+    }
+
+    /// Whether it has that object.
+    pub async fn has_witness(&self, number: u64) -> Result<bool, Error> {
+        let key = &witness_key(number);
+        match within(TIMEOUT, key, self.objects(key)?.head(&path(key)?)).await {
+            Err(Error::NotFound(_)) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    /// While there is a `reason`, every call but `owners` and `claim` is [unavailable](Error::Unavailable),
     /// through this handle and its clones. Every cluster counts its programs from 1, so one that
     /// used another's store would overwrite and delete its checkpoints.
     pub fn bar(&self, reason: Option<String>) {
@@ -336,6 +359,10 @@ impl Store {
         keys.sort();
         Ok(keys)
     }
+}
+
+fn witness_key(number: u64) -> String {
+    format!("{OWNERS}/witness-{number}")
 }
 
 fn path(key: &str) -> Result<Path, Error> {

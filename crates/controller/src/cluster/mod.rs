@@ -145,6 +145,8 @@ pub enum Input {
     JobDone(Job, Option<Finding>),
     /// The answer to `FindMissing`, in the same order, unless the store gave none.
     Missing(Option<Vec<Object>>),
+    /// The answer to the `CheckWitness` of that time, if there is one.
+    Witness(Duration, Option<bool>),
     /// The store has found by itself that it has no good copy of the objects with these keys.
     Lost(Vec<String>),
     /// The answer to `TakeCensus`, or why there is none.
@@ -177,6 +179,11 @@ pub enum Output {
     Job(Job),
     /// List the checkpoint store, to see which of these it lacks.
     FindMissing(Vec<Object>),
+    /// See whether the checkpoint store is the one that last had everything, or make it so if it has now.
+    CheckWitness {
+        at: Duration,
+        is_whole: bool,
+    },
     /// Read the stores with these keys from now on, and write to them at this level.
     UseKeys(KeyRing, FormatLevel),
     /// Find out which keys the stores' contents are encrypted with.
@@ -407,6 +414,7 @@ impl Cluster {
             Input::Refused(boot) => self.handle_refused(boot),
             Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),
+            Input::Witness(asked_at, is_there) => self.handle_witness(asked_at, is_there),
             Input::Lost(keys) => keys.iter().for_each(|key| self.handle_lost(key)),
             Input::Census(census) => self.handle_census(census),
         }

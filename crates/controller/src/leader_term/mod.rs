@@ -4,6 +4,7 @@ mod census;
 mod heartbeat_port;
 mod session;
 mod tasks;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -319,6 +320,14 @@ impl LeaderTerm {
             Output::FindMissing(objects) => {
                 let task = tasks::find_missing(self.stores.store.clone(), objects);
                 self.background.spawn(async move { Done::Input(Input::Missing(task.await)) });
+            }
+            Output::CheckWitness { at, is_whole } => {
+                let stores = self.stores.clone();
+                self.background.spawn(async move {
+                    let found = witness::check(&stores, is_whole).await;
+                    let found = found.inspect_err(|error| tracing::debug!(%error, "no witness"));
+                    Done::Input(Input::Witness(at, found.ok()))
+                });
             }
             Output::UseKeys(ring, format) => self.stores.keys.set(&ring, format),
             Output::TakeCensus(expected) => {

@@ -29,7 +29,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
 const TRIAL_KEY: &str = "trial";
 
-type Failure = Box<dyn Error + Send + Sync>;
+pub type Failure = Box<dyn Error + Send + Sync>;
 
 /// Tries for about half a second, and then says what stands in the way.
 pub async fn seal(journal: Journal, log: Boot, is_again: bool) -> Result<Range<Position>, String> {

@@ -3,17 +3,19 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use driftwood::cluster_file::ClusterFile;
 use driftwood::commands::block_on;
 use driftwood_controller::api::Client;
 use driftwood_controller::view::StatusView;
-use driftwood_lab::{Cluster, Load, Role, Workload, corrupt, wait};
+use driftwood_lab::{Cluster, Damage, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::Layer;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::{cluster, idle, inspect, listing};
+use crate::{cluster, deploy_wasm, idle, inspect, listing};
 
 fn problems(cluster: &Cluster) -> Result<Vec<String>> {
     Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
@@ -93,6 +95,45 @@ fn an_emptied_store_gets_back_its_sleepers_modules_and_machine_code() -> Result<
     assert!(cluster.cli(&["events"])?.contains("the checkpoint store"));
     replace_every_executor(&cluster)?;
     load.finish().map(drop)
+}
+
+/// Wakes every second, for ever.
+const TICKER: &str = r#"(module
+    (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
+    (memory (export "memory") 1)
+    (func (export "_start")
+        (i32.store (i32.const 16) (i32.const 1))
+        (i64.store (i32.const 24) (i64.const 1_000_000_000))
+        (loop $again
+            (drop (call $poll (i32.const 0) (i32.const 64) (i32.const 1) (i32.const 136)))
+            (br $again))))"#;
+
+#[test]
+fn a_program_waits_for_a_store_that_is_not_mounted_and_goes_on_once_it_is() -> Result<()> {
+    let cluster = cluster().executors(1).anchors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
+    let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "200").up()?;
+    deploy_wasm(&cluster, "ticker", &wat::parse_str(TICKER)?, "")?;
+    cluster.start("ticker", "p", &[])?;
+    wait::until("the journal alone to be too little", || {
+        Ok(inspect(&cluster, "p")?.history.lineages().all(|it| !it.checkpoint.layers.is_empty()))
+    })?;
+    cluster.kill("executor-0")?;
+    cluster.wipe("executor-0")?;
+    let other = cluster.dir().join("other");
+    fs::create_dir(&other)?;
+    // With its module at hand, the program gets as far as its checkpoint.
+    let mut copy = Command::new("cp");
+    ensure!(copy.arg("-a").arg(store(&cluster).join("modules")).arg(&other).status()?.success());
+    let swap = || renameat_with(CWD, store(&cluster), CWD, &other, RenameFlags::EXCHANGE);
+    cluster.expect_damage(Damage::Store);
+    swap()?;
+    cluster.restart("executor-0")?;
+    wait::until("the store to be doubted", || {
+        assert_ne!(cluster.program("p")?.state, "diverged");
+        Ok(problems(&cluster)?.iter().any(|it| it.contains("emptied or swapped")))
+    })?;
+    swap()?;
+    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod problems;
 mod repair;
 mod schedule;
 mod search;
+mod swaps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,6 +25,7 @@ use driftwood_protocol::{Boot, Checkpoint, ModuleHash, Position, ProgramId};
 
 use self::object_states::ObjectStates;
 use self::schedule::Schedule;
+use self::swaps::Witness;
 use super::Cluster;
 use super::program::Program;
 use crate::records::Key;
@@ -40,6 +42,7 @@ pub struct Audit {
     retiring: BTreeSet<Boot>,
     schedule: Schedule,
     scrubbing: BTreeSet<Subject>,
+    witness: Witness,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
 }
@@ -60,6 +63,8 @@ struct AuditTask {
     has_retried_fallback: bool,
     /// A program is about to be given up, so every executor is asked, and not only the known holders.
     asks_everybody: bool,
+    /// Since when all of them have looked in vain.
+    nowhere_since: Option<Duration>,
 }
 
 impl Audit {
@@ -71,6 +76,7 @@ impl Audit {
             retiring: BTreeSet::new(),
             schedule: Schedule::new(now, scrubbed),
             scrubbing: BTreeSet::new(),
+            witness: Witness::default(),
             repaired: None,
         }
     }

@@ -74,6 +74,11 @@ impl Cluster {
                     "a good copy of a checkpoint of {names} may be left only on {executors}: start \
                      what is down, with its disk, or give the copy up with `driftwood forget`"
                 ),
+                None if self.audit.witness.is_missing => format!(
+                    "a checkpoint of {names} is not in {STORE}, which has been emptied or swapped: \
+                     mount its disk, and copy in what was written without it; if it is lost for \
+                     good, give up with `driftwood stop`"
+                ),
                 None => format!(
                     "no good copy is left of a checkpoint of {names}: put the objects back from a \
                      backup"

@@ -183,7 +183,9 @@ impl Cluster {
     /// Everybody who could help has been asked, and something is still in doubt.
     fn end_round(&mut self, subject: &Subject) {
         let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
-        self.audit_task(subject).states.end_round();
+        let task = self.audit_task(subject);
+        task.states.end_round();
+        task.nowhere_since.take_if(|_| !is_lost);
         let is_final = match *subject {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
@@ -248,16 +250,19 @@ impl Cluster {
         }
     }
 
-    /// Whether every executor has looked in vain for the damaged objects. If not, they will all be
-    /// asked: files outlast the duty for which they were kept.
+    /// Whether every executor has looked in vain for the damaged objects, and the store that lacks
+    /// them is the right one. If not, they will all be asked: files outlast the duty for which they
+    /// were kept.
     fn is_on_no_disk(&mut self, subject: &Subject) -> bool {
         if !self.unsearched_disks().is_empty() {
             return false;
         }
         self.audit_task(subject).asks_everybody = true;
         let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
-        self.audit_task(subject).asks_everybody = !is_lost;
-        is_lost
+        let (now, task) = (self.now, self.audit_task(subject));
+        task.asks_everybody = !is_lost;
+        task.nowhere_since = task.nowhere_since.or(Some(now)).filter(|_| is_lost);
+        task.nowhere_since.is_some_and(|since| self.has_witness_since(since))
     }
 
     fn end_as_lost(&mut self, id: ProgramId) {

@@ -68,10 +68,13 @@ impl Schedule {
         self.listing
     }
 
-    pub fn handle_listed(&mut self, has_succeeded: bool) {
-        if self.listing.take() == Some(Listing::All) && !has_succeeded {
+    /// Returns whether everything has just been listed.
+    pub fn handle_listed(&mut self, has_succeeded: bool) -> bool {
+        let was_all = self.listing.take() == Some(Listing::All);
+        if was_all && !has_succeeded {
             self.handle_damage();
         }
+        was_all && has_succeeded
     }
 
     pub fn handle_damage(&mut self) {

@@ -57,9 +57,13 @@ impl Cluster {
     }
 
     pub(in crate::cluster) fn handle_missing(&mut self, missing: Option<Vec<Object>>) {
-        self.audit.schedule.handle_listed(missing.is_some());
+        let has_listed_all = self.audit.schedule.handle_listed(missing.is_some());
         for objects in missing.unwrap_or_default().chunk_by(|a, b| a.subject() == b.subject()) {
             self.handle_damaged(objects);
+        }
+        if has_listed_all {
+            let is_whole = !self.audit.tasks.values().any(|it| it.states.is_damaged());
+            self.outputs.push_back(Output::CheckWitness { at: self.now, is_whole });
         }
     }
 
