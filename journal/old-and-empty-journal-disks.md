@@ -82,6 +82,6 @@ allowed any read to fail, so it took reading the caller to see it. Now only the 
   the wait, and is safe if the other two disks are current.
 - Two disks that are changed or emptied [make a seal wait](bug-unmounted-journal-disks-set-programs-back.md). Two that go back to a copy from the same boot before repair has run between them can lose entries, as with any two-of-three
   quorum.
-- A copy is checked when its bookie restarts and whenever it is read. Nothing scrubs in between.
+- A copy is checked when its bookie restarts and whenever it is read, and [by a scrub](bug-bad-journal-copy-went-unnoticed.md).
 - A replacement machine must not take over an address while the old process still runs. On one
   machine the port ensures that.

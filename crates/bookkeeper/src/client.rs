@@ -13,6 +13,7 @@ use crate::bookies::Bookies;
 use crate::proto::ACKS;
 use crate::proto::ledger::Ledger;
 use crate::read::{Hedging, Source};
+use crate::scrub::Schedule;
 use crate::{Address, Bookie, Catalog, Error, LedgerId, Recent, Transport, Version};
 
 const BOOKIE_LIST_TTL: Duration = Duration::from_millis(500);
@@ -24,6 +25,7 @@ pub struct Client {
     pub(crate) bookies: Arc<Bookies>,
     pub(crate) hedging: Arc<Mutex<Hedging>>,
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
+    pub(crate) scrubs: Arc<Mutex<Schedule>>,
     bookie_list: Arc<Mutex<Option<BookieList>>>,
 }
 
@@ -36,8 +38,8 @@ impl Client {
     /// A client that connects when it first needs to.
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
-        let (hedging, sources, bookie_list) = Default::default();
-        Self { catalog, bookies, hedging, sources, bookie_list }
+        let (hedging, sources, scrubs, bookie_list) = Default::default();
+        Self { catalog, bookies, hedging, sources, scrubs, bookie_list }
     }
 
     /// Deletes a ledger if it exists. Bookies free its space at their next collection.

@@ -32,6 +32,7 @@ mod read;
 mod recent;
 mod recover;
 mod repair;
+mod scrub;
 mod served;
 #[cfg(feature = "simulated")]
 pub mod simulated;

@@ -62,6 +62,7 @@ impl Ledgers for BookKeeper {
 
     async fn repair(&self, ids: &[LedgerId]) -> Result<Redundancy, Error> {
         let numbers: Vec<_> = ids.iter().copied().map(number).collect();
+        self.0.scrub(&numbers).await;
         let Repairs { repaired, degraded } = self.0.repair(&numbers).await?;
         Ok(Redundancy { repaired, degraded })
     }

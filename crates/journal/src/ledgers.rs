@@ -72,7 +72,7 @@ pub trait Ledgers: Send + Sync + 'static {
     /// Frees the ledger's space, if it exists. It must be fenced, or its writer done with it.
     async fn delete(&self, id: LedgerId) -> Result<(), Error>;
 
-    /// Restores lost copies of ledgers whose writers are done with them. Those that no longer
+    /// Looks for bad copies, and restores lost ones, of ledgers whose writers are done with them. Those that no longer
     /// exist are skipped. A store that keeps one copy has nothing to do.
     async fn repair(&self, _ids: &[LedgerId]) -> Result<Redundancy, Error> {
         Ok(Redundancy::default())

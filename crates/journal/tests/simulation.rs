@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use driftwood_bookkeeper::simulated::Simulated;
 use driftwood_encryption::Keys;
-use driftwood_journal::contract::{append, assert_holds, entry, in_time, positions};
+use driftwood_journal::contract::{append, assert_holds, commit, entry, in_time, positions};
 use driftwood_journal::{BookKeeper, Error, Journal, Redundancy, Rolling};
 use driftwood_protocol::{Boot, Position};
 use rand::rngs::StdRng;
@@ -62,6 +62,27 @@ async fn whenever_a_writer_dies_and_whenever_its_log_is_deleted_no_ledger_is_lef
         journal.sweep(LOG).await.unwrap();
         assert_eq!(cluster.ledger_count(), 0, "in seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_go_bad_on_running_bookies_are_replaced_though_nobody_reads_them() {
+    let cluster = Simulated::new(3, 0);
+    let ledgers = Arc::new(BookKeeper::new(cluster.client()));
+    let journal =
+        Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests());
+    commit(&mut journal.create(LOG).await.unwrap(), 0..600).await;
+    let log = seal(journal.clone()).await;
+    while journal.repair().await != Ok(Redundancy::default()) {}
+    for bookie in cluster.bookies() {
+        bookie.corrupt();
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(3700) {
+            assert_eq!(journal.repair().await.unwrap().degraded, 0);
+            sleep(Duration::from_secs(5)).await;
+        }
+    }
+    cluster.bookies()[1..].iter().for_each(|bookie| bookie.kill());
+    assert_holds(&journal, LOG, 0..log.end.0).await;
 }
 
 /// Returns where the log ended, and how long everything took.

@@ -70,6 +70,15 @@ impl SimulatedBookie {
         self.resumed.notify_waiters();
     }
 
+    /// Flips a bit in every entry, without the bookie's knowing.
+    pub fn corrupt(&self) {
+        for entry in self.host.lock().disk.entries_mut() {
+            let mut bytes = entry.to_vec();
+            bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+            *entry = bytes.into();
+        }
+    }
+
     /// Copies the disk.
     pub fn back_up(&self) {
         let mut host = self.host.lock();
