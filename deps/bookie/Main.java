@@ -1,7 +1,10 @@
 package driftwood;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.RegistrationManager;
 import org.apache.bookkeeper.meta.LedgerManagerFactory;
@@ -25,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class Main {
     private static final Logger LOG = LoggerFactory.getLogger(Main.class);
     private static final long RESTART_PAUSE_MS = 1000;
+    private static final int SILENT_SECONDS_MAX = 15;
 
     public static void main(String[] args) {
         MetadataDrivers.registerBookieDriver("zk", PatientDriver.class, true);
@@ -42,7 +46,7 @@ public final class Main {
         try {
             while (true) {
                 try {
-                    int status = new ProcessBuilder(command).inheritIO().start().waitFor();
+                    int status = watch(new ProcessBuilder(command).inheritIO().redirectOutput(Redirect.PIPE).start());
                     LOG.warn("{} ended with status {}, and is started again", command, status);
                 } catch (IOException error) {
                     LOG.warn("cannot start {} for now: {}", command, error.toString());
@@ -51,6 +55,30 @@ public final class Main {
             }
         } catch (InterruptedException shutdown) {
             // The process is ending.
+        }
+    }
+
+    /**
+     * Returns how the companion ends, and kills one that has stopped writing to its standard output. It counts
+     * seconds one by one, so that a pause of the whole machine is only one of them.
+     */
+    private static int watch(Process companion) throws InterruptedException {
+        int silentSeconds = 0;
+        while (!companion.waitFor(1, TimeUnit.SECONDS)) {
+            silentSeconds = hasWritten(companion.getInputStream()) ? 0 : silentSeconds + 1;
+            if (silentSeconds == SILENT_SECONDS_MAX) {
+                LOG.warn("process {} has been silent for {} s, and is killed", companion.pid(), silentSeconds);
+                companion.destroyForcibly();
+            }
+        }
+        return companion.exitValue();
+    }
+
+    private static boolean hasWritten(InputStream output) {
+        try {
+            return output.readNBytes(output.available()).length > 0;
+        } catch (IOException closed) {
+            return false;
         }
     }
 

@@ -89,6 +89,15 @@ fn writes_go_on_without_a_paused_node_and_its_copies_are_made_again_on_the_other
 #[test]
 fn a_running_node_replaces_copies_that_are_corrupt_or_gone_even_if_its_repairer_died() -> Result<()>
 {
+    copies_are_replaced_after_the_repairer_gets(Signal::KILL)
+}
+
+#[test]
+fn a_repairer_that_is_frozen_is_replaced_and_the_scrub_goes_on() -> Result<()> {
+    copies_are_replaced_after_the_repairer_gets(Signal::STOP)
+}
+
+fn copies_are_replaced_after_the_repairer_gets(signal: Signal) -> Result<()> {
     let builder = builder().executors(1).anchors(1).set("DRIFTWOOD_STORE_SCRUB_PAUSE_MS", "200");
     let rig = Rig::up(builder, "")?;
     rig.put_all(0)?;
@@ -97,7 +106,7 @@ fn a_running_node_replaces_copies_that_are_corrupt_or_gone_even_if_its_repairer_
             .is_ok_and(|it| it.contains("\0repairer\0"))
     };
     let repairer = tree::children(rig.cluster.node(NODES[0])?.pid).into_iter().find(is_repairer);
-    kill_process(repairer.and_then(Pid::from_raw).context("no repairer")?, Signal::KILL)?;
+    kill_process(repairer.and_then(Pid::from_raw).context("no repairer")?, signal)?;
     let mut sound = Vec::new();
     for (index, file) in rig.files(NODES[0])?.into_iter().enumerate() {
         // All but the last bytes of a full slot are an entry's.

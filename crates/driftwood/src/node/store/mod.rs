@@ -4,12 +4,15 @@
 
 mod collector;
 
+use std::convert::Infallible;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::store_nodes;
 use driftwood_tls::Role;
+use tokio::time::sleep;
 
 use self::collector::keep_collected;
 use super::bookie::{self, Disk, Tuning};
@@ -57,6 +60,7 @@ const JAVA_OPTIONS: &[&str] = &[
 /// A bookie looks at its disk once a second, so the storage itself leaves this much of it alone.
 /// That is less than makes the bookie read-only, and more than it needs to start.
 const RESERVE_BYTES: u64 = LEAST_FREE_BYTES * 3 / 2;
+const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 
 /// Keep checkpoints and modules, as one of three or more BookKeeper servers
 #[derive(Debug, clap::Args)]
@@ -128,7 +132,16 @@ impl Repairer {
             tokio::select! {
                 never = ledgers.keep_repaired(&self.address, scrub_pause) => match never {},
                 never = keep_collected(ledgers.catalog(), &self.dir, self.orphan_grace_ms) => match never {},
+                never = send_heartbeats() => match never {},
             }
         })
+    }
+}
+
+/// The bookie replaces a repairer that stops sending these (`deps/bookie/Main.java`).
+async fn send_heartbeats() -> Infallible {
+    loop {
+        _ = writeln!(io::stdout());
+        sleep(HEARTBEAT_EVERY).await;
     }
 }
