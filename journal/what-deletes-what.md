@@ -43,6 +43,7 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | Either, with no tombstone | the same two | It has been unmentioned for six hours, and then a follower and the leader both lack it. |
 | The ledger that a name meant | `named/index.rs` | Every copy of its replacement is synced, and one transaction swaps them. |
 | A copy that repair has moved elsewhere | nowhere | It stays until its ledger is deleted, and may [yet save the object](bug-good-copy-is-never-read.md). |
+| A journal node's disk with a damaged index | nowhere | It is [set aside](bug-journal-node-with-a-damaged-index-stayed-down.md), for an operator to delete. |
 | A journal node's write-ahead log | BookKeeper | Its entries are flushed. A node whose flush fails [exits](bug-journal-node-that-could-not-flush-stayed-green.md). |
 
 Each collection also checks that the metadata nodes are still those of the disk's own cluster.

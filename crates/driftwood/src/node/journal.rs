@@ -93,6 +93,7 @@ impl Args {
             async |_, _| pending().await,
             security,
         )?;
+        bookie.set_aside_if_damaged(self.trust_disk)?;
         bookie.register_disk(self.trust_disk)?;
         fs::write(bookie.dir.join(LEDGER_INDEX_FILE), LEDGER_INDEX_SETTINGS)
             .with_context(|| format!("cannot write to {}", bookie.dir.display()))?;

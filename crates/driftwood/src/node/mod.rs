@@ -12,6 +12,7 @@ pub mod membership;
 pub mod metadata;
 mod reload;
 mod server;
+mod set_aside;
 mod shared_port;
 pub mod store;
 pub(crate) mod store_health;

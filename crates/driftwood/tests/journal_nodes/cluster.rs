@@ -259,7 +259,7 @@ impl Cluster {
         METADATA.map(|node| self.address(node)).join(",")
     }
 
-    fn path(&self, node: Node, kind: &str) -> PathBuf {
+    pub fn path(&self, node: Node, kind: &str) -> PathBuf {
         self.dir.path().join(format!("{node:?}.{kind}"))
     }
 }

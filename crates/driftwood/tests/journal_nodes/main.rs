@@ -260,6 +260,25 @@ async fn an_empty_disk_and_a_lagging_bookie_do_not_shorten_a_ledger() {
 }
 
 #[tokio::test]
+async fn a_bookie_whose_index_or_mark_is_damaged_sets_its_disk_aside_and_is_refilled() {
+    let mut cluster = Cluster::new().await;
+    let journal = cluster.journal();
+    commit(&mut journal.create(LOG).await.unwrap(), 0..100).await;
+    eventually("a seal", || async { journal.seal(LOG).await == Ok(positions(0..100)) }).await;
+    for (node, file, bytes) in [(A, "locations/CURRENT", [0; 16]), (B, "lastMark", [1; 16])] {
+        repair(&journal).await;
+        cluster.kill(&[node]);
+        let (disk, file) = (cluster.path(node, "disk"), format!("ledgers/current/{file}"));
+        fs::write(disk.join(&file), bytes).unwrap();
+        cluster.start(&[node]).await;
+        assert_eq!(fs::read(disk.join("set-aside/1").join(file)).unwrap(), bytes);
+    }
+    repair(&journal).await;
+    cluster.kill(&[B, C]);
+    assert_holds(&journal, LOG, 0..100).await;
+}
+
+#[tokio::test]
 async fn bookies_without_their_disks_end_no_ledger_until_those_are_back_or_an_operator_says_so() {
     let mut cluster = Cluster::new().await;
     let (client, later) = (cluster.client(&[]), LedgerId::new(2));

@@ -5,6 +5,7 @@
 //!   ledgers/current/   entry logs and their index, synced before the write-ahead log is cut
 //!   ledgers/boots      on a journal node: the boots that this disk has served
 //!   scratch/           native libraries that Java unpacks at every start
+//!   set-aside/N/       `journal` and `ledgers`, as they were found damaged; only an operator deletes them
 //! ```
 //!
 //! A store node has `ledgers/current/files/` instead of entry logs, with one file for each object.
@@ -19,6 +20,7 @@ use driftwood_tls::Role;
 use tempfile::NamedTempFile;
 
 use crate::node::membership::Claim;
+use crate::node::set_aside;
 use crate::report::failure;
 
 pub(super) const JOURNAL: &str = "journal";
@@ -89,6 +91,17 @@ impl Disk {
         fs::remove_dir_all(&scratch).ok();
         fs::create_dir(&scratch).with_context(|| format!("cannot create {}", scratch.display()))?;
         Ok(cookie)
+    }
+
+    /// Leaves the disk empty, and returns where its files went.
+    pub fn set_aside(&self) -> io::Result<PathBuf> {
+        let aside = set_aside::new_dir(&self.0)?;
+        // The boots that it has served go with the entries, in one step.
+        for part in [LEDGERS, JOURNAL] {
+            fs::rename(self.0.join(part), aside.join(part))?;
+            aside.ancestors().take(3).try_for_each(|dir| File::open(dir)?.sync_all())?;
+        }
+        Ok(aside)
     }
 
     pub fn served_boots(&self) -> io::Result<ServedBoots> {

@@ -4,6 +4,7 @@
 //! count instead, after which no client believes its answer that an entry does not exist, and
 //! repair checks all that it should have.
 
+mod check;
 mod config;
 mod disk;
 
@@ -72,6 +73,28 @@ impl Registered<'_> {
         let Self { args, mut java, catalog, host, dir, .. } = self;
         config::apply(&mut java, args, tuning, &host, &catalog, security.tls(), &dir)?;
         servers::exec(java)
+    }
+
+    /// Gives a journal node an empty disk if it could not start on the one that it has.
+    pub fn set_aside_if_damaged(&self, is_trusted: bool) -> anyhow::Result<()> {
+        let found = check::find_damage(&self.dir);
+        let found = found.inspect_err(|error| warn!("cannot check this disk: {error:#}"));
+        let Ok(Some(damage)) = found else { return Ok(()) };
+        if is_trusted {
+            return Err(failure(
+                format!("this disk is damaged, and so cannot be trusted: {damage}"),
+                "leave out --trust-disk, and the other nodes refill it",
+            ));
+        }
+        let disk = Disk::new(&self.dir);
+        let cluster = disk.cluster()?;
+        let aside = disk.set_aside().with_context(|| format!("this disk is damaged: {damage}"))?;
+        warn!(
+            "this disk is damaged: {damage}; its files are in {}, until you delete them, and the \
+             other nodes refill it",
+            aside.display()
+        );
+        disk.claim(&self.address, &cluster).map(drop)
     }
 
     /// Notes on the disk that it serves this boot, and tells the catalog all that it has served.

@@ -13,6 +13,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use super::files::without_padding;
+use crate::node::set_aside;
 
 /// How far a disk got, ordered as ZooKeeper orders votes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +48,7 @@ impl Disk {
         if !self.dir.try_exists()? || fs::read_dir(&self.dir)?.next().is_none() {
             return Ok(None);
         }
-        let aside = self.new_aside_dir()?;
+        let aside = set_aside::new_dir(self.data_dir())?;
         fs::rename(&self.dir, &aside)?;
         aside.ancestors().take(3).try_for_each(|dir| File::open(dir)?.sync_all())?;
         Ok(Some(aside))
@@ -55,7 +56,7 @@ impl Disk {
 
     /// Moves all but the first `keep_bytes` of a file to a new directory, and returns that.
     pub fn set_aside_end(&self, file: &Path, keep_bytes: usize) -> io::Result<PathBuf> {
-        let aside = self.new_aside_dir()?;
+        let aside = set_aside::new_dir(self.data_dir())?;
         let end = aside.join(file.file_name().unwrap_or_default());
         if keep_bytes == 0 {
             fs::rename(file, &end)?;
@@ -67,15 +68,6 @@ impl Disk {
             file.set_len(keep_bytes as u64).and_then(|()| file.sync_all())?;
         }
         Ok(aside)
-    }
-
-    fn new_aside_dir(&self) -> io::Result<PathBuf> {
-        let parent = self.dir.with_file_name("set-aside");
-        fs::create_dir_all(&parent)?;
-        let numbers = fs::read_dir(&parent)?.flatten();
-        let last = numbers.filter_map(|it| it.file_name().to_str()?.parse::<u32>().ok()).max();
-        let aside = parent.join((u64::from(last.unwrap_or(0)) + 1).to_string());
-        fs::create_dir(&aside).map(|()| aside)
     }
 
     /// The files named `prefix` and a zxid, oldest first.
