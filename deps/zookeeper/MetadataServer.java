@@ -52,6 +52,13 @@ public final class MetadataServer extends QuorumPeerMain {
     protected QuorumPeer getQuorumPeer() throws SaslException {
         return new QuorumPeer() {
             @Override
+            public void initialize() throws SaslException {
+                super.initialize();
+                new ClusterCheck().install(this);
+                new Redialler(this).start();
+            }
+
+            @Override
             public void setTxnFactory(FileTxnSnapLog plain) {
                 try {
                     super.setTxnFactory(new NotedFiles(plain.getSnapDir().getParentFile()));

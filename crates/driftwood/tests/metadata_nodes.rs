@@ -14,7 +14,9 @@ use driftwood_metadata::{Error, Expect, Metadata, ZooKeeper};
 use driftwood_net::Tcp;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 const KEYS: usize = 20;
@@ -311,6 +313,41 @@ async fn two_nodes_that_were_only_killed_serve_without_the_third() {
     ensemble.write(1).await;
 }
 
+/// The test stands in for a peer whose link first goes silent, and then loses large packets.
+#[tokio::test]
+async fn a_node_without_a_quorum_dials_again_and_votes_only_where_large_packets_pass() {
+    let mut ensemble = Ensemble::new().await;
+    [0, 1].into_iter().for_each(|node| ensemble.kill(node));
+    let port = TcpListener::bind(ensemble.addresses[0].replace(":2281", ":2283")).await.unwrap();
+    let next_call = async || {
+        let (mut call, _) = port.accept().await.unwrap();
+        // ZooKeeper's version and id, and then the caller's address after its length.
+        call.read_u128().await?;
+        let mut address = vec![0; call.read_u32().await? as usize];
+        call.read_exact(&mut address).await?;
+        let mut greeting = vec![0; 9216];
+        call.read_exact(&mut greeting).await.map(|_| (call, greeting))
+    };
+    let calls = async {
+        let _silent = loop {
+            if let Ok((mut call, greeting)) = next_call().await
+                && call.write_all(&greeting).await.is_ok()
+                && call.read_u8().await.is_ok()
+            {
+                break call;
+            }
+        };
+        let (mut call, greeting) = loop {
+            if let Ok(call) = next_call().await {
+                break call;
+            }
+        };
+        _ = call.write_all(&greeting[..1400]).await;
+        assert!(call.read_u8().await.is_err(), "it voted");
+    };
+    timeout(TIMEOUT, calls).await.expect("it did not call again");
+}
+
 async fn a_bad_disk_and_a_lagging_node_wait_for_the_third(damage: fn(&Ensemble, usize)) {
     let mut ensemble = Ensemble::new().await;
     let Copies { good, bad, lagging } = ensemble.leave_one_copy(damage).await;
@@ -459,6 +496,54 @@ async fn a_real_disk_is_left_alone_beside_nodes_that_came_up_without_theirs() {
         }
     }
     [0, 1].into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.assert_all_have_everything().await;
+}
+
+#[tokio::test]
+async fn a_node_is_left_alone_by_another_clusters_that_it_could_not_reach_as_it_started() {
+    let mut ensemble = Ensemble::new().await;
+    ensemble.write(5).await;
+    let (real, synced) = (ensemble.cluster(0), ensemble.path(0, "disk/version-2/currentEpoch"));
+    eventually("it has joined", async || fs::read(&synced).ok().filter(|it| it != b"0")).await;
+    ALL.into_iter().for_each(|node| ensemble.reboot(node));
+    ALL.into_iter().for_each(|node| ensemble.unmount(node));
+    ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.roles().await;
+    let (blank, strangers) = (ensemble.cluster(0), [1, 2]);
+
+    ensemble.kill(0);
+    ensemble.restore(0);
+    let accepted = ensemble.path(0, "disk").join("version-2/acceptedEpoch");
+    let epoch = fs::read(&accepted).unwrap();
+    strangers.into_iter().for_each(|node| ensemble.kill(node));
+    ensemble.start(0, &["--trust-disk"]);
+    let runs = async |ensemble: &Ensemble, node: usize| {
+        let address = &ensemble.addresses[node];
+        let is_past_waiting = async || {
+            let report = driftwood::probe::ask(&Tcp, address, "envi").await?;
+            report.contains("java.version").then_some(())
+        };
+        eventually("ZooKeeper runs", is_past_waiting).await;
+    };
+    runs(&ensemble, 0).await;
+    ensemble.signal(0, Signal::STOP);
+    strangers.into_iter().for_each(|node| ensemble.start(node, &["--trust-disk"]));
+    for node in strangers {
+        runs(&ensemble, node).await;
+    }
+    ensemble.signal(0, Signal::CONT);
+
+    eventually("it turns them away", async || {
+        assert_eq!(fs::read(&accepted).unwrap(), epoch, "it has joined the other cluster");
+        let log = fs::read_to_string(ensemble.path(0, "log")).unwrap();
+        log.lines().any(|line| line.contains(&real) && line.contains(&blank)).then_some(())
+    })
+    .await;
+    strangers.into_iter().for_each(|node| ensemble.reboot(node));
+    for node in strangers {
+        ensemble.restore(node);
+        ensemble.start(node, &[]);
+    }
     ensemble.assert_all_have_everything().await;
 }
 

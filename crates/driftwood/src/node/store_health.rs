@@ -20,7 +20,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::flags::Stores;
-use super::metadata::DAMAGED;
+use super::metadata::{DAMAGED, has_no_data};
 use crate::security::Security;
 use crate::{ports, probe};
 
@@ -187,6 +187,16 @@ impl StoreNodes {
 
 /// From each metadata node's name, and its answer to `srvr` if it gave one.
 fn metadata_problems(reports: &[(String, Option<String>)]) -> Vec<String> {
+    let blank = reports.iter().filter(|(_, report)| report.as_deref().is_some_and(has_no_data));
+    if let [(one, _), (other, _)] = Vec::from_iter(blank)[..]
+        && reports.iter().all(|(_, report)| report.is_some())
+    {
+        return vec![format!(
+            "{one} and {other} both have empty or damaged disks, and the third metadata node may \
+             lack writes that they had: mount their own disks; if those are lost, start one of the \
+             two once with an empty --dir and --trust-disk"
+        )];
+    }
     let has_text =
         |report: &Option<String>, text| report.as_ref().is_some_and(|it| it.contains(text));
     let count = |text| reports.iter().filter(|(_, report)| has_text(report, text)).count();
@@ -308,6 +318,20 @@ mod tests {
         assert_eq!(named([NOT_SERVING, FOLLOWER, NOT_SERVING]), "ac");
         assert_eq!(named([NOT_SERVING, FOLLOWER, Some("Mode: leader\n")]), "a");
         assert_eq!(named([NOT_SERVING, None, None]), "abc");
+    }
+
+    #[test]
+    fn two_metadata_nodes_without_data_are_said_to_need_an_operator_and_one_or_three_are_not() {
+        const EMPTY: Option<&str> =
+            Some("Mode: waiting\nCluster: none\nId: 1\nEpoch: 0\nZxid: 0x0\n");
+        const BAD: Option<&str> = Some("Mode: waiting\nCluster: none\nDamaged: a log\n");
+        let needs_trust = |reports: [Option<&str>; 3]| {
+            let reports = reports.map(|it| (String::new(), it.map(Into::into)));
+            metadata_problems(&reports).iter().any(|it| it.contains("--trust-disk"))
+        };
+        assert!(needs_trust([EMPTY, NOT_SERVING, EMPTY]) && needs_trust([BAD, EMPTY, NOT_SERVING]));
+        assert!(!needs_trust([EMPTY, NOT_SERVING, None]) && !needs_trust([EMPTY; 3]));
+        assert!(!needs_trust([EMPTY, EMPTY, None]));
     }
 
     #[test]

@@ -4,6 +4,8 @@
 //! disk of another's, or be overwritten. The id is therefore settled before it starts: it is a mark
 //! among ZooKeeper's files, a node without one takes its peers', and no node votes beside one that has
 //! another. Only if all three wait, and none has an id, does the last of them draw one.
+//!
+//! A node exits if it meets another cluster's as it starts. Those that meet later hang up on each other.
 
 use std::path::Path;
 

@@ -29,9 +29,9 @@ use self::config::Ensemble;
 use self::disk::{Disk, Progress};
 use self::fingerprint::DiskFingerprint;
 pub use self::mode::mode;
-pub(super) use self::peers::DAMAGED;
 use self::peers::Rank;
 pub use self::peers::cluster_of;
+pub(super) use self::peers::{DAMAGED, has_no_data};
 use super::server;
 use crate::commands::block_on;
 use crate::metrics::Server;
@@ -71,7 +71,7 @@ impl Args {
         block_on(disk_space::wait(&dir))?;
         let cluster = block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
-        java.arg(peers::java_option(cluster));
+        java.args(peers::java_options(cluster));
         config::apply(&mut java, &ensemble, listen, self.heap_mib, security.tls(), &dir)?;
         java.args(self.fingerprint().map(|fingerprint| fingerprint.note()));
         servers::exec(java)

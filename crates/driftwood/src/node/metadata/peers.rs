@@ -75,9 +75,15 @@ pub async fn cluster_of(network: &dyn Network, address: &str) -> Option<ClusterI
     Peer::ask(network, address).await?.cluster()
 }
 
-/// Has ZooKeeper name its cluster.
-pub(super) fn java_option(cluster: ClusterId) -> String {
-    format!("-D{PROPERTY}{cluster}")
+/// Whether `report` is that of a node which waits with an empty or a damaged disk.
+pub fn has_no_data(report: &str) -> bool {
+    Peer::parse(report)
+        .is_some_and(|it| it.is_waiting_empty() || matches!(it, Peer::Waiting(None, _)))
+}
+
+/// Has ZooKeeper name its cluster, and refuse servers of any other (`deps/zookeeper/ClusterCheck.java`).
+pub(super) fn java_options(cluster: ClusterId) -> [String; 2] {
+    [format!("-D{PROPERTY}{cluster}"), format!("-Ddriftwood.cluster={cluster}")]
 }
 
 /// Written like ZooKeeper's own answer to `srvr`, so one question suits a node in any state.
