@@ -18,3 +18,8 @@ without asking. It and one node that has not restarted, and is fenced, end the l
 
 **Cost.** One more ledger for each log when a journal node is lost. A seal still waits if a second node restarts before the writer has moved
 on, or if the only node that has not restarted is the one that is down, so the simulation keeps its excuse for that.
+
+**Why that is left.** Say that A has restarted, B is down, and C has run throughout, and that A and C both lack entry 100. Either it was never confirmed, or A and B
+confirmed it and A came back with an old disk. A and C answer the same in both cases, and ending the ledger at 100 would lose a confirmed entry in the second. Only B can tell.
+To do without B, A would have to prove that its disk is current, which after a power cut nothing on that machine can. A note outside the disk, as metadata nodes keep, would
+cover a process that restarts on a machine that stays up. That has not been tried.

@@ -30,8 +30,8 @@ votes for being ahead of another empty one, which would have let one lagging dis
 
 **What is left.**
 
-- A metadata node asks its peers for their id as it starts. If a peer of another cluster is out of reach just then, ZooKeeper can still meet it later.
-- An empty checkpoint store at the usual URL is taken for one that has lost its objects, and is filled again. An embedded one whose disk is not mounted looks the same.
+- Two cases were fixed later: [a peer of another cluster that is out of reach at the start](bug-metadata-node-joined-another-cluster.md), and
+  [a checkpoint store that is not mounted](bug-unmounted-store-made-sleepers-diverged.md).
 - A copy of a cluster's stores has its id. Never restore a whole cluster's metadata from a backup.
 
 **Cost.** A new cluster waits for its checkpoint store to answer. With two metadata disks empty, the third no longer
