@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::connection::Connection;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::{ACKS, COPIES, placement};
-use crate::{Address, BookieState, Client, Error, LedgerId, Version, Writer};
+use crate::{Address, Bookie, BookieState, Client, Error, LedgerId, Version, Writer};
 
 /// How many bookies are probed at once, so that a dead one needs no second round.
 const CANDIDATES: usize = 2 * COPIES;
@@ -71,6 +71,13 @@ impl Client {
         }
         let present = candidates.iter().copied().filter(|b| answered.contains_key(&b.address));
         let mut members: Vec<_> = placement::rank(id, &[], present).take(COPIES).collect();
+        // Two copies in one rack can confirm an entry, and be lost together. A rack that is only
+        // slow to answer keeps its place, and the writer moves on once it does.
+        let is_new_rack = |it: &Bookie| members[..ACKS].iter().all(|member| member.rack != it.rack);
+        let slow = candidates.iter().find(|it| it.is_writable() && is_new_rack(it));
+        if let Some(slow) = slow.filter(|_| members.get(ACKS).is_some_and(|it| !is_new_rack(it))) {
+            members[ACKS] = slow;
+        }
         // A bookie that is down is named all the same, so that repair knows where the copy goes.
         members.extend(placement::rank(id, &members, candidates).take(COPIES - members.len()));
         Ok(members.iter().map(|b| (b.address.clone(), answered.remove(&b.address))).collect())

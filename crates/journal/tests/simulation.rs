@@ -6,6 +6,7 @@
 //!
 //! `SEEDS=17..18 cargo test -p driftwood-journal --test simulation` runs other seeds.
 
+use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,6 +84,46 @@ async fn copies_that_go_bad_on_running_bookies_are_replaced_though_nobody_reads_
     }
     cluster.bookies()[1..].iter().for_each(|bookie| bookie.kill());
     assert_holds(&journal, LOG, 0..log.end.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_began_while_one_rack_was_slow_outlives_another_rack() {
+    for seed in 0..20 {
+        // The first and the last share a rack.
+        let cluster = Simulated::new(4, seed);
+        let ledgers = Arc::new(BookKeeper::new(cluster.client()));
+        let journal =
+            Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests());
+        let [first, slow, _, last] = cluster.bookies() else { unreachable!() };
+        slow.set_paused(true);
+        commit(&mut journal.create(LOG).await.unwrap(), 0..10).await;
+        slow.set_paused(false);
+        [first, last].into_iter().for_each(|bookie| bookie.kill());
+        assert_eq!(journal.seal(LOG).await, Ok(positions(0..10)), "in seed {seed}");
+        assert_holds(&journal, LOG, 0..10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_a_log_that_began_while_one_rack_was_gone_outlives_another_rack() {
+    let cluster = Simulated::new(4, 0);
+    let ledgers = Arc::new(BookKeeper::new(cluster.client()));
+    let journal =
+        Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests());
+    let [first, gone, _, last] = cluster.bookies() else { unreachable!() };
+    gone.kill();
+    let mut writer = journal.create(LOG).await.unwrap();
+    commit(&mut writer, 0..10).await;
+    gone.start();
+    sleep(Duration::from_secs(30)).await;
+    while journal.repair().await != Ok(Redundancy::default()) {}
+    [first, last].into_iter().for_each(|bookie| bookie.kill());
+    let verdict = match journal.seal(LOG).await {
+        Ok(_) => "it does not show, so it may have been fixed".to_owned(),
+        Err(error) => error.to_string(),
+    };
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    _ = writeln!(std::io::stderr(), "EXPECTED FAILURE, two copies stay in one rack: {verdict}");
 }
 
 /// Returns where the log ended, and how long everything took.
