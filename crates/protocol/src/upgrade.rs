@@ -18,6 +18,9 @@ use crate::Position;
 /// The most state that old code can hand to new.
 pub const STATE_BYTES_MAX: usize = 64 << 20;
 
+/// Marks an answer as a state handler's.
+pub const STATE_HEADER: &str = "driftwood-state";
+
 /// New code that has taken over. Its records are in the old incarnation's log, under the next epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Successor {

@@ -35,8 +35,9 @@ export function acceptForever(handleConnection) {
 
 async function handle(connection, handlers) {
   const departure = new AbortController();
-  const request = await readRequest(connection, departure.signal);
-  if (isAboutState(request, handlers)) return answerAboutState(connection, request, handlers);
+  const head = await readRequestHead(connection);
+  const request = await readRequest(connection, head, departure.signal);
+  if (isAboutState(head.line, handlers)) return answerAboutState(connection, request, handlers);
   const key = request.headers.get("sec-websocket-key");
   if (key && handlers.websocket) {
     await acceptUpgrade(connection, key);
@@ -68,8 +69,7 @@ async function respond(handlers, request) {
   }
 }
 
-async function readRequest(connection, signal) {
-  const { line: [method, target], headers } = await readRequestHead(connection);
+async function readRequest(connection, { line: [method, target], headers }, signal) {
   const parts = [];
   let room = MAX_BODY_BYTES;
   for await (const part of readBody(connection, headers, 0)) {

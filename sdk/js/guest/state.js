@@ -3,9 +3,12 @@
 import { writeHead } from "./http.js";
 import { report } from "./report.js";
 
-/** Whether the request is the host's, and the author has a handler for it. No user can send one. */
-export function isAboutState({ method, url }, { saveState, restoreState }) {
-  return url === "http://localhost/.driftwood/state" && Boolean(method === "GET" ? saveState : restoreState);
+/**
+ * Whether the request is the host's, and the author has a handler for it. No user can send this target,
+ * whereas a parsed URL has many spellings.
+ */
+export function isAboutState([method, target], { saveState, restoreState }) {
+  return target === "/.driftwood/state" && Boolean(method === "GET" ? saveState : restoreState);
 }
 
 export async function answerAboutState(connection, request, handlers) {
@@ -21,7 +24,8 @@ export async function answerAboutState(connection, request, handlers) {
 
 async function carryOut(request, handlers) {
   if (request.method !== "GET") {
-    await handlers.restoreState(new Uint8Array(await request.arrayBuffer()));
+    const result = await handlers.restoreState(new Uint8Array(await request.arrayBuffer()));
+    if (/Generator$/.test(result?.[Symbol.toStringTag])) throw new TypeError("`restoreState` must not be a generator");
     return [200, ""];
   }
   // It is not awaited, as a message could be handled between taking the state and sending it.

@@ -38,6 +38,9 @@ impl Route {
             // A second request has a route of its own, so to the program it is another connection.
             headers.remove_hop_by_hop();
             headers.add("Connection", "close");
+        } else if !headers.values("upgrade").all(|it| it.eq_ignore_ascii_case(b"websocket")) {
+            // Another protocol, such as `h2c`, would carry requests that nobody has checked.
+            headers.set("Upgrade", "websocket");
         }
         Ok(Self { url, site, request, body, wants_websocket, wants_reuse })
     }
@@ -54,6 +57,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_user_cannot_switch_to_a_protocol_whose_requests_the_anchor_does_not_read() {
+        let key = UrlKey(Secret("key".into()));
+        let credential = key.credential(ProgramId(1));
+        let text = format!("GET /{credential} HTTP/1.1\r\nUpgrade: h2c, websocket\r\n\r\n");
+        let (request, _) = Request::parse(text.as_bytes()).unwrap().unwrap();
+        let headers = Route::of(request, &key, None).unwrap().request.headers;
+        assert!(headers.values("upgrade").eq([b"websocket"]));
+    }
 
     proptest! {
         #[test]

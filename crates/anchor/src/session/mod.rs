@@ -16,6 +16,7 @@ mod reuse;
 use driftwood_http::websocket::{self, frame};
 use driftwood_http::{Body, Malformed, Notice, Request, ResponseReader, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES, WINDOW_BYTES_MIN};
+use driftwood_protocol::upgrade::STATE_HEADER;
 use framer::Framer;
 use pings::{Piece, PingFilter};
 use serde::{Deserialize, Serialize};
@@ -258,6 +259,9 @@ impl Session {
                     websocket::forbid_client_context(&mut head.headers);
                     let filter = PingFilter::new(head.headers.contains("sec-websocket-extensions"));
                     (Stage::WebSocket(filter, Framer::default()), early_frames)
+                }
+                200.. if head.headers.contains(STATE_HEADER) => {
+                    return Err(Malformed("it has `Driftwood-State`, which is not for users"));
                 }
                 200.. => {
                     let body = head.body(*asks_for_head)?;
