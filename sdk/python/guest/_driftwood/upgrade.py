@@ -7,9 +7,11 @@ They are called in front of the program's own server, as some servers take no re
 program that lacks them is sent the requests like any other.
 """
 
+import gc
 import socket
 import sys
 import traceback
+import types
 
 # The port that those requests come from. No user's connection does.
 HOST_PORT = 1
@@ -24,21 +26,34 @@ def answer_in_front():
 def _accept(listener, original):
     while True:
         connection, address = original(listener)
-        main = sys.modules["__main__"]
-        if address[1] != HOST_PORT or not hasattr(main, "driftwood_save") and not hasattr(main, "driftwood_restore"):
+        copies = _copies_of_main() if address[1] == HOST_PORT else []
+        if not any(hasattr(copy, "driftwood_save") or hasattr(copy, "driftwood_restore") for copy in copies):
             return connection, address
         # The event loop stands still meanwhile, so the state does not change before it has been sent.
         with connection:
             connection.setblocking(True)
             try:
-                status, body = _carry_out(main, connection)
+                status, body = _carry_out(copies, connection)
                 connection.sendall(b"HTTP/1.1 %d \r\nDriftwood-State: 1\r\nContent-Length: %d\r\n\r\n" % (status, len(body)))
                 connection.sendall(body)
             except OSError:
                 pass  # The upgrade has been called off.
 
 
-def _carry_out(main, connection):
+def _copies_of_main():
+    """The modules that may hold the state. To import `main` runs main.py again, with variables of its own."""
+    script, imported = sys.modules["__main__"], sys.modules.get("main")
+    if imported is None:
+        return [script]
+    # With `uvicorn.run("main:app")`, the script only starts the server.
+    config = getattr(sys.modules.get("uvicorn.config"), "Config", None)
+    is_served = config and any(
+        type(it) is config and isinstance(it.app, str) and it.app.startswith("main:") for it in gc.get_objects()
+    )
+    return [imported] if is_served else [script, imported]
+
+
+def _carry_out(copies, connection):
     with connection.makefile("rb") as request:
         is_saving, length = request.readline().startswith(b"GET"), 0
         while line := request.readline().strip():
@@ -47,13 +62,39 @@ def _carry_out(main, connection):
                 length = int(value)
         state = request.read(length)
     try:
-        if not is_saving:
-            main.driftwood_restore(state)
-            return 200, b""
-        state = main.driftwood_save()
-        if state is None:
-            return 503, b""
-        return 200, state.encode() if isinstance(state, str) else bytes(memoryview(state))
+        if is_saving:
+            return _only({_save(copy.driftwood_save) for copy in copies})
+        _finish(_only({copy.driftwood_restore for copy in copies})(state))
+        return 200, b""
     except Exception as error:
         traceback.print_exc()
         return 500, repr(error).encode()
+
+
+def _save(handler):
+    state = _finish(handler())
+    if state is None:
+        return 503, b""
+    return 200, state.encode() if isinstance(state, str) else bytes(memoryview(state))
+
+
+def _only(choices):
+    if len(choices) > 1:
+        raise RuntimeError(
+            "main.py has run twice, as `__main__` and as `main`, and either may hold the state: "
+            "move the state and its handlers to another module, and import the handlers into main.py"
+        )
+    return choices.pop()
+
+
+def _finish(result):
+    """What a handler has returned, once all of it has run. The event loop stands still, so it cannot wait."""
+    if isinstance(result, types.CoroutineType):
+        try:
+            result.send(None)
+        except StopIteration as end:
+            return _finish(end.value)
+        result.close()
+    if isinstance(result, (types.GeneratorType, types.AsyncGeneratorType)) or hasattr(result, "__await__"):
+        raise TypeError("`driftwood_save` and `driftwood_restore` must finish without waiting or yielding")
+    return result

@@ -110,3 +110,10 @@ fn a_library_that_is_named_by_its_path_is_installed_afresh_and_may_seed_random()
     assert_eq!(printed, "corrected 0.23796462709189137\n");
     Ok(())
 }
+
+#[test]
+fn state_handlers_run_to_their_end_in_the_copy_of_main_that_serves_or_else_refuse() -> Result<()> {
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", guest::repository().join("sdk/python/guest/_driftwood"));
+    output(python.args(["-B", "-c", include_str!("state_handlers.py")])).map(drop)
+}
