@@ -172,7 +172,7 @@ impl Cluster {
         // Our order was ignored if an earlier leader's was under way, and is then given again.
         let is_ours = program.take_ordered_spec().is_some_and(|spec| spec.uid == uid);
         let name = program.spec.name.clone();
-        let error = format!("`{name}` goes on with its old code: {why}");
+        let error = format!("`{name}` was not upgraded: {why}");
         let refusal = match why {
             _ if !is_ours => None,
             NotUpgraded::Interrupted(_) => None,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_http::{Body, Malformed, Response};
-use driftwood_protocol::upgrade::STATE_BYTES_MAX;
+use driftwood_protocol::upgrade::{STATE_BYTES_MAX, STATE_HEADER};
 
 use crate::host::{Arrival, Key, STATE_PATH, final_head};
 use crate::record::Record;
@@ -39,9 +39,21 @@ impl Call {
     /// Gives the guest more of the request, if it is reading that.
     pub fn feed(&mut self, recorder: &mut Recorder) {
         let call = recorder.state.host.net.streams.call(self.key);
-        if !self.unsent.is_empty() && call.is_some_and(|call| call.unread_bytes < PIECE_BYTES) {
+        let has_room = call.is_some_and(|call| call.is_reading && call.unread_bytes < PIECE_BYTES);
+        if has_room && !self.unsent.is_empty() {
             let piece = self.unsent.split_to(self.unsent.len().min(PIECE_BYTES));
             recorder.admit_own(Record::Network(Arrival::Data(self.key, &piece)));
+        }
+    }
+
+    /// Whether the guest has been given all of the request, and wants no more of it.
+    pub fn is_read(&self, recorder: &Recorder) -> Result<bool, Malformed> {
+        let call = recorder.state.host.net.streams.call(self.key).ok_or(NO_ANSWER)?;
+        match self.unsent.is_empty() {
+            false if !call.is_reading => {
+                Err(Malformed("it closed the connection before it had read all the state"))
+            }
+            is_sent => Ok(is_sent && call.unread_bytes == 0),
         }
     }
 
@@ -87,5 +99,5 @@ const NO_ANSWER: Malformed = Malformed("the connection was closed without one");
 
 /// Many servers answer 200 to every path, so only an answer with this header counts.
 pub fn is_about_state(head: &Response) -> bool {
-    head.headers.lists("driftwood-state", "1")
+    head.headers.lists(STATE_HEADER, "1")
 }

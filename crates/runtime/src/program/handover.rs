@@ -85,13 +85,16 @@ impl Handover {
         let recorder = &mut *program.recorder.lock();
         let outcome = match self.stage {
             _ if recorder.state.host.exit_code().is_some() => {
-                Err(NotUpgraded::Refused("it has exited".into()))
+                Err(NotUpgraded::Refused("the old code has exited".into()))
             }
-            Stage::Asking { .. } if is_blocked => self.read_answer(recorder, now),
-            Stage::Asking { began_at, .. } if now >= began_at + ANSWER_WITHIN => {
-                Err(NotUpgraded::Refused("the old code took too long to give its state".into()))
+            Stage::Asking { began_at, .. } => {
+                match if is_blocked { self.read_answer(recorder, now) } else { Ok(None) } {
+                    Ok(None) if self.is_asking() && now >= began_at + ANSWER_WITHIN => Err(
+                        NotUpgraded::Refused("the old code took too long to give its state".into()),
+                    ),
+                    outcome => outcome,
+                }
             }
-            Stage::Asking { .. } => Ok(None),
             Stage::Waiting { .. } if now >= self.give_up_at => {
                 Err(NotUpgraded::Busy(self.why_busy.into()))
             }

@@ -79,8 +79,15 @@ impl Takeover {
                 return Err(format!("it answered {PUT} with {} {:?}", head.status, reason.trim()));
             }
             Some(_) => {
-                put.hang_up(recorder);
-                self.put = None;
+                // A server may send its head first, and read the state, or fail, afterwards.
+                let refusal = |why| format!("its answer to {PUT} does not count, as {why}");
+                let is_whole = put.body(recorder).map_err(refusal)?.is_some();
+                if put.is_read(recorder).map_err(refusal)? && is_whole {
+                    put.hang_up(recorder);
+                    self.put = None;
+                } else {
+                    put.feed(recorder);
+                }
             }
         }
         Ok(())

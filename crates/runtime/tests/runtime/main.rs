@@ -19,3 +19,4 @@ mod rig;
 mod scripted;
 mod sockets;
 mod stored;
+mod upgrades;

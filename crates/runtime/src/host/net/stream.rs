@@ -102,6 +102,14 @@ impl Stream {
         pending && !matches!(self.place, Place::Dead { .. })
     }
 
+    /// Whether the guest may be holding output that there was no room for. A guest writes again only
+    /// once its next piece fits, so that can be so before the buffer is full.
+    pub fn is_backed_up(&self) -> bool {
+        !self.is_local()
+            && self.sender.is_open()
+            && self.sender.kept_bytes() > SEND_BUFFER_BYTES / 2
+    }
+
     pub fn summary(&self) -> Summary {
         let (rule, key) = match self.opening.as_deref() {
             Some(Opening::Effect { rule, key, .. }) => (Some(rule), Some(key.clone())),

@@ -27,6 +27,8 @@ pub(crate) struct Carried {
 /// How far one of the host's calls has got.
 pub(crate) struct CallState<'a> {
     pub unread_bytes: usize,
+    /// Whether the guest would still read more.
+    pub is_reading: bool,
     pub answer: &'a [u8],
     /// Whether the guest has closed its side.
     pub has_ended: bool,
@@ -43,7 +45,8 @@ impl Streams {
     pub fn call(&self, key: Key) -> Option<CallState<'_>> {
         let Stream { sender, receiver, .. } = self.all.get(&key)?;
         let (unread_bytes, answer) = (receiver.unread().len(), sender.kept());
-        Some(CallState { unread_bytes, answer, has_ended: !sender.is_open() })
+        let (is_reading, has_ended) = (!receiver.is_stopped(), !sender.is_open());
+        Some(CallState { unread_bytes, is_reading, answer, has_ended })
     }
 
     /// The calls that the host has not hung up on.
@@ -82,6 +85,10 @@ impl Streams {
             _ if matches!(stream.place, Place::Dead { .. }) => None,
             (Some(opening), _) if matches!(**opening, Opening::Effect { .. }) => {
                 Some("an effect is under way")
+            }
+            _ if stream.is_backed_up() => Some("a user or a server is behind with its output"),
+            _ if matches!(stream.place, Place::Unrouted { .. }) => {
+                Some("a connection is waiting for an anchor")
             }
             (_, None) => None,
             _ if stream.closed => None,

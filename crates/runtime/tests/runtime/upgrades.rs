@@ -1,0 +1,126 @@
+//! When old code may hand over, and when new code has taken over.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_protocol::StreamId;
+use driftwood_protocol::upgrade::NotUpgraded;
+use driftwood_runtime::{Handover, Takeover};
+
+use crate::rig::{ANCHOR, egress};
+use crate::scripted::*;
+use crate::sockets::accept;
+
+const WAIT: Duration = Duration::from_secs(120);
+const STATE_BYTES: u64 = 1 << 20;
+const ACCEPTED: &str = "HTTP/1.1 200 OK\r\nDriftwood-State: 1\r\n";
+
+fn accept_call(guest: &mut ScriptedGuest) -> u64 {
+    let listener = guest.get("listen", &[], b"").unwrap();
+    guest.get("sock_accept", &[listener, 0], b"").unwrap()
+}
+
+fn write_all_zeros(guest: &mut ScriptedGuest, fd: u64, mut count: u64) {
+    while count > 0 {
+        count -= guest.write_zeros(fd, count).unwrap().unwrap();
+    }
+}
+
+/// The guest is asked for its state only once `peer` has read what it has been sent.
+fn assert_waits_for(guest: &mut ScriptedGuest, peer: StreamId) {
+    let mut handover = Handover::new(WAIT);
+    assert_eq!(handover.advance(&mut guest.program, true, Duration::ZERO), Ok(None));
+    assert!(!handover.is_asking(), "the guest may hold output that the host had no room for");
+
+    let receiver = &mut guest.peer(peer).receiver;
+    receiver.consume(receiver.unread().len());
+    guest.run_until_idle();
+    assert_eq!(handover.advance(&mut guest.program, true, Duration::ZERO), Ok(None));
+    assert!(handover.is_asking());
+}
+
+#[test]
+fn old_code_is_not_asked_while_a_user_is_behind_with_its_messages() {
+    let guest = &mut ScriptedGuest::new();
+    let (user, fd) = accept(guest);
+    guest.peer(user).sender.write(b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
+    guest.read(fd).unwrap();
+    guest.write(fd, "HTTP/1.1 101 \r\n\r\n").unwrap();
+    // The host has room left, but not for another message of this size.
+    for _ in 0..4 {
+        guest.get("fd_write", &[fd, IOVEC, 1], &[0x82, 126, 0xe0, 0]).unwrap();
+        write_all_zeros(guest, fd, 0xe000);
+    }
+    assert_waits_for(guest, user);
+}
+
+#[test]
+fn old_code_is_not_asked_while_a_server_is_behind_with_a_raw_upload() {
+    let guest = &mut ScriptedGuest::new();
+    let fd = guest.connect("cache:6379").unwrap();
+    write_all_zeros(guest, fd, 256 << 10);
+    assert_waits_for(guest, egress(ANCHOR, 1));
+}
+
+/// A guest that has been asked for its state, and has sent the head of its answer.
+fn begin_to_hand_over() -> (ScriptedGuest, Handover, u64) {
+    let (mut guest, mut handover) = (ScriptedGuest::new(), Handover::new(WAIT));
+    handover.advance(&mut guest.program, true, Duration::ZERO).unwrap();
+    let fd = accept_call(&mut guest);
+    guest.write(fd, &format!("{ACCEPTED}Content-Length: {STATE_BYTES}\r\n\r\n")).unwrap();
+    (guest, handover, fd)
+}
+
+#[test]
+fn old_code_that_trickles_its_state_does_not_hold_up_its_users_for_ever() {
+    let (mut guest, mut handover, fd) = begin_to_hand_over();
+    let refusal = (0..60).find_map(|second| {
+        guest.write(fd, ".").unwrap();
+        handover.advance(&mut guest.program, true, Duration::from_secs(second)).err()
+    });
+    assert!(matches!(refusal, Some(NotUpgraded::Refused(why)) if why.contains("too long")));
+}
+
+fn legacy() -> Bytes {
+    let (mut guest, mut handover, fd) = begin_to_hand_over();
+    write_all_zeros(&mut guest, fd, STATE_BYTES);
+    handover.advance(&mut guest.program, true, Duration::ZERO).unwrap().unwrap()
+}
+
+/// New code that has sent `head` before reading anything.
+fn answer_early(head: &str) -> (ScriptedGuest, Takeover, u64) {
+    let mut guest = ScriptedGuest::new();
+    let takeover = Takeover::begin(&mut guest.program, &legacy()).unwrap();
+    let fd = accept_call(&mut guest);
+    guest.write(fd, &format!("{ACCEPTED}{head}\r\n\r\n")).unwrap();
+    (guest, takeover, fd)
+}
+
+fn read_state(guest: &mut ScriptedGuest, takeover: &mut Takeover, fd: u64) {
+    let mut read_bytes = 0;
+    while read_bytes <= STATE_BYTES {
+        takeover.advance(&mut guest.program).unwrap();
+        assert!(!takeover.is_done(), "it has read only {read_bytes} bytes");
+        guest.queue_call("fd_read", &[fd, IOVEC, 1, OUT], (1 << 16, 1 << 20), b"");
+        read_bytes += guest.outcome().unwrap().unwrap().word(OUT);
+    }
+}
+
+#[test]
+fn new_code_that_answers_early_gets_all_of_the_state_or_does_not_take_over() {
+    let (mut guest, mut takeover, fd) = answer_early("Content-Length: 0");
+    read_state(&mut guest, &mut takeover, fd);
+    takeover.advance(&mut guest.program).unwrap();
+    assert!(takeover.is_done());
+
+    let (mut guest, mut takeover, fd) = answer_early("Content-Length: 0");
+    guest.close(fd);
+    assert!(takeover.advance(&mut guest.program).unwrap_err().contains("before it had read"));
+
+    // A handler that fails after its head has gone can only break off.
+    let (mut guest, mut takeover, fd) = answer_early("Transfer-Encoding: chunked");
+    read_state(&mut guest, &mut takeover, fd);
+    takeover.advance(&mut guest.program).unwrap();
+    guest.close(fd);
+    assert!(takeover.advance(&mut guest.program).unwrap_err().contains("cut short"));
+}
