@@ -20,7 +20,7 @@ The first 65,536 table elements are free, so that an ordinary module keeps its w
 **A capture kept every copy of a page.** It makes up to thirteen passes while the guest runs, and each appended what had changed.
 Now a page has one slot, which later passes overwrite.
 The worker of a guest that keeps writing to each page of its 64 MiB peaked at 648 MiB before (one run), and a test now holds it to 192.
-With that bound, a worker's `RLIMIT_DATA` went from 8 times its limit plus 4 GiB to 3 times plus 2 GiB.
+With that bound, a worker's `RLIMIT_DATA` went from 8 times its limit plus 4 GiB to 3 times plus 2 GiB. It [no longer depends on the limit](bug-lower-memory-kept-a-program-from-being-restored.md).
 
 **A program that is too large for the machine.** These were weighed, and only the last was built:
 

@@ -27,6 +27,7 @@ func main() {
 	http.HandleFunc("/say", say)
 	http.HandleFunc("/show", show)
 	http.HandleFunc("/.driftwood/state", serveState)
+	http.HandleFunc("/alias", serveState)
 	log.Fatal(http.Serve(listener, nil))
 }
 
@@ -43,6 +44,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer socket.CloseNow()
+	defer reportDeparture()
 	socket.SetReadLimit(-1)
 	for {
 		kind, message, err := socket.Read(context.Background())
@@ -54,6 +56,15 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		}
 		if socket.Write(context.Background(), kind, message) != nil {
 			return
+		}
+	}
+}
+
+// reportDeparture tells $DEPARTURES that a user has gone, and fails if it may not.
+func reportDeparture() {
+	if url := os.Getenv("DEPARTURES"); url != "" {
+		if _, err := post(url, ""); err != nil {
+			os.Exit(1)
 		}
 	}
 }

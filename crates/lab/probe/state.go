@@ -29,6 +29,10 @@ func serveState(w http.ResponseWriter, r *http.Request) {
 	case mode == "traps":
 		trap()
 	default:
+		if url := os.Getenv("FAIL_AFTER"); url != "" {
+			// It gets no answer until it has taken over.
+			go obey("poison "+url, nil)
+		}
 		fmt.Fscanln(r.Body, &count)
 		rest, _ := io.ReadAll(r.Body)
 		for ; len(rest) > 0; rest = rest[1<<20:] {

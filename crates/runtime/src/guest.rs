@@ -15,7 +15,7 @@ use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrac
 
 use crate::engine::{Code, RESERVED_BYTES};
 use crate::format::{convert, stored};
-use crate::limits::{Exceeded, Limits, NoRoom, check_memory};
+use crate::limits::{Exceeded, Limits, NoRoom};
 use crate::module::{ENTRY, MEMORY};
 use crate::preview2::Misuse;
 use crate::recorder::{Attempt, Import, Recorder, State};
@@ -105,15 +105,8 @@ struct Vm {
 }
 
 impl Guest {
-    pub fn new(
-        code: &Code,
-        recorder: &Arc<Mutex<Recorder>>,
-        memory_limit: u64,
-    ) -> Result<Self, Fault> {
+    pub fn new(code: &Code, recorder: &Arc<Mutex<Recorder>>) -> Result<Self, Fault> {
         let mut vm = Vm::new(code, recorder)?;
-        let table_bytes = recorder.lock().table_bytes;
-        check_memory(vm.memory.data_size(&vm.store) + table_bytes, memory_limit)
-            .map_err(|exceeded| fault_of(exceeded.into()))?;
         // SAFETY: the engine reserves this much for each memory, privately, and never moves or
         // discards any of it. The tracker is dropped before the store.
         let tracker = unsafe {
@@ -264,7 +257,7 @@ impl Vm {
 }
 
 /// Classifies an error as a trap, which is the guest's own doing, or as a failure of this machine.
-fn fault_of(error: wasmtime::Error) -> Fault {
+pub(crate) fn fault_of(error: wasmtime::Error) -> Fault {
     if let Some(NoRoom(bytes)) = error.downcast_ref() {
         return Fault::NoRoom(*bytes);
     }

@@ -35,10 +35,10 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Starts one for a program whose memory may grow to `memory_bytes`.
-    pub fn start(template: &dyn Template, memory_bytes: u64) -> Result<Self, Lost> {
+    /// Starts one, with no program yet.
+    pub fn start(template: &dyn Template) -> Result<Self, Lost> {
         Ok(Self {
-            connection: template.start(memory_bytes)?,
+            connection: template.start()?,
             commands: 0,
             status: Status::default(),
             watchdog: None,

@@ -46,7 +46,7 @@ impl Launcher for InProcess {
 }
 
 impl Template for Loaded {
-    fn start(&self, _: u64) -> io::Result<Box<dyn Connection>> {
+    fn start(&self) -> io::Result<Box<dyn Connection>> {
         let Self(launcher, code) = self;
         let (commands, inbox) = mpsc::unbounded_channel();
         let (outbox, events) = mpsc::channel(EVENTS_QUEUED_MAX);

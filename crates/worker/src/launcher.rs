@@ -18,8 +18,8 @@ pub trait Launcher: Send + Sync + 'static {
 
 /// One module's machine code, loaded.
 pub trait Template: Send + Sync {
-    /// Starts a worker for a program whose memory may grow to `memory_bytes`. It does not wait.
-    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>>;
+    /// Starts a worker. It does not wait.
+    fn start(&self) -> io::Result<Box<dyn Connection>>;
 
     /// Whether it can still start workers. If not, the code must be loaded again.
     fn is_usable(&self) -> bool;

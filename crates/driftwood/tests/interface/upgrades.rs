@@ -3,10 +3,10 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
-use std::thread;
+use std::{fs, thread};
 
 use anyhow::{Context, Result};
-use driftwood_lab::{guest, wait};
+use driftwood_lab::{guest, tree, wait};
 use tungstenite::Message;
 use tungstenite::protocol::frame::Frame;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
@@ -158,6 +158,33 @@ fn limits_and_rules_change_in_place_and_the_past_replays_under_the_old_ones() ->
     Ok(())
 }
 
+/// To run into that limit takes gigabytes, so this reads it.
+#[test]
+fn a_lower_limit_leaves_a_worker_room_to_replay_growth_under_the_old_one() -> Result<()> {
+    let cluster = cluster("memory = '4GiB'")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    let mut data_limit = || {
+        let mut found = None;
+        wait::until("its worker to be found awake", || {
+            user.ask("count")?;
+            let executor = cluster.node(&cluster.executor_of("a")?)?;
+            let workers = tree::children(executor.pid).into_iter().flat_map(tree::children);
+            let limits = workers.flat_map(|pid| fs::read_to_string(format!("/proc/{pid}/limits")));
+            let bytes = limits.filter_map(|text| {
+                text.split_once("Max data size")?.1.split_whitespace().next()?.parse::<u64>().ok()
+            });
+            found = bytes.min();
+            Ok(found.is_some())
+        })?;
+        anyhow::Ok(found)
+    };
+    let before = data_limit()?;
+    deploy(&cluster, "memory = '64MiB'")?;
+    cluster.cli(&["upgrade", "a"])?;
+    assert_eq!(data_limit()?, before);
+    Ok(())
+}
+
 #[test]
 fn a_roll_stops_at_bad_code_goes_on_when_run_again_and_lists_programs_with_no_handler() -> Result<()>
 {
@@ -195,6 +222,29 @@ fn a_roll_stops_at_bad_code_goes_on_when_run_again_and_lists_programs_with_no_ha
 }
 
 #[test]
+fn a_roll_reports_a_program_that_fails_after_its_new_code_has_taken_over() -> Result<()> {
+    let (listener, address) = server()?;
+    let rule = format!("[[egress]]\nto = 'http://{address}'");
+    let cluster = cluster(&rule)?;
+    cluster.start("probe", "a", &[])?;
+    let mut last = User::connect(&cluster.start("probe", "b", &[])?, "anchor-0")?;
+    last.ask("busy yes")?;
+    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
+    let mut roll = cluster.command();
+    let roll = roll.args(["upgrade", "--app", "probe"]).stdout(Stdio::piped()).spawn()?;
+    answer(request(&listener)?.0)?;
+    await_state(&cluster, "a", "failed")?;
+    last.ask("busy no")?;
+    let roll = roll.wait_with_output()?;
+    let report = String::from_utf8(roll.stdout)?;
+    assert!(
+        !roll.status.success() && report.starts_with("1 up to date\n`a` has failed"),
+        "{report}"
+    );
+    Ok(())
+}
+
+#[test]
 fn no_user_can_ask_for_a_programs_state() -> Result<()> {
     let cluster = cluster("")?;
     let url = &cluster.start("probe", "a", &[])?.urls["anchor-0"];
@@ -209,5 +259,11 @@ fn no_user_can_ask_for_a_programs_state() -> Result<()> {
         socket.read_to_string(&mut response)?;
         assert!(response.starts_with("HTTP/1.1 404"), "{response}");
     }
+    // Were a server to take some other path for that one, its answer would still not pass.
+    let (mut socket, mut response) = (TcpStream::connect(host)?, String::new());
+    let path = path.trim_end_matches('/');
+    write!(socket, "GET /{path}/alias HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n")?;
+    socket.read_to_string(&mut response)?;
+    assert!(response.starts_with("HTTP/1.1 502"), "{response}");
     Ok(())
 }

@@ -300,9 +300,7 @@ impl Restorer {
         replica.restored.recovery.fetch_us = fetch_us;
 
         let _ticket = self.scheduler.admit(Work::Restore).await;
-        // A limit that has been lowered takes away nothing that the program has.
-        let held_bytes = layers.last().map_or(0, Layer::memory_bytes) as u64;
-        let worker = Worker::start(&*template, spec.memory_bytes.max(held_bytes))?;
+        let worker = Worker::start(&*template)?;
         let mut worker = Box::new(ScheduledWorker::new(worker, self.scheduler.clone()));
         worker.start(layers.iter().map(|layer| layer.source().clone()).collect(), spec.clone());
         loop {

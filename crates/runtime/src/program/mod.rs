@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::handover::Handover;
 pub use self::takeover::Takeover;
 use crate::checkpoint::{self, Decoded, Owner};
-use crate::guest::Guest;
+use crate::guest::{Guest, fault_of};
 use crate::limits::check_memory;
 use crate::recorder::{Pause, Recorder, State};
 use crate::{Channel, Code, Demands, Fault, Input, World};
@@ -63,7 +63,7 @@ impl Program {
     /// A program that has not run yet.
     pub fn new(code: &Code, spec: &Spec) -> Result<Self, Fault> {
         let state = State::new(spec, code.bundle(spec)?);
-        Self::assemble(code, spec, state, |recorder| Guest::new(code, recorder, spec.memory_bytes))
+        Self::assemble(code, spec, state, |recorder| Guest::new(code, recorder))
     }
 
     /// A program as it was at a checkpoint.
@@ -88,7 +88,15 @@ impl Program {
     ///
     /// If the program is live already.
     pub fn go_live(&mut self, world: Arc<dyn World>, stopped_at: Option<Duration>) {
-        self.recorder.lock().go_live(world, stopped_at);
+        let mut recorder = self.recorder.lock();
+        recorder.go_live(world, stopped_at);
+        // A module that is too large never runs. A limit that is lowered later takes nothing away.
+        let limit = recorder.state.host.memory_limit.in_force_bytes;
+        if recorder.state.calls() == 0
+            && let Err(exceeded) = check_memory(recorder.memory_bytes + recorder.table_bytes, limit)
+        {
+            self.fault.get_or_insert(fault_of(exceeded.into()));
+        }
     }
 
     /// Queues an input for the next [`Self::run`]. The streams' windows bound the queue.

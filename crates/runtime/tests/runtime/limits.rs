@@ -70,3 +70,20 @@ fn a_limit_that_is_lowered_in_place_takes_nothing_away_and_stops_only_later_grow
     assert_eq!(grow(&mut rig, 0), Ok(4));
     assert!(is_out_of_memory(grow(&mut rig, 1)));
 }
+
+#[test]
+fn a_limit_below_the_modules_own_size_stops_a_new_program_and_not_one_that_has_run() {
+    let mut rig = Rig::new(&guests::wat(GROWER), limited(8), FakeWorld::frozen());
+    assert_eq!(grow(&mut rig, 1), Ok(2));
+    rig.spec = Spec { memory_bytes: PAGE_BYTES / 2, ..rig.spec };
+    rig.crash(Duration::ZERO);
+    assert_eq!(grow(&mut rig, 0), Ok(2));
+
+    let mut new = Rig::new(&rig.code, rig.spec.clone(), FakeWorld::frozen());
+    assert!(new.program.has_failed() && is_out_of_memory(grow(&mut new, 0)));
+    new.crash(Duration::ZERO);
+    assert!(is_out_of_memory(grow(&mut new, 0)));
+    new.spec = limited(8);
+    new.crash(Duration::ZERO);
+    assert_eq!(grow(&mut new, 1), Ok(2));
+}

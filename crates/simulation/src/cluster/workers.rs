@@ -55,11 +55,11 @@ impl Launcher for Harmable<InProcess> {
 }
 
 impl Template for Harmable<Arc<dyn Template>> {
-    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
+    fn start(&self) -> io::Result<Box<dyn Connection>> {
         let (fate, mut all) = (Arc::<Mutex<Fate>>::default(), self.1.0.lock());
         all.retain(|fate| fate.strong_count() > 0);
         all.push(Arc::downgrade(&fate));
-        Ok(Box::new(Harmable(self.0.start(memory_bytes)?, fate)))
+        Ok(Box::new(Harmable(self.0.start()?, fate)))
     }
 
     fn is_usable(&self) -> bool {

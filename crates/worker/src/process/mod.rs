@@ -35,13 +35,6 @@ struct Load {
     room_bytes: u64,
 }
 
-/// A worker's first message, after which it confines itself.
-#[derive(Serialize, Deserialize)]
-struct Confine {
-    /// How far its guest's memory may grow.
-    memory_bytes: u64,
-}
-
 /// Launches workers that are confined processes.
 pub struct Processes {
     /// Makes a command whose process calls [`serve`]. Its environment should be empty.
@@ -70,11 +63,9 @@ impl Launcher for Processes {
 }
 
 impl Template for Loaded {
-    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
+    fn start(&self) -> io::Result<Box<dyn Connection>> {
         let _runtime = self.1.enter();
-        let mut child = self.0.fork(EVENT_BYTES_MAX)?;
-        child.push(&Confine { memory_bytes });
-        Ok(Box::new(child))
+        Ok(Box::new(self.0.fork(EVENT_BYTES_MAX)?))
     }
 
     fn is_usable(&self) -> bool {

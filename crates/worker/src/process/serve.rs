@@ -14,7 +14,7 @@ use rustix::io::retry_on_intr;
 
 use super::priority::{JOB_NICENESS, Priority};
 use super::world::thread_cpu;
-use super::{Confine, Load, SystemWorld, slices};
+use super::{Load, SystemWorld, slices};
 use crate::Event;
 use crate::runner::{Done, Job, Runner};
 
@@ -23,6 +23,9 @@ const OOM_SCORE_ADJUSTMENT: &str = "500";
 /// A backstop against bugs, as the runtime enforces the guest's own limit. A capture holds one copy
 /// of its memory at most, and then the layer that is made of that.
 const MEMORY_PER_GUEST_MEMORY: u64 = 3;
+/// The backstop allows for any limit. The present one will not do, since a replay grows under those
+/// that the program had at the time.
+const GUEST_MEMORY_BYTES_MAX: u64 = 4 << 30;
 /// The guest's stack, its connections' buffers and `/tmp`, which come to 0.7 GiB at their limits,
 /// and their copies in a capture.
 const OTHER_MEMORY_BYTES: u64 = 2 << 30;
@@ -45,7 +48,7 @@ pub unsafe fn serve() -> io::Result<()> {
     let Ok(code) = code.map(|code| code.with_room(room_bytes)) else { return Ok(()) };
     // SAFETY: the caller's promise. Loading starts no thread.
     let Some(mut channel) = unsafe { fork_on_request(executor) }? else { return Ok(()) };
-    match catch_unwind(AssertUnwindSafe(|| work(&mut channel, engine, code))) {
+    match catch_unwind(AssertUnwindSafe(|| work(&mut channel, engine, code, room_bytes))) {
         Ok(Err(error)) if is_hang_up(&error) => Ok(()),
         Ok(Err(error)) => Err(error),
         Err(panic) => channel.send(&Event::Crashed(excerpt(message_of(&*panic)))),
@@ -62,15 +65,19 @@ fn is_hang_up(error: &io::Error) -> bool {
     matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset)
 }
 
-fn work(channel: &mut Channel, engine: Engine, code: Code) -> io::Result<std::convert::Infallible> {
-    let Confine { memory_bytes } = channel.recv()?;
+fn work(
+    channel: &mut Channel,
+    engine: Engine,
+    code: Code,
+    room_bytes: u64,
+) -> io::Result<std::convert::Infallible> {
     _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
     never_preempt();
     driftwood_image::open_kernel_interfaces();
     // Keys for hashing pages come from this generator, which the zygote has used.
     rand::rng().reseed().map_err(io::Error::other)?;
     slices::start(engine)?;
-    let memory_bytes = memory_bytes.saturating_mul(MEMORY_PER_GUEST_MEMORY);
+    let memory_bytes = room_bytes.min(GUEST_MEMORY_BYTES_MAX) * MEMORY_PER_GUEST_MEMORY;
     confine(Limits {
         memory_bytes: memory_bytes.saturating_add(OTHER_MEMORY_BYTES),
         files: FILES_MAX,

@@ -3,12 +3,14 @@
 //! A roll keeps no state of its own. Upgrading a program that is up to date does nothing, so running
 //! the command again goes on where it stopped.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{ProgramState, ProgramView, Refusal, RefusalKind, Upgrade};
-use driftwood_protocol::control::millis;
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::control::{Outcome, millis};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
@@ -51,6 +53,9 @@ struct Roll {
     not_tried: usize,
     #[serde(skip)]
     failures_in_a_row: usize,
+    /// Those that are counted as up to date.
+    #[serde(skip)]
+    upgraded: BTreeSet<ProgramId>,
 }
 
 #[derive(Debug, Serialize)]
@@ -59,15 +64,29 @@ struct Failure {
     error: String,
 }
 
+impl Failure {
+    fn of(program: &ProgramView) -> Option<Self> {
+        let (Outcome::Failed(why) | Outcome::Diverged(why)) = program.outcome.as_ref()? else {
+            return None;
+        };
+        let ProgramView { name, state, .. } = program;
+        Some(Self { name: name.clone(), error: format!("`{name}` has {state}: {why}") })
+    }
+}
+
 impl Args {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let upgrade = Upgrade { wait_ms: Some(millis(Duration::from_secs(self.wait))) };
         match (&self.name, &self.app) {
             (Some(name), _) => {
                 let progress = spinner(format!("upgrading {name}"));
-                let program = client.upgrade(name, &upgrade).await;
+                let before = client.inspect(name).await?.program;
+                let after = client.upgrade(&before, &upgrade).await?;
                 drop(progress);
-                self.format.print(&program?, sentence)
+                if let (None, Some(failure)) = (&before.outcome, Failure::of(&after)) {
+                    bail!(failure.error);
+                }
+                self.format.print(&after, sentence)
             }
             (None, app) => self.roll(client, app.as_deref().unwrap_or_default(), &upgrade).await,
         }
@@ -100,15 +119,21 @@ impl Args {
                 programs.len() - roll.not_tried,
                 programs.len()
             );
-            if progress.is_hidden() && shown_at.elapsed() >= PROGRESS_EVERY {
-                eprintln!("{text}");
+            if shown_at.elapsed() >= PROGRESS_EVERY {
+                if progress.is_hidden() {
+                    eprintln!("{text}");
+                }
+                // If this gets no answer, the next look will see as much.
+                roll.review(&client.programs().await.unwrap_or_default());
                 shown_at = Instant::now();
             }
             progress.set_message(text);
         }
+        let last_look = client.programs().await.map(|programs| roll.review(&programs));
         drop(progress);
         self.format.print(&roll, Roll::text)?;
-        roll.verdict()
+        roll.verdict()?;
+        Ok(last_look?)
     }
 }
 
@@ -120,11 +145,13 @@ impl Roll {
     fn record(&mut self, name: &str, outcome: Result<ProgramView, Refusal>) {
         self.not_tried -= 1;
         match outcome {
-            Ok(_) => {
+            Ok(program) => {
                 self.up_to_date += 1;
-                if !self.has_stopped() {
+                self.upgraded.insert(program.id);
+                if !self.has_stopped() && Failure::of(&program).is_none() {
                     self.failures_in_a_row = 0;
                 }
+                self.review(&[program]);
             }
             Err(refusal) if refusal.kind == RefusalKind::NotFound => {}
             Err(refusal) if refusal.kind == RefusalKind::NoHandler => {
@@ -133,6 +160,19 @@ impl Roll {
             Err(refusal) => {
                 self.failures_in_a_row += 1;
                 self.failed.push(Failure { name: name.to_owned(), error: refusal.error });
+            }
+        }
+    }
+
+    /// New code can take over, and fail a moment later.
+    fn review(&mut self, programs: &[ProgramView]) {
+        for program in programs {
+            if let Some(failure) = Failure::of(program)
+                && self.upgraded.remove(&program.id)
+            {
+                self.up_to_date -= 1;
+                self.failures_in_a_row += 1;
+                self.failed.push(failure);
             }
         }
     }
