@@ -121,7 +121,8 @@ mod tests {
         let (to, key) = (Some(name()), Some(name()));
         let stream = Summary { anchor: None, to, key, received_bytes: 0, sent_bytes: 0 };
         let effect = SentEffect { key: name(), method: name(), url: name() };
-        let rescue = Rescue { chunks: 0, effects: vec![effect; 2_000], unlisted_effects: 0 };
+        let effects = vec![effect; 2_000];
+        let rescue = Rescue { chunks: 0, inputs_left_out: 0, effects, unlisted_effects: 0 };
         for report in [
             Report::Status(id, Status::SlowReplay(text())),
             Report::Status(id, Status::GivenUp(at, text())),

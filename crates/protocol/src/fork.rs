@@ -60,6 +60,8 @@ impl Parent {
 pub struct Rescue {
     /// How many chunks the parent had journaled by then.
     pub chunks: u64,
+    /// How often it was woken afterwards: by a user, a server or a timer.
+    pub inputs_left_out: u64,
     /// The first of the effects that it had under way then or began afterwards.
     pub effects: Vec<SentEffect>,
     /// How many more there are.

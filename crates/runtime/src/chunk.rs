@@ -95,18 +95,25 @@ impl Writer {
 /// Whether something came from outside just before the guest ran through `chunk`. If it did, the guest
 /// was most likely waiting for that.
 pub fn begins_with_input(chunk: &[u8]) -> bool {
-    let body = chunk.get(1..).unwrap_or_default();
-    let Ok((_, mut rest)) = postcard::take_from_bytes::<stored::Summary>(body) else {
-        return false;
-    };
-    rest = &rest[..rest.len().saturating_sub(size_of::<u32>())];
-    while let Ok(((0, record), after)) = postcard::take_from_bytes::<(u64, stored::Record)>(rest) {
-        if !matches!(record, stored::Record::Ack { .. }) {
-            return true;
-        }
+    let mut first = records(chunk).take_while(|(calls, _)| *calls == 0);
+    first.any(|(_, record)| !matches!(record, stored::Record::Ack { .. }))
+}
+
+/// Whether `chunk` ends an upgrade. Before it, the new code does not have all that the old one had.
+pub fn ends_takeover(chunk: &[u8]) -> bool {
+    records(chunk).any(|(_, record)| matches!(record, stored::Record::Predecessor(_)))
+}
+
+/// As many of a chunk's records as can be read, unchecked, each with its count of calls.
+fn records(chunk: &[u8]) -> impl Iterator<Item = (u64, stored::Record<'_>)> {
+    let body = chunk.get(1..chunk.len().saturating_sub(size_of::<u32>())).unwrap_or_default();
+    let summary = postcard::take_from_bytes::<stored::Summary>(body);
+    let mut rest = summary.map(|(_, rest)| rest).unwrap_or_default();
+    std::iter::from_fn(move || {
+        let (record, after) = postcard::take_from_bytes(rest).ok()?;
         rest = after;
-    }
-    false
+        Some(record)
+    })
 }
 
 fn append(buffer: &mut Vec<u8>, value: &impl Serialize) {

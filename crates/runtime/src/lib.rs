@@ -32,7 +32,7 @@ mod sleeper;
 mod world;
 
 pub use artifact::Artifact;
-pub use chunk::begins_with_input;
+pub use chunk::{begins_with_input, ends_takeover};
 pub use edits::edits_between;
 pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};

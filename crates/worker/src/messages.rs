@@ -95,6 +95,8 @@ pub enum Command {
     Fork(Arc<Spec>),
     /// Answer with the effects since this was last asked, or else with those that await an answer.
     ListEffects,
+    /// Answer with `Turn`.
+    CheckTurn,
 }
 
 /// What a guest's monotonic clock read at some uptime.
@@ -170,6 +172,13 @@ pub enum Event {
     TookOver,
     /// The answer to `ListEffects`: the first few, and how many more there are.
     Effects(Vec<SentEffect>, u64),
+    /// The answer to `CheckTurn`.
+    Turn {
+        /// Whether the guest has no work under way that the host can see.
+        is_over: bool,
+        /// Whether it has a connection to a server, on which it may have work that the host cannot see.
+        has_server: bool,
+    },
     /// The program cannot go on here. Only its console can still be read.
     Failed(Failure),
     /// It has panicked, with this message, and will exit.

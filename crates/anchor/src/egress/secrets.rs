@@ -33,6 +33,12 @@ impl Secrets<'_> {
         let app = &self.app;
         match self.own.get(name).or_else(|| self.all.get(name)) {
             Some(secret) if secret.binding.allows(app, to) => Ok(&secret.value.0),
+            Some(secret) if self.own.contains_key(name) && secret.binding.hosts.is_empty() => {
+                Err(format!(
+                    "needs the secret {name}, which a fork does not get from its parent: store it \
+                     with `driftwood secret set {name} --program NAME`"
+                ))
+            }
             Some(_) => Err(format!(
                 "needs the secret {name}, which app `{app}` may not send there: see \
                  `driftwood secret list`"

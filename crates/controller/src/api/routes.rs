@@ -137,9 +137,9 @@ pub async fn fork(
     api.handle.command(which.only(Command::Fork(name, fork.clone()))).await?;
     let Inspection { program, history, .. } = api.handle.inspect(&fork.name).await?;
     let rescue = history.parent().and_then(|parent| parent.rescue.clone());
-    let (effects, unlisted_effects) =
-        rescue.map(|it| (it.effects, it.unlisted_effects)).unwrap_or_default();
-    Ok(Json(Forked { program, effects, unlisted_effects }))
+    let (effects, unlisted_effects, inputs_left_out) =
+        rescue.map(|it| (it.effects, it.unlisted_effects, it.inputs_left_out)).unwrap_or_default();
+    Ok(Json(Forked { program, effects, unlisted_effects, inputs_left_out }))
 }
 
 pub async fn stop(

@@ -64,6 +64,7 @@ impl Cluster {
             if hosts.is_empty() {
                 let named = secrets_named_by(&spec.egress).remove(&*name).unwrap_or_default();
                 let old = access.secrets.get(&name).map(|old| old.binding.hosts.clone());
+                let old = old.filter(|hosts| !hosts.is_empty());
                 hosts = old.unwrap_or_else(|| named.into_iter().map(Into::into).collect());
             }
             if hosts.is_empty() {
@@ -86,6 +87,18 @@ impl Cluster {
             let missing = || NotFound.because(format!("`{program}` has no secret `{name}`"));
             access.secrets.remove(name).map(drop).ok_or_else(missing)
         })
+    }
+
+    /// Gives a fork a secret that may go nowhere for each of its parent's own. Otherwise it would act
+    /// with the cluster's, which its parent was kept from.
+    pub(super) fn withhold_secrets(&mut self, parent: ProgramId, fork: ProgramId) {
+        let names = self.accesses.wanted.get(&parent).into_iter().flat_map(|it| it.secrets.keys());
+        let blank = BoundSecret { value: Secret(String::new()), binding: Binding::default() };
+        let secrets: BTreeMap<_, _> = names.map(|name| (name.clone(), blank.clone())).collect();
+        if !secrets.is_empty() {
+            self.accesses.wanted.insert(fork, Access { secrets, ..Access::default() });
+            self.unsaved.urgently(Key::Access(fork));
+        }
     }
 
     pub(super) fn program_secrets(&self) -> impl Iterator<Item = SecretView> {

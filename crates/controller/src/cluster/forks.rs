@@ -159,7 +159,9 @@ impl Cluster {
             ProgramRecord { request: fork.request.clone(), ..ProgramRecord::default() };
         record.history.latest.parent = Some(Box::new(Parent::new(&parents, lineage, rescue)));
         self.record_event(spec.name.clone(), format!("was forked from {}", parents.name));
-        Ok(self.launch(spec, record, owner))
+        let child = self.launch(spec, record, owner);
+        self.withhold_secrets(parents.id, child);
+        Ok(child)
     }
 
     /// The programs that may need the layers of `id`: itself if it still exists, and its fresh forks.

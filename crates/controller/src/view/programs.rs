@@ -45,6 +45,8 @@ pub struct Forked {
     pub effects: Vec<SentEffect>,
     /// How many more of those there are.
     pub unlisted_effects: u64,
+    /// If its parent had failed: how many of the parent's last inputs the new program has not had.
+    pub inputs_left_out: u64,
 }
 
 /// What a program is doing.

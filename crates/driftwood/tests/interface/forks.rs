@@ -7,7 +7,7 @@ use driftwood_lab::{Cluster, Program, Role, wait};
 use serde_json::Value;
 
 use crate::egress::{answer, key_of, request, server};
-use crate::rig::{User, await_state, cluster, move_then_crash, refusal};
+use crate::rig::{User, await_state, cluster, deploy, move_then_crash, refusal};
 
 fn fork(cluster: &Cluster, parent: &str, name: &str) -> Result<Program> {
     Ok(serde_json::from_str(&cluster.cli(&["fork", parent, "--name", name, "--json"])?)?)
@@ -103,5 +103,59 @@ fn a_failed_program_is_forked_from_its_last_wait_before_the_fatal_input() -> Res
     assert_eq!(cluster.program("a")?.state, "failed");
     move_then_crash(&cluster, "b")?;
     assert_eq!(user.ask("count")?, "4");
+    Ok(())
+}
+
+#[test]
+fn a_rescue_keeps_every_finished_turn_or_is_refused() -> Result<()> {
+    let (_listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    // A fork loses its user at once. Only one of these may then make the call that it must.
+    for (name, to) in [("allowed", &*address), ("refused", "127.0.0.1:1")] {
+        let program = cluster.start("probe", name, &[("DEPARTURES", format!("http://{to}/"))])?;
+        let mut user = User::connect(&program, "anchor-0")?;
+        assert_eq!([user.ask("count")?, user.ask("count")?], ["1", "2"]);
+        user.send("exit 3")?;
+        await_state(&cluster, name, "failed")?;
+    }
+    let forked = cluster.cli(&["fork", "allowed", "--name", "a"])?;
+    assert_eq!(User::connect(&cluster.program("a")?, "anchor-0")?.ask("count")?, "3");
+    assert!(forked.contains("It is a copy of allowed from before"), "{forked}");
+
+    let refusal = refusal(&cluster, &["fork", "refused", "--name", "b"]);
+    assert!(refusal.contains("when its connections break"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn a_rescue_never_goes_back_to_before_new_code_had_its_state() -> Result<()> {
+    let (listener, address) = server()?;
+    let rule = format!("[[egress]]\nto = 'http://{address}'");
+    let cluster = cluster(&rule)?;
+    User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?.ask("count")?;
+    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    answer(request(&listener)?.0)?;
+    await_state(&cluster, "a", "failed")?;
+    assert!(refusal(&cluster, &["fork", "a", "--name", "b"]).contains("since its upgrade"));
+    Ok(())
+}
+
+#[test]
+fn a_fork_sends_neither_its_parents_own_secret_nor_the_clusters_in_its_place() -> Result<()> {
+    let (listener, address) = server()?;
+    let rule = format!("[[egress]]\nto = 'http://{address}'\nheaders.Token = '${{secret.TOKEN}}'");
+    let cluster = cluster(&rule)?;
+    cluster.start("probe", "a", &[])?;
+    cluster.cli(&["secret", "set", "TOKEN", "shared"])?;
+    cluster.cli(&["secret", "set", "TOKEN", "hers", "--program", "a"])?;
+    let mut user = User::connect(&fork(&cluster, "a", "b")?, "anchor-0")?;
+    let post = format!("post http://{address}/");
+    let refusal = user.ask(&post)?;
+    assert!(refusal.starts_with("502") && refusal.contains("--program"), "{refusal}");
+
+    cluster.cli(&["secret", "set", "TOKEN", "its own", "--program", "b"])?;
+    user.send(&post)?;
+    assert!(request(&listener)?.1.contains("Token: its own"));
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::fork::{EFFECTS_LISTED_MAX, Parent, Rescue, SentEffect};
 use driftwood_protocol::{Checkpoint, Lineage, Position, Span, Spec};
-use driftwood_runtime::begins_with_input;
+use driftwood_runtime::{begins_with_input, ends_takeover};
 use driftwood_worker::{Command, Event};
 use futures::StreamExt;
 
@@ -16,7 +16,7 @@ use crate::drafts::Draft;
 use crate::log::batch::Chunk;
 use crate::platform::Clock;
 
-/// How many of a failed program's last waits are tried. Each costs a restore.
+/// How many of a failed program's last waits are tried. Each costs up to three restores.
 const WAITS_TRIED_MAX: usize = 32;
 
 /// A lineage's chunks, in order.
@@ -72,24 +72,23 @@ impl Restorer {
         Assignment { spec, history, .. }: &Assignment,
         clock: &Arc<Clock>,
     ) -> Result<(Checkpoint, Rescue), String> {
-        // A trial has no anchors. Were it let call out, it would wait for an answer and seem well.
-        let offline = Arc::new(Spec { egress: Vec::new(), ..Spec::clone(spec) });
         let (mut tried, mut earliest) = (0, u64::MAX);
         // The latest checkpoint may be from after the fatal input.
         for lineage in history.lineages().filter(|lineage| lineage.parent.is_none()) {
             let tail = self.tail(spec, lineage).await.map_err(|it| it.error.to_string())?;
             let waits = tail.iter().filter(|(.., chunk)| begins_with_input(&chunk.records));
+            let takeover = tail.iter().find(|(.., chunk)| ends_takeover(&chunk.records));
             // Its very end comes first, in case the failure was not its own doing.
             let end = lineage.checkpoint.chunks + tail.len() as u64;
             for chunks in waits.map(|(.., chunk)| chunk.sequence).chain([end]).rev() {
                 if chunks == 0 || chunks >= earliest || tried == WAITS_TRIED_MAX {
                     continue;
                 }
+                if takeover.is_some_and(|(.., chunk)| chunks <= chunk.sequence) {
+                    return Err("a fork would fail too, from each wait since its upgrade".into());
+                }
                 (tried, earliest) = (tried + 1, chunks);
-                let past = self.replay_until(spec, lineage, &tail, chunks).await;
-                let mut fork = past.map_err(|it| it.error.to_string())?;
-                fork.send(Command::Fork(offline.clone()));
-                if Trial::begin(fork, None, clock.clone()).survives().await? {
+                if self.can_fork_at(spec, lineage, &tail, chunks, clock).await? {
                     let rescue = self.list_effects(spec, lineage, &tail, chunks).await;
                     return Ok((
                         lineage.checkpoint.clone(),
@@ -99,6 +98,40 @@ impl Restorer {
             }
         }
         Err(format!("a fork would fail too, from each of the last {tried} waits that are kept"))
+    }
+
+    /// Whether a fork after so many `chunks` would live. It is an error if it would not, although the
+    /// fatal input had yet to come: an earlier wait would leave out turns that did no harm.
+    async fn can_fork_at(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+        tail: &Tail,
+        chunks: u64,
+        clock: &Arc<Clock>,
+    ) -> Result<bool, String> {
+        let trial = async |fork: Option<Arc<Spec>>| {
+            let past = self.replay_until(spec, lineage, tail, chunks).await;
+            let mut past = past.map_err(|it| it.error.to_string())?;
+            fork.into_iter().for_each(|fork| past.send(Command::Fork(fork)));
+            Ok::<_, String>(Trial::begin(past, None, clock.clone()))
+        };
+        // A trial has no anchors. Were it let call out in the fatal turn, it would wait for an answer
+        // and seem well.
+        let offline = Arc::new(Spec { egress: Vec::new(), ..Spec::clone(spec) });
+        if trial(Some(offline)).await?.survives().await? {
+            return Ok(true);
+        }
+        let Some(has_server) = trial(None).await?.rests_between_turns().await? else {
+            return Ok(false);
+        };
+        // Between turns, it calls out only because its connections break, as a real fork's will.
+        match trial(Some(spec.clone())).await?.survives().await? {
+            false if !has_server => {
+                Err("a fork would fail too, as the program does when its connections break".into())
+            }
+            survives => Ok(survives),
+        }
     }
 
     async fn list_effects(
@@ -114,8 +147,11 @@ impl Restorer {
         let (later, more) = replica.effects().await?;
         effects.extend(later);
         let surplus = effects.drain(effects.len().min(EFFECTS_LISTED_MAX)..).len() as u64;
+        let is_left_out =
+            |chunk: &Chunk| chunk.sequence >= chunks && begins_with_input(&chunk.records);
         Ok(Rescue {
             chunks,
+            inputs_left_out: tail.iter().filter(|(.., chunk)| is_left_out(chunk)).count() as u64,
             effects,
             unlisted_effects: open.saturating_add(more).saturating_add(surplus),
         })

@@ -94,7 +94,7 @@ impl Trial {
     }
 
     /// Whether a fork comes to rest without failing.
-    pub(super) async fn survives(mut self) -> Result<bool, String> {
+    pub(super) async fn survives(&mut self) -> Result<bool, String> {
         let settled_at = self.clock.uptime() + SETTLE_FOR;
         let has_settled = |event: &Event| {
             let Event::Status(status) = event else { return false };
@@ -109,6 +109,22 @@ impl Trial {
         match self.run_until(TAKE_OVER_WITHIN, "", is_over).await {
             Err(NotUpgraded::Interrupted(why)) => Err(why),
             outcome => Ok(outcome.is_ok()),
+        }
+    }
+
+    /// If it comes to rest between turns, whether it has a connection to a server then.
+    pub(super) async fn rests_between_turns(mut self) -> Result<Option<bool>, String> {
+        if !self.survives().await? {
+            return Ok(None);
+        }
+        self.worker().send(Command::CheckTurn);
+        loop {
+            match self.next_event().await {
+                Ok(Event::Turn { is_over, has_server }) => return Ok(is_over.then_some(has_server)),
+                Ok(_) => {}
+                Err(NotUpgraded::Interrupted(why)) => return Err(why),
+                Err(_) => return Ok(None),
+            }
         }
     }
 

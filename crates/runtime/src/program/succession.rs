@@ -36,6 +36,11 @@ impl Program {
         self.rebase();
     }
 
+    /// Whether it has no work under way that the host can see, as an upgrade also requires.
+    pub fn is_between_turns(&self) -> bool {
+        self.recorder.lock().state.host.net.why_busy().is_none()
+    }
+
     /// The effects that have begun since the last call. At the first, those that have no answer yet.
     pub fn watch_effects(&mut self) -> Vec<SentEffect> {
         self.recorder.lock().state.host.net.watch_effects()

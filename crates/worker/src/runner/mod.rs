@@ -212,6 +212,11 @@ impl Runner {
                 program.go_live(self.world.clone(), clock);
                 self.stage = Stage::OnTrial(program, Box::default());
             }
+            (Command::CheckTurn, Stage::OnTrial(program, _)) => {
+                let has_server = program.streams().iter().any(|stream| stream.to.is_some());
+                let is_over = program.is_between_turns();
+                outbox.events.push_back(Event::Turn { is_over, has_server });
+            }
             (Command::Run, Stage::OnTrial(_, trial)) => trial.wake(),
             // A timer can come due just as a trial ends.
             (Command::Run, Stage::Replaying(..)) => {}

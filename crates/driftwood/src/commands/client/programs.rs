@@ -80,21 +80,37 @@ impl Fork {
         let progress = spinner(format!("forking {}", self.parent));
         let forked = client.fork(&self.parent, self.name).await;
         drop(progress);
-        self.format.print(&forked?, |Forked { program, effects, unlisted_effects }| {
-            let mut text = sentence_and_urls(program);
-            if !effects.is_empty() {
-                text +=
-                    &format!("It has no answer to these, which {} may have sent:\n", self.parent);
-                let row = |it: &SentEffect| {
-                    [format!("  {}", it.method), it.url.clone(), it.key.escape_debug().to_string()]
-                };
-                text += &print::columns(effects.iter().map(row));
-            }
-            text.extend(
-                (*unlisted_effects > 0).then(|| format!("  and {unlisted_effects} more\n")),
-            );
-            text
-        })
+        self.format.print(
+            &forked?,
+            |Forked { program, effects, unlisted_effects, inputs_left_out }| {
+                let mut text = sentence_and_urls(program);
+                if *inputs_left_out > 0 {
+                    text += &format!(
+                        "It is a copy of {} from before the last {inputs_left_out} of its inputs. \
+                     Check it before you remove that.\n",
+                        self.parent
+                    );
+                }
+                if !effects.is_empty() {
+                    text += &format!(
+                        "It has no answer to these, which {} may have sent:\n",
+                        self.parent
+                    );
+                    let row = |it: &SentEffect| {
+                        [
+                            format!("  {}", it.method),
+                            it.url.clone(),
+                            it.key.escape_debug().to_string(),
+                        ]
+                    };
+                    text += &print::columns(effects.iter().map(row));
+                }
+                text.extend(
+                    (*unlisted_effects > 0).then(|| format!("  and {unlisted_effects} more\n")),
+                );
+                text
+            },
+        )
     }
 }
 
