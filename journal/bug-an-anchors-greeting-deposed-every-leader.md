@@ -13,7 +13,6 @@ more ways for an anchor to harm others: it could take the name of an executor th
 
 At most 1,024 anchors are admitted, which keeps their list within a message.
 
-**What is left.** A certificate names a role, and not a node. So an anchor's key can take the name of another anchor that is down or silent, or one that no node has had yet,
-and can use up the places for anchors or the leader's connections.
+What else such a key could do was [closed later](bug-an-anchors-key-harmed-other-nodes.md).
 
 **Cost.** None measured, and no format changes.

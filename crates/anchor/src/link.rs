@@ -42,13 +42,13 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
     let roles = socket.roles;
     let handshaken = handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await;
     let Ok((mut inbound, outbound)) = handshaken else { return };
+    // Before anything is read, or each such caller could have us hold a whole message.
+    if !roles.contains(Role::Executor) {
+        tracing::warn!("refusing a caller that acts as executor: its certificate is for {roles}");
+        return;
+    }
     let Ok(greeting) = inbound.recv().await else { return };
     match greeting {
-        _ if !roles.contains(Role::Executor) => {
-            tracing::warn!(
-                "refusing a caller that acts as executor: its certificate is for {roles}"
-            );
-        }
         ToAnchor::Hello { executor, anchor }
             if anchor == hub.boot && open(&hub, link, executor) =>
         {

@@ -129,6 +129,7 @@ impl Resetting {
             reader: Box::new(shared.clone()),
             writer: Box::new(shared),
             roles: Roles::ALL,
+            certificate: None,
         }
     }
 }

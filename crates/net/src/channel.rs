@@ -37,6 +37,7 @@ pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
         encoding,
         buffer: BytesMut::new(),
         message_bytes_max: MESSAGE_BYTES_MAX,
+        last_message_bytes: 0,
     };
     let outbound = Outbound {
         writer: socket.writer,
@@ -56,12 +57,18 @@ pub struct Inbound {
     encoding: Encoding,
     buffer: BytesMut,
     message_bytes_max: usize,
+    last_message_bytes: usize,
 }
 
 impl Inbound {
     /// Refuses longer messages from now on, as soon as their length has come. `None` is the usual limit.
     pub fn set_limit(&mut self, message_bytes_max: Option<usize>) {
         self.message_bytes_max = message_bytes_max.unwrap_or(MESSAGE_BYTES_MAX);
+    }
+
+    /// The size of the message that was received last.
+    pub fn last_message_bytes(&self) -> usize {
+        self.last_message_bytes
     }
 
     /// Waits for the next message. A closed connection is an error. Cancel safe.
@@ -97,6 +104,7 @@ impl Inbound {
             Encoding::Json => serde_json::from_slice(body).map_err(invalid)?,
         };
         self.buffer.advance(LENGTH_BYTES + length);
+        self.last_message_bytes = length;
         Ok(Some(message))
     }
 }
@@ -249,6 +257,7 @@ mod tests {
             encoding,
             buffer,
             message_bytes_max: MESSAGE_BYTES_MAX,
+            last_message_bytes: 0,
         }
     }
 

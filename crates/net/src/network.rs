@@ -6,7 +6,7 @@ use std::os::fd::RawFd;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use driftwood_tls::Roles;
+use driftwood_tls::{Certificate, Roles};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -69,6 +69,8 @@ pub struct Socket {
     pub writer: Box<dyn AsyncWrite + Send + Unpin>,
     /// What the peer may act as. Only a listener under TLS narrows this down.
     pub roles: Roles,
+    /// What the peer has shown to such a listener.
+    pub certificate: Option<Certificate>,
     /// Only on networks that can tell.
     pub send_queue: Option<Arc<dyn SendQueue>>,
     /// Which of a name's addresses was dialled, on networks that look names up.
@@ -85,6 +87,7 @@ impl Socket {
             reader: Box::new(reader),
             writer: Box::new(writer),
             roles: Roles::ALL,
+            certificate: None,
             send_queue: None,
             peer: None,
             descriptor: None,
@@ -99,6 +102,7 @@ impl Socket {
             reader: Box::new(reader),
             writer: Box::new(writer),
             roles: Roles::ALL,
+            certificate: None,
             send_queue: None,
             peer,
             descriptor: None,

@@ -3,7 +3,7 @@
 use std::io;
 
 use async_trait::async_trait;
-use driftwood_tls::{Acceptor, Credentials};
+use driftwood_tls::{Acceptor, Certificate, Credentials, Roles};
 use tokio::io::{BufReader, join};
 
 use crate::pre_auth::PreAuthQueue;
@@ -51,9 +51,10 @@ pub fn with_tls(listener: Box<dyn Listener>, acceptor: Acceptor) -> Box<dyn List
 async fn accept_tls(acceptor: Acceptor, socket: Socket) -> Option<Socket> {
     let secured = acceptor.secure(join(socket.reader, socket.writer)).await;
     // Not a warning, or unauthenticated clients could fill the disk with them.
-    let (stream, roles) =
+    let (stream, certificate) =
         secured.inspect_err(|error| tracing::debug!(%error, "a handshake failed")).ok()?;
-    Some(Socket { roles, send_queue: socket.send_queue, ..Socket::new(stream) })
+    let roles = certificate.as_ref().map_or(Roles::NONE, Certificate::roles);
+    Some(Socket { roles, certificate, send_queue: socket.send_queue, ..Socket::new(stream) })
 }
 
 fn buffered(socket: Socket) -> Socket {

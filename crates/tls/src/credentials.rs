@@ -160,7 +160,7 @@ mod tests {
                 caller.connector().secure("s:1", near),
                 server.for_members().secure(far)
             );
-            seen.ok().map(|(_, roles)| roles)
+            seen.ok().and_then(|(_, shown)| Some(shown?.roles()))
         };
         let both = [Role::Executor, Role::Journal].into_iter().collect();
         for roles in [Role::Anchor.into(), both, Roles::ALL] {

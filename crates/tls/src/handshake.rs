@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -15,7 +15,8 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use crate::{AUTHORITY_FILE, Error, Roles, file_error};
+use crate::certificate::host_name;
+use crate::{AUTHORITY_FILE, Certificate, Error, file_error};
 
 /// The end that dials. The default trusts nobody.
 #[derive(Clone, Debug)]
@@ -59,9 +60,7 @@ impl Connector {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
-        TlsConnector::from(self.config()).connect(name.map_err(io::Error::other)?, stream).await
+        TlsConnector::from(self.config()).connect(host_name(address)?, stream).await
     }
 
     /// For an HTTP client that makes its own handshakes. It is another once it has been replaced.
@@ -99,15 +98,18 @@ impl Acceptor {
         self.0.read().clone()
     }
 
-    /// Answers a client's handshake, and says which roles it has proved.
-    pub async fn secure<S>(&self, stream: S) -> io::Result<(server::TlsStream<S>, Roles)>
+    /// Answers a client's handshake, and returns the certificate that it has shown, if any.
+    pub async fn secure<S>(
+        &self,
+        stream: S,
+    ) -> io::Result<(server::TlsStream<S>, Option<Certificate>)>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let stream = TlsAcceptor::from(self.config()).accept(stream).await?;
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let roles = shown.map_or(Roles::NONE, Roles::of);
-        Ok((stream, roles))
+        let certificate = shown.map(|it| Certificate(Arc::new(it.clone())));
+        Ok((stream, certificate))
     }
 }
 

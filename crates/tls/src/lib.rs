@@ -11,6 +11,7 @@
 //! know what members send to each other.
 
 mod authority;
+mod certificate;
 mod credentials;
 mod handshake;
 mod members;
@@ -20,6 +21,7 @@ mod role;
 use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, MEMBER_ROLE};
+pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use handshake::{Acceptor, Connector};
 pub use portable::Records;

@@ -36,6 +36,8 @@ const MODULE_GRACE: Duration = Duration::from_secs(900);
 const ZOMBIES_LAST: Duration = Duration::from_secs(900);
 /// Only its record turns an anchor's zombie away, so those are kept for as long as there is room.
 const ENDED_BOOTS_MAX: usize = 2_000;
+/// So that an anchor that keeps rebooting cannot push out the other nodes' records.
+const BOOTS_PER_ANCHOR_MAX: usize = 64;
 
 pub struct Housekeeping {
     next_round_at: Duration,
@@ -294,16 +296,22 @@ impl Cluster {
         }
         let mut newest_first: Vec<_> = self.boots.iter().collect();
         newest_first.sort_by_key(|(_, it)| Reverse(it.ended_at_ms.unwrap_or(u64::MAX)));
-        let (mut names, mut kept, mut old) = (BTreeSet::new(), 0, Vec::new());
+        let (mut names, mut kept, mut old) = (BTreeMap::new(), 0, Vec::new());
         for (boot, record) in newest_first {
-            let is_latest = record.hello.as_ref().is_some_and(|hello| names.insert(&hello.name));
+            // 1 for the latest boot of its name.
+            let rank = record.hello.as_ref().map(|hello| {
+                *names.entry(&hello.name).and_modify(|count| *count += 1).or_insert(1)
+            });
             let is_in_use = self.housekeeping.logs.contains_key(boot)
                 || self.executors.contains_key(boot)
                 || self.anchors.contains_key(boot);
             if is_in_use || record.ended_at_ms.is_none() {
                 continue;
             }
-            let has_expired = !is_latest && !record.is_anchor && self.has_long_ended(record);
+            let has_expired = match record.is_anchor {
+                true => rank > Some(BOOTS_PER_ANCHOR_MAX),
+                false => rank != Some(1) && self.has_long_ended(record),
+            };
             if has_expired || kept == ENDED_BOOTS_MAX {
                 old.push(Job::ForgetLog(*boot));
             } else {

@@ -121,6 +121,8 @@ pub enum Input {
     /// Due every [`TICK`], once all else has been handled. Missed ones are not made up for.
     Tick,
     Connected(SessionId, Hello),
+    /// That caller has only an anchor's key, which is for the host where it says that it listens.
+    Certified(SessionId),
     /// An answer to `FindLog`.
     LogFound(SessionId),
     /// The other.
@@ -399,6 +401,7 @@ impl Cluster {
         match input {
             Input::Tick => self.tick(),
             Input::Connected(session, hello) => self.handle_connected(session, hello),
+            Input::Certified(session) => self.handle_certified(session),
             Input::LogFound(session) => self.handle_log_found(session),
             Input::LogAbsent(session) => self.handle_log_absent(session),
             Input::Report(session, report) => self.handle_report(session, report),

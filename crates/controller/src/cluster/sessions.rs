@@ -26,6 +26,8 @@ pub struct Session {
     /// Whether it is an executor whose log we have not seen. If it writes to a log that we cannot
     /// seal, all that its programs confirm is lost at their next failover.
     lacks_log: bool,
+    /// Whether its key is only an anchor's, and is for the host at which it says that it listens.
+    is_certified: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,13 +44,23 @@ fn is_same_node(known: &BootRecord, hello: &Hello) -> bool {
     known.hello.clone().is_some_and(|known| Hello { formats: hello.formats, ..known } == *hello)
 }
 
+fn link_host(hello: &Hello) -> Option<&str> {
+    let Role::Anchor { link_address, .. } = &hello.role else { return None };
+    link_address.rsplit_once(':').map(|(host, _)| host)
+}
+
 impl Cluster {
     pub(super) fn handle_connected(&mut self, session: SessionId, hello: Hello) {
         let lacks_log = hello.role == Role::Executor && !self.boots.contains_key(&hello.boot);
         if lacks_log {
             self.outputs.push_back(Output::FindLog(session, hello.boot));
         }
-        self.sessions.insert(session, Session { hello, state: SessionState::Waiting, lacks_log });
+        let state = SessionState::Waiting;
+        self.sessions.insert(session, Session { hello, state, lacks_log, is_certified: false });
+    }
+
+    pub(super) fn handle_certified(&mut self, session: SessionId) {
+        self.sessions.entry(session).and_modify(|session| session.is_certified = true);
     }
 
     pub(super) fn handle_log_found(&mut self, session: SessionId) {
@@ -72,7 +84,8 @@ impl Cluster {
     /// Tries to admit a session that waits. A boot that is not known yet must be `fit`.
     pub(super) fn admit(&mut self, session: SessionId, fit: bool) -> Option<Boot> {
         let waiting = self.sessions.get(&session).filter(|s| s.state == SessionState::Waiting)?;
-        let (hello, fit) = (waiting.hello.clone(), fit && !waiting.lacks_log);
+        let is_impostor = waiting.is_certified && self.is_another_hosts_name(&waiting.hello);
+        let (hello, fit) = (waiting.hello.clone(), fit && !waiting.lacks_log && !is_impostor);
         if !self.is_compatible(hello.formats) {
             // Its next handshake tells it why.
             self.set_session_state(session, SessionState::Over);
@@ -141,6 +154,16 @@ impl Cluster {
         let mut known = self.boots.values().filter_map(|record| record.hello.as_ref());
         known.any(|hello| hello.name == name && hello.role == Role::Executor)
             || self.settings.controllers.contains_key(name)
+    }
+
+    /// An anchor's name stays with the host that had it last, until it is forgotten.
+    fn is_another_hosts_name(&self, hello: &Hello) -> bool {
+        let namesakes = self
+            .boots
+            .values()
+            .filter(|record| record.hello.as_ref().is_some_and(|known| known.name == hello.name));
+        let latest = namesakes.max_by_key(|record| record.ended_at_ms.unwrap_or(u64::MAX));
+        latest.and_then(|it| it.hello.as_ref()).is_some_and(|it| link_host(it) != link_host(hello))
     }
 
     fn register_boot(&mut self, hello: &Hello) {

@@ -2,6 +2,7 @@
 
 mod census;
 mod heartbeat_port;
+mod quota;
 mod session;
 mod tasks;
 mod witness;
@@ -20,8 +21,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 pub use self::heartbeat_port::HeartbeatPort;
+use self::quota::Quotas;
 pub use self::session::announce;
-use self::session::{AnyOrder, Incoming, Outgoing};
+use self::session::{AnyOrder, Caller, Incoming, Outgoing};
 use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};
 use crate::handle::{Call, Calls, Respond};
 use crate::metadata_writer::{Deposed, MetadataWriter};
@@ -69,6 +71,7 @@ pub struct LeaderTerm {
     urgent: JoinSet<Done>,
     background: JoinSet<Done>,
     sessions: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
+    quotas: Quotas,
     /// Each caller, and the commit that will show that we led when it called.
     replies: BTreeMap<RequestId, (u64, oneshot::Sender<Result<Answer, Refusal>>)>,
     /// Answers that wait for such a commit. None waits for longer than it takes to notice an outage.
@@ -97,6 +100,7 @@ impl LeaderTerm {
             urgent: JoinSet::new(),
             background: JoinSet::new(),
             sessions: BTreeMap::new(),
+            quotas: Quotas::default(),
             replies: BTreeMap::new(),
             unconfirmed: Vec::new(),
             // An executor's late answer to an earlier leader must match no request of ours.
@@ -231,12 +235,21 @@ impl LeaderTerm {
         if self.sessions.len() >= SESSIONS_MAX {
             return;
         }
+        let is_anchor = socket.roles == driftwood_tls::Role::Anchor.into();
+        let permit = match socket.certificate.as_ref().filter(|_| is_anchor) {
+            Some(certificate) => match self.quotas.admit(certificate) {
+                None => return,
+                permit => permit,
+            },
+            None => None,
+        };
+        let caller = Caller { socket, permit };
         let (id, term) = (SessionId(self.next_id()), self.term);
         let (cluster, format) = (self.cluster_id, self.cluster.format_level());
         let (sender, outgoing) = mpsc::unbounded_channel();
         self.sessions.insert(id, sender);
         self.background.spawn(async move {
-            let reason = session::run(id, cluster, term, format, socket, outgoing, &inbox).await;
+            let reason = session::run(id, cluster, term, format, caller, outgoing, &inbox).await;
             _ = inbox.send(Incoming::End(id, reason)).await;
             Done::Nothing
         });

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
+use super::quota::Permit;
 use crate::cluster::{DisconnectReason, Input, SessionId};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -62,17 +63,23 @@ pub enum AnyOrder {
     Reassurance,
 }
 
+pub struct Caller {
+    pub socket: Socket,
+    /// If its key is only an anchor's.
+    pub permit: Option<Permit>,
+}
+
 /// Returns when either end hangs up. Ours does so by closing `outgoing`.
 pub async fn run(
     id: SessionId,
     cluster: ClusterId,
     term: Term,
     format: FormatLevel,
-    socket: Socket,
+    Caller { socket, permit }: Caller,
     outgoing: mpsc::UnboundedReceiver<Outgoing>,
     inbox: &mpsc::Sender<Incoming>,
 ) -> DisconnectReason {
-    let roles = socket.roles;
+    let (roles, permit) = (socket.roles, permit.as_ref());
     let greeted = async {
         let (mut inbound, outbound) =
             handshake(socket, Encoding::Json, FormatRange::only(format)).await?;
@@ -93,6 +100,12 @@ pub async fn run(
         );
         return DisconnectReason::Deliberate;
     }
+    if let (Some(permit), Greeting::Node(hello)) = (permit, &greeting)
+        && let Err(why) = permit.check(hello)
+    {
+        tracing::warn!("refusing the anchor {}: {why}", hello.name);
+        return DisconnectReason::Deliberate;
+    }
     outbound.push(&Outgoing::Cluster(cluster));
     // The caller complains, with both ids. It calls many times a second, so we do not.
     if greeting.cluster().is_some_and(|theirs| theirs != cluster) {
@@ -106,23 +119,30 @@ pub async fn run(
                 let hello = Hello { cluster: Some(cluster), ..hello };
                 let is_executor = hello.role == Role::Executor;
                 _ = inbox.send(Incoming::Input(Input::Connected(id, hello))).await;
+                if permit.is_some() {
+                    _ = inbox.send(Incoming::Input(Input::Certified(id))).await;
+                }
                 if is_executor {
                     inbound.set_limit(None);
-                    listen(inbound, inbox, None, |it| Incoming::Input(Input::Report(id, it))).await
+                    listen(inbound, inbox, None, None, |it| Incoming::Input(Input::Report(id, it)))
+                        .await
                 } else {
                     let input = |it| Incoming::Input(Input::AnchorReport(id, it));
-                    listen(inbound, inbox, Some(backlog), input).await
+                    listen(inbound, inbox, Some(backlog), permit, input).await
                 }
             }
             Greeting::Follower(_, name, formats) => {
-                listen(inbound, inbox, None, |()| Incoming::Follower(id, name.clone(), formats))
-                    .await
+                listen(inbound, inbox, None, None, |()| {
+                    Incoming::Follower(id, name.clone(), formats)
+                })
+                .await
             }
             Greeting::Successor(_, successor) => {
                 _ = inbox.send(Incoming::Successor(successor)).await;
                 DisconnectReason::Deliberate
             }
-            Greeting::Ports(ports) => {
+            Greeting::Ports(mut ports) => {
+                permit.inspect(|permit| permit.retain_own(&mut ports));
                 _ = inbox.send(Incoming::Input(Input::Ports(ports))).await;
                 _ = timeout(GREETING_TIMEOUT, inbound.recv::<()>()).await;
                 DisconnectReason::Deliberate
@@ -142,6 +162,7 @@ async fn listen<R: DeserializeOwned>(
     mut inbound: Inbound,
     inbox: &mpsc::Sender<Incoming>,
     mut backlog: Option<watch::Receiver<bool>>,
+    permit: Option<&Permit>,
     input: impl Fn(R) -> Incoming,
 ) -> DisconnectReason {
     loop {
@@ -149,7 +170,12 @@ async fn listen<R: DeserializeOwned>(
             _ = backlog.wait_for(|is_backed_up| !is_backed_up).await;
         }
         match timeout(SESSION_SILENCE_MAX, inbound.recv()).await {
-            Ok(Ok(Up::Message(report))) => _ = inbox.send(input(report)).await,
+            Ok(Ok(Up::Message(report))) => {
+                if let Some(permit) = permit {
+                    permit.pay_for_message(inbound.last_message_bytes()).await;
+                }
+                _ = inbox.send(input(report)).await;
+            }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%error, "hanging up on a node that sent an invalid message");
                 return DisconnectReason::Deliberate;

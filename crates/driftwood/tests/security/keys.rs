@@ -35,7 +35,7 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     };
     let as_executor = hello(control::Role::Executor);
     let as_anchor =
-        hello(control::Role::Anchor { link_address: "h:1".into(), url: "ws://h:2".into() });
+        hello(control::Role::Anchor { link_address: "localhost:1".into(), url: "ws://h:2".into() });
     let as_controller = &Greeting::Follower(id, "spy".into(), formats);
     let is_accepted = async |key: &Credentials, greeting: &Greeting| {
         let mut is_accepted = false;
@@ -77,7 +77,7 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
             FormatRange::SUPPORTED,
         )
         .await?;
-        outbound.send(&ToAnchor::Hello { executor: Boot(1), anchor: Boot(2) }).await?;
+        _ = outbound.send(&ToAnchor::Hello { executor: Boot(1), anchor: Boot(2) }).await;
         assert!(inbound.recv::<()>().await.is_err());
         Ok(())
     })?;

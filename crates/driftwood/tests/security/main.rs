@@ -1,5 +1,6 @@
 //! What SECURITY.md claims, tried on real processes.
 
+mod anchors_key;
 mod bindings;
 mod code;
 mod connection_floods;

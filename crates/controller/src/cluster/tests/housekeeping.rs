@@ -267,6 +267,19 @@ fn the_oldest_ended_boots_are_forgotten_but_not_one_whose_log_is_still_needed() 
 }
 
 #[test]
+fn an_anchor_that_keeps_rebooting_pushes_out_no_other_nodes_record() {
+    let mut world = World::new(2, 2);
+    let other = world.node("a0").hello.boot;
+    for name in std::iter::once("a0").chain(["a1"; 2_001]) {
+        world.now += ms(1);
+        world.kill(&[name]);
+        world.boot(name, "r0");
+    }
+    world.pass(secs(41));
+    assert!(world.metadata.contains_key(&format!("boots/{other}")));
+}
+
+#[test]
 fn a_slow_store_is_asked_for_many_collections_at_once_and_holds_up_no_trimming() {
     let mut world = World::with_programs(1, 1, 200);
     world.is_store_stuck = true;
