@@ -19,3 +19,4 @@ pub mod report;
 pub mod security;
 pub mod servers;
 pub mod solo;
+mod terminal;

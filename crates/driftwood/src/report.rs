@@ -7,6 +7,8 @@
 //!
 //! Any error in the chain may carry advice, on a line of its own that starts with `help: `.
 
+use crate::terminal::without_controls;
+
 /// Attaches advice to a failure.
 pub trait Help<T> {
     /// Says what to do about the error, if there is one.
@@ -40,7 +42,9 @@ pub fn render(error: &anyhow::Error) -> String {
             causes.push(lines.join("\n"));
         }
     }
-    format!("error: {}{advice}", causes.join(": "))
+    // It may quote a module's names, or a program's last words.
+    let text = format!("error: {}{advice}", causes.join(": "));
+    String::from_utf8_lossy(&without_controls(text.as_bytes())).into_owned()
 }
 
 #[cfg(test)]

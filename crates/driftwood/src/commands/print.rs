@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde::Serialize;
 
+use crate::terminal::{escape_json, without_controls};
+
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Format {
     /// Print JSON
@@ -19,15 +21,18 @@ impl Format {
         answer: &T,
         text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
-        let text = if self.json { serde_json::to_string(answer)? + "\n" } else { text(answer) };
+        let text = match self.json {
+            true => escape_json(&serde_json::to_string(answer)?) + "\n",
+            false => text(answer),
+        };
         emit(text.as_bytes()).map(drop)
     }
 }
 
-/// Writes to stdout, and returns whether anybody is still reading.
+/// Writes to stdout, [`without_controls`], and returns whether anybody is still reading.
 pub fn emit(bytes: &[u8]) -> anyhow::Result<bool> {
     let mut stdout = io::stdout().lock();
-    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+    match stdout.write_all(&without_controls(bytes)).and_then(|()| stdout.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
         written => Ok(written.map(|()| true)?),
     }

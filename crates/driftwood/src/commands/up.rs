@@ -8,7 +8,7 @@ use clap::builder::RangedU64ValueParser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
-use super::print::{counted, spinner};
+use super::print::{counted, emit, spinner};
 use crate::cluster_file::{ClusterFile, Node};
 use crate::discovery::Discovery;
 use crate::local::{self, Lifetime, Locked, Shape, Started, State};
@@ -97,7 +97,9 @@ impl Args {
             None if self.only.is_some() => println!("{subject} is up."),
             None => println!("{}", summary(&cluster, &dir)),
         }
-        problems.iter().for_each(|problem| println!("problem: {problem}"));
+        for problem in problems {
+            emit(format!("problem: {problem}\n").as_bytes())?;
+        }
         if self.detach {
             return Ok(());
         }

@@ -41,12 +41,21 @@ pub fn engine() -> Engine {
 pub fn print_console(program: &mut Program) -> anyhow::Result<()> {
     for (channel, bytes) in program.take_console() {
         match channel {
-            Channel::Stdout => io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush()),
-            Channel::Stderr => io::stderr().write_all(&bytes),
+            Channel::Stdout => pass_on(&bytes, io::stdout()),
+            Channel::Stderr => pass_on(&bytes, io::stderr()),
         }
         .context("cannot pass on the program's output")?;
     }
     Ok(())
+}
+
+/// A file or a pipe gets the very bytes, which need not be text.
+fn pass_on(bytes: &[u8], mut stream: impl Write + io::IsTerminal) -> io::Result<()> {
+    match stream.is_terminal() {
+        true => stream.write_all(&crate::terminal::without_controls(bytes))?,
+        false => stream.write_all(bytes)?,
+    }
+    stream.flush()
 }
 
 /// Lets a replayed program go on, with no input and its network output discarded, until it has to

@@ -13,6 +13,7 @@ mod neighbours;
 mod renewals;
 mod search;
 mod secrets;
+mod terminal;
 mod tls;
 
 use anyhow::{Context, Result};

@@ -48,9 +48,7 @@ async fn last_output(client: &Client, program: &ProgramView) -> Option<String> {
     let console = timeout(TIMEOUT, client.console(&program.name, Offset::default())).await;
     let bytes = console.ok()?.ok()?.bytes;
     let text = String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(CONSOLE_BYTES)..]);
-    // A program's output must not be able to drive the operator's terminal.
-    let text = text.trim_end().replace(|c: char| c.is_control() && !"\n\t".contains(c), "\u{fffd}");
-    (!text.is_empty()).then_some(text)
+    Some(text.trim_end().to_owned()).filter(|text| !text.is_empty())
 }
 
 fn streams_text(streams: Option<&[StreamView]>) -> String {
