@@ -11,7 +11,14 @@ The registry of ports under /tmp was used whoever had made it, and anybody could
 | Without TLS, those callers first have the listener prove, on the same connection, that it has the node key. The proof covers the port, so it cannot be relayed. | `a_command_sends_no_token_to_whoever_has_the_port_of_a_controller_that_is_down` |
 | `up` makes a node key of its own, which is never sent. | `no_port_tells_a_caller_without_credentials_anything_of_a_program` |
 | The registry is private. One that is a link, or another user's, is left alone, and `up` does without it. | `a_registry_that_is_a_link_is_left_alone_and_a_real_one_is_closed_to_other_users` |
+| A dashboard that was left open sent the token to the port every second. Its link now has a token that only one controller's process knows, so whoever has the port next is sent a dead one. | `the_token_in_the_dashboards_link_is_worth_nothing_once_its_controller_has_ended` |
 
-**What is left.** Whoever has only the token, as curl, a browser and `--api http://` do, cannot check the listener. `up --tls` lets them.
+**What is left.** curl and `--api http://` cannot check the listener. `up --tls` lets them. Scripts rely on plain HTTP, a fixed port and a bearer token, and within those:
 
-**Cost.** Each such call takes a new connection and one more round trip; not measured. `cluster.json` gains `node_key`.
+| | Why not |
+|---|---|
+| Some process keeps the port | `down` promises to leave none, and none outlives a reboot or a kill of all nodes. Those are the very times when the port is free for long. |
+| A new token after each outage | It works only if no caller keeps the old one, and a script that polls through an outage is just the one that does. It would be locked out by every crash of the only controller. |
+| A port below 1024, or a Unix socket | The first needs root, and the second is no URL that a stock client opens. |
+
+**Cost.** Each such call takes a new connection and one more round trip; not measured. `cluster.json` gains `node_key`. After a controller's restart, the dashboard needs a new link.

@@ -45,7 +45,7 @@ async function refresh() {
 function complain(error) {
   if (error.kind === "unauthorized") {
     turnTo("sign-in");
-    return sessionStorage.getItem("token") ? ["The token is wrong."] : [];
+    return sessionStorage.getItem("token") ? ["The token is wrong. Run `driftwood dashboard` for a new link."] : [];
   }
   return [error.kind ? error.message : `The controller does not answer: ${error.message}`];
 }

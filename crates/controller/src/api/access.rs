@@ -13,28 +13,52 @@ use crate::view::{Refusal, RefusalKind};
 /// its other users, the pages in their browsers, and whoever comes through a reverse proxy.
 #[derive(Clone, Debug)]
 pub enum Access {
-    /// This bearer token.
-    Token(Secret),
+    /// Either of two bearer tokens.
+    Token {
+        /// The cluster's.
+        lasting: Secret,
+        /// Known to this process alone. Whoever has its port next, and is sent this by a browser
+        /// that cannot tell the difference, can do nothing with it.
+        temporary: Secret,
+    },
     /// No token is accepted, so only the routes that need none can be used.
     Nobody,
 }
 
 pub(super) async fn check(
     State(access): State<Access>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
     access.admit(&request)?;
+    // The call may be forwarded to the leader, which knows only this one.
+    if let Access::Token { lasting, .. } = &access
+        && let Ok(value) = format!("Bearer {}", lasting.0).parse()
+    {
+        request.headers_mut().insert(AUTHORIZATION, value);
+    }
     Ok(next.run(request).await)
 }
 
 impl Access {
+    /// With the cluster's token, and a new temporary one.
+    pub fn token(lasting: Secret) -> Self {
+        Self::Token { lasting, temporary: Secret(format!("{:032x}", rand::random::<u128>())) }
+    }
+
+    pub(super) fn temporary_token(&self) -> Option<Secret> {
+        match self {
+            Self::Token { temporary, .. } => Some(temporary.clone()),
+            Self::Nobody => None,
+        }
+    }
+
     pub(super) fn admit<B>(&self, request: &Request<B>) -> Result<(), Refusal> {
         let shown = request.headers().get(AUTHORIZATION);
         let shown = shown.and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
         // Digests are compared, so that the time taken says nothing about the token.
-        if let (Self::Token(Secret(token)), Some(shown)) = (self, shown)
-            && Sha256::digest(shown) == Sha256::digest(token)
+        if let (Self::Token { lasting, temporary }, Some(shown)) = (self, shown)
+            && [lasting, temporary].iter().any(|it| Sha256::digest(shown) == Sha256::digest(&it.0))
         {
             return Ok(());
         }

@@ -94,6 +94,11 @@ impl Client {
         Self { transport: self.transport.with_node_key(key), ..self }
     }
 
+    /// A token that opens only the controller at `api`, and only until that ends.
+    pub async fn temporary_token(&self, api: &str) -> Result<String, Refusal> {
+        Self { apis: vec![api.to_owned()], ..self.clone() }.get("/v1/temporary-token").await
+    }
+
     /// The base URL of a controller that answers, or else the first.
     pub async fn live_api(&self) -> &str {
         &self.apis[self.first_to_answer().await]

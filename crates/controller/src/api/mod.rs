@@ -5,6 +5,7 @@
 //!   GET    /                               the dashboard
 //!   GET    /healthz                        needs no token, and never waits for a leader
 //!   GET    /v1/status  /v1/nodes  /v1/apps  /v1/programs  /v1/secrets  /v1/events?after=N
+//!   GET    /v1/temporary-token             opens this controller alone, until it ends
 //!   POST   /v1/apps                        an Upload
 //!   POST   /v1/programs                    Start
 //!   GET    /v1/programs/NAME               DELETE removes it
@@ -122,6 +123,7 @@ pub fn router(
         .route("/v1/secrets/{name}", put(routes::set_secret).delete(routes::remove_secret))
         .route_layer(to_leader.clone())
         .route("/v1/status", get(routes::status).route_layer(to_leader).route_layer(complete))
+        .route("/v1/temporary-token", get(Json(access.temporary_token())))
         .route_layer(middleware::from_fn_with_state(access, access::check))
         .route("/healthz", get(routes::health))
         .merge(dashboard::router())

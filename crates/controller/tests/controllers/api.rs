@@ -55,7 +55,7 @@ async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, Stri
     let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
     let url = format!("http://127.0.0.1:{}", listener.port());
     let running = rig.controller(name, &url).await;
-    let access = Access::Token(Secret("token".into()));
+    let access = Access::token(Secret("token".into()));
     let router = router(
         running.handle.clone(),
         rig.stores(),

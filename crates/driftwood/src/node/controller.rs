@@ -88,7 +88,7 @@ impl Args {
             )
         })?;
         self.identity.create_dir()?;
-        super::serve(self.serve(security, Access::Token(Secret(token.to_owned()))))
+        super::serve(self.serve(security, Access::token(Secret(token.to_owned()))))
     }
 
     async fn serve(self, security: &Security, access: Access) -> anyhow::Result<()> {

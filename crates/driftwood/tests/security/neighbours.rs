@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use anyhow::{Context, Result};
 use driftwood::cluster_file::Role;
 use driftwood::commands::block_on;
-use driftwood_lab::{guest, wait};
+use driftwood_lab::{Client, guest, wait};
 use driftwood_net::{Encoding, Network, SharedKey, Tcp, handshake};
 use driftwood_protocol::control::{
     self, AnchorOrder, AnchorReport, Down, Greeting, Hello, Secret, Up,
@@ -15,7 +15,7 @@ use driftwood_protocol::{Boot, FormatRange};
 use driftwood_tls::Connector;
 
 use crate::tls::{EUA, ignores_plaintext, is_rejected, open_ports, read_from_bookie};
-use crate::{cluster, file_of};
+use crate::{DRIFTWOOD, cluster, file_of};
 
 const PATHS: [&str; 16] = [
     "/",
@@ -151,5 +151,21 @@ fn a_command_sends_no_token_to_whoever_has_the_port_of_a_controller_that_is_down
     let requests: String = requests.try_iter().collect();
     assert!(requests.contains("GET ") && !requests.contains(&file.token), "{requests}");
     assert!(outcome.is_err_and(|it| it.to_string().contains("not a controller of this cluster")));
+    Ok(())
+}
+
+#[test]
+fn the_token_in_the_dashboards_link_is_worth_nothing_once_its_controller_has_ended() -> Result<()> {
+    let cluster = cluster().executors(1).anchors(1).up()?;
+    let opens = |link: &str| {
+        let (api, token) = link.trim_end().split_once("/#token=").context("no token")?;
+        let mut command = Client::remote(DRIFTWOOD, api).command();
+        anyhow::Ok(command.env("DRIFTWOOD_TOKEN", token).arg("ps").output()?.status.success())
+    };
+    let link = cluster.cli(&["dashboard"])?;
+    assert!(opens(&link)?);
+    cluster.kill("controller-0")?;
+    cluster.restart("controller-0")?;
+    assert!(!opens(&link)? && opens(&cluster.cli(&["dashboard"])?)?);
     Ok(())
 }
