@@ -11,6 +11,7 @@ The registry of ports under /tmp was used whoever had made it, and anybody could
 | Without TLS, those callers first have the listener prove, on the same connection, that it has the node key. The proof covers the port, so it cannot be relayed. | `a_command_sends_no_token_to_whoever_has_the_port_of_a_controller_that_is_down` |
 | `up` makes a node key of its own, which is never sent. | `no_port_tells_a_caller_without_credentials_anything_of_a_program` |
 | The registry is private. One that is a link, or another user's, is left alone, and `up` does without it. | `a_registry_that_is_a_link_is_left_alone_and_a_real_one_is_closed_to_other_users` |
+| `up` used a `--dir` that another user had made first, with a key or links of their choosing. It now refuses one that is, or whose cluster files are, neither the caller's nor root's. | `up_refuses_a_directory_or_a_key_that_another_user_has_planted` |
 | A dashboard that was left open sent the token to the port every second. Its link now has a token that only one controller's process knows, so whoever has the port next is sent a dead one. | `the_token_in_the_dashboards_link_is_worth_nothing_once_its_controller_has_ended` |
 
 **What is left.** curl and `--api http://` cannot check the listener. `up --tls` lets them. Scripts rely on plain HTTP, a fixed port and a bearer token, and within those:

@@ -5,9 +5,9 @@
 
 **Cause.** `files` was packed whole, and links were followed wherever they led.
 
-**Fix.** `deploy` and `dev` refuse, and name the file, if it is part of a local cluster, or is reached by a link that leaves the project, or
+**Fix.** `deploy`, `dev`, `run` and `replay` refuse, and name the file, if it is part of a local cluster, or is reached by a link that leaves the project, or
 by one that loops. A manifest may still name a directory outside the project in so many words.
 
-**Test.** `a_clusters_files_and_links_that_leave_the_project_are_refused_by_name`.
+**Test.** `a_clusters_files_and_links_that_leave_the_project_are_refused_by_name`. An independent review found that `run` still followed such links: `a_link_that_leaves_the_project_is_refused_as_it_is_by_deploy`.
 
 **Cost.** A project that linked to shared files outside itself must copy them, or name their directory. No format changes.

@@ -185,3 +185,19 @@ fn a_go_program_serves_a_user_from_a_model_and_replays_with_neither() {
         stderr(&output)
     );
 }
+
+#[test]
+fn a_link_that_leaves_the_project_is_refused_as_it_is_by_deploy() {
+    let (dir, outside) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    write_wasm(&dir, "cat.wasm", CAT);
+    let manifest = "name = 'cat'\nmodule = 'cat.wasm'\nfiles = 'data'";
+    fs::write(dir.path().join("driftwood.toml"), manifest).unwrap();
+    fs::create_dir(dir.path().join("data")).unwrap();
+    std::os::unix::fs::symlink(&outside, dir.path().join("data/prompt.txt")).unwrap();
+    for args in
+        [&["run", "."][..], &["run", "driftwood.toml"], &["run", "cat.wasm", "--files", "data"]]
+    {
+        let complaint = stderr(&driftwood(&dir, args).output().unwrap());
+        assert!(complaint.contains("prompt.txt to programs: it leads out"), "{complaint}");
+    }
+}

@@ -86,7 +86,11 @@ impl Args {
         let (uid, app) = (format!("{:032x}", rand::random::<u128>()), name.clone());
         let spec =
             Spec { uid, name, app, args, env, memory_bytes, journal, egress, ..Spec::default() };
-        Ok((spec, compile::module(&module, self.files.as_deref().or(files.as_deref()))?))
+        let files = match &self.files {
+            Some(dir) => Some(project::read_files(dir, dir)),
+            None => files.map(|dir| project::read_files(&self.file, &dir)),
+        };
+        Ok((spec, compile::module(&module, files.transpose()?)?))
     }
 
     /// With paths that work from here.

@@ -41,10 +41,38 @@ use crate::servers;
 /// Longer than all that a successor waits for, unless it or the old process is paused.
 const REPLACEMENT_MAX: Duration = Duration::from_secs(65);
 
+/// What a cluster's directory holds, beside its nodes' disks.
+const OWN_NAMES: [&str; 6] =
+    ["cluster.json", layout::SECRETS_KEY, "certs", "logs", "embedded", "run"];
+
 /// Whether the file of this name in a cluster's directory is one of the cluster's own.
 pub fn owns(cluster: &ClusterFile, name: &str) -> bool {
-    ["cluster.json", layout::SECRETS_KEY, "certs", "logs", "embedded", "run"].contains(&name)
-        || cluster.nodes.iter().any(|node| node.name == name)
+    OWN_NAMES.contains(&name) || cluster.nodes.iter().any(|node| node.name == name)
+}
+
+/// Fails if `dir`, or any of a cluster's files in it, is another user's. Under /tmp, anybody could
+/// have made it first, with keys and links of their own choosing.
+pub fn check_owner(dir: &Path) -> anyhow::Result<()> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.file_name());
+    let is_own = |name: &str| {
+        let role = name.split_once('-').and_then(|(role, _)| role.parse::<Role>().ok());
+        OWN_NAMES.contains(&name) || role.is_some()
+    };
+    let own = entries.filter(|name| name.to_str().is_some_and(is_own)).map(|name| dir.join(name));
+    // With the dot it is what a link leads to, and without it the link.
+    for path in [dir.to_owned(), dir.join(".")].into_iter().chain(own) {
+        let owner = fs::symlink_metadata(&path).map_or(0, |it| it.uid());
+        if ![0, geteuid().as_raw()].contains(&owner) {
+            return Err(failure(
+                format!(
+                    "{} belongs to user {owner}, who could take over the cluster",
+                    path.display()
+                ),
+                "choose another --dir, or run this as that user",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// The right to start and stop a cluster's nodes. Other commands wait while it is held.

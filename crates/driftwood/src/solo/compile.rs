@@ -9,11 +9,9 @@ use driftwood_runtime::{Code, Engine, Files, module_hash, prepare};
 /// Every rebuild of a program adds one.
 const KEPT_ARTIFACTS: usize = 8;
 
-/// Reads and prepares the Wasm at `path`, with the directory `files` as its bundle.
-pub fn module(path: &Path, files: Option<&Path>) -> anyhow::Result<Vec<u8>> {
-    let unreadable = |path: &Path| format!("cannot read {}", path.display());
-    let wasm = fs::read(path).with_context(|| unreadable(path))?;
-    let files = files.map(|dir| Files::read(dir).with_context(|| unreadable(dir))).transpose()?;
+/// Reads and prepares the Wasm at `path`, with `files` as its bundle.
+pub fn module(path: &Path, files: Option<Files>) -> anyhow::Result<Vec<u8>> {
+    let wasm = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     prepare(&wasm, &files.unwrap_or_default())
         .with_context(|| format!("cannot run {}", path.display()))
 }

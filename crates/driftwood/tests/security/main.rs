@@ -15,6 +15,7 @@ mod search;
 mod secrets;
 mod terminal;
 mod tls;
+mod users;
 
 use anyhow::{Context, Result};
 use driftwood::cluster_file::ClusterFile;

@@ -11,6 +11,7 @@ use driftwood_runtime::Program;
 use self::download::Past;
 use super::block_on;
 use crate::discovery::Discovery;
+use crate::project;
 use crate::solo::recording::Recording;
 use crate::solo::{self, compile};
 
@@ -67,7 +68,8 @@ impl Args {
         let mut recording =
             Recording::open(file).with_context(|| format!("cannot replay {path}"))?;
         if let Some(module) = &self.module {
-            recording.module = compile::module(module, self.files.as_deref())?;
+            let files = self.files.as_deref().map(|dir| project::read_files(dir, dir));
+            recording.module = compile::module(module, files.transpose()?)?;
         }
         let mut program =
             Program::new(&compile::code(&solo::engine(), &recording.module)?, &recording.spec)?;
