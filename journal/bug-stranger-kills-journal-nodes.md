@@ -7,6 +7,9 @@
 **Fix.** Until a connection to a journal or store node has shown a member's certificate, it may send 1 KiB outside the TLS handshake. There are at most 2,048 such connections, and the oldest makes room for the
 newest (`deps/bookie/ConnectionGuard.java`).
 
+An independent review found no bound at all on ZooKeeper's client port, where 9,000 idle handshakes took 400 MB, and each had the key loaded anew. A connection there must now have shown its certificate
+by the time that 1,024 more have come, and all share one TLS context (`deps/zookeeper/SecureCnxnFactory.java`).
+
 **Test.** `a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_many`.
 
 **Cost.** A journal node receives in reads of at most 256 KiB, where it was 1 MiB. The effect on speed was not measured.

@@ -91,5 +91,16 @@ fn a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_man
         wait::until("the oldest to be dropped", || is_closed(&sockets[0]))?;
         load.wait_until_served()?;
     }
+
+    // ZooKeeper gives each handshake 10 s, so one that is dropped sooner was evicted.
+    let address = file.with_role(Role::Metadata).next().expect("there are three").address(0);
+    wait::until("a metadata node to make room", || {
+        let began = std::time::Instant::now();
+        let sockets = (0..1_100).map(|_| TcpStream::connect(&address));
+        let sockets = sockets.collect::<Result<Vec<_>, _>>()?;
+        wait::until("the oldest to be dropped", || is_closed(&sockets[0]))?;
+        Ok(began.elapsed().as_secs() < 10)
+    })?;
+    load.wait_until_served()?;
     load.finish().map(drop)
 }

@@ -36,7 +36,7 @@ snapshotSizeFactor=-1
 
 const TLS_SETTINGS: &str = "\
 # With no clientPort and no port unification, nothing answers plaintext.
-serverCnxnFactory=org.apache.zookeeper.server.NettyServerCnxnFactory
+serverCnxnFactory=org.apache.zookeeper.server.SecureCnxnFactory
 sslQuorum=true
 # It looks at its certificates' files for each connection, in place of reading them on SIGHUP.
 ssl.quorum.context.supplier.class=driftwood.QuorumCertificates";
