@@ -6,8 +6,9 @@
 compiled.
 
 **Fix.** Every command that reads a TypeScript project's manifest refuses a higher limit. The language is known from the `main.ts`
-or `main.js` beside the manifest, so a module that is deployed without its source is not checked.
+or `main.js` beside the manifest, or else from the script that the build has attached to the module. Only a client that calls the API itself is not checked,
+and its program traps at 2 GiB.
 
-**Test.** `a_limit_on_memory_that_the_engine_cannot_reach_is_refused`.
+**Tests.** `a_limit_on_memory_that_the_engine_cannot_reach_is_refused`, `a_typescript_module_without_its_source_cannot_have_more_than_2_gib_either`.
 
 **Cost.** None.

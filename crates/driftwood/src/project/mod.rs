@@ -10,11 +10,13 @@ mod sdk;
 mod sources;
 mod tool;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use driftwood_controller::Manifest;
+use driftwood_runtime::detach_files;
 
 pub use self::files::read_files;
 pub use self::sources::Sources;
@@ -45,6 +47,9 @@ const MARKERS: [(&str, Language); 4] = [
 
 /// The engine's bindings see its memory as one `ArrayBuffer`, which can be no longer.
 const MAX_JAVASCRIPT_MEMORY_BYTES: u64 = 2 << 30;
+
+/// The file that the build of a TypeScript project attaches to its module.
+const SCRIPT: &str = "driftwood-script.json";
 
 fn language_of(dir: &Path) -> Option<(&'static str, Language)> {
     MARKERS.into_iter().find(|(name, _)| dir.join(name).exists())
@@ -78,11 +83,8 @@ pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
         .help("`driftwood new` starts a project")?;
     let mut manifest: Manifest = text.parse().with_context(|| path.display().to_string())?;
     let dir = path.with_file_name("");
-    if let Some((_, Language::Typescript)) = language_of(&dir)
-        && manifest.memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES
-    {
-        let problem = format!("{}: TypeScript cannot use more than 2 GiB", path.display());
-        return Err(failure(problem, "set `memory` to \"2GiB\" or less"));
+    if let Some((_, Language::Typescript)) = language_of(&dir) {
+        check_javascript_memory(&path, &manifest)?;
     }
     manifest.module = dir.join(manifest.module);
     manifest.files = manifest.files.map(|files| dir.join(files));
@@ -95,7 +97,24 @@ pub fn read_built(path: &Path) -> anyhow::Result<(String, Manifest)> {
     fs::metadata(&manifest.module)
         .with_context(|| format!("cannot read {}", manifest.module.display()))
         .help("`driftwood build` makes it; `module` is relative to the manifest")?;
+    if manifest.memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES && is_javascript(&manifest.module) {
+        check_javascript_memory(path, &manifest)?;
+    }
     Ok((text, manifest))
+}
+
+/// A module may have been moved away from its source. One that cannot be read is refused later.
+fn is_javascript(module: &Path) -> bool {
+    let wasm = fs::read(module).unwrap_or_default();
+    detach_files(&wasm).is_ok_and(|(_, files)| BTreeMap::from(files).contains_key(SCRIPT))
+}
+
+fn check_javascript_memory(path: &Path, manifest: &Manifest) -> anyhow::Result<()> {
+    if manifest.memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES {
+        let problem = format!("{}: TypeScript cannot use more than 2 GiB", path.display());
+        return Err(failure(problem, "set `memory` to \"2GiB\" or less"));
+    }
+    Ok(())
 }
 
 /// Builds the project in `dir`, and returns the module's path, which its manifest gives.
@@ -153,6 +172,8 @@ fn write(path: &Path, text: &str) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_runtime::{Files, attach_files};
+
     use super::*;
 
     #[test]
@@ -164,6 +185,23 @@ mod tests {
             let manifest = fs::read_to_string(dir.join(MANIFEST)).unwrap();
             assert_eq!(manifest.parse::<Manifest>().unwrap().name, name);
         }
+    }
+
+    #[test]
+    fn a_typescript_module_without_its_source_cannot_have_more_than_2_gib_either() {
+        let dir = tempfile::tempdir().unwrap();
+        let manifest = "name = 'agent'\nmodule = 'agent.wasm'\nmemory = '3GiB'";
+        fs::write(dir.path().join(MANIFEST), manifest).unwrap();
+        let read_with = |name: &str| {
+            let (mut wasm, mut files) = (wat::parse_str("(module)").unwrap(), Files::default());
+            files.insert(name, "{}");
+            attach_files(&mut wasm, &files);
+            fs::write(dir.path().join("agent.wasm"), wasm).unwrap();
+            read_built(dir.path())
+        };
+        read_with("other.json").unwrap();
+        let error = read_with(SCRIPT).unwrap_err().to_string();
+        assert!(error.contains("cannot use more than 2 GiB"), "{error}");
     }
 
     #[test]
