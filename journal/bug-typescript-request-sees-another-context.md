@@ -11,8 +11,7 @@ not know of has none. And a thenable takes its context along wherever a promise 
 
 **Test.** `web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node`: the probes `context`.
 
-**Cost.** A few more calls for each `await`, and in projects that use `async_hooks` for each promise; not measured. A thenable
-that settles a subclass of `Promise` runs with no context.
+**Cost.** A few more calls for each `await`, and in projects that use `async_hooks` for each promise; not measured.
 
 **What a review found.** The fix at first left no context for the patterns of `for await` and `catch`, whose getters and defaults ran before it was put back. They are now bound
-afterwards. Still open: on an object that two requests share, a stream's callbacks, a generator's `finally` after `return()` and a refreshed timer run in the first one's context.
+afterwards. It also found that [objects that requests share](bug-typescript-shared-object-keeps-a-context.md) kept the first one's context.

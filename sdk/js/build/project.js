@@ -54,6 +54,8 @@ function options(main, unresolved) {
     // guest/entry.js sets this.
     define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename" },
     plugins: [builtins((name) => name === "driftwood" || isBuiltin(name)), addons, secondChance(unresolved)],
+    // The bundler renames a function or a class whose name is taken. See rewrite.js.
+    keepNames: true,
     // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.
     minifyWhitespace: true,
     lineLimit: 200,

@@ -3,8 +3,8 @@
 
 import { readFile } from "node:fs/promises";
 
-function replace(source, pattern, replacement, what) {
-  if (source.search(pattern) < 0) throw new Error(`cannot find ${what} in this componentize-js`);
+export function replace(source, pattern, replacement, what) {
+  if (source.search(pattern) < 0) throw new Error(`cannot find ${what} in this version of its package`);
   return source.replace(pattern, replacement);
 }
 

@@ -3,8 +3,9 @@
 // - The engine has no hook on `await`, so each async function saves the current context (see
 //   guest/context.js) in `__saved` before it is suspended, and puts it back wherever it can resume.
 //   It keeps the one that it found there in `__outer`, and puts that back when it stops running.
-// - A promise's `resolve` may be given a thenable, so `new Promise` has its executor wrapped.
+// - A promise's `resolve` may be given a thenable, so `Promise` and its subclasses have their executors wrapped.
 // - A regular expression that may have `\p{…}` in it is made by guest/regexp.js.
+// - The bundler gives every function its original name with a call, which few need.
 // - An `import()` that the bundler could not follow goes to the table of built-in modules.
 
 import { parse } from "acorn";
@@ -35,15 +36,28 @@ export function findEdits(source, { usesContext }) {
       case "Literal":
         if (!/\\p\{/i.test(node.regex?.pattern)) return;
         return insert(node.start, ` __driftwood.RegExp(${JSON.stringify(node.regex.pattern)}, "${node.regex.flags}")`, node.raw.length);
+      case "AssignmentExpression":
+      case "AssignmentPattern":
+      case "ExpressionStatement":
+      case "Property":
+      case "PropertyDefinition":
+      case "VariableDeclarator":
+        children();
+        return dropNaming(node.right ?? node.init ?? node.value ?? node.expression, node.computed ? null : (node.left ?? node.id ?? node.key));
       case "CallExpression":
       case "NewExpression":
         // The bundler renames any variable that would hide the global.
         if (node.callee.name === "RegExp") insert(node.callee.start, "__driftwood.");
         else if (usesContext && mayMakePromise(node)) {
-          surround(node.callee.start, " (__driftwood.constructorFor(", () => visit(node.callee, owner), node.callee.end, "))");
+          visitConstructor(node.callee, owner);
           return visit(node.arguments[0], owner);
         }
         return children();
+      case "ClassDeclaration":
+      case "ClassExpression":
+        if (!usesContext || !node.superClass) return children();
+        visitConstructor(node.superClass, owner);
+        return visit(node.body, owner);
       case "ImportExpression":
         insert(node.start, "__driftwood.");
         return children();
@@ -78,6 +92,21 @@ export function findEdits(source, { usesContext }) {
       if (Array.isArray(value)) for (const child of value) child && visit(child, owner);
       else if (typeof value?.type === "string") visit(value, owner, labelled);
     }
+  }
+
+  /** Makes `__name(value, "name")` into `(value)`, if that has the name anyway as the value of `target`. */
+  function dropNaming(call, target) {
+    if (call?.type !== "CallExpression" || call.callee.name !== "__name" || call.arguments.length !== 2) return;
+    const [value, name] = call.arguments;
+    const own = value.type === "Identifier" ? value : (value.id ?? target);
+    if (own?.type !== "Identifier" || name.raw !== `"${own.name}"`) return;
+    insert(call.start, "", "__name".length);
+    insert(source.lastIndexOf(",", name.start), "", 1);
+    insert(name.start, "", name.raw.length);
+  }
+
+  function visitConstructor(node, owner) {
+    surround(node.start, " (__driftwood.constructorFor(", () => visit(node, owner), node.end, "))");
   }
 
   function visitAsyncFunction(node) {

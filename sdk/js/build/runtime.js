@@ -6,6 +6,7 @@ import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 
 import { builtins } from "./builtins.js";
+import { editedPackages } from "./packages.js";
 import { applyEdits, findEdits } from "./rewrite.js";
 import { collationRanks, unicodeProperties } from "./unicode.js";
 
@@ -33,7 +34,7 @@ export async function bundleRuntime() {
     banner: { js: "const __driftwood = {};" },
     // Left to itself, the bundler would make this a constant.
     define: { "process.env.NODE_ENV": "process.env.NODE_ENV" },
-    plugins: [builtins(isOurs), generated],
+    plugins: [builtins(isOurs), editedPackages, generated],
     minifyWhitespace: true,
     write: false,
   });

@@ -26,6 +26,7 @@ export class Blob extends Uncloneable {
   constructor(parts = [], options) {
     super();
     if (typeof parts !== "object") throw new TypeError("the parts of a Blob must be in a list");
+    if (!["object", "function", "undefined"].includes(typeof options)) throw new TypeError("the options of a Blob must be an object");
     const lines = (part) => (options?.endings === "native" && typeof part === "string" ? part.replaceAll("\r\n", "\n") : part);
     this.#bytes = concat([...parts].map((part) => (part instanceof Blob ? part.#bytes : copyOf(lines(part)))));
     const { type = "" } = options ?? {};

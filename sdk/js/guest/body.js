@@ -6,8 +6,7 @@ import { URLSearchParams } from "whatwg-url-minimum";
 import { Blob, contentOf } from "./blob.js";
 import { concat, copyOf, isBinary } from "./bytes.js";
 import { encodeMultipart, FormData, parseForm, refuseImitation } from "./form-data.js";
-
-const { Response: EngineResponse } = globalThis;
+import { isDisturbed } from "./streams.js";
 
 const decoder = new TextDecoder();
 
@@ -21,7 +20,7 @@ export class Body {
 
   static {
     const check = (body) => {
-      if (body.bodyUsed) throw new TypeError("the body has already been read");
+      if (body.bodyUsed || body.#content?.locked) throw new TypeError("the body has already been read, or is locked");
     };
     moveContent = (from, to) => {
       check(from);
@@ -30,7 +29,7 @@ export class Body {
     };
     shareContent = (from, to) => {
       check(from);
-      if (from.#content instanceof ReadableStream) [from.#content, to.#content] = from.#content.tee();
+      if (from.#content instanceof ReadableStream) [from.#content, to.#content] = split(from.#content);
       else to.#content = from.#content;
     };
   }
@@ -52,7 +51,7 @@ export class Body {
   }
 
   get bodyUsed() {
-    return this.#isUsed || (this.#content instanceof ReadableStream && isUnusable(this.#content));
+    return this.#isUsed || (this.#content instanceof ReadableStream && isDisturbed(this.#content));
   }
 
   async arrayBuffer() {
@@ -98,7 +97,7 @@ export class Body {
 /** Returns a Blob or a stream, and its type. */
 function extract(body) {
   if (body instanceof ReadableStream) {
-    if (isUnusable(body)) throw new TypeError("the stream of a body is locked, or has been read from");
+    if (body.locked || isDisturbed(body)) throw new TypeError("the stream of a body is locked, or has been read from");
     return [body];
   }
   if (body instanceof Blob) return [body, body.type];
@@ -117,11 +116,15 @@ async function* piecesOf(iterable) {
   }
 }
 
-/** Only the engine knows whether a stream has been read from. */
-function isUnusable(stream) {
-  try {
-    return !new EngineResponse(stream);
-  } catch {
-    return true;
-  }
+/** Like `tee`, but the second branch has its own copy of each chunk, made before the first can change it. */
+function split(stream) {
+  const withCopy = (chunk) => [chunk, structuredClone(chunk)];
+  const pairs = mapped(stream, withCopy).tee();
+  return pairs.map((branch, side) => mapped(branch, (pair) => pair[side]));
+}
+
+function mapped(stream, map) {
+  const reader = stream.getReader();
+  const pull = (output) => reader.read().then(({ done, value }) => (done ? output.close() : output.enqueue(map(value))));
+  return new ReadableStream({ pull, cancel: (reason) => reader.cancel(reason) }, { highWaterMark: 0 });
 }

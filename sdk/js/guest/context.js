@@ -7,12 +7,13 @@
 // Whatever sets a context puts the old one back when it stops running. So a job that nothing here
 // knows of finds no context, and never that of the job before it.
 
+import { usesContext } from "./project.js";
+
 const ROOT = new Map();
 const ITERATOR_METHODS = ["next", "return", "throw"];
-const STREAM_CALLBACKS = ["start", "pull", "cancel", "transform", "flush", "write", "close", "abort"];
 
-/** Stays false, which saves the wrapping, unless the project mentions `async_hooks`. */
-export let isCarried = false;
+/** Is false, which saves the wrapping, unless the project mentions `async_hooks`. */
+export const isCarried = usesContext;
 
 /** Whether a call of an async generator's `next`, `return` or `throw` is on the stack. */
 let isDriven = false;
@@ -68,8 +69,10 @@ export function bindContext(callback) {
   };
 }
 
-export function carryContextIntoCallbacks() {
-  isCarried = true;
+if (isCarried) carryContextIntoCallbacks();
+
+function carryContextIntoCallbacks() {
+  Object.setPrototypeOf(CarryingPromise, Promise).prototype = Promise.prototype;
   Object.assign(__driftwood, { carry, constructorFor: (Class) => (Class === Promise ? CarryingPromise : Class), iterate });
 
   const { then, finally: andFinally } = Promise.prototype;
@@ -116,7 +119,18 @@ export function carryContextIntoCallbacks() {
     };
   }
 
-  for (const name of ["ReadableStream", "TransformStream", "WritableStream"]) globalThis[name] = withBoundCallbacks(globalThis[name]);
+  // A generator awaits what `return` is given before it goes on, and does so in its caller's context.
+  // The engine's job for that comes between these two.
+  const { return: finish } = generators;
+  generators.return = function (value) {
+    const [context, awaited] = [currentContext(), Promise.resolve(value)];
+    const drive = () => ((isDriven = true), enterContext(context));
+    const stop = () => ((isDriven = false), enterContext());
+    then.call(awaited, drive, drive);
+    const step = finish.call(this, awaited);
+    then.call(awaited, stop, stop);
+    return step;
+  };
 }
 
 /** The engine calls a thenable from a job of its own, and lazy queries do all their work there. */
@@ -143,9 +157,10 @@ function carryInto(resolve) {
   return bindContext((value) => resolve(carry(value)));
 }
 
+/** Stands in for `Promise` after `new` and `extends`. */
 function CarryingPromise(executor) {
   const carrying = typeof executor === "function" ? (resolve, reject) => executor(carryInto(resolve), reject) : executor;
-  return Reflect.construct(Promise, [carrying]);
+  return Reflect.construct(Promise, [carrying], new.target);
 }
 
 /** For a `for await` or a `yield*`, which call their iterator after they have left their context. */
@@ -160,17 +175,4 @@ function iterate(iterable, contextOf) {
     if (iterator[name]) bound[name] = (...args) => inContext(contextOf(), () => carryStep(iterator[name](...args)), undefined, []);
   }
   return { [key]: () => bound };
-}
-
-/** A stream's callbacks run in the context in which the stream was made. */
-function withBoundCallbacks(Stream) {
-  const bindAll = (source) => {
-    const names = STREAM_CALLBACKS.filter((name) => typeof source[name] === "function");
-    return Object.create(source, Object.fromEntries(names.map((name) => [name, { value: bindContext(carryResult(source[name].bind(source))) }])));
-  };
-  const Wrapped = new Proxy(Stream, {
-    construct: (_, [source, ...rest], target) =>
-      Reflect.construct(Stream, [source ? bindAll(source) : source, ...rest], target === Wrapped ? Stream : target),
-  });
-  return Object.defineProperty(Stream.prototype, "constructor", { value: Wrapped }).constructor;
 }

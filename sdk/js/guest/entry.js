@@ -6,20 +6,19 @@
 
 // The first three fill in `__driftwood`, which the rest may call while they are being imported.
 import "./regexp.js";
-import { carryContextIntoCallbacks, enterContext } from "./context.js";
+import { enterContext } from "./context.js";
 import { requireModule } from "./node/modules.js";
 import "./globals.js";
 
 import { beginTask, whenIdle } from "./lifetime.js";
 import { process, startProcess } from "./process.js";
-import { runProject, usesContext } from "./project.js";
+import { runProject } from "./project.js";
 import { seedRandom } from "./random.js";
 import { report } from "./report.js";
 import { loadScript, script } from "./script.js";
 
 // To the project and to its dependencies, the whole bundle is one file.
 __driftwood.meta = { url: "file:///main.js", dirname: "/", filename: "/main.js", main: true };
-if (usesContext) carryContextIntoCallbacks();
 
 export const run = {
   async run() {

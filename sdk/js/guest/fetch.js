@@ -53,7 +53,7 @@ class Answer {
   #signal;
   #timer;
   #reject;
-  /** The controller of the body's stream. Once that has been collected, the project has let go. */
+  /** The controller of the body's stream. It is held weakly once it is full: if it is collected then, the project has let go. */
   #output;
 
   constructor({ method, url, headers, body }, signal) {
@@ -85,7 +85,7 @@ class Answer {
 
   #body() {
     const source = {
-      start: (output) => (this.#output = new WeakRef(output)),
+      start: (output) => (this.#output = { deref: () => output }),
       pull: (output) => this.#whenReadable(() => this.#readPiece(output)),
       cancel: () => this.#close(),
     };
@@ -94,9 +94,12 @@ class Answer {
 
   #readPiece(output) {
     const piece = host.read(this.#handle);
-    if (piece) return output.enqueue(piece);
-    this.#close();
-    output.close();
+    if (!piece) {
+      this.#close();
+      return output.close();
+    }
+    output.enqueue(piece);
+    if (output.desiredSize <= 0 && !(this.#output instanceof WeakRef)) this.#output = new WeakRef(output);
   }
 
   #whenReadable(read) {

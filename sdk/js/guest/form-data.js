@@ -11,6 +11,10 @@ const DISPOSITION = /^form-data(?:\s*;\s*[\w*-]+=(?:"[^"]*"|[^;\s"]*))*\s*;?$/i;
 export class FormData {
   #entries = [];
 
+  constructor(form) {
+    if (form !== undefined) throw new TypeError("a FormData begins empty, and takes no argument");
+  }
+
   append(name, value, filename) {
     this.#entries.push(entryOf(name, value, filename));
   }

@@ -12,21 +12,22 @@ import { Blob, File } from "./blob.js";
 import { CompressionStream, DecompressionStream } from "./compression.js";
 import { fetch } from "./fetch.js";
 import { FormData } from "./form-data.js";
+import { Headers } from "./headers.js";
 import { keepAliveWhileReading } from "./lifetime.js";
 import { process } from "./process.js";
 import { report } from "./report.js";
 import { Request } from "./request.js";
 import { Response } from "./response.js";
-import { TextDecoderStream, TextEncoderStream, unnamedClasses } from "./streams.js";
+import { classes as streams, TextDecoderStream, TextEncoderStream } from "./streams.js";
 import * as timers from "./timers.js";
 import { CloseEvent, ErrorEvent, MessageEvent, WebSocket } from "./websocket.js";
 
 Object.assign(globalThis, timers, { Buffer, global: globalThis, process, navigator: { userAgent: "Driftwood" }, reportError: report });
-Object.assign(globalThis, unnamedClasses, { CloseEvent, ErrorEvent, MessageEvent, TextDecoderStream, TextEncoderStream, WebSocket });
+Object.assign(globalThis, { CloseEvent, ErrorEvent, MessageEvent, TextDecoderStream, TextEncoderStream, WebSocket });
 // The engine's own implementation leaks memory on each use.
 Object.assign(globalThis, { AbortController, AbortSignal, Request, URL, URLSearchParams, fetch });
 // The engine's own give wrong bytes, leak, or end the program. Each file says how.
-Object.assign(globalThis, { Blob, CompressionStream, DecompressionStream, File, FormData, Response });
+Object.assign(globalThis, streams, { Blob, CompressionStream, DecompressionStream, File, FormData, Headers, Response });
 // Libraries take this as the sign of a browser, and reading it throws.
 delete globalThis.location;
 
@@ -35,4 +36,9 @@ keepAliveWhileReading();
 // Libraries tell these apart by their tags.
 for (const name of ["AbortSignal", "Blob", "File", "FormData", "Headers", "Request", "Response", "URL", "URLSearchParams", "WebSocket"]) {
   Object.defineProperty(globalThis[name].prototype, Symbol.toStringTag, { value: name, configurable: true });
+}
+
+// And by their names, which the bundler has changed.
+for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(globalThis))) {
+  if (typeof value === "function" && /^[A-Z]/.test(name) && value.name !== name) Object.defineProperty(value, "name", { value: name });
 }

@@ -92,7 +92,7 @@ export function keepAliveForever() {
 export function keepAliveWhileReading() {
   countCalls(globalThis, ["fetch"]);
   countCalls(ReadableStream.prototype, ["pipeTo"]);
-  countCalls(ReadableStreamDefaultReader.prototype, ["read"]);
+  for (const Reader of [ReadableStreamBYOBReader, ReadableStreamDefaultReader]) countCalls(Reader.prototype, ["read"]);
 }
 
 function countCalls(owner, names) {

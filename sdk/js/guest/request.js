@@ -14,7 +14,7 @@ export class Request extends Body {
     const body = init?.body ?? null;
     super(body, headers);
     const method = String(init?.method ?? model?.method ?? "GET");
-    this.url = model?.url ?? new URL(input).href;
+    this.url = model?.url ?? withoutCredentials(new URL(input));
     this.method = STANDARD_METHOD.test(method) ? method.toUpperCase() : method;
     this.headers = headers;
     this.redirect = init?.redirect ?? model?.redirect ?? "follow";
@@ -28,4 +28,10 @@ export class Request extends Body {
     shareContent(this, copy);
     return copy;
   }
+}
+
+/** They would not be sent. */
+function withoutCredentials({ href, username, password }) {
+  if (username || password) throw new TypeError("the URL of a request cannot have credentials; use the Authorization header");
+  return href;
 }

@@ -1,50 +1,19 @@
-// The parts of the standard's streams that the engine lacks.
+// The standard's streams. The engine's run their callbacks from jobs of their own, which cannot be
+// given a context (see context.js). These follow the standard promise for promise, as Node's do, and
+// so each callback has the same context as there. Later releases of the package take shortcuts.
 
-import { pipe } from "./pipe.js";
+// The package keeps the `then` that it finds, which must be the one that carries contexts.
+import "./context.js";
 
-ReadableStream.from = streamOf;
-Object.defineProperties(ReadableStream.prototype, {
-  [Symbol.asyncIterator]: { value: chunks, writable: true, configurable: true },
-  values: { value: chunks, writable: true, configurable: true },
-});
+import * as classes from "web-streams-polyfill";
 
-ReadableStream.prototype.pipeTo = function (destination, options) {
-  return pipe(this, destination, options);
-};
+export { classes };
 
-ReadableStream.prototype.pipeThrough = function ({ readable, writable }, options) {
-  if (!(readable instanceof ReadableStream && writable instanceof WritableStream)) throw new TypeError("pipeThrough takes a pair of streams");
-  if (this.locked || writable.locked) throw new TypeError("a stream that is locked cannot be piped");
-  pipe(this, writable, options).catch(() => {});
-  return readable;
-};
+/** Whether it has been read from, or cancelled. See `hideFields` in build/packages.js. */
+export const isDisturbed = (stream) => stream[Symbol.for("stream_disturbed")];
 
-/** The engine has these classes, and does not name them. */
-export const unnamedClasses = { WritableStreamDefaultWriter: new WritableStream().getWriter().constructor };
-new WritableStream({ start: ({ constructor }) => void (unnamedClasses.WritableStreamDefaultController = constructor) });
-new TransformStream({ start: ({ constructor }) => void (unnamedClasses.TransformStreamDefaultController = constructor) });
-
-function streamOf(iterable) {
-  const iterator = iterable[Symbol.asyncIterator]?.() ?? iterable[Symbol.iterator]();
-  const source = {
-    async pull(output) {
-      const { done, value } = await iterator.next();
-      if (done) output.close();
-      else output.enqueue(await value);
-    },
-    cancel: (reason) => iterator.return?.(reason),
-  };
-  return new ReadableStream(source, { highWaterMark: 0 });
-}
-
-async function* chunks({ preventCancel = false } = {}) {
-  const reader = this.getReader();
-  try {
-    for (let next; !(next = await reader.read()).done; ) yield next.value;
-  } finally {
-    if (!preventCancel) reader.cancel().catch(() => {});
-    reader.releaseLock();
-  }
+for (const name of ["ReadableStream", "TransformStream", "WritableStream"]) {
+  classes[name].prototype[Symbol.for("nodejs.util.inspect.custom")] = () => `${name} {}`;
 }
 
 export class TextDecoderStream {

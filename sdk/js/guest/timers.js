@@ -1,6 +1,6 @@
 // Timers as Node.js has them: objects that can be unreferenced, and that also work as numbers.
 
-import { bindContext } from "./context.js";
+import { bindContext, currentContext, inContext } from "./context.js";
 import { addDeadline, removeDeadline } from "./deadlines.js";
 import { hold, release } from "./lifetime.js";
 import { callBack } from "./report.js";
@@ -13,6 +13,8 @@ let lastNumber = 0;
 
 class Timeout {
   #callback;
+  /** That of whoever started the timer, until it has finished. */
+  #context;
   #delayMs;
   #orderMs;
   #repeats;
@@ -23,7 +25,7 @@ class Timeout {
   /** Node.js counts a timer's delay as `leastMs` at least, which here affects only the order. */
   constructor(callback, args, delayMs, repeats, leastMs = 1) {
     if (typeof callback !== "function") throw new TypeError("a timer's callback must be a function");
-    this.#callback = bindContext(() => callBack(callback, this, ...args));
+    this.#callback = () => callBack(callback, this, ...args);
     this.#delayMs = delayMs >= 0 && delayMs <= MAX_DELAY_MS ? Math.ceil(delayMs) : 0;
     this.#orderMs = Math.max(this.#delayMs && Math.trunc(delayMs), leastMs);
     this.#repeats = repeats;
@@ -33,6 +35,7 @@ class Timeout {
   /** Starts the delay again from now, even if the timer has fired. */
   refresh() {
     if (!this.#callback) return this;
+    this.#context ??= currentContext();
     if (this.#task !== undefined) removeDeadline(this.#task);
     this.#task = addDeadline(() => this.#fire(), this.#delayMs, this.#orderMs);
     if (this.#isReferenced) hold(this);
@@ -75,11 +78,12 @@ class Timeout {
   #fire() {
     this.#task = undefined;
     if (this.#repeats) this.refresh();
-    this.#callback();
+    inContext(this.#context, this.#callback, undefined, []);
     if (this.#task === undefined) this.#finish();
   }
 
   #finish() {
+    this.#context = undefined;
     numbered.delete(this.#number);
     release(this);
   }

@@ -43,8 +43,13 @@ Buffer.from = (value, encoding, length) => {
   return bytes ? Object.setPrototypeOf(bytes, Buffer.prototype) : from(value, encoding, length);
 };
 
-Buffer.byteLength = (value, encoding) =>
-  (typeof value === "string" ? converterFor(encoding)?.toBytes(value).length : undefined) ?? byteLength(value, encoding);
+/** Like Node.js, this takes text in hex or base64 to be well formed. */
+Buffer.byteLength = (value, encoding) => {
+  const converter = typeof value === "string" && converterFor(encoding);
+  if (converter === UTF8) return encoder.encode(value).length;
+  if (converter?.toBytes === fromBase64) return (value.replace(/(?<=.)=?=$|^=$/s, "").length * 3) >>> 2;
+  return byteLength(value, encoding);
+};
 
 Buffer.prototype.toString = function (encoding, start = 0, end = this.length) {
   const bytes = new Uint8Array(this.buffer, this.byteOffset, this.length).subarray(Math.max(start, 0), Math.max(end, 0));

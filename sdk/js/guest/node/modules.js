@@ -6,7 +6,7 @@
 import OUTLINES from "generated:node-outline";
 
 const IMPLEMENTATIONS = {
-  assert: () => require("assert"),
+  assert: () => require("./equality.js").assert,
   "assert/strict": () => findModule("assert").strict,
   async_hooks: () => require("./async-hooks.js"),
   buffer: () => require("./buffer.js"),

@@ -13,7 +13,7 @@ export default {
   format,
   formatWithOptions,
   inspect,
-  isDeepStrictEqual: (one, other) => require("assert/build/internal/util/comparisons.js").isDeepStrictEqual(one, other),
+  isDeepStrictEqual: (one, other) => require("./equality.js").isDeepStrictEqual(one, other),
   promisify: Object.assign(promisify, { custom: PROMISIFIED }),
   stripVTControlCharacters,
   /** Node.js too leaves text plain when the output is not a terminal. */

@@ -9,10 +9,12 @@ import { FORMATS, openCodec, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "../codec
 class ZlibStream extends Transform {
   #push;
   #flushOfWrites;
+  #flushOfEnd;
 
   constructor(format, options) {
     super();
     this.#flushOfWrites = options?.flush ?? Z_NO_FLUSH;
+    this.#flushOfEnd = options?.finishFlush ?? Z_FINISH;
     this.#push = openCodec(format, options, (bytes) => this.push(bytes));
   }
 
@@ -30,7 +32,7 @@ class ZlibStream extends Transform {
   }
 
   _flush(done) {
-    this.#feed(Buffer.alloc(0), Z_FINISH, done);
+    this.#feed(Buffer.alloc(0), this.#flushOfEnd, done);
   }
 
   #feed(bytes, flush, done) {
@@ -60,7 +62,7 @@ for (const [name, format] of Object.entries(FORMATS)) {
   zlib[`create${name}`] = (options) => new ZlibStream(format, options);
   defineWhole(name[0].toLowerCase() + name.slice(1), (bytes, options) => {
     const parts = [];
-    openCodec(format, options, (part) => parts.push(part))(bytes, Z_FINISH);
+    openCodec(format, options, (part) => parts.push(part))(bytes, options?.finishFlush ?? Z_FINISH);
     return Buffer.concat(parts);
   });
 }

@@ -117,6 +117,20 @@ probeEach("message", {
     const copies = [response.clone(), response.clone(), response];
     return Promise.all(copies.map(async (copy) => [copy.status, copy.statusText, [...copy.headers], await copy.text()]));
   },
+  "locked but not read": async () => {
+    const response = new Response("a");
+    const reader = response.body.getReader();
+    const whileLocked = [response.bodyUsed, await isThrown(() => response.text()), await isThrown(() => response.clone())];
+    reader.releaseLock();
+    return [whileLocked, await response.text()];
+  },
+  "cloned once it is a stream": async () => {
+    const response = new Response("text");
+    const [, copy] = [response.body, response.clone()];
+    (await response.body.getReader().read()).value.fill(65);
+    return copy.text();
+  },
+  "whose stream has no fields": () => [JSON.stringify(new Response("a").body), Object.keys(new TransformStream())],
   "taken over": async () => {
     const first = new Request("http://a/", { method: "POST", body: "a" });
     const second = new Request(first, { method: "PUT" });
@@ -129,9 +143,11 @@ probeEach("message", {
       }),
     ),
   "bad ones": () => Promise.all([[null, { status: 99 }], ["a", { status: 204 }], [null, { statusText: "\n" }]].map((args) => isThrown(() => new Response(...args)))),
+  "bad arguments": () => Promise.all([() => new Request("http://user:word@a/"), () => new FormData({ a: 1 }), () => new Blob([], "text/plain")].map(isThrown)),
   "with a mark": async () => [await new Response("\ufeffa").text(), await new Response("\ufeff1").json()],
   "of strings": () => new Response(streamOf("a")).text(),
   "that breaks": () => new Response(new ReadableStream({ pull: (output) => output.error(new Error()) })).text(),
+  "cookies of a request": () => [new Headers([["cookie", "a"], ["Cookie", "b"], ["other", "a"], ["other", "b"]])].map((it) => [it.get("cookie"), ...it]),
   cookies: () => new Response(null, { headers: [["set-cookie", "a"], ["set-cookie", "b"]] }).clone().headers.getSetCookie(),
 });
 

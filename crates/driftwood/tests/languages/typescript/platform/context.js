@@ -173,3 +173,95 @@ probe("context that is entered", async () => {
   other.disable();
   return [...seen, other.getStore()];
 });
+
+const settle = async () => {
+  for (let tasks = 0; tasks < 4; tasks++) await new Promise(setImmediate);
+};
+
+/** Users take turns at a stream, in an order that follows from `seed`. Returns whom each callback ran as. */
+async function shareStream(seed) {
+  const draw = (count) => ((seed = (seed * 48271) % 2147483647) >>> 4) % count;
+  const [seen, isSlow, highWaterMark] = [{}, draw(2), draw(3)];
+  const noting = (name, work) => (...args) => ((seen[name] ??= []).push(storage.getStore()), work?.(...args), isSlow && new Promise(setImmediate));
+  const source = () => new ReadableStream({ pull: noting("pull", (output) => output.enqueue(1)), cancel: noting("cancel") }, { highWaterMark });
+  const through = () => new TransformStream({ transform: noting("transform", (it, output) => output.enqueue(it)), flush: noting("flush") }, {}, { highWaterMark });
+  const sink = () => new WritableStream({ write: noting("write"), close: noting("close") });
+  const pipe = ({ readable, writable }) => (storage.run("piper", () => readable.pipeTo(sink())), { writable });
+  const kinds = [() => ({ readable: source() }), () => ({ writable: sink() }), through, () => pipe(through()), () => ({ readable: source().pipeThrough(through()) })];
+  const { readable, writable } = storage.run("maker", kinds[draw(kinds.length)]);
+  const [reader, writer] = [readable?.getReader(), writable?.getWriter()];
+  for (const user of [1, 2, 3, 4, undefined, "last"]) {
+    if (draw(3)) await settle();
+    const [read, write] = user === "last" ? ["cancel", "close"] : ["read", "write"];
+    storage.run(user, () => (writer && (!reader || draw(2)) ? writer[write](1) : reader[read]()).catch(() => {}));
+  }
+  for (let round = 0; round < 4; round++) await settle();
+  return Object.entries(seen).sort();
+}
+
+for (let seed = 1; seed <= 40; seed++) probe(`context of a shared stream, ${seed}`, () => shareStream(seed * 7919));
+
+probe("context of a shared generator that is ended", async () => {
+  const seen = [];
+  async function* steps() {
+    try {
+      yield;
+      await sleep(1);
+      yield;
+    } finally {
+      seen.push(storage.getStore());
+      await null;
+      seen.push(storage.getStore());
+    }
+  }
+  const delegating = async function* () {
+    try {
+      yield* steps();
+    } finally {
+      seen.push(storage.getStore());
+    }
+  };
+  const looping = async function* () {
+    for await (const _ of steps()) yield;
+  };
+  const lazy = { then: (resolve) => resolve(seen.push(storage.getStore())) };
+  const endings = [(it) => it.return(), (it) => it.return(sleep(1)), (it) => it.return(lazy), (it) => it.throw()];
+  for (const begin of [steps, delegating, looping]) {
+    for (const [end, ender, isBusy] of endings.flatMap((end) => [[end, "bob"], [end, undefined], [endings[0], "bob", true]])) {
+      const shared = begin();
+      await storage.run("alice", () => shared.next());
+      if (isBusy) storage.run("carol", () => shared.next());
+      await storage.run(ender, end, shared).catch(() => {});
+      seen.push(storage.getStore() ?? "|");
+    }
+  }
+  return seen.join();
+});
+
+probe("context of a timer that is refreshed", async () => {
+  let handleFiring;
+  const firing = () => new Promise((resolve) => (handleFiring = resolve));
+  const timer = storage.run("alice", () => setTimeout(() => handleFiring(storage.getStore()), 1));
+  storage.run("while it is pending", () => timer.refresh());
+  const first = await firing();
+  await settle();
+  storage.run("once it has fired", () => timer.refresh());
+  return [first, await firing()];
+});
+
+concurrently("subclasses of Promise", async (look) => {
+  const lazy = { then: (resolve) => (look(), resolve(1)) };
+  class Plain extends Promise {}
+  class Own extends Plain {
+    constructor(executor, label) {
+      super(executor);
+      this.label = label;
+    }
+  }
+  for (const Class of [Plain, Own]) {
+    const made = new Class((resolve) => setTimeout(resolve, 1, lazy), "label");
+    await made.then(() => lazy);
+    await Class.resolve(lazy);
+    if (made instanceof Class && made instanceof Promise && made.then() instanceof Class && Class.resolve(made) === made) look();
+  }
+});

@@ -94,6 +94,31 @@ probe("util", () => [
   util.isDeepStrictEqual(new Set([{}]), new Set([{}])),
   util.types.isPromise(sleep(0)),
 ]);
+probe("deep equality", () => {
+  const form = (value) => [new FormData()].map((it) => (it.append("a", value), it));
+  const makers = [
+    (value) => new Error("a", { cause: value }),
+    (value) => new AggregateError([value]),
+    (value) => new DOMException(value),
+    (value) => new Blob([value]),
+    (value) => new Blob([], { type: value }),
+    (value) => new URL(`http://${value}`),
+    (value) => Object.assign(/a/g, { lastIndex: value.length }),
+    (value) => new DataView(new TextEncoder().encode(value).buffer),
+    form,
+  ];
+  const verdicts = (make) => ["a", "bb"].map((value) => util.isDeepStrictEqual({ inner: make("a") }, { inner: make(value) }));
+  return Promise.all([makers.map(verdicts), failure(() => assert.deepEqual(makers[0](1), makers[0](2)))]);
+});
+probe("lengths of malformed text", () =>
+  ["hex", "base64", "base64url"].map((encoding) => ["", "=", "==", "zzz", "a a a=", "aaa==", "a==="].map((text) => Buffer.byteLength(text, encoding))),
+);
+probe("zlib's finishFlush", async () => {
+  const options = { finishFlush: zlib.constants.Z_SYNC_FLUSH };
+  const unfinished = zlib.deflateRawSync("text", options);
+  const streamed = await text(Readable.from([unfinished]).pipe(zlib.createInflateRaw(options)));
+  return [unfinished.toString("hex"), zlib.inflateRawSync(unfinished, options).toString(), streamed];
+});
 probe("zlib", async () => {
   const output = new PassThrough();
   await pipeline(Readable.from(["in ", "pieces"]), zlib.createGzip(), zlib.createGunzip(), output);
@@ -103,3 +128,19 @@ probe("zlib", async () => {
   return [await text(output), zlib.inflateSync(whole).toString(), brotli.toString(), cut !== "none"];
 });
 probe("stdout", () => [process.stdout.write("half a line, "), writeSync(1, "by descriptor, ")]);
+
+// Other files have these names too, so the bundler changes them.
+function described() {}
+class BODIES {
+  static self = BODIES;
+}
+const echo = async () => await 1;
+
+probe("names", () => {
+  const kept = async () => await 1;
+  const { byDefault = () => {} } = {};
+  function inner() {}
+  const { member } = { member: async () => await 1 };
+  const { field } = new (class { field = () => {}; })();
+  return [described, BODIES, echo, kept, byDefault, inner, member, field, AbortSignal, Blob, Headers, ReadableStream, Request, Response, URL].map(({ name }) => name);
+});

@@ -1,0 +1,46 @@
+// Edits to packages that guest/ is made from. Each fails the build if its target has changed.
+
+import { readFile } from "node:fs/promises";
+
+import { replace } from "./repairs.js";
+
+const EDITS = {
+  "assert/build/internal/util/comparisons.js": compareHiddenState,
+  "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(source)),
+};
+
+/** A plugin for esbuild. */
+export const editedPackages = {
+  name: "edited packages",
+  setup(bundler) {
+    for (const [file, edit] of Object.entries(EDITS)) {
+      const filter = new RegExp(`/node_modules/${file}$`);
+      bundler.onLoad({ filter }, async ({ path }) => ({ contents: edit(await readFile(path, "utf8")) }));
+    }
+  },
+};
+
+/** See guest/node/equality.js. */
+function compareHiddenState(source) {
+  const last = /^ {2}return keyCheck\(val1, val2, strict, memos, kNoIterator\);$/m;
+  const check = "if (!innerDeepEqual(__driftwood.hiddenState(val1), __driftwood.hiddenState(val2), strict, memos)) return false;";
+  return replace(source, last, (line) => check + line, "the comparison of objects");
+}
+
+/** As in Node.js, a pipe fails if a write does that it waits for as it ends. The standard ignores that. */
+function failWithLastWrite(source) {
+  // The package is minified. `b` is `then`, `p` marks a promise as handled, and `O` ends the pipe.
+  source = replace(source, /y=f\(zt\(s,r\),void 0,e\)/, "p(y=zt(s,r))", "a pipe's write");
+  return replace(source, /h\(C\(\),(n|\(\)=>O\(e,t\))\)/g, "b(C(),$1,e=>O(!0,e))", "a pipe's waits for it");
+}
+
+/** As in Node.js, a stream's fields become symbols, which `Object.keys` and `JSON.stringify` pass over. */
+function hideFields(source) {
+  const names = new Set();
+  const keyOf = (name) => (names.add(name), `field${name}`);
+  // Each object that the project can see has a field that the package tests for by name.
+  source = replace(source, /"(_[a-z]\w{2,})"/g, (_, name) => keyOf(name), "the tests of streams' fields");
+  source = replace(source, /\.(_[a-z]\w{2,})/g, (_, name) => `[${keyOf(name)}]`, "the fields of streams");
+  source = replace(source, /(?<=[{,])(_[a-z]\w{2,})(?=:)|(?<=})(_[a-z]\w{2,})(?=\()/g, (name) => `[${keyOf(name)}]`, "their definitions");
+  return [...names].map((name) => `const field${name} = Symbol.for("stream${name}");`).join("") + source;
+}
