@@ -16,7 +16,7 @@ that, so no limit on it is low enough, and [the host's limit on frames](stack-de
 - A thread's stack is a block of the heap, and unchecked recursion would have run on into other blocks. That now traps, as on the main stack.
 - The host also bounds all waiting threads' frames together. The scheduler has a lower bound of its own, which raises `RecursionError`.
 
-Making a greenlet raises, so there are no other stacks. Native code that recurses without any check can still end the program, and sooner than natively: 20,000 nested `map`s do.
+Making a greenlet raises, so there are no other stacks. [Iterators and other wrappers](bug-python-chain-of-iterators-ends-the-program.md) were given checks later.
 
 **Tests.** `deep_nesting_works_or_raises_and_long_chains_are_freed_on_every_thread`: before the fix, five of its six cases trapped and the other failed.
 `extensions_work_or_fail_loudly_…` gives deep data to pydantic-core, NumPy and PyYAML.

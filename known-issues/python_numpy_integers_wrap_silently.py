@@ -5,8 +5,8 @@ Promise 41: a program computes what the same source does natively.
 NumPy's default integer has the size of a pointer, which is 32 bits in WebAssembly and 64 on every
 machine that an author has.
 
-What shows: ordinary sums and products are wrong, with no error and no warning. And WebAssembly has
-no flags for floating-point errors, so `errstate` never raises for one.
+What shows: arithmetic and `astype` raise, but other casts from 64 bits cut a number short with no
+error and no warning. And an array of default integers has half as many bytes.
 
 Takes about 220 s.
 """
@@ -17,15 +17,14 @@ from support.verdict import broken, held
 SOURCE = """
 import numpy
 
-print("sum", numpy.arange(100_000).sum())
-print("milliseconds", (numpy.array([1_700_000_000]) * 1000)[0])
-try:
-    with numpy.errstate(all="raise"):
-        print("division", (numpy.ones(1) / 0)[0])
-except FloatingPointError:
-    print("division refused")
+wide = numpy.array([1_700_000_000_000])
+print("converted", numpy.array(wide, dtype=int)[0])
+total = numpy.zeros(1, dtype=int)
+total += wide
+print("added", total[0])
+print("bytes", len(numpy.arange(3).tobytes()))
 """
-NATIVE = {"sum": "4999950000", "milliseconds": "1700000000000", "division": "refused"}
+NATIVE = {"converted": "1700000000000", "added": "1700000000000", "bytes": "24"}
 
 if wrong := compare(project({"requirements.txt": "numpy\n", "main.py": SOURCE}), NATIVE):
     broken("; ".join(wrong))

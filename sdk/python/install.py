@@ -70,6 +70,9 @@ def replace_native_code(distribution, packages):
     name, version = distribution.metadata["Name"].lower().replace("_", "-"), distribution.version
     if name == "greenlet":
         (packages / "greenlet/__init__.py").write_text("from _driftwood.greenlets import *\n")
+    if name == "numpy":
+        with (packages / "numpy/__init__.py").open("a") as file:
+            file.write('\n__import__("_driftwood.arrays")\n')
     is_final = True
     for path in filter(is_native, (packages / file for file in distribution.files)):
         code, module = path.read_bytes(), path.name.partition(".")[0]

@@ -14,9 +14,6 @@ import _driftwood.threads
 import _driftwood.blocking
 
 import atexit
-import contextlib
-import gc
-import io
 import os
 import shutil
 import threading
@@ -29,7 +26,7 @@ import _driftwood.absent
 import _driftwood.adapt
 import _driftwood.extensions
 import _driftwood.pairs
-from _driftwood import clocks, draws, entropy, preload, scheduler, share, upgrade
+from _driftwood import clocks, draws, entropy, finalizers, preload, scheduler, share, upgrade
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
@@ -54,10 +51,11 @@ class Run(exports.Run):
         if not succeeds(threading._shutdown):
             status = status or 1
         atexit._run_exitfuncs()
+        succeeds(finalizers.run)
         for stream in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__):
             if stream is not None and not getattr(stream, "closed", False) and not succeeds(lambda: stream.flush()):
                 status = FLUSH_FAILED
-        flush_open_files()
+        finalizers.flush_files()
         exit_with_code(status & 0xFF)
 
 
@@ -79,14 +77,6 @@ def run_main():
         succeeds(lambda: sys.excepthook(type(error), error, error.__traceback__))
         return 1
     return 0
-
-
-def flush_open_files():
-    """CPython does so as it frees them at its end. A program's end frees nothing."""
-    for it in gc.get_objects():
-        if issubclass(type(it), (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)):
-            with contextlib.suppress(Exception):
-                it.flush()
 
 
 def succeeds(step):

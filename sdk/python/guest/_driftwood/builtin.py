@@ -1,6 +1,11 @@
 """Lets a function in Python stand in for one in C."""
 
 import functools
+import gc
+import sys
+
+# Code that has looked a member up refers to it without counting.
+_replaced = []
 
 
 class Builtin:
@@ -24,3 +29,11 @@ class Builtin:
 def replace(module, **functions):
     for name, function in functions.items():
         setattr(module, name, Builtin(function, module, name))
+
+
+def set_members(owner, new):
+    """A class in C refuses new attributes, but its dictionary does not."""
+    [members] = gc.get_referents(vars(owner))
+    _replaced.extend(map(members.get, new))
+    members.update(new)
+    sys._clear_internal_caches()

@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import gc
 import logging
 import os
 import sys
@@ -11,8 +10,10 @@ import types
 
 from . import builtin
 
-# Those that are fine enough to seed a generator or to measure a duration.
 READINGS = [f"{name}{unit}" for name in ("clock_gettime", "monotonic", "perf_counter", "time") for unit in ("", "_ns")]
+# Those that read the calendar unless they are given a time, and its place among their arguments.
+CALENDAR = {"asctime": 0, "ctime": 0, "gmtime": 0, "localtime": 0, "strftime": 1}
+METHODS = {datetime.date: ["today"], datetime.datetime: ["now", "utcnow"]}
 
 _monotonic_ns = time.monotonic_ns
 _started_ns = 0
@@ -37,37 +38,27 @@ builtin.replace(os, times=lambda: os.times_result([time.process_time(), 0.0, 0.0
 def watched(note_reading):
     """Calls `note_reading` at each. A library that keeps one of these functions keeps a working one."""
 
-    def watching(original):
+    def watching(original, time_at=None):
         def read(*arguments, **options):
-            if note_reading:
+            if note_reading and (time_at is None or len(arguments) <= time_at or arguments[time_at] is None):
                 note_reading()
             return original(*arguments, **options)
 
         read.__wrapped__ = original
         return read
 
-    originals = {name: getattr(time, name) for name in READINGS}
-    builtin.replace(time, **{name: watching(original) for name, original in originals.items()})
-    # The class refuses new attributes, but its dictionary does not.
-    [members] = gc.get_referents(vars(datetime.datetime))
-    methods = {name: members[name] for name in ("now", "utcnow")}
-    _kept.append(watchers := {name: classmethod(watching(method)) for name, method in methods.items()})
-    _set_members(members, watchers)
+    originals = {name: getattr(time, name) for name in [*READINGS, *CALENDAR]}
+    builtin.replace(time, **{name: watching(original, CALENDAR.get(name)) for name, original in originals.items()})
+    methods = {owner: {name: vars(owner)[name] for name in names} for owner, names in METHODS.items()}
+    for owner, members in methods.items():
+        builtin.set_members(owner, {name: classmethod(watching(method)) for name, method in members.items()})
     try:
         yield
     finally:
         note_reading = None
-        _set_members(members, methods)
+        for owner, members in methods.items():
+            builtin.set_members(owner, members)
         replaced = {id(getattr(time, name)): original for name, original in originals.items()}
         for module in [it for it in sys.modules.values() if isinstance(it, types.ModuleType)]:
             variables = object.__getattribute__(module, "__dict__")
             variables.update({name: replaced[id(it)] for name, it in variables.items() if id(it) in replaced})
-
-
-# Code that has looked a member up refers to it without counting.
-_kept = []
-
-
-def _set_members(members, new):
-    members.update(new)
-    sys._clear_internal_caches()

@@ -4,11 +4,32 @@ A program that seeds them, or asks for their state, wants numbers that repeat, a
 generator from then on. This must be imported before any library takes its own references to them.
 """
 
+import functools
+import math
 import random
 
 from . import builtin
 
+WIDE_MODULUS = 2**61 - 1
+
 _generator = random._inst
+
+
+def _seed(self, a=None, version=2, original=random.Random.seed):
+    """A float stands for its hash, which is that of a machine with 64 bits."""
+    original(self, _wide_hash(a) % 2**64 if isinstance(a, float) and a == a else a, version)
+
+
+def _wide_hash(number):
+    if math.isinf(number):
+        return hash(number)
+    numerator, denominator = abs(number).as_integer_ratio()
+    size = numerator * pow(denominator, -1, WIDE_MODULUS) % WIDE_MODULUS
+    # -1 means failure in C.
+    return size if number >= 0 else -2 if size == 1 else -size
+
+
+random.Random.seed = functools.wraps(random.Random.seed)(_seed)
 
 
 def from_host():

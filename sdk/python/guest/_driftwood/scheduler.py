@@ -72,6 +72,11 @@ def _begin():
     function()
 
 
+def has_others():
+    """Whether any thread but the main one has yet to end."""
+    return bool(_at_end)
+
+
 def is_alone():
     """Whether no other thread can run until this one wakes it, so that a call may simply block."""
     return not _ready and not _watching

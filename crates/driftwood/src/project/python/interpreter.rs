@@ -8,9 +8,11 @@
 //! **Overflow.** A thread's stack is a block of the heap, with nothing below it that would trap. So
 //! each function that takes a frame first checks it against the floor, which `stacks.wat` keeps.
 //!
+//! **Identity.** The C library knows of one thread, so CPython is told which of ours is running.
+//!
 //! **SQLite** was compiled without a source of entropy, and is given the host's.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
@@ -23,6 +25,9 @@ use wasmparser::{FuncType, FunctionBody, KnownCustom, Name, Operator, Parser, Pa
 /// each of which may hold 1,365 of the host's values. Those that were measured hold 90 to 520.
 const LEVEL_BYTES: i32 = 256;
 
+/// The same for the small functions of [`LINKS`] and [`CALLS`], each level of which holds up to 160 values.
+const LINK_BYTES: i32 = 64;
+
 /// What is left for the finalizers in a long chain. CPython alone would leave 4 KiB, and 32 natively.
 const FINALIZER_BYTES: i32 = 32 << 10;
 
@@ -32,18 +37,74 @@ const CHECKS: [&str; 3] =
 
 /// These recurse as deeply as their data is nested and do not check, so they crash natively. Each is
 /// given a check, and returns this if it fails.
-const UNCHECKED: [(&str, i32); 5] = [
+const UNCHECKED: [(&str, i32); 9] = [
+    ("_PyCode_ConstantKey", 0),
     ("_PyMarshal_WriteObjectToString", 0),
+    ("_Py_make_parameters", 0),
+    ("_Py_subs_parameters", 0),
     ("_elementtree_Element___deepcopy___impl", 0),
     ("ga_hash", -1),
+    ("intern_constants", -1),
     ("slice_hash", -1),
     ("tuple_hash", -1),
 ];
 
-/// Two addresses at the far end of the main stack, which begins the memory. One holds the lowest
-/// address of the stack that is in use, and the other an empty string.
+/// Likewise for iterators and other wrappers, which pass a call on to the object that they wrap.
+const LINKS: [(&str, i32); 36] = [
+    ("Reader_iternext", 0),
+    ("_PyObject_IsAbstract", -1),
+    ("_grouper_next", 0),
+    ("accumulate_next", 0),
+    ("batched_next", 0),
+    ("calliter_iternext", 0),
+    ("chain_next", 0),
+    ("compress_next", 0),
+    ("cycle_next", 0),
+    ("dropwhile_next", 0),
+    ("enum_next", 0),
+    ("filter_next", 0),
+    ("filterfalse_next", 0),
+    ("ga_getattro", 0),
+    ("ga_vectorcall", 0),
+    ("groupby_next", 0),
+    ("islice_next", 0),
+    ("map_next", 0),
+    ("mappingproxy_contains", -1),
+    ("mappingproxy_getitem", 0),
+    ("mappingproxy_getiter", 0),
+    ("mappingproxy_hash", -1),
+    ("mappingproxy_len", -1),
+    ("mappingproxy_or", 0),
+    ("method_get_doc", 0),
+    ("method_getattro", 0),
+    ("method_hash", -1),
+    ("method_vectorcall", 0),
+    ("pairwise_next", 0),
+    ("partial_vectorcall", 0),
+    ("property_get__name__", 0),
+    ("starmap_next", 0),
+    ("takewhile_next", 0),
+    ("tee_next", 0),
+    ("zip_longest_next", 0),
+    ("zip_next", 0),
+];
+
+/// Each call of a function under `functools.cache` passes through both, and 1,000 such calls must fit.
+const CALLS: [&str; 2] = ["_PyObject_Call", "_PyObject_MakeTpCall"];
+
+/// Addresses at the far end of the main stack, which begins the memory. They hold the lowest address
+/// of the stack that is in use, an empty string, and how many threads were started up to the running one.
 const FLOOR_AT: i32 = 16;
 const EMPTY_STRING_AT: i32 = 20;
+const THREAD_AT: i32 = 24;
+
+const THREAD_IDENT: &str = "PyThread_get_thread_ident";
+
+/// What a buffered file's functions have in their names. To them all threads are still one, so that a
+/// second gets an error, where it would wait on a real lock that nothing could release.
+const BUFFERED: &str = "uffered";
+
+const WORD: MemArg = MemArg { offset: 0, align: 2, memory_index: 0 };
 
 /// Frees an object, unless the stack is nearly used up.
 const DEALLOC: &str = "_Py_Dealloc";
@@ -60,7 +121,11 @@ pub fn correct(component: &[u8]) -> Result<Vec<u8>> {
     let mut has_interpreter = false;
     let corrected = replace_sections(component, CORE_MODULE, |module| {
         let library = Library::read(module)?;
-        let mut names = UNCHECKED.iter().map(|it| it.0).chain([DEALLOC, SQLITE_RANDOMNESS]);
+        let mut names = UNCHECKED.iter().chain(&LINKS).map(|it| it.0).chain(CALLS).chain([
+            DEALLOC,
+            SQLITE_RANDOMNESS,
+            THREAD_IDENT,
+        ]);
         has_interpreter |= names.all(|name| library.defined(name).is_some());
         replace_sections(module, SectionId::Code.into(), |_| library.code(module))
     })?;
@@ -149,27 +214,54 @@ impl<'a> Library<'a> {
     fn code(&self, module: &[u8]) -> Result<Vec<u8>> {
         let checks = CHECKS.map(|name| self.functions.get(name).copied());
         let (dealloc, randomness) = (self.defined(DEALLOC), self.defined(SQLITE_RANDOMNESS));
-        let unchecked = UNCHECKED.map(|(name, failure)| (self.defined(name), failure));
+        let failures: HashMap<_, _> = (UNCHECKED.iter().chain(&LINKS))
+            .filter_map(|&(name, failure)| Some((self.defined(name)?, failure)))
+            .collect();
+        let links: HashSet<_> = (LINKS.iter().map(|it| it.0).chain(CALLS))
+            .filter_map(|name| self.defined(name))
+            .collect();
+        let buffered: HashSet<_> = (self.functions.keys().filter(|name| name.contains(BUFFERED)))
+            .filter_map(|name| self.defined(name))
+            .collect();
+        let ident = self.defined(THREAD_IDENT);
+        let call = |name| {
+            self.functions.get(name).map(|&function_index| Operator::Call { function_index })
+        };
+        let (call_ident, call_self) = (call(THREAD_IDENT), call("pthread_self"));
         let mut code = CodeSection::new();
         for (index, (body, ty)) in self.bodies.iter().zip(&self.types).enumerate() {
-            let operators: Vec<_> =
+            let mut operators: Vec<_> =
                 body.get_operators_reader()?.into_iter().collect::<Result<_, _>>()?;
+            let is_buffered = ident.is_some() && buffered.contains(&index);
+            if is_buffered {
+                for operator in operators.iter_mut().filter(|it| Some(&**it) == call_ident.as_ref())
+                {
+                    *operator = call_self.clone().context("no `pthread_self`")?;
+                }
+            }
             let calls_check = operators.iter().any(|operator| {
                 matches!(operator, Operator::Call { function_index } if checks.contains(&Some(*function_index)))
             });
             let frame = self.frame_bytes(&operators);
-            let failure = unchecked.iter().find(|it| it.0 == Some(index)).map(|it| it.1);
+            let failure = failures.get(&index).copied();
+            let least_bytes = if links.contains(&index) { LINK_BYTES } else { LEVEL_BYTES };
+            // A function with no frame can want the stack pointer only in order to check it.
+            let is_checked = calls_check || failure.is_some() || frame == Some(0);
+            let more_bytes = if is_checked { (least_bytes - frame.unwrap_or(0)).max(0) } else { 0 };
             if Some(index) == randomness {
                 let getentropy = self.functions.get("getentropy").context("no `getentropy`")?;
                 code.function(&randomness_from(*getentropy));
+            } else if Some(index) == ident {
+                let pthread_self =
+                    self.functions.get("pthread_self").context("no `pthread_self`")?;
+                code.function(&ident_from(*pthread_self));
             } else if let Some(stack_pointer) = self.stack_pointer
-                // A function with no frame can want the stack pointer only in order to check it.
-                && (calls_check || failure.is_some() || frame == Some(0))
-                && let more_bytes @ 1.. = LEVEL_BYTES - frame.unwrap_or(0)
+                && (more_bytes > 0 || failure.is_some() || is_buffered)
             {
                 let reserve_bytes = if Some(index) == dealloc { FINALIZER_BYTES } else { 0 };
                 let check = checks[0].zip(failure);
-                let frame = Frame { stack_pointer, more_bytes, reserve_bytes, check };
+                let own_bytes = frame.unwrap_or(0);
+                let frame = Frame { stack_pointer, own_bytes, more_bytes, reserve_bytes, check };
                 code.function(&frame.around(body, ty, operators)?);
             } else if let Some((stack_pointer, bytes)) = self.stack_pointer.zip(frame) {
                 let start = body.get_operators_reader()?.original_position();
@@ -200,11 +292,12 @@ impl<'a> Library<'a> {
 
 struct Frame {
     stack_pointer: u32,
+    own_bytes: i32,
     /// What is added to the function's own.
     more_bytes: i32,
     /// How much further the stack seems to that function to have grown.
     reserve_bytes: i32,
-    /// For one of [`UNCHECKED`]: the function that checks, and what to return if that fails.
+    /// For one of [`UNCHECKED`] or [`LINKS`]: the function that checks, and what to return if that fails.
     check: Option<(u32, i32)>,
 }
 
@@ -215,7 +308,7 @@ impl Frame {
         ty: &FuncType,
         operators: Vec<Operator<'_>>,
     ) -> Result<Function> {
-        let Self { stack_pointer, more_bytes, reserve_bytes, check } = *self;
+        let Self { stack_pointer, own_bytes, more_bytes, reserve_bytes, check } = *self;
         let mut locals = Vec::new();
         for local in body.get_locals_reader()? {
             let (count, ty) = local?;
@@ -230,7 +323,7 @@ impl Frame {
         };
 
         let mut function = Function::new(locals);
-        check_floor(function.instructions(), stack_pointer, LEVEL_BYTES);
+        check_floor(function.instructions(), stack_pointer, own_bytes + more_bytes);
         function.instructions().global_get(stack_pointer).local_tee(saved);
         function.instructions().i32_const(more_bytes).i32_sub().global_set(stack_pointer);
         // The body's own `end` closes this block, which also takes its branches to the function's label.
@@ -259,9 +352,15 @@ impl Frame {
 
 /// Traps unless the stack has room for so many more bytes.
 fn check_floor(mut code: InstructionSink<'_>, stack_pointer: u32, bytes: i32) {
-    let word = MemArg { offset: 0, align: 2, memory_index: 0 };
-    code.global_get(stack_pointer).i32_const(FLOOR_AT).i32_load(word).i32_sub();
+    code.global_get(stack_pointer).i32_const(FLOOR_AT).i32_load(WORD).i32_sub();
     code.i32_const(bytes).i32_lt_s().if_(BlockType::Empty).unreachable().end();
+}
+
+/// Numbers threads as scheduler.py does.
+fn ident_from(pthread_self: u32) -> Function {
+    let mut function = Function::new([]);
+    function.instructions().call(pthread_self).i32_const(THREAD_AT).i32_load(WORD).i32_add().end();
+    function
 }
 
 /// `sqlite3_randomness(size, buffer)`. With no size or no buffer, the original resets its generator.

@@ -41,8 +41,11 @@ pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     let script = |name| run_with_notes(PYTHON.command(dir).arg(sdk.join(name)).args([dir, work]));
     script("install.py")?;
     convert_extensions(&work.join("root/0"))?;
-    let stacks = wat::parse_str(include_str!("stacks.wat"))?;
-    fs::write(work.join(format!("root/0/_driftwood_stacks{LINKED}")), stacks)?;
+    for (name, text) in
+        [("arrays", include_str!("arrays.wat")), ("stacks", include_str!("stacks.wat"))]
+    {
+        fs::write(work.join(format!("root/0/_driftwood_{name}{LINKED}")), wat::parse_str(text)?)?;
+    }
     script("build.py")?;
 
     let mut component = interpreter::correct(&fs::read(work.join("interpreter.wasm"))?)?;

@@ -41,6 +41,8 @@
   (global $RECURSION_BYTES i32 (i32.const 0xc_0000))
   ;; Where the lowest address of the running thread's stack is kept, for the checks that interpreter.rs adds.
   (global $FLOOR_AT i32 (i32.const 16))
+  ;; Where the running stack's number is kept, less one, from which interpreter.rs makes a thread's identifier.
+  (global $THREAD_AT i32 (i32.const 24))
   (global $MAIN i32 (i32.const 1))
   ;; Where in a thread's state the limits of its stack are.
   (global $limits_at (mut i32) (i32.const 0))
@@ -105,6 +107,7 @@
     (local.set $state (call $PyThreadState_Swap (i32.const 0)))
     (local.set $stack (global.get $stack_pointer))
     (local.set $floor (i32.load (global.get $FLOOR_AT)))
+    (i32.store (global.get $THREAD_AT) (i32.sub (i32.load offset=180 (global.get $base)) (global.get $MAIN)))
     (call $switch_stacks (i32.load offset=176 (global.get $base)) (i32.load offset=180 (global.get $base)))
     (if (i32.ne (global.get $run) (global.get $none)) (then (call $thread (global.get $run))))
     (global.set $stack_pointer (local.get $stack))
@@ -129,5 +132,6 @@
     (call $PyThreadState_DeleteCurrent)
     (global.set $abandoned (local.get $stack))
     (global.set $run (global.get $none))
+    (i32.store (global.get $THREAD_AT) (i32.const 0))
     (call $switch_stacks (i32.const 0) (global.get $MAIN))
     unreachable))

@@ -6,6 +6,7 @@ import sqlite3
 import sys
 import time
 
+import calendared
 import constant
 import dated
 import derived
@@ -15,6 +16,7 @@ import moment
 import native
 import numpy.random
 import timed
+import today
 import used
 import uuid_utils
 
@@ -35,6 +37,7 @@ print("sqlite", sqlite3.connect(":memory:").execute("select random()").fetchone(
 print("authkey", multiprocessing.current_process().authkey.hex())
 
 assert moment.STARTED <= time.monotonic()
+assert not sys._is_immortal(today) and not sys._is_immortal(calendared), "these have the build's date"
 assert constant.alias.KEY is constant.KEY
 assert generators.SEEDED.random() == random.Random(7).random()
 for module in (constant, generators, moment, numpy.random):

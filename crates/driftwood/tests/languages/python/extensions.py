@@ -76,6 +76,45 @@ with numpy.errstate(all="ignore"):
     assert one / 0 == numpy.inf and numpy.isnan(one * 0 / 0) and numpy.signbit(one * -0.0)
 assert numpy.allclose(numpy.linalg.inv([[2, 0], [0, 4]]), [[0.5, 0], [0, 0.25]])
 
+
+def use_default_integers():
+    """Each gives what it does with 64 bits, or raises."""
+    numbers, seconds, cube = numpy.arange(100_000), numpy.array([1_700_000_000]), numpy.arange(24).reshape(2, 3, 4)
+    for use in (
+        numbers.sum,
+        numbers.cumsum,
+        lambda: numpy.prod(range(1, 15)),
+        lambda: seconds * 1000,
+        lambda: seconds[0] * 1000,
+        lambda: -seconds - seconds,
+        lambda: 2 ** numpy.array([40]),
+        lambda: (numbers & -1) << 20,
+        lambda: numbers @ numbers,
+        lambda: numbers.dot(numbers),
+        lambda: numpy.vecdot(numbers, numbers),
+        lambda: numpy.einsum("i,i", numbers, numbers),
+        lambda: numpy.add.at(seconds, 0, seconds[0]),
+        lambda: numpy.array(["2025-01-01"], "datetime64[ms]").astype(int),
+        lambda: numpy.full(70_000, 65_535, numpy.uint16).sum(),
+    ):
+        assert raises(OverflowError, "32 bits", use), use
+    for use in (
+        lambda it: (it.sum(1) - 50) * it[:, 0] // 7,
+        lambda it: abs(-(it[::-1] ** 3)) << it % 4,
+        lambda it: it @ it.transpose(0, 2, 1)[:, :, :2],
+        lambda it: it[0].dot(it[1].T) + numpy.einsum("ijk->j", it),
+        lambda it: numpy.add.at(copy := it.copy(), [0, 0], it[1, 1, 1] * 2 + 1) or copy,
+    ):
+        assert numpy.array_equal(use(cube), use(cube.astype(numpy.int64)))
+    assert numbers.sum(dtype=numpy.int64) == 4_999_950_000
+
+
+use_default_integers()
+with ThreadPoolExecutor() as pool:
+    pool.submit(use_default_integers).result()
+assert raises(NotImplementedError, "floating point", numpy.errstate(all="raise").__enter__)
+assert raises(numpy.linalg.LinAlgError, "Singular", lambda: numpy.linalg.inv([[1, 2], [2, 4]]))
+
 # pybind11 catches a C++ exception, throws it again, and chooses among handlers by its type.
 assert raises(IndexError, "", lambda: MnUserParameterState()[5])
 assert raises(ValueError, "length does not match", lambda: MnUserCovariance([1, 2], 2))

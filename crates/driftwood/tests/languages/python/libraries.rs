@@ -24,7 +24,7 @@ colorama; platform_machine != "wasm32"
 "#;
 
 /// A dependency of the project. Its own modules would not be run by the build.
-const LIBRARY: [(&str, &str); 16] = [
+const LIBRARY: [(&str, &str); 18] = [
     ("alias", "from constant import KEY"),
     (
         "background",
@@ -32,6 +32,7 @@ const LIBRARY: [(&str, &str); 16] = [
          def work():\n while True: answers.put(requests.get() + 1)\n\
          thread = threading.Thread(target=work, daemon=True)\nthread.start()",
     ),
+    ("calendared", "import time\nTIME = time.localtime()"),
     ("constant", "import os\nKEY = os.urandom(16)\nimport alias"),
     ("dated", "from datetime import datetime\nSTAMP = datetime.now().strftime('%S%f')[::-1]"),
     ("derived", "import signer\nDIGEST = signer.sign()"),
@@ -44,6 +45,7 @@ const LIBRARY: [(&str, &str); 16] = [
     ("sampled", "import numpy.random\nNUMBER = numpy.random.random()"),
     ("secret", "import os\nKEY = os.urandom(16)"),
     ("timed", "import random\nfrom time import time_ns\nGENERATOR = random.Random(time_ns())"),
+    ("today", "from datetime import date\nDAY = date.today()"),
     ("used", "import secret\nDIGEST = secret.KEY.hex()"),
     (
         "needs_native",

@@ -7,10 +7,12 @@ import logging
 import os
 import random
 import select
+import signal
 import socket
 import sqlite3
 import ssl
 import sys
+import threading
 import time
 
 from tools import in_thread, in_threads, outcome
@@ -109,7 +111,8 @@ def case_seeded_numbers():
         random.shuffle(deck)
         return random.random(), random.getrandbits(70), random.gauss(0, 1), random.randbytes(3), deck
 
-    seeded = [(random.seed(seed), draws()) for seed in (0, -5, "text", b"bytes")]
+    seeded = [(random.seed(seed), draws()) for seed in (0, -5, "text", b"bytes", 1.5, -1.0, -0.1, 1e300, 5e-324, -1e999)]
+    seeded.append(random.Random(1_700_000_000.25).random())
     random.seed()
     state, first = random.getstate(), draws()
     random.setstate(state)
@@ -130,15 +133,45 @@ def case_sqlite_draws_blobs_of_any_size():
     return list(map(len, blobs)), bytes(16) in blobs[-1], blobs[2] in blobs[3]
 
 
+def case_sqlite_and_the_interpreter_know_which_thread_is_running():
+    mine, shared = sqlite3.connect(":memory:"), sqlite3.connect(":memory:", check_same_thread=False)
+
+    def use(_):
+        uses = [outcome(lambda: it.execute("select 1").fetchone()) for it in (mine, shared, sqlite3.connect(":memory:"))]
+        is_listed = sys._current_frames().get(threading.get_ident()) is sys._getframe()
+        return uses, is_listed, outcome(lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL) and 0)
+
+    return in_threads(1, use), use(0)
+
+
 def case_clocks_count_from_the_start_of_the_program():
     age_ms = logging.makeLogRecord({}).relativeCreated
     return 0 <= age_ms <= time.monotonic() * 1e3, 0 <= time.process_time() <= time.monotonic(), min(os.times()) >= 0
 
 
+class Finalized:
+    def __init__(self, text):
+        self.text = text
+
+    def __del__(self, write=os.write):
+        write(1, self.text)
+
+
+def steps(text, write=os.write):
+    try:
+        yield
+    finally:
+        write(1, text)
+
+
 def at_the_end():
-    global left_open
+    global left_open, finalized
+    # These and the file write the same, since their order is not defined.
+    text = "this is written only as the program ends\n"
+    finalized = [Finalized(text.encode()), steps(text.encode())]
+    next(finalized[1])
     sys.stdout.flush()
     left_open = open(sys.stdout.fileno(), "w", 4096, closefd=False)
-    left_open.write("this is flushed only as the program ends")
+    left_open.write(text)
     sys.excepthook = lambda kind, error, trace: print("the hook was given", repr(error))
     raise KeyError("the end")

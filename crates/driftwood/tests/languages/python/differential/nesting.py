@@ -7,8 +7,10 @@ import ast
 import asyncio
 import collections
 import copy
+import csv
 import functools
 import gc
+import itertools
 import json
 import marshal
 import operator
@@ -144,13 +146,62 @@ def case_calls():
     endless = Endless()
     calls = [lambda: endless.a, lambda: endless + 1, endless.__repr__, endless.__hash__, lambda: endless < endless]
     calls += [CallsItself(), lambda: cached(-1), lambda: next(generate()), lambda: substitute(0)]
-    assert everywhere(lambda _: (cached.cache_clear(), cached(450))[1]) == 450
+    assert everywhere(lambda _: (cached.cache_clear(), cached(950))[1]) == 950
     assert everywhere(lambda _: asyncio.run(awaits())) == "RecursionError"
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(10**6)
     for number, call in enumerate(calls):
         assert everywhere(lambda _: call()) == "RecursionError", number
     sys.setrecursionlimit(limit)
+
+
+def case_iterators_in_iterators():
+    links = [
+        functools.partial(map, id),
+        functools.partial(filter, None),
+        functools.partial(itertools.dropwhile, operator.not_),
+        functools.partial(itertools.filterfalse, operator.not_),
+        functools.partial(itertools.takewhile, id),
+        lambda inner: itertools.batched(inner, 1),
+        lambda inner: itertools.compress(inner, [1]),
+        lambda inner: itertools.islice(inner, 1),
+        lambda inner: itertools.starmap(id, inner),
+        lambda inner: itertools.tee(itertools.chain(inner))[0],
+        lambda inner: iter(inner.__next__, None),
+        *(csv.reader, enumerate, zip),
+        *(getattr(itertools, name) for name in ("accumulate", "chain", "cycle", "groupby", "pairwise", "zip_longest")),
+    ]
+    first_of = lambda link, depth: next(functools.reduce(lambda inner, _: link(inner), range(depth), iter([1])))
+    for number, link in enumerate(links):
+        assert everywhere(lambda _: first_of(link, DEPTH)) == "RecursionError", number
+    assert everywhere(lambda _: first_of(itertools.chain, 10_000)) == 1
+    assert everywhere(lambda _: first_of(functools.partial(map, abs), 10_000)) == 1
+
+
+def case_wrappers_in_wrappers():
+    def unflattened(inner):
+        outer = functools.partial(inner)
+        outer.label = ""
+        return outer
+
+    wrappers = [unflattened, types.MappingProxyType, classmethod, property, staticmethod]
+    wrappers += [lambda inner: types.MethodType(inner, 1), lambda inner: types.GenericAlias(inner, int), lambda inner: (inner,)]
+    uses = [operator.call, hash, iter, len, repr, lambda it: it[1], lambda it: 1 in it, lambda it: it | {}]
+    uses += map(operator.attrgetter, ["absent", "__doc__", "__isabstractmethod__", "__name__"])
+    uses += [lambda it: list[it].__parameters__, lambda it: nest.__code__.replace(co_consts=(it,))]
+
+    class Innermost(dict):
+        __call__ = int
+
+    def use(wrap):
+        # Making a wrapper may read an attribute of the one inside it, and so fail too.
+        outer = outcome(functools.reduce, lambda inner, _: wrap(inner), range(DEPTH), Innermost())
+        for operation in uses:
+            outcome(operation, outer)
+
+    for number, wrap in enumerate(wrappers):
+        print(number, file=sys.stderr)
+        assert everywhere(lambda _: use(wrap)) is None
 
 
 def case_every_finalizer_of_a_chain_has_room_to_run():

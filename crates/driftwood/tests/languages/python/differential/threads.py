@@ -12,6 +12,7 @@ import io
 import itertools
 import logging
 import math
+import os
 import pickle
 import queue
 import reprlib
@@ -382,4 +383,16 @@ def at_the_end():
         # A program may end like this.
         sys.stdout.close()
 
+    class Held:
+        def __del__(self, write=os.write):
+            write(1, b"what a daemon thread holds was finalized")
+
+    def hold(is_holding):
+        held = Held()
+        is_holding.set()
+        threading.Event().wait(600)
+
+    is_holding = threading.Event()
+    in_thread(hold, is_holding, daemon=True)
+    is_holding.wait()
     in_thread(outlive_main)
