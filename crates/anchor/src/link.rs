@@ -41,7 +41,7 @@ pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>) {
 async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
     let roles = socket.roles;
     let handshaken = handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await;
-    let Ok((mut inbound, outbound)) = handshaken else { return };
+    let Ok((mut inbound, mut outbound)) = handshaken else { return };
     // Before anything is read, or each such caller could have us hold a whole message.
     if !roles.contains(Role::Executor) {
         tracing::warn!("refusing a caller that acts as executor: its certificate is for {roles}");
@@ -52,6 +52,7 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
         ToAnchor::Hello { executor, anchor }
             if anchor == hub.boot && open(&hub, link, executor) =>
         {
+            outbound.pad_next();
             let task_hub = hub.clone();
             hub.scheduler.spawn(async move {
                 let error = run_link(&task_hub, link, inbound, outbound).await;

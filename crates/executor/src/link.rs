@@ -116,12 +116,14 @@ impl Dialler {
         }
     }
 
-    /// A paused anchor still accepts connections, so a link counts only once it has answered.
+    /// A paused anchor still accepts connections, so a link counts only once it has answered. Both
+    /// ends pad their first message, so it has then carried large packets each way.
     async fn dial(&self) -> io::Result<(Inbound, Outbound)> {
         let socket = self.network.connect(&self.address).await?;
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
         let Self { executor, anchor, .. } = *self;
+        outbound.pad_next();
         outbound.push(&ToAnchor::Hello { executor, anchor });
         outbound.send(&ToAnchor::Ping).await?;
         inbound.recv::<FromAnchor>().await?;

@@ -15,6 +15,8 @@ const LENGTH_BYTES: usize = 4;
 const MESSAGE_BYTES_MAX: usize = 16 << 20;
 /// See [`Outbound::is_full`].
 const BACKLOG_BYTES: usize = 256 << 10;
+/// More than fits in one packet, even with jumbo frames.
+const PADDED_BYTES: usize = 10_000;
 const READ_BYTES: usize = 32 << 10;
 const IDLE_BUFFER_BYTES_MAX: usize = 256 << 10;
 /// Begins each message at the level that tests invent, so that no other build can read it.
@@ -47,6 +49,7 @@ pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
         is_flushed: true,
         level: FormatLevel::OLDEST,
         refused_bytes: None,
+        pads_next: false,
     };
     (inbound, outbound)
 }
@@ -120,6 +123,7 @@ pub struct Outbound {
     level: FormatLevel,
     /// The size of a message that was too long to send.
     refused_bytes: Option<usize>,
+    pads_next: bool,
 }
 
 impl Outbound {
@@ -130,6 +134,14 @@ impl Outbound {
     /// The newest level that the other end is known to read.
     pub fn level(&self) -> FormatLevel {
         self.level
+    }
+
+    /// Has the next message fill packets of the largest size, with spaces that both encodings ignore.
+    ///
+    /// A path with a wrong MTU passes small packets only. If each end pads its first message, such a
+    /// path counts as cut. Otherwise every new connection would pass for a recovery, and stall again.
+    pub fn pad_next(&mut self) {
+        self.pads_next = true;
     }
 
     /// Queues a message. One that the other end would refuse as too long is not sent, and breaks the
@@ -146,6 +158,9 @@ impl Outbound {
             Encoding::Json => serde_json::to_writer(&mut self.buffer, message).is_ok(),
         };
         assert!(encoded, "messages are plain data");
+        if std::mem::take(&mut self.pads_next) {
+            self.buffer.resize(self.buffer.len().max(start + PADDED_BYTES), b' ');
+        }
         let bytes = self.buffer.len() - start - LENGTH_BYTES;
         let Some(length) = u32::try_from(bytes).ok().filter(|_| bytes <= MESSAGE_BYTES_MAX) else {
             let kind = std::any::type_name_of_val(message);
@@ -222,6 +237,22 @@ mod tests {
                 }
             };
             tokio::join!(outbound.flush(), receive).0.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn padding_lengthens_one_message_and_changes_none() {
+        for encoding in [Encoding::Compact, Encoding::Json] {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let (_, mut outbound) = channel(Socket::new(near), encoding);
+            let (mut inbound, _) = channel(Socket::new(far), encoding);
+            outbound.pad_next();
+            (0..2).for_each(|_| outbound.push(&ToAnchor::Ping));
+            assert!((PADDED_BYTES..PADDED_BYTES + 100).contains(&outbound.queued_bytes()));
+            outbound.flush().await.unwrap();
+            for _ in 0..2 {
+                assert_eq!(inbound.recv::<ToAnchor>().await.unwrap(), ToAnchor::Ping);
+            }
         }
     }
 

@@ -178,6 +178,7 @@ impl Uplink {
         let socket = self.network.connect(address).await?;
         let address = socket.peer.map_or(address.to_owned(), |peer| peer.to_string());
         let (mut inbound, mut outbound) = handshake(socket, Encoding::Json, hello.formats).await?;
+        outbound.pad_next();
         outbound.send(&Greeting::Node(hello.clone())).await?;
         let Down::Cluster(cluster) = inbound.recv::<Down<M>>().await? else {
             return Err(io::Error::other("the controller did not name its cluster"));

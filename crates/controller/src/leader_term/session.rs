@@ -112,6 +112,9 @@ pub async fn run(
         _ = timeout(GREETING_TIMEOUT, outbound.flush()).await;
         return DisconnectReason::Deliberate;
     }
+    if matches!(greeting, Greeting::Node(_)) {
+        outbound.pad_next();
+    }
     let (is_backed_up, backlog) = watch::channel(false);
     let listen = async {
         match greeting {
