@@ -9,9 +9,12 @@
 //! Nothing is synced, so after a power cut a file may hold anything. The checksum tells.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use driftwood_image::{Corrupt, Source};
@@ -19,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::calls::Calls;
 use crate::files::Files;
 use crate::inventory::Inventory;
 use crate::{Disk, Error, Store};
@@ -26,6 +30,9 @@ use crate::{Disk, Error, Store};
 const CHECKSUM_BYTES: usize = 8;
 /// Bounds how much has been downloaded but is not yet on the disk.
 const DOWNLOADS_MAX: usize = 2;
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// No small read from a working disk takes these ten seconds.
+const UNANSWERED_PROBES_MAX: u32 = 10;
 
 /// Keeps objects near, so that a failover need not fetch them.
 ///
@@ -76,6 +83,9 @@ struct Local {
     /// Keys being written or downloaded.
     busy: Mutex<BTreeMap<String, Weak<KeyLock<()>>>>,
     downloads: Semaphore,
+    /// Those that are short on any working disk.
+    calls: Calls,
+    hangs: AtomicBool,
 }
 
 impl Cache {
@@ -93,6 +103,8 @@ impl Cache {
             discarded: Mutex::default(),
             busy: Mutex::default(),
             downloads: Semaphore::new(DOWNLOADS_MAX),
+            calls: Calls::default(),
+            hangs: AtomicBool::new(false),
         };
         let found = local.disk.list().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the checkpoint cache");
@@ -127,11 +139,37 @@ impl Cache {
 
     /// Whether `bytes` more could be kept for convenience, and still leave both the budget and the
     /// disk as much again as is in use for copies that are needed.
-    pub fn has_room_to_spare(&self, bytes: u64) -> bool {
-        self.local.as_ref().is_some_and(|local| {
-            let used_bytes = local.inventory.lock().used_bytes();
-            self.free_bytes().min(local.disk.free_bytes()) / 2 >= used_bytes + bytes
-        })
+    pub async fn has_room_to_spare(&self, bytes: u64) -> bool {
+        let Some(local) = &self.local else { return false };
+        let free_bytes = local.run(|local| local.disk.free_bytes()).await;
+        let used_bytes = local.inventory.lock().used_bytes();
+        self.free_bytes().min(free_bytes) / 2 >= used_bytes + bytes
+    }
+
+    /// Whether the disk has stopped answering, as far as [`Self::watch_disk`] has seen.
+    pub fn hangs(&self) -> bool {
+        self.local.as_ref().is_some_and(|local| local.hangs.load(Ordering::Relaxed))
+    }
+
+    /// Looks out for a short call that never returns, and makes one whenever there is none. Probes are
+    /// counted, and not timed, so a pause of this process is not held against the disk.
+    pub async fn watch_disk(&self) -> Infallible {
+        let Some(local) = &self.local else { return std::future::pending().await };
+        let (mut watched, mut probes) = (None, 0);
+        loop {
+            let oldest = local.calls.oldest();
+            probes = if oldest.is_some() && oldest == watched { probes + 1 } else { 1 };
+            watched = oldest;
+            local.hangs.store(probes >= UNANSWERED_PROBES_MAX, Ordering::Relaxed);
+            if oldest.is_none() {
+                let (call, shared) = (local.calls.begin(), local.clone());
+                local.disk.run(Box::new(move || {
+                    shared.disk.free_bytes();
+                    drop(call);
+                }));
+            }
+            tokio::time::sleep(PROBE_EVERY).await;
+        }
     }
 
     /// Every key that there is thought to be a copy of, in order.
@@ -308,9 +346,11 @@ impl Local {
     ) -> Option<T> {
         let verified = self.inventory.lock().verified(key).filter(|_| at_best == Trust::Verified);
         let read = || {
+            let call = self.calls.begin();
             let (file, trust) = self.disk.read(key, verified)?;
             let bytes = file.size().checked_sub(CHECKSUM_BYTES).ok_or(Corrupt::Checksum)?;
             let checksum = file.read(bytes..file.size())?.get_u64_le();
+            drop(call);
             accept(key, Copy { object: file.truncated(bytes), trust, checksum })
         };
         read().map_err(|error| self.handle_failed_read(key, &error)).ok()

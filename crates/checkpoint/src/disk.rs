@@ -12,7 +12,7 @@ pub struct Stamp(pub u128);
 
 /// Files by key. Nothing is synced, so a file may be lost or hold anything.
 ///
-/// Every call may block, so all but [`Disk::list`] and [`Disk::free_bytes`] are made from a job given to [`Disk::run`].
+/// Every call may block, so all but [`Disk::list`] are made from a job given to [`Disk::run`].
 pub trait Disk: Send + Sync + 'static {
     /// Runs `job` where it holds up no task.
     fn run(&self, job: Box<dyn FnOnce() + Send>);

@@ -5,6 +5,7 @@
 
 mod backend;
 mod cache;
+mod calls;
 mod ciphertext;
 #[cfg(feature = "contract")]
 pub mod contract;

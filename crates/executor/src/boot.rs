@@ -93,6 +93,7 @@ impl Node {
             }
             end = self.supervise(supervisor, &outbox, &vitals, orders, incoming) => end,
             never = pins.run() => match never {},
+            never = self.executor.cache.watch_disk() => match never {},
             never = self.executor.journal.watch_metadata(boot) => match never {},
         }
     }
@@ -151,6 +152,7 @@ impl Node {
         };
         let (journal, meters, vitals) = (executor.journal.clone(), meters.clone(), vitals.clone());
         let (controllers, keys) = (executor.controllers.len(), executor.keys.clone());
+        let cache = executor.cache.clone();
         let probe: Arc<Probe> = Arc::new(move || {
             let slow_figures = vitals.lock().clone();
             let LogProgress { durable, stalled_ms, unreached_ms } = progress();
@@ -160,6 +162,7 @@ impl Node {
                 unreached_ms,
                 store_down: meters.is_store_down(),
                 metadata_down: journal.is_metadata_down(),
+                disk_hangs: cache.hangs(),
                 keys: keys.progress(),
                 controllers,
                 commit_us: meters.commit_us.get(),
@@ -191,7 +194,7 @@ impl Node {
         trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut lag = Duration::ZERO;
         let mut has_said_leaving = false;
-        while !supervisor.is_contradicted() {
+        while !supervisor.needs_seal() {
             tokio::select! {
                 biased;
                 due = ticks.tick() => {

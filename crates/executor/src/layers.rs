@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::audit::Auditor;
 use crate::drafts::Draft;
 use crate::meters::Meters;
+use crate::progress::{Wait, waiting_for};
 use crate::retry::{PAUSE_MAX, PAUSE_MIN, retry};
 use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
 
@@ -70,10 +71,12 @@ impl Layers {
         layers: &[Layer],
     ) -> Result<Vec<image::Layer>, LayerError> {
         let keys: Vec<_> = layers.iter().map(|layer| layer.key(program)).collect();
-        let copies = self.cache.open_copies(&keys, open).await;
+        let copies = waiting_for(Wait::Disk, self.cache.open_copies(&keys, open)).await;
         let missing = layers.iter().zip(&copies).filter(|(_, copy)| copy.is_none());
         let _ticket = match missing.map(|(layer, _)| layer.bytes).sum::<u64>() > LARGE_BYTES {
-            true => Some(self.scheduler.admit(Work::Download).await),
+            true => {
+                Some(waiting_for(Wait::OtherDownloads, self.scheduler.admit(Work::Download)).await)
+            }
             false => None,
         };
         let turn = &Mutex::new(());
@@ -103,7 +106,7 @@ impl Layers {
                 false => self.cache.store().get(&key).await,
             }
         };
-        let object = retry(&self.meters, get).await?;
+        let object = waiting_for(Wait::Store, retry(&self.meters, get)).await?;
         let open = move || {
             let mut spool = Spool::default();
             spool.extend(&object);
@@ -152,7 +155,7 @@ impl Layers {
         let Stored { layers, top } = stored;
         let keys: Vec<_> = layers.iter().map(|layer| layer.key(program)).collect();
         let missing = layers.iter().zip(&keys).filter(|(_, key)| !self.cache.contains(key));
-        if !self.cache.has_room_to_spare(missing.map(|(layer, _)| layer.bytes).sum()) {
+        if !self.cache.has_room_to_spare(missing.map(|(layer, _)| layer.bytes).sum()).await {
             return None;
         }
         self.cache.insert(keys.last()?, top, Trust::Verified).await;

@@ -20,6 +20,7 @@ mod drafts;
 mod memory;
 mod meters;
 mod monitor;
+mod progress;
 mod scheduler;
 mod steal;
 mod succession;

@@ -74,6 +74,8 @@ pub enum News {
     /// A replay has long been computing at this place. It is repeated while that lasts, because the
     /// replay may have begun as a replica, before the program was assigned here.
     SlowReplay(ProgramId, String),
+    /// An incarnation has ended, and cannot say what it has written. Only a seal can settle that.
+    Unaccounted,
     /// The link to this anchor has come or gone.
     Link(Boot),
     ModuleLoaded,

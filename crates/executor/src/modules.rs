@@ -21,6 +21,7 @@ use tokio::sync::OnceCell;
 use crate::audit::Auditor;
 use crate::mail::News;
 use crate::meters::Meters;
+use crate::progress::{Wait, waiting_for};
 use crate::retry::retry;
 use crate::scheduler::Work;
 
@@ -92,6 +93,18 @@ impl Templates {
         self.engine.lock().clone()
     }
 
+    /// Spares those that have come to be wanted meanwhile, too.
+    fn delete_files_except(&self, wanted: &[ModuleHash]) {
+        let files = self.dir.iter().filter_map(|dir| fs::read_dir(dir).ok()).flatten().flatten();
+        for path in files.map(|file| file.path()) {
+            let is_its = |hash: &ModuleHash| path.file_stem().is_some_and(|it| *it == *hash.0);
+            let is_wanted = wanted.iter().chain(self.cells.lock().keys()).any(is_its);
+            if !is_wanted {
+                _ = fs::remove_file(path);
+            }
+        }
+    }
+
     /// Nothing if there is no copy on disk.
     fn read_from_disk(&self, hash: &ModuleHash) -> Option<Result<Artifact, CodeError>> {
         Some(self.verify(hash, fs::read(self.path(hash)?).ok()?.into()))
@@ -149,13 +162,11 @@ impl Modules {
 
     /// Lets go of all but `wanted`. Running programs keep their code.
     pub fn retain(&self, wanted: &[ModuleHash]) {
-        let Templates { cells, dir, .. } = &*self.templates;
-        cells.lock().retain(|hash, _| wanted.contains(hash));
-        let files = dir.iter().filter_map(|dir| fs::read_dir(dir).ok()).flatten().flatten();
-        for path in files.map(|file| file.path()) {
-            if !wanted.iter().any(|hash| path.file_stem().is_some_and(|stem| *stem == *hash.0)) {
-                _ = fs::remove_file(path);
-            }
+        self.templates.cells.lock().retain(|hash, _| wanted.contains(hash));
+        // A disk that hangs must not keep the executor from its orders.
+        if self.templates.dir.is_some() {
+            let (templates, wanted) = (self.templates.clone(), wanted.to_vec());
+            tokio::task::spawn_blocking(move || templates.delete_files_except(&wanted));
         }
     }
 
@@ -167,7 +178,8 @@ impl Modules {
             let loaded = self.templates.launcher.load(self.find_artifact(hash).await?).await;
             loaded.map_err(|error| CodeError::Unusable(error.to_string()))
         };
-        let template = cell.get_or_try_init(load).await.map_err(|error| match error {
+        let template = waiting_for(Wait::Module, cell.get_or_try_init(load)).await;
+        let template = template.map_err(|error| match error {
             CodeError::Unusable(why) => {
                 CodeError::Unusable(format!("module {hash} cannot be loaded: {why}"))
             }

@@ -58,7 +58,7 @@ pub struct Supervisor {
     slots: BTreeMap<ProgramId, Slot>,
     /// The last epoch that was started here, of each program that has no slot any more.
     forgotten: BTreeMap<ProgramId, Epoch>,
-    is_contradicted: bool,
+    needs_seal: bool,
     drivers: Succession<ProgramId>,
     preparations: BTreeMap<ProgramId, Preparation>,
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
@@ -88,7 +88,7 @@ impl Supervisor {
             roster: Roster::default(),
             slots: BTreeMap::new(),
             forgotten: BTreeMap::new(),
-            is_contradicted: false,
+            needs_seal: false,
             drivers: Succession::new(),
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
@@ -138,10 +138,10 @@ impl Supervisor {
         }
     }
 
-    /// Whether it was assigned an incarnation that it had forgotten. A second start would not know
-    /// what the first has written, so the boot must end: its log is then sealed, and replayed.
-    pub fn is_contradicted(&self) -> bool {
-        self.is_contradicted
+    /// Whether it has lost track of what an incarnation has written, as when it is assigned one that it
+    /// had forgotten. The boot must then end, so that its log is sealed and replayed.
+    pub fn needs_seal(&self) -> bool {
+        self.needs_seal
     }
 
     pub fn handle_news(&mut self, news: News) {
@@ -157,6 +157,7 @@ impl Supervisor {
             News::Adopted(id, shift) => self.roster.handle_adoption(now, id, shift),
             News::WroteNothing(id) => self.roster.handle_wrote_nothing(id),
             News::SlowReplay(program, place) => self.roster.handle_slow_replay(program, place),
+            News::Unaccounted => return self.needs_seal = true,
             News::ModuleLoaded => return self.report_modules(),
             News::Link(anchor) => {
                 self.connections.handle_link(now, anchor);
@@ -188,8 +189,9 @@ impl Supervisor {
         let (mut answers, mut answer_delay) = (0, Duration::ZERO);
         for Slot { gauges, counted, .. } in self.slots.values_mut() {
             let before = std::mem::replace(counted, gauges.get());
-            vitals.memory_bytes += counted.memory_bytes;
-            vitals.busy_us += micros(counted.busy - before.busy);
+            // These two are a worker's word, and a guest may have taken that over.
+            vitals.memory_bytes = vitals.memory_bytes.saturating_add(counted.memory_bytes);
+            vitals.busy_us = vitals.busy_us.saturating_add(micros(counted.busy - before.busy));
             vitals.events += counted.events - before.events;
             answers += counted.answers - before.answers;
             answer_delay += counted.answer_delay - before.answer_delay;
@@ -249,7 +251,7 @@ impl Supervisor {
         }
         if self.forgotten.get(&id.program).is_some_and(|&epoch| id.epoch <= epoch) {
             tracing::error!(?id, "told to start an incarnation that has already run here");
-            self.is_contradicted = true;
+            self.needs_seal = true;
             return;
         }
         let reports = self.roster.handle_assign(self.now(), id, assignment.history.clone());

@@ -76,6 +76,7 @@ impl Clip for Status {
     fn clip(&mut self) {
         match self {
             Self::SlowReplay(text)
+            | Self::Stalled(text)
             | Self::GivenUp(_, text)
             | Self::Unreadable(_, text)
             | Self::Unrestorable(_, text) => text.clip(),

@@ -322,6 +322,8 @@ pub enum Report {
     WroteNothing(Incarnation),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
+    /// That replica is [stalled](Status::Stalled). It goes on trying.
+    ReplicaStalled(Incarnation),
     /// The upgrade to the spec with this `uid` is off, and the old code goes on.
     NotUpgraded(Incarnation, String, NotUpgraded),
     /// The answer to `Locate`: whatever any peer has seen by now was caused by entries of its log
@@ -388,6 +390,8 @@ pub struct Vitals {
     pub store_down: bool,
     /// Whether the metadata store has stopped answering it. It can then read no log.
     pub metadata_down: bool,
+    /// Whether its own disk has stopped answering.
+    pub disk_hangs: bool,
     /// Which of the cluster's keys it has, and which it writes with.
     pub keys: KeyProgress,
     /// How many controllers it was given. The leader may not have met them all.
@@ -468,6 +472,9 @@ pub enum Status {
     Restoring,
     /// Still being rebuilt, and its replay has long made no host call. The text says where.
     SlowReplay(String),
+    /// Still being rebuilt or woken, and no step of that has ended for
+    /// [`STALLED_AFTER`](crate::timeouts::STALLED_AFTER). The text says what it waits for.
+    Stalled(String),
     /// Live.
     Running(Recovery),
     /// Live, with its memory on disk.

@@ -62,6 +62,11 @@ pub const LOG_EVICT_AFTER: Duration = ms(1_000);
 /// apart they may be in getting over trouble that they shared.
 pub const LAG_MAX: Duration = ms(5_000);
 
+// Restores and wakes.
+
+/// One that has finished no step for this long is reported, and tried on another executor as well.
+pub const STALLED_AFTER: Duration = ms(8_000);
+
 // An executor's load.
 
 /// It is overloaded if its own tasks and its workers get their turns this late on average.
@@ -179,6 +184,12 @@ const _: () = {
         &[LOG_EVICT_AFTER, HEARTBEAT_EVERY, TICK, TICK, FAILOVER_BUDGET],
         CUT_OFF_STALL_GOAL,
         "the goal would be missed",
+    );
+
+    fits(
+        &[LAG_MAX, STALLED_AFTER, STALLED_AFTER, LAG_MAX],
+        STALL_MAX,
+        "after a failover, a restore may stall on two executors and still be in time on a third",
     );
 
     fits(&[EXECUTOR_GATHERS, ms(1)], ANCHOR_LEAVES, "timers round up to a millisecond");

@@ -7,11 +7,13 @@
 //! its children.
 
 use std::fs::File;
+use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, pidfd_open,
@@ -19,6 +21,7 @@ use rustix::process::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::{AsyncChannel, Channel, Process, Sample, Wait, descriptor};
 
@@ -48,9 +51,14 @@ pub struct Child {
 impl Zygote {
     /// Runs `command`, sends it `greeting`, and waits for its answer. The process must get those
     /// from its [`parent_channel`], and then call [`fork_on_request`].
+    ///
+    /// Until it answers, `why_stuck` is shown a sample every so often. If that gives a reason, the
+    /// process is killed.
     pub async fn spawn<A: DeserializeOwned>(
         mut command: Command,
         greeting: &impl Serialize,
+        sample_every: Duration,
+        mut why_stuck: impl FnMut(Sample) -> Option<&'static str>,
     ) -> io::Result<(Arc<Self>, A)> {
         let (ours, theirs) = Channel::pair()?;
         command.stdin(theirs).stdout(Stdio::null());
@@ -61,7 +69,13 @@ impl Zygote {
         let requests = Channel::new(ours.as_fd().try_clone_to_owned()?);
         let mut channel = AsyncChannel::new(ours)?;
         channel.push(greeting);
-        let answer = std::future::poll_fn(|cx| channel.poll_recv(cx)).await?;
+        let answer = loop {
+            if let Ok(answer) = timeout(sample_every, poll_fn(|cx| channel.poll_recv(cx))).await {
+                break answer?;
+            } else if let Some(why) = why_stuck(process.sample().unwrap_or_default()) {
+                return Err(io::Error::other(format!("its zygote was killed, because {why}")));
+            }
+        };
         Ok((Arc::new(Self { requests: requests.into(), process, child: child.into() }), answer))
     }
 

@@ -64,7 +64,8 @@ fn getpid() -> i32 {
 async fn zygote() -> (Arc<Zygote>, Pid) {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.arg("--zygote");
-    let (zygote, id) = Zygote::spawn(command, &()).await.unwrap();
+    let (zygote, id) =
+        Zygote::spawn(command, &(), std::time::Duration::MAX, |_| None).await.unwrap();
     (zygote, Pid::from_raw(id).unwrap())
 }
 

@@ -1,5 +1,5 @@
 //! Finds executors that lack the checkpoint store, the metadata store or an anchor, while others have
-//! it. They have not failed, so their programs leave by planned moves.
+//! it, or whose own disk hangs. They have not failed, so their programs leave by planned moves.
 
 use std::time::Duration;
 
@@ -69,6 +69,7 @@ impl Cluster {
             executor.store.handle_tick(few_lack_store.then_some(self.store_written_at));
             executor.metadata.handle_tick(few_lack_metadata.then_some(self.unsaved.committed_at));
             executor.is_cut_off = executor.store.is_cut() || executor.metadata.is_cut();
+            executor.is_cut_off |= executor.vitals.disk_hangs;
             executor.is_cut_off |= executor.vitals.unreachable.iter().any(|(anchor, &for_ms)| {
                 let reached = self.anchors.get(anchor).map_or(0, |anchor| anchor.reached_ticks);
                 Duration::from_millis(for_ms).min(TICK * reached) > LAG_MAX

@@ -33,7 +33,7 @@ pub struct Executor {
     pub is_suspect: bool,
     /// An operator wants it empty.
     pub is_drained: bool,
-    /// It cannot reach an anchor or a store, while others can.
+    /// It cannot reach an anchor or a store, while others can, or its disk hangs.
     pub is_cut_off: bool,
     pub store: Reachability,
     pub metadata: Reachability,
@@ -229,6 +229,14 @@ impl Cluster {
             | Report::LongComputation(..) => {}
             Report::Prepared(incarnation, result) => {
                 self.handle_prepared(boot, incarnation, result)
+            }
+            Report::ReplicaStalled(incarnation) => {
+                let program = self.programs.get_mut(&incarnation.program);
+                let replica = program.and_then(|program| program.replica.as_mut());
+                replica
+                    .filter(|it| it.host == boot)
+                    .into_iter()
+                    .for_each(|it| it.has_stalled = true);
             }
             Report::Diverged(Incarnation { program, epoch }, text) => {
                 let name = self.programs.get(&program).map(|it| it.spec.name.clone());

@@ -164,7 +164,9 @@ impl Cluster {
     }
 
     pub(super) fn describe(&self, program: &Program) -> String {
-        let why = program.why_given_up(self.now).map(|why| format!("; {why}")).unwrap_or_default();
+        let stalled = self.why_stalled(program.spec.id).map(|why| format!("; it {why}"));
+        let given_up = program.why_given_up(self.now).map(|why| format!("; {why}"));
+        let why = stalled.or(given_up).unwrap_or_default();
         format!("`{}` is still {}{why}", program.spec.name, self.state(program))
     }
 

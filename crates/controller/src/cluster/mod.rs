@@ -42,6 +42,7 @@ mod saving;
 mod secrets;
 mod sessions;
 mod shedding;
+mod stalls;
 mod standbys;
 mod strain;
 #[cfg(test)]
@@ -264,6 +265,7 @@ pub struct Cluster {
     await_executors_until: Duration,
     /// Programs whose move awaits a `Prepared`.
     preparing: BTreeSet<ProgramId>,
+    stalls: BTreeMap<ProgramId, stalls::Stall>,
     waiters: BTreeMap<RequestId, Waiter>,
     /// Whether a waiter's goal may have been reached.
     progressed: bool,
@@ -334,6 +336,7 @@ impl Cluster {
             unassigned: BTreeMap::new(),
             await_executors_until: now,
             preparing: BTreeSet::new(),
+            stalls: BTreeMap::new(),
             waiters: BTreeMap::new(),
             progressed: false,
             store_written_at: Duration::ZERO,
@@ -440,6 +443,7 @@ impl Cluster {
         self.relay_retirements();
         self.assign_waiting_programs();
         self.time_out_moves();
+        self.race_stalled_restores();
         self.evacuate();
         self.shed_load();
         self.rebalance();

@@ -32,6 +32,7 @@ pub const BACK_OFF: Duration = Duration::from_secs(1);
 pub struct Replica {
     pub host: Boot,
     pub purpose: Purpose,
+    pub has_stalled: bool,
     rounds: u32,
     round_began_at: Duration,
     /// How long the round before this one took.
@@ -53,6 +54,8 @@ impl Replica {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Suspicion,
+    /// The owner's restore has [stalled](super::stalls).
+    Race,
     Move(Ending),
 }
 
@@ -71,8 +74,14 @@ impl PlacementFailure {
 
 impl Cluster {
     pub(super) fn build_replica(&mut self, id: ProgramId, host: Boot, purpose: Purpose) {
-        let replica =
-            Replica { host, purpose, rounds: 0, round_began_at: self.now, previous_round: None };
+        let replica = Replica {
+            host,
+            purpose,
+            has_stalled: false,
+            rounds: 0,
+            round_began_at: self.now,
+            previous_round: None,
+        };
         self.program(id).replica = Some(replica);
         self.executor(host).replicas.insert(id);
         self.begin_round(id);
@@ -126,6 +135,10 @@ impl Cluster {
                 } else {
                     self.begin_round(id);
                 }
+            }
+            (Ok(()), Purpose::Race) if self.preparing.remove(&id) => {
+                self.program(id).releasing.get_or_insert(Ending::Stalled);
+                self.order(owner, Order::Release(incarnation));
             }
             (Ok(()), _) => {}
         }

@@ -82,7 +82,11 @@ impl Cluster {
                 "unable to reach the metadata store, and so to restore programs",
             ),
             those(
-                |it| it.is_cut_off,
+                |it| it.vitals.disk_hangs,
+                "waiting for a disk that hangs: programs go elsewhere if they can; replace the disk",
+            ),
+            those(
+                |it| it.is_cut_off && !it.vitals.disk_hangs,
                 "unable to reach an anchor or a store that others can: check the network",
             ),
             those(Executor::is_overloaded, "overloaded: add executors, or stop programs"),
@@ -134,6 +138,7 @@ impl Cluster {
         let causes = [
             unassigned,
             self.compatibility_problem(),
+            self.stall_problem(),
             self.give_up_problem(),
             self.long_history_problem(),
             self.slow_replays(),

@@ -219,6 +219,7 @@ impl Cluster {
         let watermarks = executor.vitals.watermarks;
         count_down(&mut self.rack_loads, &rack);
         self.preparing.remove(&id);
+        self.stalls.remove(&id);
         self.settle_upgrade(id, owner);
         self.note_sleep(id, false);
 
@@ -287,10 +288,11 @@ impl Cluster {
         self.program(id).slow_replay = None;
         self.note_sleep(id, status == Status::Sleeping);
         match status {
-            Status::Restoring => self.program(id).activity = Activity::NotLive,
+            Status::Restoring => self.note_restoring(id, None),
+            Status::Stalled(waits_for) => self.note_restoring(id, Some(waits_for)),
             Status::SlowReplay(place) => {
-                let program = self.program(id);
-                (program.activity, program.slow_replay) = (Activity::NotLive, Some(place));
+                self.note_restoring(id, None);
+                self.program(id).slow_replay = Some(place);
             }
             Status::Running(recovery) => {
                 self.program(id).recovery = Some(recovery);
@@ -315,7 +317,13 @@ impl Cluster {
         }
     }
 
+    fn note_restoring(&mut self, id: ProgramId, waits_for: Option<String>) {
+        self.program(id).activity = Activity::NotLive;
+        self.note_stall(id, waits_for);
+    }
+
     fn went_live(&mut self, owner: Boot, id: ProgramId, activity: Activity) {
+        self.end_stall(id);
         if std::mem::replace(&mut self.program(id).activity, activity) == Activity::NotLive {
             self.record_recovered(owner, id);
             self.reviews.request(id);

@@ -117,7 +117,7 @@ impl Cluster {
 
     pub(super) fn state(&self, program: &Program) -> ProgramState {
         let is_moving = program.releasing.is_some()
-            || program.replica.as_ref().is_some_and(|it| it.purpose != Purpose::Suspicion);
+            || program.replica.as_ref().is_some_and(|it| matches!(it.purpose, Purpose::Move(_)));
         let owner = program.record.owner().map(|owner| &self.executors[&owner]);
         let ending = program.record.past.last().map(|last| last.ending);
         match program.saved.as_ref().and_then(|saved| saved.outcome.as_ref()) {

@@ -159,6 +159,8 @@ pub enum Ending {
     Failed,
     /// Its replay diverged.
     Diverged,
+    /// Its restore made no progress, and another executor's did.
+    Stalled,
 }
 
 impl fmt::Display for Ending {
@@ -168,6 +170,7 @@ impl fmt::Display for Ending {
             Self::Evacuated => "moved off an executor that had to be emptied",
             Self::Rebalanced => "moved to even out the load",
             Self::Shed => "moved off an executor that was short of memory or CPU",
+            Self::Stalled => "moved off an executor where its restore made no progress",
             Self::Upgraded => "upgraded",
             Self::GivenUp => "given up by its executor",
             Self::Lost(cause) => return write!(f, "lost its executor: {cause}"),

@@ -1,16 +1,17 @@
 //! The task that turns one incarnation's state machine, and does what it asks.
 
 use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use driftwood_image as image;
-use driftwood_protocol::Spec;
-use driftwood_protocol::control::{self, Assignment, Memory};
+use driftwood_protocol::control::{self, Assignment, Memory, Status};
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::upgrade::NotUpgraded;
+use driftwood_protocol::{Position, Spec};
 use driftwood_worker::{Anchors, Depth, Event};
 use futures::FutureExt;
 use tokio::runtime::Handle;
@@ -30,8 +31,9 @@ use crate::drafts::{Route, Senders};
 use crate::layers::Stored;
 use crate::link::Links;
 use crate::log::{Log, Output};
-use crate::mail::{Mail, Outbox, Urgency};
+use crate::mail::{Mail, News, Outbox, Urgency};
 use crate::platform::{Clock, Platform};
+use crate::progress::{PROBE_EVERY, Watch};
 use crate::restore::{Bequest, Preparation, Replica, RestoreError, Restorer, Trial};
 use crate::scheduled_worker::ScheduledWorker;
 
@@ -58,6 +60,13 @@ enum Done {
     Journaled(Box<Replica>),
 }
 
+/// A restore or a wake that is under way.
+struct Restore {
+    task: AbortOnDropHandle<Result<Replica, RestoreError>>,
+    watch: Watch,
+    probe: Pin<Box<Sleep>>,
+}
+
 pub struct Driver {
     incarnation: Incarnation,
     id: control::Incarnation,
@@ -68,11 +77,13 @@ pub struct Driver {
     /// Syncs that have ended, in order.
     synced: (mpsc::UnboundedSender<Input>, mpsc::UnboundedReceiver<Input>),
     preparation: Option<Preparation>,
-    restore: Option<AbortOnDropHandle<Result<Replica, RestoreError>>>,
+    restore: Option<Restore>,
     worker: Option<Box<ScheduledWorker>>,
     /// New code, while no job has it, and where to leave it in the end.
     successor: Option<Box<Trial>>,
     bequest: Option<Bequest>,
+    /// Whether new code may have records under the next epoch.
+    has_journaled_successor: bool,
     jobs: JoinSet<Done>,
     /// What has just been stored, until the incarnation has said what to do with it.
     stored: Option<Stored>,
@@ -108,6 +119,7 @@ impl Driver {
             worker: None,
             successor: None,
             bequest: None,
+            has_journaled_successor: false,
             jobs: JoinSet::new(),
             stored: None,
             evict_above_percent: limits.evict_above_percent,
@@ -119,6 +131,29 @@ impl Driver {
     }
 
     pub async fn run(mut self) {
+        if let Err(panic) = AssertUnwindSafe(self.run_until_ended()).catch_unwind().await {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref().copied()).unwrap_or_default();
+            self.give_up(format!("its task panicked: {text}"));
+        }
+    }
+
+    /// A bug that one program provokes must cost its neighbours nothing. Stopping is as safe as a crash,
+    /// so the program can go on elsewhere once all that it has appended is durable.
+    fn give_up(self, why: String) {
+        tracing::error!(why, "giving the program up");
+        let (id, ports, needs_seal) = (self.id, self.ports.clone(), self.has_journaled_successor);
+        drop(self);
+        let outbox = ports.outbox.clone();
+        if needs_seal {
+            return outbox.tell(News::Unaccounted);
+        }
+        let report =
+            move |at: Position| outbox.tell(News::Status(id, Status::GivenUp(at.next(), why)));
+        ports.log.when_synced(report, Urgency::AtOnce);
+    }
+
+    async fn run_until_ended(&mut self) {
         let mut now = self.ports.clock.uptime();
         while !self.incarnation.has_ended() {
             self.incarnation.set_standby(match &self.standby {
@@ -211,7 +246,18 @@ impl Driver {
     }
 
     fn poll_restore(&mut self, cx: &mut Context<'_>) -> Poll<Input> {
-        let built = ready!(self.restore.as_mut().map_or(Poll::Pending, |it| it.poll_unpin(cx)));
+        let Some(Restore { task, watch, probe }) = &mut self.restore else { return Poll::Pending };
+        let built = loop {
+            if let Poll::Ready(built) = task.poll_unpin(cx) {
+                break built;
+            }
+            ready!(probe.as_mut().poll(cx));
+            probe.set(sleep(PROBE_EVERY));
+            if let Some(status) = watch.handle_probe() {
+                tracing::warn!(?status, "the restore has stalled, or goes on after a stall");
+                self.ports.outbox.tell(News::Status(self.id, status));
+            }
+        };
         self.restore = None;
         // A bug that one program provokes must cost its neighbours nothing.
         let built = built.unwrap_or_else(|bug| Err(RestoreError::Host(bug.to_string())));
@@ -343,6 +389,7 @@ impl Driver {
                 self.spawn(async { Done::Trial(trial.take_over(legacy).await.map(Box::new)) });
             }
             (SuccessorAction::Journal, Some(trial)) => {
+                self.has_journaled_successor = true;
                 let id = control::Incarnation { epoch: self.id.epoch.next(), ..self.id };
                 self.spawn(async move {
                     Done::Journaled(Box::new(trial.journal(&ports.log, id).await))
@@ -356,6 +403,7 @@ impl Driver {
     fn start_restore(&mut self, source: Source) {
         let (restorer, spec) = (self.ports.restorer.clone(), self.spec.clone());
         let (preparation, log) = (self.preparation.take(), self.ports.log.clone());
+        let progress = preparation.as_ref().map(Preparation::progress).unwrap_or_default();
         let restore = async move {
             let restored = match source {
                 Source::Sleep(checkpoint) => restorer.wake(&spec, checkpoint).await,
@@ -377,8 +425,12 @@ impl Driver {
             }
             restored
         };
-        self.restore =
-            Some(AbortOnDropHandle::new(self.ports.jobs.spawn(restore.in_current_span())));
+        let task = self.ports.jobs.spawn(progress.track(restore).in_current_span());
+        self.restore = Some(Restore {
+            task: AbortOnDropHandle::new(task),
+            watch: Watch::new(progress),
+            probe: Box::pin(sleep(PROBE_EVERY)),
+        });
     }
 
     fn sync(&self, awaiting: Awaiting) {

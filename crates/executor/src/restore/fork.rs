@@ -15,6 +15,7 @@ use super::{Failed, Replica, RestoreError, Restorer};
 use crate::drafts::Draft;
 use crate::log::batch::Chunk;
 use crate::platform::Clock;
+use crate::progress::{Wait, waiting_for};
 
 /// How many of a failed program's last waits are tried. Each costs up to three restores.
 const WAITS_TRIED_MAX: usize = 32;
@@ -160,7 +161,7 @@ impl Restorer {
     async fn tail(&self, spec: &Spec, lineage: &Lineage) -> Result<Tail, Failed> {
         let (mut tail, mut stretches) =
             (Tail::new(), pin!(self.read(spec, lineage, Default::default())));
-        while let Some((span, stretch)) = stretches.next().await {
+        while let Some((span, stretch)) = waiting_for(Wait::Journal, stretches.next()).await {
             tail.extend(
                 stretch?.chunks.into_iter().map(|(position, chunk)| (span, position, chunk)),
             );

@@ -10,17 +10,19 @@ mod preparation;
 mod replica;
 mod trial;
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image::Layer;
-use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, micros};
+use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, Status, micros};
 use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
 use driftwood_worker::{Command, Depth, Event, Failure, FailureKind, Worker};
 use futures::{Stream, StreamExt, stream};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 pub use self::error::RestoreError;
 pub use self::preparation::{Bequest, Preparation};
@@ -33,6 +35,7 @@ use crate::log::batch::Chunk;
 use crate::log::tail::{ReadError, Stretch, Tails};
 use crate::mail::{News, Outbox};
 use crate::modules::Modules;
+use crate::progress::{PROBE_EVERY, Progress, Wait, Watch, waiting_for};
 use crate::scheduled_worker::ScheduledWorker;
 use crate::scheduler::{Scheduler, Work};
 
@@ -72,25 +75,48 @@ impl Restorer {
         assignment: Assignment,
         earlier: Option<Preparation>,
     ) -> Preparation {
-        Preparation::start(|hurry| async move {
-            let mut earlier = Preparation::finish(earlier).await;
-            // Only a planned move has a second round, and its user is not waiting yet.
-            if let Some(worker) = earlier.as_mut().and_then(|replica| replica.worker.as_mut()) {
-                let prefetch = async {
-                    while worker.prefetch(Depth::Memory) && worker.recv().await.is_ok() {}
-                };
-                hurry.run_until_cancelled(prefetch).await;
+        let progress = earlier.as_ref().map(Preparation::progress).unwrap_or_default();
+        Preparation::start(progress.clone(), |hurry| async move {
+            tokio::select! {
+                biased;
+                replica = self.build_round(&assignment, earlier, hurry) => replica,
+                never = self.report_stalls(assignment.incarnation(), progress) => match never {},
             }
-            let Assignment { spec, history, .. } = &assignment;
-            let built = self.build(spec, &history.latest, true, earlier).await;
-            // What is missing may have been deleted since the controller gave this replica up.
-            if let Err(RestoreError::Diverged { why, .. }) = &built {
-                self.outbox.report_revocation(spec, assignment.epoch, why);
-            }
-            let outcome = built.as_ref().map(drop).map_err(ToString::to_string);
-            self.outbox.report(Report::Prepared(assignment.incarnation(), outcome));
-            built.ok()
         })
+    }
+
+    async fn build_round(
+        &self,
+        assignment: &Assignment,
+        earlier: Option<Preparation>,
+        hurry: CancellationToken,
+    ) -> Option<Replica> {
+        let mut earlier = Preparation::finish(earlier).await;
+        // Only a planned move has a second round, and its user is not waiting yet.
+        if let Some(worker) = earlier.as_mut().and_then(|replica| replica.worker.as_mut()) {
+            let prefetch =
+                async { while worker.prefetch(Depth::Memory) && worker.recv().await.is_ok() {} };
+            waiting_for(Wait::Worker, hurry.run_until_cancelled(prefetch)).await;
+        }
+        let Assignment { spec, history, .. } = assignment;
+        let built = self.build(spec, &history.latest, true, earlier).await;
+        // What is missing may have been deleted since the controller gave this replica up.
+        if let Err(RestoreError::Diverged { why, .. }) = &built {
+            self.outbox.report_revocation(spec, assignment.epoch, why);
+        }
+        let outcome = built.as_ref().map(drop).map_err(ToString::to_string);
+        self.outbox.report(Report::Prepared(assignment.incarnation(), outcome));
+        built.ok()
+    }
+
+    async fn report_stalls(&self, replica: Incarnation, progress: Progress) -> Infallible {
+        let mut watch = Watch::new(progress);
+        loop {
+            sleep(PROBE_EVERY).await;
+            if let Some(Status::Stalled(_)) = watch.handle_probe() {
+                self.outbox.report(Report::ReplicaStalled(replica));
+            }
+        }
     }
 
     /// Rebuilds a program that has been assigned here.
@@ -180,7 +206,7 @@ impl Restorer {
         };
         let mut tail = pin!(self.read(spec, lineage, replica.cursor));
         let mut stopwatch = Stopwatch::start();
-        while let Some((span, stretch)) = tail.next().await {
+        while let Some((span, stretch)) = waiting_for(Wait::Journal, tail.next()).await {
             let Stretch { mut chunks, end, written_at } = stretch?;
             replica.restored.recovery.read_us += stopwatch.lap_us();
             // A checkpoint can fall between two chunks of one entry.
@@ -304,7 +330,7 @@ impl Restorer {
         let mut worker = Box::new(ScheduledWorker::new(worker, self.scheduler.clone()));
         worker.start(layers.iter().map(|layer| layer.source().clone()).collect(), spec.clone());
         loop {
-            match worker.recv().await? {
+            match waiting_for(Wait::Worker, worker.recv()).await? {
                 Event::Started => break,
                 Event::Failed(why) => {
                     return Err(failed(&why, "restoring the checkpoint", &replica));
@@ -345,7 +371,7 @@ impl Restorer {
         let mut batches = batches(chunks).into_iter();
         worker.send(Command::Replay(batches.next().unwrap_or_default()));
         loop {
-            match worker.recv().await? {
+            match waiting_for(Wait::Worker, worker.recv()).await? {
                 Event::Replayed => match batches.next() {
                     Some(batch) => worker.send(Command::Replay(batch)),
                     None => break,

@@ -5,11 +5,14 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::replica::Replica;
+use crate::progress::Progress;
 
 /// One round of it.
 pub struct Preparation {
     round: AbortOnDropHandle<Option<Replica>>,
     hurry: CancellationToken,
+    /// Shared with the rounds before, which it may wait for, and with the restore that takes it over.
+    progress: Progress,
 }
 
 /// Where an incarnation leaves the new code that has taken over from it.
@@ -29,23 +32,28 @@ impl std::fmt::Debug for Bequest {
 
 impl Preparation {
     /// Starts `round`, which is given a token that is cancelled once somebody is waiting for it.
-    pub(super) fn start<F>(round: impl FnOnce(CancellationToken) -> F) -> Self
+    pub(super) fn start<F>(progress: Progress, round: impl FnOnce(CancellationToken) -> F) -> Self
     where
         F: Future<Output = Option<Replica>> + Send + 'static,
     {
         let hurry = CancellationToken::new();
-        Self { round: AbortOnDropHandle::new(tokio::spawn(round(hurry.clone()))), hurry }
+        let round = tokio::spawn(progress.track(round(hurry.clone())));
+        Self { round: AbortOnDropHandle::new(round), hurry, progress }
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
     }
 
     /// One whose replica is new code, which the old code's incarnation will leave behind.
     pub fn for_successor() -> (Self, Bequest) {
         let (bequest, successor) = oneshot::channel();
-        (Self::start(|_| async { successor.await.ok() }), Bequest(bequest))
+        (Self::start(Progress::default(), |_| async { successor.await.ok() }), Bequest(bequest))
     }
 
     /// The replica, as soon as may be, if there is one and it went well.
     pub(super) async fn finish(preparation: Option<Self>) -> Option<Replica> {
-        let Self { round, hurry } = preparation?;
+        let Self { round, hurry, .. } = preparation?;
         hurry.cancel();
         round.await.ok()?
     }

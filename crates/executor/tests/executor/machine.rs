@@ -3,12 +3,14 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use driftwood_executor::Platform;
 use driftwood_net::{Listener, Network, Pipes, Socket};
-use driftwood_runtime::{Engine, World};
+use driftwood_runtime::{Artifact, Engine, World};
+use driftwood_worker::{Command, Connection, Event, InProcess, Launcher, Sample, Template};
 use parking_lot::Mutex;
 use tokio::io::{copy_bidirectional, duplex, join};
 use tokio::task::JoinSet;
@@ -105,5 +107,46 @@ impl Network for Cables {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         self.pipes.listen(address).await
+    }
+}
+
+/// Workers whose next event makes the task that reads it panic, once the flag is set.
+pub struct Treacherous<T>(pub T, pub Arc<AtomicBool>);
+
+#[async_trait]
+impl Launcher for Treacherous<InProcess> {
+    async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>> {
+        Ok(Arc::new(Treacherous(self.0.load(artifact).await?, self.1.clone())))
+    }
+}
+
+impl Template for Treacherous<Arc<dyn Template>> {
+    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
+        Ok(Box::new(Treacherous(self.0.start(memory_bytes)?, self.1.clone())))
+    }
+
+    fn is_usable(&self) -> bool {
+        true
+    }
+}
+
+impl Connection for Treacherous<Box<dyn Connection>> {
+    fn push(&mut self, command: Command) {
+        self.0.push(command);
+    }
+
+    fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
+        self.0.poll_event(cx).map_ok(|event| {
+            assert!(!self.1.swap(false, Ordering::Relaxed), "a bug");
+            event
+        })
+    }
+
+    fn sample(&self) -> Option<Sample> {
+        self.0.sample()
+    }
+
+    fn kill(&self) {
+        self.0.kill();
     }
 }

@@ -6,4 +6,5 @@ mod machine;
 mod moves;
 mod rig;
 mod sleep;
+mod stalls;
 mod trouble;

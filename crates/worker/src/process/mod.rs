@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 
 pub use self::serve::serve;
 pub use self::world::SystemWorld;
+use crate::watchdog::{PROBE_EVERY, Watchdog};
 use crate::{Command, Connection, Event, Launcher, Sample, Template};
 
 /// A chunk holds about half a megabyte at most, and layers travel as files.
@@ -55,8 +56,10 @@ impl Launcher for Processes {
         let dir = self.dir.clone();
         let file = tokio::task::spawn_blocking(move || private_copy(artifact.bytes(), &dir));
         let load = Load { artifact: Arc::new(file.await??), room_bytes: self.room_bytes };
+        let mut watchdog = Watchdog::default();
+        let why_stuck = |sample| watchdog.handle_probe(sample);
         let (zygote, loaded): (_, Result<(), String>) =
-            Zygote::spawn((self.command)(), &load).await?;
+            Zygote::spawn((self.command)(), &load, PROBE_EVERY, why_stuck).await?;
         loaded.map_err(io::Error::other)?;
         Ok(Arc::new(Loaded(zygote, self.runtime.clone())))
     }

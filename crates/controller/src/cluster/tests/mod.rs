@@ -18,6 +18,7 @@ mod node;
 mod secrets;
 mod shedding;
 mod sizes;
+mod stalls;
 mod status;
 mod succession;
 mod world;

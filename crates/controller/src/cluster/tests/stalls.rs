@@ -1,0 +1,85 @@
+use driftwood_protocol::control::{Order, Report, Status};
+
+use super::world::*;
+use crate::view::ProgramState;
+
+/// Has the owner of `p0` say this of it, and returns that owner.
+fn say(world: &mut World, status: Status) -> String {
+    let (id, owner) = (world.incarnation("p0"), world.owner("p0"));
+    world.node(&owner).programs.insert(id, status.clone());
+    world.report(&owner, Report::Status(id, status));
+    owner
+}
+
+fn stall(world: &mut World) -> String {
+    say(world, Status::Stalled("a pigeon".into()))
+}
+
+#[test]
+fn a_stalled_restore_is_a_problem_and_goes_to_an_executor_that_can_finish_it() {
+    let mut world = World::with_programs(3, 3, 1);
+    let standby = world.inspect("p0").standby.unwrap();
+    world.node(&standby).never_finishes_replicas = true;
+    let owner = stall(&mut world);
+    world.pass(secs(1));
+    assert!(
+        world.has_problem(&format!("p0 makes no progress on {owner}, where it waits for a pigeon"))
+    );
+
+    // A rival that makes progress gets its time.
+    world.pass(secs(40));
+    assert_eq!(world.owner("p0"), owner);
+    world.report(&standby, Report::ReplicaStalled(world.incarnation("p0")));
+    world.pass(secs(2));
+    assert!(![owner, standby].contains(&world.owner("p0")));
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+}
+
+#[test]
+fn a_restore_that_would_stall_anywhere_is_never_begun_again_and_its_rivals_ever_more_rarely() {
+    for fails in [false, true] {
+        let mut world = World::with_programs(3, 3, 1);
+        for node in world.nodes.values_mut() {
+            (node.fails_replicas, node.never_finishes_replicas) = (fails, !fails);
+        }
+        let incarnation = world.incarnation("p0");
+        stall(&mut world);
+        for _ in 0..600 {
+            world.pass(secs(1));
+            for host in ["e0", "e1", "e2"] {
+                world.report(host, Report::ReplicaStalled(incarnation));
+            }
+        }
+        let orders = world.nodes.values().flat_map(|node| &node.received);
+        let races = orders.filter(|order| matches!(order, Order::Prepare(_))).count();
+        assert!((4..30).contains(&races), "{races} races");
+
+        say(&mut world, Status::Running(Default::default()));
+        world.pass(secs(1));
+        assert_eq!(world.incarnation("p0"), incarnation);
+        assert!(world.nodes.values().all(|node| node.replicas.is_empty()));
+        assert_eq!(world.cluster.status().problems, [""; 0]);
+    }
+}
+
+#[test]
+fn an_overloaded_executor_races_only_once_the_stall_has_gone_on_and_so_does_the_next_leader() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.nodes.values_mut().for_each(|node| node.vitals.overloaded = true);
+    let owner = stall(&mut world);
+    world.elect();
+    world.pass(secs(7));
+    assert_eq!(world.owner("p0"), owner);
+    world.pass(secs(2));
+    assert_ne!(world.owner("p0"), owner);
+    assert_eq!(world.state("p0"), ProgramState::Running);
+}
+
+#[test]
+fn an_executor_whose_disk_hangs_is_a_problem_and_is_emptied() {
+    let mut world = World::with_programs(2, 2, 4);
+    world.node("e0").vitals.disk_hangs = true;
+    world.pass(secs(2));
+    assert_eq!(world.load("e1"), 4);
+    assert!(world.has_problem("e0 is waiting for a disk that hangs"));
+}

@@ -1,0 +1,70 @@
+//! Restores, wakes and tasks that stop making progress.
+
+use std::process::Command;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use driftwood_protocol::control::{Order, Report, Status};
+use driftwood_runtime::{Engine, Files, prepare};
+use driftwood_worker::{Launcher, Processes};
+use tokio::time::timeout;
+
+use crate::rig::{MINUTE, Rig};
+
+#[tokio::test(start_paused = true)]
+async fn a_wake_or_a_restore_that_stalls_says_what_it_waits_for_and_can_be_taken_back() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'a').await;
+    // Its fallback is its very start, which would need no store.
+    rig.until(|report| matches!(report, Report::DropFallback(_))).await;
+    rig.cache.retain("programs", |_| false);
+    rig.objects.config_mut(|it| it.wait_get_per_call = 1_000 * MINUTE);
+    let stalled = Status::Stalled("the checkpoint store".into());
+
+    user.say(b'z').await;
+    rig.until_status(|status| *status == stalled).await;
+    rig.release().await;
+
+    // As in a failover, this restore begins before the program is assigned.
+    rig.order(Order::Prepare(rig.program.clone()));
+    rig.until(|report| matches!(report, Report::ReplicaStalled(_))).await;
+    rig.assign();
+    rig.until_status(|status| *status == stalled).await;
+    rig.release().await;
+
+    rig.objects.config_mut(|it| it.wait_get_per_call = Duration::ZERO);
+    rig.assign();
+    assert_eq!(rig.during(user.hear()).await, b'z');
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_whose_task_panics_is_given_up_and_goes_on_with_nothing_lost() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    assert_eq!(user.ask(b'a').await, b'a');
+    rig.panics.store(true, Ordering::Relaxed);
+    user.say(b'z').await;
+    rig.until_status(|it| matches!(it, Status::GivenUp(_, why) if why.contains("a bug"))).await;
+
+    rig.assign();
+    let is_over =
+        |it: &Report| matches!(it, Report::Diverged(..) | Report::Status(_, Status::Running(_)));
+    assert!(matches!(rig.until(is_over).await, Report::Status(..)));
+    assert_eq!(rig.during(user.hear()).await, b'z');
+}
+
+#[tokio::test]
+async fn a_zygote_that_is_stopped_as_it_starts_is_not_waited_for() {
+    let (engine, dir) = (Engine::new(), tempfile::tempdir().unwrap());
+    let wasm = wat::parse_str(include_str!("guest.wat")).unwrap();
+    let code = engine.compile(&prepare(&wasm, &Files::default()).unwrap()).unwrap();
+    let command = Box::new(|| {
+        let mut command = Command::new("sh");
+        command.args(["-c", "kill -STOP $$"]);
+        command
+    });
+    let runtime = tokio::runtime::Handle::current();
+    let launcher = Processes { command, dir: dir.path().into(), room_bytes: 0, runtime };
+    let loaded = timeout(MINUTE, launcher.load(engine.verify(code.into()).unwrap())).await;
+    let error = loaded.expect("it is still waited for").err().expect("it has not loaded");
+    assert!(error.to_string().contains("its zygote was killed"), "{error}");
+}
