@@ -33,6 +33,8 @@ pub enum Fault {
     Slow,
     /// A machine loses up to a tenth of its packets.
     PacketLoss,
+    /// Some paths lose every large packet, each one way or both, as with a wrong MTU.
+    LargePacketLoss,
     /// No UDP gets through anywhere.
     UdpBlocked,
     /// Some of a machine's connections within the cluster are reset.
@@ -53,6 +55,8 @@ pub enum Fault {
     Flakiness,
     /// An executor's, a bookie's or the object store's disk takes up to seconds for each request.
     SlowDisk,
+    /// An executor's disk answers nothing.
+    HungDisk,
     /// The store corrupts or loses an object, of which an executor has a good copy.
     ObjectCorruption,
     /// It loses all such objects at once.
@@ -71,7 +75,10 @@ use Fault::*;
 /// The faults that hit one node with no warning.
 pub const SUDDEN: [Fault; 6] = [CutFromControllers, Kill, PowerCut, Pause, Isolate, Partition];
 /// Those that the cluster must survive, however long they last.
-pub const SURVIVABLE: [Fault; 9] = [
+pub const SURVIVABLE: [Fault; 12] = [
+    CutFromMetadata,
+    LargePacketLoss,
+    HungDisk,
     CutFromExecutors,
     CutFromStore,
     CutFromControllers,
@@ -82,7 +89,10 @@ pub const SURVIVABLE: [Fault; 9] = [
     Partition,
     RackLoss,
 ];
-pub const ALL: [Fault; 27] = [
+pub const ALL: [Fault; 30] = [
+    CutFromMetadata,
+    LargePacketLoss,
+    HungDisk,
     WorkerLoss,
     CutFromExecutors,
     CutFromStore,
@@ -130,6 +140,7 @@ impl Fault {
             DelayLink => "fault: link held up",
             Slow => "fault: slow network",
             PacketLoss => "fault: packet loss",
+            LargePacketLoss => "fault: loss of large packets",
             UdpBlocked => "fault: no UDP",
             ResetConnections => "fault: reset connections",
             ClockJump => "fault: clock jump",
@@ -140,6 +151,7 @@ impl Fault {
             Outage => "fault: store outage",
             Flakiness => "fault: flaky store",
             SlowDisk => "fault: slow disk",
+            HungDisk => "fault: hung disk",
             ObjectCorruption => "fault: corrupt or lost object",
             StoreLoss => "fault: emptied store",
             WorkerLoss => "fault: killed or stopped workers",

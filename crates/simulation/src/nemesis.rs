@@ -115,6 +115,7 @@ impl Nemesis {
                 self.note(host, Impairment::Slow, until);
                 net::lose_packets(host, chance::pick(&[10, 30, 100]), until);
             }
+            LargePacketLoss => self.lose_large_packets(until),
             UdpBlocked => datagrams::drop_all(until),
             ResetConnections => {
                 self.note(host, Impairment::Unreliable, now());
@@ -142,6 +143,11 @@ impl Nemesis {
                 service.make_flaky(until);
             }
             SlowDisk => self.slow_disk(until),
+            HungDisk => {
+                let executor = self.any(Host::Executor);
+                self.note(executor, Impairment::Unreliable, until);
+                cluster.cache_disk(executor).slowness.hang(until);
+            }
             ObjectCorruption => cluster.damage_object(),
             StoreLoss => cluster.empty_store(),
             CacheCorruption => cluster.damage_cache(self.any(Host::Executor)),
@@ -185,6 +191,27 @@ impl Nemesis {
     fn delay_link(&self, length: Duration) {
         let [executor, anchor] = [Host::Executor, Host::Anchor].map(|role| self.any(role));
         self.block(executor, anchor, [true, false], length);
+    }
+
+    /// Between one executor and one anchor, between the leader and every executor, or anywhere.
+    fn lose_large_packets(&self, until: Duration) {
+        let (host, others) = match (chance::within(0..3), self.cluster.leaders().first()) {
+            (0, _) => (self.any(Host::Executor), vec![self.any(Host::Anchor)]),
+            (1, Some((leader, _))) => (*leader, self.cluster.all(Host::Executor)),
+            _ => {
+                let (host, hosts) = (self.victim(), self.cluster.hosts.iter().copied());
+                (host, hosts.filter(|it| *it != host && chance::one_in(2)).collect())
+            }
+        };
+        let (bytes_max, ways) = (chance::pick(&[100, 600, 1_400]), chance::within(0..3));
+        for other in others {
+            for (way, (from, to)) in (1..).zip([(host, other), (other, host)]) {
+                if ways != way {
+                    net::limit_packets(from, to, bytes_max, until);
+                }
+            }
+            self.note(host, Impairment::CutOffFrom(other), until);
+        }
     }
 
     fn slow_down(&self, host: Host, length: Duration) {

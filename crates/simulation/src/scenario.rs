@@ -75,7 +75,7 @@ impl FromStr for Scenario {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let rare = [Fault::CutFromMetadata, Fault::BadWrites, Fault::EarlyCorruption];
+        let rare = [Fault::BadWrites, Fault::EarlyCorruption];
         let of_faults = faults::ALL.into_iter().chain(rare).flat_map(|it| {
             [Self::RandomOf(it), Self::Sustained(it), Self::RandomDuringSustained(it)]
         });
@@ -103,7 +103,7 @@ pub async fn play(scenario: Option<Scenario>) {
     // blocked on a user there would stall its others, as it would without us.
     let may_block = !matches!(
         scenario,
-        Scenario::Sustained(Fault::CutFromExecutors | Fault::Partition)
+        Scenario::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
             | Scenario::RandomDuringSustained(_)
     );
     let may_block = may_block && (scenario != Scenario::Changes || chance::one_in(3));

@@ -47,7 +47,7 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 29, "some kind of fault never struck: {tally:#?}");
+    assert_eq!(faults, 32, "some kind of fault never struck: {tally:#?}");
     for rarity in [
         "effects sent again",
         "objects restored",
@@ -147,6 +147,16 @@ fn programs_leave_an_executor_that_reaches_all_but_the_store() {
 #[test]
 fn programs_that_fail_over_to_an_executor_without_the_metadata_store_go_on_elsewhere() {
     assert_survived(Scenario::RandomDuringSustained(Fault::CutFromMetadata), 0..60);
+}
+
+#[test]
+fn a_path_that_passes_only_small_packets_is_worked_around_like_one_that_is_cut() {
+    assert_survived(Scenario::Sustained(Fault::LargePacketLoss), 0..30);
+}
+
+#[test]
+fn programs_leave_an_executor_whose_disk_hangs() {
+    assert_survived(Scenario::Sustained(Fault::HungDisk), 0..20);
 }
 
 #[test]

@@ -17,6 +17,11 @@ impl Slowness {
         self.begin_with(0..chance::pick(&[50, 500, 3_000]), until);
     }
 
+    /// Holds every request up until then.
+    pub fn hang(&self, until: Duration) {
+        self.begin_with(3_600_000..3_600_001, until);
+    }
+
     pub fn begin_with(&self, delay_ms: Range<u64>, until: Duration) {
         *self.0.lock() = (until, delay_ms);
     }

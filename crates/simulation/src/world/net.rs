@@ -27,6 +27,8 @@ const RETRANSMISSIONS_MAX: u32 = 5;
 struct NetworkState {
     usual_latency_ms: u64,
     blocked_until: BTreeMap<(Host, Host), Duration>,
+    /// The largest write that gets through, and until when.
+    packet_limits: BTreeMap<(Host, Host), (usize, Duration)>,
     silent_until: BTreeMap<Host, Duration>,
     /// The most that is added to a packet's delay, and until when.
     slowness: BTreeMap<Host, (Duration, Duration)>,
@@ -93,7 +95,13 @@ pub fn arrival(from: Host, to: Host) -> Duration {
     })
 }
 
-/// When a datagram does, if ever.
+/// The earliest that a write of so many bytes can get there.
+pub(super) fn held_until(from: Host, to: Host, bytes: usize) -> Duration {
+    let limit = NETWORK.with_borrow(|network| network.packet_limits.get(&(from, to)).copied());
+    limit.filter(|(bytes_max, _)| bytes > *bytes_max).map(|(_, until)| until).unwrap_or_default()
+}
+
+/// When a datagram arrives, if ever.
 pub(super) fn datagram_arrival(from: Host, to: Host) -> Option<Duration> {
     NETWORK.with_borrow(|network| {
         let is_lost = network.obstacle(from, to).is_some() || network.loses_packet(from, to);
@@ -106,6 +114,11 @@ pub fn block(from: Host, to: Host, until: Duration) {
     NETWORK.with_borrow_mut(|network| {
         prolong(network.blocked_until.entry((from, to)).or_default(), until)
     });
+}
+
+/// Holds up each larger write from `from` to `to`, and all that follows it on its connection.
+pub fn limit_packets(from: Host, to: Host, bytes_max: usize, until: Duration) {
+    NETWORK.with_borrow_mut(|network| network.packet_limits.insert((from, to), (bytes_max, until)));
 }
 
 /// Holds up everything to and from `host`.

@@ -58,7 +58,7 @@ impl Pipe {
             count = chance::within(1..count);
         }
         verdict::trace(&bytes[..count]);
-        let arrival = self.dispatch(&mut state);
+        let arrival = self.dispatch(&mut state, count);
         state.segments.push_back((arrival, Bytes::copy_from_slice(&bytes[..count])));
         state.buffered_bytes += count;
         Poll::Ready(count)
@@ -94,7 +94,7 @@ impl Pipe {
     pub fn end(&self, end: End) {
         let mut state = self.state.lock();
         if state.end.is_none() {
-            state.end = Some((self.dispatch(&mut state), end));
+            state.end = Some((self.dispatch(&mut state, 0), end));
         }
     }
 
@@ -126,8 +126,10 @@ impl Pipe {
     }
 
     /// Picks the time at which the next thing arrives, and wakes the reader then.
-    fn dispatch(&self, state: &mut State) -> Duration {
-        let arrival = net::arrival(self.from.host, self.to.host).max(state.last_arrival);
+    fn dispatch(&self, state: &mut State, bytes: usize) -> Duration {
+        let (from, to) = (self.from.host, self.to.host);
+        let earliest = net::held_until(from, to, bytes).max(state.last_arrival);
+        let arrival = net::arrival(from, to).max(earliest);
         if std::mem::replace(&mut state.last_arrival, arrival) != arrival {
             let pipe = self.clone();
             at(arrival, move || {
