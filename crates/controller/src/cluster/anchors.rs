@@ -79,7 +79,10 @@ impl Cluster {
             AnchorReport::Vitals { connections, draining } => {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);
             }
-            AnchorReport::Inquire(programs) => self.handle_inquiry(session, &programs),
+            AnchorReport::Inquire(programs) => {
+                self.note_inquiry(boot, &programs);
+                self.handle_inquiry(session, &programs);
+            }
             AnchorReport::Child(request) => self.handle_child_request(session, request),
         }
     }

@@ -1,16 +1,32 @@
 //! Finds executors that lack the checkpoint store, the metadata store or an anchor, while others have
 //! it, or whose own disk hangs. They have not failed, so their programs leave by planned moves.
+//!
+//! If most executors lack an anchor, the fault is more likely that anchor's, and the few that reach it
+//! could not hold every program. Then only the programs that it is waiting for move.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use driftwood_protocol::Boot;
 use driftwood_protocol::control::Vitals;
 use driftwood_protocol::timeouts::{LAG_MAX, TICK};
+use driftwood_protocol::{Boot, ProgramId};
 
+use super::evacuation::MOVES_PER_DESTINATION_MAX;
+use super::executors::Executor;
+use super::moves::Purpose;
+use super::strain::SHED_PERCENT;
 use super::{Cluster, consecutive_ticks};
+use crate::view::Ending;
 
 /// Executors hear of a store's outage up to this long apart.
 const OUTAGE_SKEW: Duration = Duration::from_secs(1);
+/// An anchor asks twice a second about the programs that it waits for, but about all that it knows
+/// when it connects. So it must have asked for this long, with no longer gap.
+const INQUIRIES_SPAN: Duration = Duration::from_millis(1_200);
+
+/// When an anchor first and last asked about a program whose owner does not reach it.
+pub type Inquiries = Range<Duration>;
 
 /// Whether one executor can reach one store.
 #[derive(Default)]
@@ -65,15 +81,69 @@ impl Cluster {
         if few_lack_store {
             self.try_store();
         }
+        let badly_connected = self.badly_connected_anchors();
         for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
             executor.store.handle_tick(few_lack_store.then_some(self.store_written_at));
             executor.metadata.handle_tick(few_lack_metadata.then_some(self.unsaved.committed_at));
             executor.is_cut_off = executor.store.is_cut() || executor.metadata.is_cut();
             executor.is_cut_off |= executor.vitals.disk_hangs;
-            executor.is_cut_off |= executor.vitals.unreachable.iter().any(|(anchor, &for_ms)| {
+            let unreachable = executor.vitals.unreachable.iter().filter(|(anchor, for_ms)| {
                 let reached = self.anchors.get(anchor).map_or(0, |anchor| anchor.reached_ticks);
-                Duration::from_millis(for_ms).min(TICK * reached) > LAG_MAX
+                Duration::from_millis(**for_ms).min(TICK * reached) > LAG_MAX
             });
+            executor.lacked_anchors = unreachable.map(|(&anchor, _)| anchor).collect();
+            executor.is_cut_off |= !executor.lacked_anchors.is_subset(&badly_connected);
         }
+    }
+
+    /// The anchors that most executors lack, and that can tell us which programs they wait for.
+    fn badly_connected_anchors(&self) -> BTreeSet<Boot> {
+        let anchors = self.anchors.keys().copied().filter(|anchor| {
+            let lacks = |it: &&Executor| it.vitals.unreachable.contains_key(anchor);
+            self.executors.values().filter(lacks).count() * 2 > self.executors.len()
+                && self.since(self.detector.heard_at(*anchor)) < LAG_MAX
+        });
+        anchors.collect()
+    }
+
+    pub(super) fn note_inquiry(&mut self, anchor: Boot, programs: &[ProgramId]) {
+        for &id in programs {
+            let owner = self.programs.get(&id).and_then(|program| program.record.owner());
+            if owner.is_some_and(|it| self.executors[&it].vitals.unreachable.contains_key(&anchor))
+            {
+                self.stranded.entry((id, anchor)).or_insert(self.now..self.now).end = self.now;
+            }
+        }
+    }
+
+    pub(super) fn move_stranded_programs(&mut self) {
+        self.stranded.retain(|_, asked| self.now <= asked.end + INQUIRIES_SPAN);
+        let due =
+            self.stranded.iter().filter(|(_, asked)| asked.end >= asked.start + INQUIRIES_SPAN);
+        for (id, anchor) in Vec::from_iter(due.map(|(key, _)| *key)) {
+            if let Some(to) = self.destination_with(anchor, id) {
+                self.build_replica(id, to, Purpose::Move(Ending::Evacuated));
+            }
+        }
+    }
+
+    /// It must lack no anchor that the owner has, or the program might have to move straight back.
+    fn destination_with(&self, anchor: Boot, id: ProgramId) -> Option<Boot> {
+        let program = self.programs.get(&id)?;
+        let owner = &self.executors[&program.record.owner()?];
+        if !owner.lacked_anchors.contains(&anchor) || !owner.is_healthy() || !self.may_move_now(id)
+        {
+            return None;
+        }
+        let avoid = program.placement_failure.as_ref().map(|failure| failure.executor);
+        self.best_executor(&program.spec.module, avoid, |boot, it| {
+            it.replicas.len() < MOVES_PER_DESTINATION_MAX
+                && it.is_eligible()
+                && it.can_restore()
+                && it.reaches(anchor)
+                && it.lacked_anchors.is_subset(&owner.lacked_anchors)
+                && it.memory_percent_with(0) < SHED_PERCENT
+                && !program.is_refused_by(boot)
+        })
     }
 }

@@ -143,7 +143,8 @@ impl Cluster {
         self.rebalancer.next_at = self.now + REBALANCE_EVERY;
         let eligible = self.executors.iter().filter(|(_, it)| {
             // One that has had to shed load has fewer programs than others for a reason.
-            it.is_eligible() && !it.is_cut_off && !it.strain.is_recent(self.now)
+            let is_connected = !it.is_cut_off && it.lacked_anchors.is_empty();
+            it.is_eligible() && is_connected && !it.strain.is_recent(self.now)
         });
         let mut loads: Vec<_> = eligible.map(|(&boot, it)| (it.load(), boot)).collect();
         loads.sort_unstable();

@@ -35,6 +35,8 @@ pub struct Executor {
     pub is_drained: bool,
     /// It cannot reach an anchor or a store, while others can, or its disk hangs.
     pub is_cut_off: bool,
+    /// The anchors that it has long been unable to reach, while some other executor can.
+    pub lacked_anchors: BTreeSet<Boot>,
     pub store: Reachability,
     pub metadata: Reachability,
     pub strain: Strain,
@@ -84,6 +86,7 @@ impl Executor {
             is_suspect: false,
             is_drained: false,
             is_cut_off: false,
+            lacked_anchors: BTreeSet::new(),
             store: Reachability::default(),
             metadata: Reachability::default(),
             strain: Strain::default(),

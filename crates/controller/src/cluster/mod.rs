@@ -265,6 +265,8 @@ pub struct Cluster {
     await_executors_until: Duration,
     /// Programs whose move awaits a `Prepared`.
     preparing: BTreeSet<ProgramId>,
+    /// Programs that an anchor asks about, while their owners do not reach it.
+    stranded: BTreeMap<(ProgramId, Boot), cut_off::Inquiries>,
     stalls: BTreeMap<ProgramId, stalls::Stall>,
     waiters: BTreeMap<RequestId, Waiter>,
     /// Whether a waiter's goal may have been reached.
@@ -336,6 +338,7 @@ impl Cluster {
             unassigned: BTreeMap::new(),
             await_executors_until: now,
             preparing: BTreeSet::new(),
+            stranded: BTreeMap::new(),
             stalls: BTreeMap::new(),
             waiters: BTreeMap::new(),
             progressed: false,
@@ -444,6 +447,7 @@ impl Cluster {
         self.assign_waiting_programs();
         self.time_out_moves();
         self.race_stalled_restores();
+        self.move_stranded_programs();
         self.evacuate();
         self.shed_load();
         self.rebalance();

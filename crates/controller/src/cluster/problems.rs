@@ -86,7 +86,7 @@ impl Cluster {
                 "waiting for a disk that hangs: programs go elsewhere if they can; replace the disk",
             ),
             those(
-                |it| it.is_cut_off && !it.vitals.disk_hangs,
+                |it| it.is_cut_off && !it.vitals.disk_hangs || !it.lacked_anchors.is_empty(),
                 "unable to reach an anchor or a store that others can: check the network",
             ),
             those(Executor::is_overloaded, "overloaded: add executors, or stop programs"),
