@@ -30,6 +30,9 @@ use crate::{Disk, Error, Store};
 const CHECKSUM_BYTES: usize = 8;
 /// Bounds how much has been downloaded but is not yet on the disk.
 const DOWNLOADS_MAX: usize = 2;
+/// The same for objects that are offered. One that is larger still may wait alone.
+const OFFERED_BYTES_MAX: u32 = 64 << 20;
+const WARM_AGAIN_AFTER: Duration = Duration::from_secs(20);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// No small read from a working disk takes these ten seconds.
 const UNANSWERED_PROBES_MAX: u32 = 10;
@@ -83,6 +86,7 @@ struct Local {
     /// Keys being written or downloaded.
     busy: Mutex<BTreeMap<String, Weak<KeyLock<()>>>>,
     downloads: Semaphore,
+    offered_bytes: Arc<Semaphore>,
     /// Those that are short on any working disk.
     calls: Calls,
     hangs: AtomicBool,
@@ -103,6 +107,7 @@ impl Cache {
             discarded: Mutex::default(),
             busy: Mutex::default(),
             downloads: Semaphore::new(DOWNLOADS_MAX),
+            offered_bytes: Arc::new(Semaphore::new(OFFERED_BYTES_MAX as usize)),
             calls: Calls::default(),
             hangs: AtomicBool::new(false),
         };
@@ -245,6 +250,25 @@ impl Cache {
         let Some(local) = &self.local else { return };
         let key_lock = local.lock_key(key).await;
         local.on_disk(key, move |local, key| local.write(key, object, trust, key_lock)).await;
+    }
+
+    /// Puts on disk, in the background, a verified object that the store has. If much is waiting for the
+    /// disk already, it is let go, and [warmed](Self::warm) in its turn. Readers would otherwise wait
+    /// behind all those writes, and memory would hold them.
+    pub fn offer(&self, key: String, object: Bytes, is_sound: fn(Bytes) -> bool) {
+        let (Some(local), cache) = (&self.local, self.clone()) else { return };
+        let bytes = u32::try_from(object.len()).unwrap_or(u32::MAX).min(OFFERED_BYTES_MAX);
+        match local.offered_bytes.clone().try_acquire_many_owned(bytes) {
+            Ok(room) => tokio::spawn(async move {
+                cache.insert(&key, object, Trust::Verified).await;
+                drop(room);
+            }),
+            Err(_) => tokio::spawn(async move {
+                while let Err(Error::Unavailable(_)) = cache.warm(&key, is_sound).await {
+                    tokio::time::sleep(WARM_AGAIN_AFTER).await;
+                }
+            }),
+        };
     }
 
     /// Stops treating the copies under `prefix` as [`Trust::Verified`].

@@ -121,8 +121,7 @@ impl Layers {
             let key = layer.key(program);
             if let (Some(object), false) = (fetched.source().in_memory(), self.cache.contains(&key))
             {
-                let (cache, object) = (self.cache.clone(), object.clone());
-                tokio::spawn(async move { cache.insert(&key, object, Trust::Verified).await });
+                self.cache.offer(key, object.clone(), |object| image::Layer::open(object).is_ok());
             }
         }
     }
