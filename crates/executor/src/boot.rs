@@ -200,6 +200,7 @@ impl Node {
                 due = ticks.tick() => {
                     let mut fresh = vitals.lock().clone();
                     let late = due.elapsed() + supervisor.handle_tick(&mut fresh);
+                    let late = if supervisor.is_crowded() { Duration::MAX } else { late };
                     lag = (lag * 3 + late.min(OVERLOADED_LAG * 2)) / 4;
                     fresh.overloaded = lag >= OVERLOADED_LAG || platform.is_short_of_memory();
                     (fresh.lag_us, fresh.steal_percent) = (micros(lag), platform.steal_percent());

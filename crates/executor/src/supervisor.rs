@@ -32,6 +32,8 @@ pub const TICK: Duration = Duration::from_millis(250);
 const PRELOAD_EVERY: Duration = Duration::from_secs(10);
 /// As many as the controller moves off an executor at a time.
 const LARGEST_MAX: usize = 8;
+/// A few guests may be starved by something else on the machine. So many are starving each other.
+const STARVED_MIN: usize = 16;
 /// Beyond this, the oldest programs go: they are the likeliest to have been removed long ago.
 const FORGOTTEN_MAX: usize = 1 << 20;
 
@@ -199,6 +201,12 @@ impl Supervisor {
         vitals.largest =
             if vitals.memory.percent_with(0) > 50 { self.largest() } else { Vec::new() };
         answer_delay / u32::try_from(answers).unwrap_or(u32::MAX).max(1)
+    }
+
+    /// Whether the guests that compute are too many for the cores, as of the last tick. Nothing else need
+    /// be late for that, since the executor and the guests that answer quickly go ahead of them.
+    pub fn is_crowded(&self) -> bool {
+        self.slots.values().filter(|slot| slot.counted.is_starved).count() >= STARVED_MIN
     }
 
     fn largest(&self) -> Vec<(ProgramId, u64)> {

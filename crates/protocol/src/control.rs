@@ -398,7 +398,8 @@ pub struct Vitals {
     pub controllers: usize,
     /// Whether it is too busy or too full for new programs. Failovers may still come.
     pub overloaded: bool,
-    /// How late its own tasks and its workers have lately got their turns on a core, on average.
+    /// How late its own tasks and its workers have lately got their turns on a core, on average. Many
+    /// guests that compute and get hardly any CPU time count as very late.
     pub lag_us: u64,
     /// How much of its cores' time the hypervisor has lately given to others.
     pub steal_percent: u64,

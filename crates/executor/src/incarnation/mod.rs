@@ -15,6 +15,7 @@ mod linger;
 mod machine;
 mod policy;
 mod rate_limiter;
+mod starvation;
 
 pub use self::driver::{Driver, Ports};
 pub use self::gauges::Gauges;

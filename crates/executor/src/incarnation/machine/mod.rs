@@ -35,6 +35,7 @@ use super::limits::CheckpointLimits;
 use super::linger::Linger;
 use super::policy::Standby;
 use super::rate_limiter::RateLimiter;
+use super::starvation::Starvation;
 use crate::mail::{Mail, News, Query, Urgency};
 
 enum State {
@@ -70,6 +71,7 @@ struct Live {
     /// Taken when the worker has gone live, and that has been reported.
     recovery: Option<Box<Recovery>>,
     linger: Option<Linger>,
+    starvation: Starvation,
 }
 
 /// What an incarnation adds to its executor's figures.
@@ -78,6 +80,8 @@ pub struct Usage {
     /// The sequence number of the program's next chunk, or zero until it has been restored.
     pub chunks: u64,
     pub memory_bytes: u64,
+    /// Whether its guest computes, and gets hardly any CPU time for that.
+    pub is_starved: bool,
     /// The rest count up from the start.
     pub busy: Duration,
     pub events: u64,
@@ -229,7 +233,8 @@ impl Incarnation {
     }
 
     pub fn usage(&self) -> Usage {
-        self.usage
+        let is_starved = matches!(&self.state, State::Live(live) if live.starvation.is_starved());
+        Usage { is_starved, ..self.usage }
     }
 
     fn handle_mail(&mut self, now: Duration, mail: Mail) {

@@ -13,6 +13,7 @@ use crate::incarnation::asleep::Asleep;
 use crate::incarnation::attempts::Attempts;
 use crate::incarnation::checkpointer::Checkpointer;
 use crate::incarnation::policy::Policy;
+use crate::incarnation::starvation::Starvation;
 use crate::layers::LayerError;
 use crate::mail::News;
 use crate::restore::{RestoreError, Restored};
@@ -126,8 +127,13 @@ impl Incarnation {
         };
         let stopped_at = shift.map(|shift| shift.apply(now)).or(stopped_at);
         let recovery = Some(Box::new(recovery));
-        self.state =
-            State::Live(Live { activity: Activity::Busy, cpu: None, recovery, linger: None });
+        self.state = State::Live(Live {
+            activity: Activity::Busy,
+            cpu: None,
+            recovery,
+            linger: None,
+            starvation: Starvation::default(),
+        });
         self.first_seen.clear();
         self.command(Command::GoLive { stopped_at });
         self.actions.push_back(Action::Arrived);
