@@ -121,8 +121,8 @@ impl Launcher for Treacherous<InProcess> {
 }
 
 impl Template for Treacherous<Arc<dyn Template>> {
-    fn start(&self, memory_bytes: u64) -> io::Result<Box<dyn Connection>> {
-        Ok(Box::new(Treacherous(self.0.start(memory_bytes)?, self.1.clone())))
+    fn start(&self) -> io::Result<Box<dyn Connection>> {
+        Ok(Box::new(Treacherous(self.0.start()?, self.1.clone())))
     }
 
     fn is_usable(&self) -> bool {
