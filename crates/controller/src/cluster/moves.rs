@@ -167,10 +167,12 @@ impl Cluster {
         }
     }
 
+    /// A race has no limit, since the program waits for as long as neither side has finished.
     pub(super) fn time_out_moves(&mut self) {
         let is_overdue = |id: &ProgramId| {
             let replica = self.programs[id].replica.as_ref();
             replica.is_some_and(|replica| self.since(replica.round_began_at) > ROUND_TIMEOUT)
+                && !self.is_raced(*id)
         };
         for id in self.preparing.iter().copied().filter(is_overdue).collect::<Vec<_>>() {
             self.fail_replica(id, &format!("it was not ready after {ROUND_TIMEOUT:?}"));

@@ -20,7 +20,6 @@ use super::problems::Names;
 /// In an outage no race ends, and other moves must still find room.
 const RACES_PER_DESTINATION_MAX: usize = MOVES_PER_DESTINATION_MAX / 2;
 const PATIENCE_MIN: Duration = Duration::from_secs(2);
-const PATIENCE_MAX: Duration = Duration::from_secs(64);
 
 /// Lasts until the program is live, or its incarnation ends.
 pub struct Stall {
@@ -29,7 +28,8 @@ pub struct Stall {
     since: Duration,
     /// Who has raced. This begins afresh once nobody else can.
     tried: BTreeSet<Boot>,
-    /// The least time that the next rival gets. It doubles, so that it comes to be enough for a long step.
+    /// The least time that the next rival gets. It doubles, so that it comes to be enough for any restore,
+    /// and is never much more than the stall has lasted.
     patience: Duration,
     next_race_at: Duration,
 }
@@ -57,7 +57,7 @@ impl Cluster {
         }
     }
 
-    fn is_raced(&self, id: ProgramId) -> bool {
+    pub(super) fn is_raced(&self, id: ProgramId) -> bool {
         self.programs[&id].replica.as_ref().is_some_and(|it| it.purpose == Purpose::Race)
     }
 
@@ -84,7 +84,7 @@ impl Cluster {
         if let Some(rival) = rival {
             stall.tried.insert(rival);
             stall.next_race_at = now + stall.patience;
-            stall.patience = PATIENCE_MAX.min(stall.patience * 2);
+            stall.patience *= 2;
             self.abandon_replica(id);
             self.build_replica(id, rival, Purpose::Race);
         } else {

@@ -83,3 +83,30 @@ fn an_executor_whose_disk_hangs_is_a_problem_and_is_emptied() {
     assert_eq!(world.load("e1"), 4);
     assert!(world.has_problem("e0 is waiting for a disk that hangs"));
 }
+
+#[test]
+fn a_rival_comes_to_get_as_long_as_its_restore_takes_even_if_one_step_looks_like_a_stall() {
+    for looks_stalled in [false, true] {
+        let mut world = World::with_programs(3, 3, 1);
+        world.nodes.values_mut().for_each(|node| node.never_finishes_replicas = true);
+        let (incarnation, owner) = (world.incarnation("p0"), stall(&mut world));
+        let races = |world: &World| {
+            let orders = world.nodes.values().flat_map(|node| &node.received);
+            orders.filter(|order| matches!(order, Order::Prepare(_))).count()
+        };
+        let (mut begun, mut seconds_of_work) = (0, 0);
+        for _ in 0..1_000 {
+            world.pass(secs(1));
+            let is_new = std::mem::replace(&mut begun, races(&world)) != begun;
+            seconds_of_work = if is_new { 0 } else { seconds_of_work + 1 };
+            for host in ["e0", "e1", "e2"] {
+                match seconds_of_work {
+                    8 if looks_stalled => world.report(host, Report::ReplicaStalled(incarnation)),
+                    200 => world.report(host, Report::Prepared(incarnation, Ok(()))),
+                    _ => {}
+                }
+            }
+        }
+        assert_ne!(world.owner("p0"), owner, "after {begun} races");
+    }
+}
