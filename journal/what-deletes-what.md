@@ -19,6 +19,7 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | A whole log, and what a zombie adds to it | `Job::DeleteLog`, `SweepLog`, `ForgetLog` | The end of its boot is saved, no span names it, and it is sealed. A log with no boot is first given two minutes to get one. |
 | Machine code | `Job::DeleteMachineCode` | Nothing has used the module for 15 minutes. It can be compiled again; the module is never deleted. |
 | A program's record | `cluster/saving.rs` | A command, which [carries the program's id](bug-one-stop-ended-two-programs.md). |
+| The record of its URL's credential | `cluster/access.rs` | The program's record has been deleted. |
 | A span in a record | `cluster/give_ups.rs` | Its owner [says that it wrote nothing](bug-growing-record-deposes-every-leader.md), or the sealed range has been read and is empty. |
 | A boot's record | `forget_old_boots` | It ended 15 minutes ago or is beyond the newest 2,000, and its log is gone. |
 | A data key | `cluster/keys.rs` | An operator retires it, and a census of both stores finds nothing that needs it. |
@@ -45,6 +46,9 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | A copy that repair has moved elsewhere | nowhere | It stays until its ledger is deleted, and may [yet save the object](bug-good-copy-is-never-read.md). |
 | A journal node's disk with a damaged index | nowhere | It is [set aside](bug-journal-node-with-a-damaged-index-stayed-down.md), for an operator to delete. |
 | A journal node's write-ahead log | BookKeeper | Its entries are flushed. A node whose flush fails [exits](bug-journal-node-that-could-not-flush-stayed-green.md). |
+| Its entry logs | BookKeeper's compaction | The entries of live ledgers are synced in another. A bad copy [does not take a good one's place](bug-repaired-journal-entry-went-bad-again.md). |
+| A store node's write-ahead log | `driftwood/src/node/bookie/disk.rs` | It holds no entries, and the disk is not a journal node's. |
+| Tombstones | `bookkeeper/src/zookeeper.rs`, `named/garbage.rs` | Many newer ones. A node that has missed one waits its six hours. |
 
 Each collection also checks that the metadata nodes are still those of the disk's own cluster.
 
@@ -54,5 +58,6 @@ Each collection also checks that the metadata nodes are still those of the disk'
 |---|---|---|
 | A disk that is old or damaged, or a torn end | nowhere | It is [set aside](bug-one-bad-block-on-a-metadata-node-lost-programs.md), for an operator to delete. |
 | ZooKeeper's older logs and snapshots | ZooKeeper | There are three newer snapshots. |
+| The end of a follower's log | ZooKeeper | The leader of a later epoch lacks it, so it was never committed. |
 | The embedded store's older commits and snapshots | `metadata/src/files` | A newer snapshot is synced. |
 | Files that were never finished | `numbered_dir.rs`, `checkpoint/src/files.rs` | They never had a name that a reader looks for. |

@@ -3,7 +3,13 @@ package driftwood;
 import java.io.File;
 import java.io.IOException;
 import org.apache.bookkeeper.bookie.CheckpointSource;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.EntryLogger;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.stats.StatsLogger;
 
 /**
  * A journal node's storage, which ends the process if its disk refuses the entries.
@@ -14,6 +20,15 @@ import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 public final class ExitUnlessFlushing extends DbLedgerStorage {
     /** With less room than this the bookie is read-only, which is reported, and it still serves. */
     private static final long FULL_BYTES = 128 << 20;
+
+    @Override
+    protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(ServerConfiguration settings,
+            LedgerManager ledgers, LedgerDirsManager dirs, LedgerDirsManager indexDirs, EntryLogger logs,
+            StatsLogger stats, long writeCacheBytes, long readCacheBytes, int readAheadEntries, long readAheadBytes)
+            throws IOException {
+        return new CheckedStorage(settings, ledgers, dirs, indexDirs, logs, stats, allocator,
+                writeCacheBytes, readCacheBytes, readAheadEntries, readAheadBytes);
+    }
 
     @Override
     public void checkpoint(CheckpointSource.Checkpoint checkpoint) throws IOException {

@@ -195,6 +195,60 @@ async fn one_damaged_entry_log_does_not_keep_a_ledger_open_after_all_three_booki
 }
 
 #[tokio::test]
+async fn a_bad_entry_that_repair_has_replaced_comes_back_from_neither_a_cache_nor_a_compaction() {
+    const OFTEN: &[&str] = &["--set=gcWaitTime=1000", "--set=minorCompactionInterval=1"];
+    let mut cluster = Cluster::with_bookie_flags(OFTEN).await;
+    let (client, filler) = (cluster.client(&[]), LedgerId::new(7));
+    confirm(&mut full_ledger(&cluster).await, 0..100).await;
+    let ids = [LEDGER, filler];
+    let repair = async || {
+        eventually("three copies", || async {
+            client.repair(&ids).await == Ok(Default::default())
+        })
+        .await;
+    };
+    repair().await;
+    // Its deletion leaves the entry log so empty that it is compacted.
+    let mut writer = client.create(filler, "filler").await.unwrap();
+    for entries in 1..=3 {
+        writer.append(vec![7; 1 << 20].into());
+        assert_eq!(outcome(&mut writer).await, Event::Confirmed(entries));
+    }
+    repair().await;
+    eventually("a flush", || async { cluster.stored_bytes(A) > 2 << 20 }).await;
+    // A restart flushes everything, and begins another entry log.
+    cluster.kill(&[A]);
+    cluster.start(&[A]).await;
+    cluster.kill(&[A]);
+    cluster.drop_write_ahead_log(A);
+    let (mut damaged, victim) = (Vec::new(), entry(50));
+    let find_victim = |bytes: &[u8]| bytes.windows(victim.len()).position(|it| it == victim);
+    for log in cluster.entry_logs(A) {
+        let mut bytes = fs::read(&log).unwrap();
+        while let Some(at) = find_victim(&bytes) {
+            bytes[at] ^= 1;
+            damaged.push(log.clone());
+        }
+        fs::write(log, bytes).unwrap();
+    }
+    assert!(!damaged.is_empty());
+    cluster.start(&[A]).await;
+    repair().await;
+
+    let has_it = |log| fs::read(log).is_ok_and(|it| find_victim(&it).is_some());
+    eventually("a flush", || async { cluster.entry_logs(A).into_iter().any(has_it) }).await;
+    client.delete(filler).await.unwrap();
+    eventually("a compaction", || async { damaged.iter().any(|log| !log.exists()) }).await;
+    let read = async |cluster: &Cluster| cluster.client(&[B, C]).read(LEDGER, 0..100).await;
+    let all = Ok(Vec::from_iter((0..100).map(entry)));
+    assert_eq!(read(&cluster).await, all);
+    cluster.kill(&[A]);
+    cluster.drop_write_ahead_log(A);
+    cluster.start(&[A]).await;
+    assert_eq!(read(&cluster).await, all);
+}
+
+#[tokio::test]
 async fn a_writer_records_a_lost_bookie_and_its_log_is_sealed_without_it_though_another_restarts() {
     let mut cluster = Cluster::new().await;
     let mut writer = full_ledger(&cluster).await;
