@@ -12,6 +12,8 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.PeerPorts;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
@@ -71,6 +73,11 @@ public final class MetadataServer extends QuorumPeerMain {
             public void setAcceptedEpoch(long epoch) throws IOException {
                 note(EPOCH_AT, epoch);
                 super.setAcceptedEpoch(epoch);
+            }
+
+            @Override
+            public QuorumCnxManager createCnxnManager() {
+                return PeerPorts.forElections(this);
             }
 
             @Override

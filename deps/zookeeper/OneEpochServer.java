@@ -5,6 +5,7 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.PeerPorts;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /**
@@ -18,7 +19,7 @@ final class OneEpochServer extends LeaderZooKeeperServer {
 
     OneEpochServer(FileTxnSnapLog files, QuorumPeer peer, ZKDatabase database) throws IOException {
         super(files, peer, database);
-        leader = new Leader(peer, this);
+        leader = PeerPorts.leader(peer, this);
     }
 
     @Override

@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -103,4 +105,36 @@ fn a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_man
     })?;
     load.wait_until_served()?;
     load.finish().map(drop)
+}
+
+/// Begins a TLS record of 16 KB, and sends it too slowly ever to finish. It calls again if it is cut off.
+fn handshake_slowly(address: &str, stop: &mpsc::Receiver<()>) {
+    let mut socket: Option<TcpStream> = None;
+    while stop.recv_timeout(Duration::from_millis(100)) == Err(RecvTimeoutError::Timeout) {
+        if socket.as_mut().is_none_or(|socket| socket.write_all(&[0]).is_err()) {
+            let new = TcpStream::connect(address).ok();
+            socket = new.filter(|mut socket| socket.write_all(&[0x16, 3, 1, 0x3f, 0]).is_ok());
+        }
+    }
+}
+
+#[test]
+fn strangers_whose_handshakes_never_end_keep_no_metadata_node_from_rejoining() -> Result<()> {
+    let cluster = cluster().replicated(true).executors(1).up()?;
+    let file = file_of(&cluster)?;
+    thread::scope(|scope| {
+        let mut stops = Vec::new();
+        // Their ports for followers and for elections.
+        for (node, port) in file.with_role(Role::Metadata).flat_map(|it| [(it, 1), (it, 2)]) {
+            let (stop, stopped) = mpsc::channel();
+            scope.spawn(move || handshake_slowly(&node.address(port), &stopped));
+            stops.push(stop);
+        }
+        // One of them leads. `restart` returns once a node leads or follows.
+        for node in file.with_role(Role::Metadata) {
+            cluster.kill(&node.name)?;
+            cluster.restart(&node.name)?;
+        }
+        wait::until("a write", || Ok(cluster.cli(&["secret", "set", "KEY", "value"]).is_ok()))
+    })
 }
