@@ -10,4 +10,6 @@ by one that loops. A manifest may still name a directory outside the project in 
 
 **Test.** `a_clusters_files_and_links_that_leave_the_project_are_refused_by_name`. An independent review found that `run` still followed such links: `a_link_that_leaves_the_project_is_refused_as_it_is_by_deploy`.
 
+A later one found that a Python `build` packed a cluster's files too, by way of a link or with `--dir .`. It now refuses them: `a_python_build_packs_nothing_of_a_local_cluster`. It still follows other links, since a build runs the project's code anyway.
+
 **Cost.** A project that linked to shared files outside itself must copy them, or name their directory. No format changes.

@@ -18,6 +18,10 @@ from pathlib import Path
 from host import SDK, TOOLCHAIN, fail, note, renew, run
 from immortal import immortalize
 
+CLUSTERS_OWN = re.compile(
+    r"cluster\.json|secrets\.key|certs|logs|embedded|run|(executor|anchor|controller|journal|metadata|store)-\d+"
+)
+
 
 def refuse_native_code(app):
     for path in app.rglob("*"):
@@ -38,9 +42,26 @@ def is_left_out(path):
     )
 
 
+def refuse_clusters_keys(path):
+    """A cluster's own directory is left out, but a link can lead into one, or the project can be one."""
+    real = path.resolve()
+    for part in (real, *real.parents):
+        is_cluster = all((part.parent / name).exists() for name in ("cluster.json", "secrets.key"))
+        if is_cluster and CLUSTERS_OWN.fullmatch(part.name):
+            fail(
+                f"cannot give {path} to programs: it is part of the cluster in {part.parent}, with its keys",
+                "remove the link, or give the cluster a --dir of its own",
+            )
+
+
 def copy(source, destination):
+    def left_out(parent, names):
+        left = [name for name in names if is_left_out(Path(parent, name))]
+        for name in sorted(set(names) - set(left)):
+            refuse_clusters_keys(Path(parent, name))
+        return left
+
     shutil.rmtree(destination, ignore_errors=True)
-    left_out = lambda parent, names: [name for name in names if is_left_out(Path(parent, name))]
     shutil.copytree(source, destination, ignore=left_out)
 
 

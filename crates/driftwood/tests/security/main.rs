@@ -2,6 +2,7 @@
 
 mod anchors_key;
 mod bindings;
+mod builds;
 mod code;
 mod connection_floods;
 mod egress;
