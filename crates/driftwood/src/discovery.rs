@@ -9,6 +9,7 @@ use driftwood_net::SharedKey;
 use driftwood_tls::Connector;
 
 use crate::cluster_file::ClusterFile;
+use crate::local;
 use crate::report::failure;
 
 /// Flags that name a cluster. They may come before or after the command.
@@ -69,7 +70,10 @@ impl Discovery {
     /// The local cluster, which must have been started at some time.
     pub fn local(&self) -> anyhow::Result<ClusterFile> {
         let dir = self.dir()?;
-        ClusterFile::read(&dir)?.ok_or_else(|| {
+        let cluster = ClusterFile::read(&dir)?;
+        // Only now, or another user could plant one in between.
+        local::check_owner(&dir)?;
+        cluster.ok_or_else(|| {
             failure(
                 format!("no cluster has been started in {}", dir.display()),
                 "start one with `driftwood up`, or name another with --dir or --api",

@@ -4,13 +4,14 @@
 //! above it, unless `DRIFTWOOD_DEPS` names it.
 
 use std::env;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::{CommandExt, parent_id};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
 use driftwood_tls::Credentials;
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Signal, geteuid, set_parent_process_death_signal};
 
 use crate::report::failure;
 use crate::security::Security;
@@ -84,7 +85,7 @@ fn find(file: &str) -> anyhow::Result<PathBuf> {
     let exe = env::current_exe().context("cannot tell where this binary is")?;
     let places: Vec<PathBuf> = match env::var_os("DRIFTWOOD_DEPS") {
         Some(deps) => vec![std::path::absolute(deps)?],
-        None => exe.ancestors().skip(1).map(|dir| dir.join(".deps")).collect(),
+        None => exe.ancestors().skip(1).filter_map(trusted_deps).collect(),
     };
     places.iter().map(|deps| deps.join(file)).find(|path| path.exists()).ok_or_else(|| {
         failure(
@@ -93,6 +94,14 @@ fn find(file: &str) -> anyhow::Result<PathBuf> {
              the binary, or name it with DRIFTWOOD_DEPS",
         )
     })
+}
+
+/// The `.deps` in `dir`, unless another user has left it where anybody may write, as in /tmp.
+fn trusted_deps(dir: &Path) -> Option<PathBuf> {
+    let deps = dir.join(".deps");
+    let (is_public, owner) =
+        (dir.metadata().ok()?.mode() & 0o002 != 0, deps.symlink_metadata().ok()?.uid());
+    (!is_public || [0, geteuid().as_raw()].contains(&owner)).then_some(deps)
 }
 
 fn find_java() -> anyhow::Result<PathBuf> {

@@ -112,7 +112,6 @@ impl Args {
 
     fn start_all(&self, dir: &Path) -> anyhow::Result<(ClusterFile, Vec<Started>)> {
         let lifetime = if self.detach { Lifetime::Detached } else { Lifetime::Foreground };
-        local::check_owner(dir)?;
         let locked = Locked::acquire(dir)?;
         let Some(mut cluster) = locked.read()? else {
             return locked.create(&self.shape(Shape::default()), lifetime);

@@ -51,7 +51,7 @@ pub fn owns(cluster: &ClusterFile, name: &str) -> bool {
 }
 
 /// Fails if `dir`, or any of a cluster's files in it, is another user's. Under /tmp, anybody could
-/// have made it first, with keys and links of their own choosing.
+/// have made it first, with keys, links, pids and an API of their own choosing.
 pub fn check_owner(dir: &Path) -> anyhow::Result<()> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.file_name());
     let is_own = |name: &str| {
@@ -85,9 +85,13 @@ pub struct Locked {
 impl Locked {
     /// Locks the cluster in `dir`, an absolute path, creating the directory if need be.
     pub fn acquire(dir: &Path) -> anyhow::Result<Self> {
+        let cannot_use = || format!("cannot use {} for a cluster", dir.display());
+        // Heaps and journals hold private conversations.
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+        // Only now, or another user could make it in between.
+        check_owner(dir)?;
+        made.with_context(cannot_use)?;
         let lock = || -> io::Result<File> {
-            // Heaps and journals hold private conversations.
-            DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
             // A directory that already holds other files keeps its permissions. Our own
             // subdirectories are private either way.
             if fs::read_dir(dir)?.next().is_none() && fs::metadata(dir)?.uid() == geteuid().as_raw()
@@ -100,7 +104,7 @@ impl Locked {
             let lock = File::create(dir.join("run/lock"))?;
             lock.lock().map(|()| lock)
         };
-        let lock = lock().with_context(|| format!("cannot use {} for a cluster", dir.display()))?;
+        let lock = lock().with_context(cannot_use)?;
         Ok(Self { dir: dir.to_owned(), _lock: lock })
     }
 
