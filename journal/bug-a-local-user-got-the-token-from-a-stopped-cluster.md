@@ -13,8 +13,9 @@ The registry of ports under /tmp was used whoever had made it, and anybody could
 | The registry is private. One that is a link, or another user's, is left alone, and `up` does without it. | `a_registry_that_is_a_link_is_left_alone_and_a_real_one_is_closed_to_other_users` |
 | `up` used a `--dir` that another user had made first, with a key or links of their choosing. It now refuses one that is, or whose cluster files are, neither the caller's nor root's. | `up_refuses_a_directory_or_a_key_that_another_user_has_planted` |
 | A dashboard that was left open sent the token to the port every second. Its link now has a token that only one controller's process knows, so whoever has the port next is sent a dead one. | `the_token_in_the_dashboards_link_is_worth_nothing_once_its_controller_has_ended` |
+| curl cannot check the listener, and sends it the token. So the API checks the caller instead: it asks the kernel whose socket is at the other end, and takes the token only from the cluster's owner or root. A socket that has been closed passes for root's, and so counts as nobody's. | `a_local_clusters_token_is_worth_nothing_to_another_user`, `a_connection_has_a_user_for_just_as_long_as_it_is_open` |
 
-**What is left.** curl and `--api http://` cannot check the listener. `up --tls` lets them. Scripts rely on plain HTTP, a fixed port and a bearer token, and within those:
+**What is left.** The stranger still reads and answers the call that it is sent, as with any plain HTTP. `up --tls` prevents that. Scripts rely on plain HTTP, a fixed port and a bearer token, and within those:
 
 | | Why not |
 |---|---|
@@ -23,3 +24,4 @@ The registry of ports under /tmp was used whoever had made it, and anybody could
 | A port below 1024, or a Unix socket | The first needs root, and the second is no URL that a stock client opens. |
 
 **Cost.** Each such call takes a new connection and one more round trip; not measured. `cluster.json` gains `node_key`. After a controller's restart, the dashboard needs a new link.
+A cluster that several users share, or that is behind a proxy of another user's, needs `--tls`. Each call with the token asks the kernel one question; not measured.

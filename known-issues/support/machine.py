@@ -1,16 +1,11 @@
-"""What a test needs of the machine: root, tools, namespaces, disks and other users."""
+"""What a test needs of the machine: root, tools, namespaces and disks."""
 
-# Sockets load this late, and another user may be unable to read this Python's files.
-import encodings.idna  # noqa: F401
 import os
 import shutil
 import subprocess
 import sys
 
 from .verdict import skip
-
-# A user with no privilege, and no access to a cluster's directory.
-STRANGER = 64_001
 
 
 def need_root(why):
@@ -46,26 +41,3 @@ def isolate():
 
 def is_isolated():
     return "KNOWN_ISSUES_ISOLATED" in os.environ
-
-
-def as_user(uid, work):
-    """Runs `work` in a process of that user. Returns a function that waits for its result, as text."""
-    ours, theirs = os.pipe()
-    if (pid := os.fork()) == 0:
-        try:
-            os.setgroups([])
-            os.setgid(uid)
-            os.setuid(uid)
-            text = str(work() or "")
-        except BaseException as error:
-            text = f"FAILED {error!r}"
-        os.write(theirs, text.encode()[:60_000])
-        os._exit(0)
-    os.close(theirs)
-
-    def result():
-        text = os.fdopen(ours).read()
-        os.waitpid(pid, 0)
-        return text
-
-    return result

@@ -13,6 +13,7 @@ mod network;
 mod pipes;
 pub mod pre_auth;
 mod shared_key;
+pub mod socket_owner;
 mod tls;
 mod uplink;
 

@@ -1,8 +1,11 @@
 //! Who may call the API.
 
+use std::net::SocketAddr;
+
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
+use driftwood_net::socket_owner;
 use driftwood_protocol::control::Secret;
 use http::header::AUTHORIZATION;
 use sha2::{Digest, Sha256};
@@ -20,9 +23,23 @@ pub enum Access {
         /// Known to this process alone. Whoever has its port next, and is sent this by a browser
         /// that cannot tell the difference, can do nothing with it.
         temporary: Secret,
+        /// Who alone may show the cluster's.
+        owner: Option<Owner>,
     },
     /// No token is accepted, so only the routes that need none can be used.
     Nobody,
+}
+
+/// The user whose cluster this is, on a loopback port without TLS.
+///
+/// Any user can listen on that port while the controllers are down, and a client such as curl then sends
+/// them the token. So it counts only on a connection that the kernel says is this user's, or root's.
+#[derive(Clone, Copy, Debug)]
+pub struct Owner {
+    /// The user's id.
+    pub user: u32,
+    /// Where the API listens.
+    pub address: SocketAddr,
 }
 
 pub(super) async fn check(
@@ -43,7 +60,17 @@ pub(super) async fn check(
 impl Access {
     /// With the cluster's token, and a new temporary one.
     pub fn token(lasting: Secret) -> Self {
-        Self::Token { lasting, temporary: Secret(format!("{:032x}", rand::random::<u128>())) }
+        let temporary = Secret(format!("{:032x}", rand::random::<u128>()));
+        Self::Token { lasting, temporary, owner: None }
+    }
+
+    /// Has [`serve`](super::serve) take the cluster's token from `owner` alone, if there is one.
+    #[must_use]
+    pub fn only_for(self, owner: Option<Owner>) -> Self {
+        match self {
+            Self::Token { lasting, temporary, .. } => Self::Token { lasting, temporary, owner },
+            Self::Nobody => self,
+        }
     }
 
     pub(super) fn temporary_token(&self) -> Option<Secret> {
@@ -54,16 +81,49 @@ impl Access {
     }
 
     pub(super) fn admit<B>(&self, request: &Request<B>) -> Result<(), Refusal> {
-        let shown = request.headers().get(AUTHORIZATION);
-        let shown = shown.and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
-        // Digests are compared, so that the time taken says nothing about the token.
-        if let (Self::Token { lasting, temporary }, Some(shown)) = (self, shown)
-            && [lasting, temporary].iter().any(|it| Sha256::digest(shown) == Sha256::digest(&it.0))
+        if let Self::Token { lasting, temporary, .. } = self
+            && (shows(request, lasting) || shows(request, temporary))
         {
             return Ok(());
         }
+        let has_one = bearer(request).is_some();
         Err(RefusalKind::Unauthorized
-            .because(if shown.is_some() { "the token is wrong" } else { "the API needs a token" })
+            .because(if has_one { "the token is wrong" } else { "the API needs a token" })
             .help("set DRIFTWOOD_TOKEN to the controllers' token; a local cluster's is in cluster.json"))
     }
+
+    /// Fails if the request, which came from `peer`, has the cluster's token in the wrong hands.
+    pub(super) fn check_user<B>(
+        &self,
+        request: &Request<B>,
+        peer: Option<SocketAddr>,
+    ) -> Result<(), Refusal> {
+        let Self::Token { lasting, owner: Some(owner), .. } = self else { return Ok(()) };
+        if !shows(request, lasting) {
+            return Ok(());
+        }
+        match peer.map_or(Ok(None), |peer| socket_owner::user_of(peer, owner.address)) {
+            Ok(Some(user)) if user == owner.user || user == 0 => Ok(()),
+            Ok(_) => Err(RefusalKind::Unauthorized
+                .because(format!(
+                    "without TLS, only user {} and root may use the token",
+                    owner.user
+                ))
+                .help(
+                    "call as that user, or share a cluster that was made with `driftwood up --tls`",
+                )),
+            Err(error) => {
+                Err(RefusalKind::Unavailable.because(format!("cannot tell who calls: {error}")))
+            }
+        }
+    }
+}
+
+fn bearer<B>(request: &Request<B>) -> Option<&[u8]> {
+    request.headers().get(AUTHORIZATION)?.as_bytes().strip_prefix(b"Bearer ")
+}
+
+/// Digests are compared, so that the time taken says nothing about the token.
+fn shows<B>(request: &Request<B>, token: &Secret) -> bool {
+    bearer(request).is_some_and(|shown| Sha256::digest(shown) == Sha256::digest(&token.0))
 }

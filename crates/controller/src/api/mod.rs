@@ -44,7 +44,7 @@ use driftwood_journal::Journal;
 use driftwood_net::SharedKey;
 use driftwood_tls::Connector;
 
-pub use self::access::Access;
+pub use self::access::{Access, Owner};
 pub use self::client::{Client, Console, Target};
 use self::compile_queue::CompileQueue;
 pub use self::deploy::{Compiler, Upload};

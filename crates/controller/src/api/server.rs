@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::response::IntoResponse;
 use driftwood_net::pre_auth::PreAuthQueue;
 use driftwood_net::{Listener, Socket};
+use futures::future::{Either, ok};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -44,11 +46,15 @@ pub async fn serve(listener: Box<dyn Listener>, router: Router, access: Access) 
 
 async fn serve_connection(socket: Socket, router: Router, access: Access, admitted: Arc<Notify>) {
     let router = TowerToHyperService::new(router);
+    let peer = socket.peer;
     let service = service_fn(|request| {
+        if let Err(refusal) = access.check_user(&request, peer) {
+            return Either::Left(ok(refusal.into_response()));
+        }
         if access.admit(&request).is_ok() {
             admitted.notify_one();
         }
-        router.call(request)
+        Either::Right(router.call(request))
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(HEAD_BYTES_MAX);

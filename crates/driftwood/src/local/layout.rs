@@ -145,6 +145,8 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
         Role::Controller => {
             command.args(["--control-listen", &node.address(1)]).args(stores);
             command.args(cluster.shared_api().map(|address| format!("--shared-listen={address}")));
+            let Shape { tls, insecure, .. } = Shape::of(cluster);
+            command.args((!tls && !insecure).then_some("--own-user-only"));
             let servers = [Role::Metadata, Role::Journal, Role::Store];
             let servers = servers.into_iter().flat_map(|role| cluster.with_role(role));
             command.args(servers.map(|it| format!("--node-name={}={}", it.address(0), it.name)));

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use driftwood_controller::api::{self, Access};
+use driftwood_controller::api::{self, Access, Owner};
 use driftwood_controller::{Config, Controller, Policy, Vault};
 use driftwood_encryption::Keys;
+use driftwood_net::socket_owner;
 use driftwood_protocol::control::{Secret, millis};
 use driftwood_protocol::timeouts::{EVICT_AFTER, EVICT_AFTER_MIN};
 use driftwood_runtime::Engine;
@@ -43,6 +44,9 @@ pub struct Args {
     /// answers while any of them does
     #[arg(long, value_name = "ADDR")]
     shared_listen: Option<SocketAddr>,
+    /// Take the token only from this user's and root's processes. The API must be on a loopback address
+    #[arg(long)]
+    own_user_only: bool,
     /// Where executors, anchors and other controllers connect
     #[arg(long, value_name = "HOST:PORT")]
     control_listen: String,
@@ -107,6 +111,12 @@ impl Args {
             public_host(self.advertise.as_deref(), &self.listen)?,
             listener.port()
         );
+        let user = self.only_user()?;
+        let access_at = |address| access.clone().only_for(user.map(|user| Owner { user, address }));
+        let own_access = match self.listen.parse::<SocketAddr>() {
+            Ok(address) => access_at(SocketAddr::new(address.ip(), listener.port())),
+            Err(_) => access.clone(),
+        };
         let config = self.config(api_url.clone(), security)?;
         let compiler = Arc::new(Compiler {
             confined: self.compile_limits.compiler(),
@@ -137,9 +147,11 @@ impl Args {
             None => router.clone(),
         };
         let serve_shared = async {
-            let Some(port) = shared else { return pending().await };
+            let Some((port, address)) = shared.zip(self.shared_listen) else {
+                return pending().await;
+            };
             let port = security.for_anyone(Box::new(port.await.context("cannot share a port")?));
-            match api::serve(port, router.clone(), access.clone()).await {}
+            match api::serve(port, router.clone(), access_at(address)).await {}
         };
         let leader = (controller.handle(), controller.control_address());
         // The API answers meanwhile, so that `status` can name the metadata nodes that are down.
@@ -157,8 +169,22 @@ impl Args {
             }
             failure = serve_shared => failure,
             failure = run => failure,
-            never = api::serve(listener, own_router, access.clone()) => match never {},
+            never = api::serve(listener, own_router, own_access) => match never {},
         }
+    }
+
+    /// The user to whom the token is tied, if it is.
+    fn only_user(&self) -> anyhow::Result<Option<u32>> {
+        if !self.own_user_only {
+            return Ok(None);
+        }
+        let is_loopback =
+            |api: String| api.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+        anyhow::ensure!(self.apis().all(is_loopback), "--own-user-only needs loopback addresses");
+        let user = socket_owner::own_user().inspect_err(|error| {
+            tracing::warn!(%error, "this kernel cannot tell who calls, so any user may use the token");
+        });
+        Ok(user.ok())
     }
 
     fn config(&self, api_url: String, security: &Security) -> anyhow::Result<Config> {

@@ -1,7 +1,7 @@
-//! A cluster that is not root's, and a directory that is not its user's.
+//! A cluster that is not root's, and what another user can do with a token or a planted file.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::fs::{PermissionsExt, chown, lchown, symlink};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
@@ -9,10 +9,11 @@ use anyhow::{Context, Result, ensure};
 use driftwood::cluster_file::ClusterFile;
 use driftwood_lab::wait;
 use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::DRIFTWOOD;
+use crate::{DRIFTWOOD, cluster, file_of};
 
 const NOBODY: u32 = 65_534;
 
@@ -78,8 +79,28 @@ impl Drop for Home {
     }
 }
 
+/// Each user has a registry of ports. So another user's cluster must not share a network with root's,
+/// which other tests start and stop meanwhile.
 #[test]
 fn an_ordinary_users_cluster_checkpoints_moves_and_fails_over() -> Result<()> {
+    let test = || {
+        let loopback = ["ip", "link", "set", "lo", "up"];
+        if Command::new("unshare")
+            .arg("--net")
+            .args(loopback)
+            .output()
+            .is_ok_and(|it| it.status.success())
+        {
+            // SAFETY: only this thread and its children get a new network. Descriptors stay shared.
+            unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
+            ensure!(Command::new(loopback[0]).args(&loopback[1..]).status()?.success());
+        }
+        checkpoint_move_and_fail_over()
+    };
+    std::thread::spawn(test).join().expect("the test has panicked")
+}
+
+fn checkpoint_move_and_fail_over() -> Result<()> {
     let home = Home::new()?;
     if geteuid().is_root() && home.user.is_none() {
         eprintln!("skipped: root cannot become another user here");
@@ -133,6 +154,77 @@ fn up_refuses_a_directory_or_a_key_that_another_user_has_planted() -> Result<()>
         let (up, _down) = (run(&["up", "--detach"])?, run(&["down"])?);
         let complaint = String::from_utf8(up.stderr)?;
         assert!(complaint.contains(&format!("belongs to user {NOBODY}")), "{planted}: {complaint}");
+    }
+    Ok(())
+}
+
+#[test]
+fn no_command_acts_on_a_cluster_that_another_user_has_planted() -> Result<()> {
+    if !has_other_users()? {
+        eprintln!("skipped: this needs root, to be another user");
+        return Ok(());
+    }
+    let (planted, private) = (tempfile::tempdir()?, tempfile::NamedTempFile::new()?);
+    fs::write(&private, "precious")?;
+    let file = r#"{"api": "", "apis": ["http://127.0.0.1:1"], "token": "", "nodes": []}"#;
+    fs::write(planted.path().join("cluster.json"), file)?;
+    fs::create_dir(planted.path().join("run"))?;
+    symlink(&private, planted.path().join("run/lock"))?;
+    for name in [".", "cluster.json", "run", "run/lock"] {
+        lchown(planted.path().join(name), Some(NOBODY), None)?;
+    }
+    for args in ["down", "secret set KEY value", "up -d --only a", "up -d --replace a"] {
+        let mut command = Command::new(DRIFTWOOD);
+        let output = command.arg("--dir").arg(planted.path()).args(args.split(' ')).output()?;
+        assert_eq!(fs::read_to_string(&private)?, "precious", "{args}");
+        let complaint = String::from_utf8(output.stderr)?;
+        assert!(complaint.contains(&format!("belongs to user {NOBODY}")), "{args}: {complaint}");
+    }
+    Ok(())
+}
+
+#[test]
+fn no_server_is_run_from_jars_that_another_user_has_planted_above_the_binary() -> Result<()> {
+    if !has_other_users()? {
+        eprintln!("skipped: this needs root, to be another user");
+        return Ok(());
+    }
+    let public = tempfile::tempdir_in("/tmp")?;
+    fs::set_permissions(&public, Permissions::from_mode(0o1777))?;
+    ensure!(Command::new("install").arg(DRIFTWOOD).arg(public.path()).status()?.success());
+    fs::create_dir_all(public.path().join(".deps/jars"))?;
+    fs::write(public.path().join(".deps/jars/driftwood-plugins.jar"), "")?;
+    chown(public.path().join(".deps"), Some(NOBODY), None)?;
+    let mut up = Command::new(public.path().join("driftwood"));
+    up.args(["up", "--detach", "--replicated", "--dir"]).arg(public.path().join("cluster"));
+    let complaint = String::from_utf8(up.env_remove("DRIFTWOOD_DEPS").output()?.stderr)?;
+    assert!(complaint.contains("are not installed"), "{complaint}");
+    Ok(())
+}
+
+/// The answer to `GET /v1/programs`, on a connection that `user` makes.
+fn ps_as(user: u32, api: &str, token: &str) -> Result<String> {
+    let script = r#"exec 3<>"/dev/tcp/127.0.0.1/$0"
+        printf 'GET /v1/programs HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n' "$1" >&3; cat <&3"#;
+    let (port, mut bash) = (api.rsplit(':').next().context("no port")?, Command::new("/bin/bash"));
+    bash.args(["-c", script, port, token]).current_dir("/").uid(user).gid(user);
+    Ok(String::from_utf8(bash.output()?.stdout)?)
+}
+
+/// curl sends it to whoever has taken the API's port while the controllers are down.
+#[test]
+fn a_local_clusters_token_is_worth_nothing_to_another_user() -> Result<()> {
+    if !has_other_users()? || driftwood_net::socket_owner::own_user().is_err() {
+        eprintln!("skipped: this needs root, to be another user, and a kernel that names callers");
+        return Ok(());
+    }
+    let cluster = cluster().replicated(true).executors(1).up()?;
+    let file = file_of(&cluster)?;
+    // The shared port, the leader's, and that of the controller which forwards to it.
+    for api in file.apis.iter().chain([&file.api]) {
+        wait::until("the owner's answer", || Ok(ps_as(0, api, &file.token)?.ends_with("[]")))?;
+        let answer = ps_as(NOBODY, api, &file.token)?;
+        assert!(answer.contains(" 401 ") && answer.contains("only user 0"), "{api}: {answer}");
     }
     Ok(())
 }
