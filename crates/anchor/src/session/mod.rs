@@ -135,6 +135,7 @@ impl Session {
                 let before = self.outbox.len();
                 filter.push(bytes, |piece| match piece {
                     Piece::Bytes(bytes) => stream.write(bytes),
+                    Piece::Text(_) => stream.end(Ending::Broken(Failure::PeerLost)),
                     Piece::Ping(payload) => framer.pong(payload, &mut self.outbox),
                 });
                 self.pong_bytes += self.outbox.len() - before;

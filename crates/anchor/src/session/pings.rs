@@ -14,6 +14,8 @@ pub enum Piece<'a> {
     Bytes(&'a [u8]),
     /// The payload of a ping, unmasked.
     Ping(&'a [u8]),
+    /// Text where a frame should begin. A server that still reads HTTP would take it for a request.
+    Text(&'a [u8]),
 }
 
 /// Passes on every byte but those of valid pings.
@@ -75,7 +77,12 @@ impl PingFilter {
             }
             None => {
                 self.passing_bytes = usize::MAX;
-                emit(Piece::Bytes(&self.partial));
+                let is_text = self.partial[..2].is_ascii();
+                emit(if is_text {
+                    Piece::Text(&self.partial)
+                } else {
+                    Piece::Bytes(&self.partial)
+                });
             }
         }
         self.partial.clear();

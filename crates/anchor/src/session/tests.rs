@@ -34,7 +34,7 @@ fn filter(extended: bool, bytes: &[u8], cut: usize) -> (Vec<u8>, Vec<Vec<u8>>) {
     let (mut filter, mut passed, mut pings) = (PingFilter::new(extended), Vec::new(), Vec::new());
     for piece in bytes.chunks(cut) {
         filter.push(piece, |piece| match piece {
-            Piece::Bytes(bytes) => passed.extend(bytes),
+            Piece::Bytes(bytes) | Piece::Text(bytes) => passed.extend(bytes),
             Piece::Ping(payload) => pings.push(payload.to_vec()),
         });
     }

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use driftwood_protocol::stream::{Ending, WINDOW_BYTES};
+use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use driftwood_protocol::timeouts::STALL_MAX;
 use tokio::time::timeout;
 
@@ -134,6 +134,19 @@ async fn frames_sent_before_the_upgrade_was_answered_are_not_lost() {
     executor.write(serial, SWITCHING);
     assert_eq!((user.read_head().await, user.read(3).await), (SWITCHING.into(), PONG.into()));
     assert_eq!(executor.read(serial, 17).await, frame(true, 3));
+}
+
+/// Go's server goes on reading requests after a handler has merely set its status to 101.
+#[tokio::test]
+async fn no_request_reaches_a_program_in_place_of_a_frame() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    for before in [&b""[..], b"\r\n", PING] {
+        let (mut user, serial) = rig.websocket(&mut executor).await;
+        user.write([before, b"PUT /.driftwood/state HTTP/1.1\r\n\r\n"].concat()).await;
+        let broken = Ending::Broken(Failure::PeerLost);
+        assert_eq!(executor.read_to_end(serial).await, (String::new(), broken));
+    }
 }
 
 #[tokio::test]
