@@ -82,7 +82,8 @@ const JAVA_OPTIONS: &[&str] = &[
     "-Dorg.slf4j.simpleLogger.log.org.apache.zookeeper.server.NettyServerCnxn=error",
     // Under TLS, this prints a stack trace for each client that tries the leader, which takes none.
     "-Dorg.slf4j.simpleLogger.log.io.netty.util.concurrent.DefaultPromise=error",
-    // And this a line for each connection.
+    // And these a line for each connection, whoever makes it.
+    "-Dorg.slf4j.simpleLogger.log.org.apache.zookeeper.server.quorum.UnifiedServerSocket=error",
     "-Dorg.slf4j.simpleLogger.log.org.apache.zookeeper.server.auth.X509AuthenticationProvider=warn",
 ];
 
