@@ -22,7 +22,8 @@ test: lint deps s3 componentizers browser postgres .deps/known-issues/.complete
 	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked --no-fail-fast
 	$(run_known_issues)
 
-# The tests of the bugs that are still open, which are expected to fail. `ONLY=WORD` picks some.
+# The tests of the bugs that are still open, which are expected to fail, and of partitions, which must
+# pass. `ONLY=WORD` picks some.
 run_known_issues = .deps/known-issues/bin/python known-issues/run $${RUST_TEST_THREADS:+--jobs $$RUST_TEST_THREADS}
 
 # This builds the same binary as `make test` does, which `cargo build` would not.

@@ -10,7 +10,8 @@ an idle connection to each anchor, its lifeline (`executor/src/lifeline.rs`), an
 of one that is silent. Executors hold them, and not the leader, so that a firewall around the leader's rack does not fool the next. Each is replaced once a minute, before a NAT forgets it.
 
 **Tests.** `refusals_prove_no_death_to_this_leader_or_the_next_while_a_lifeline_is_open`, `it_stays_open_and_silent_while_the_port_refuses_and_ends_with_the_process` and
-`a_lifeline_to_this_boot_is_held_in_silence_until_it_is_old_or_the_anchor_dies`. With real processes behind nftables, nobody is reset.
+`a_lifeline_to_this_boot_is_held_in_silence_until_it_is_old_or_the_anchor_dies`. With real processes behind nftables,
+[`firewall_that_refuses_connections_resets_no_user.py`](../known-issues/fixed/firewall_that_refuses_connections_resets_no_user.py).
 
 **The cost.** A second connection for each pair of executor and anchor, a new message, and a new field in vitals. An anchor that is killed while some executor is cut off from it, or whose machine
 comes back from a power cut without it, is waited for like a silent one.

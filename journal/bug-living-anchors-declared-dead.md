@@ -24,6 +24,7 @@ Effects that can be repeated still leave a silent anchor after 20 s.
 `a_paused_anchor_lives_until_its_users_would_have_stalled_too_long`, `an_anchor_that_executors_reach_lives_whatever_the_controller_hears` and
 `a_namesake_at_another_address_waits_for_the_verdict_on_a_silent_anchor`. The simulation now fails a seed in which a living anchor is evicted
 before faults have kept it from some controller and from some executor for 30 s. It had allowed that after 15 s, and asked nothing of the executors.
+With real processes, [`programs_leave_the_small_side_of_a_split_network.py`](../known-issues/fixed/programs_leave_the_small_side_of_a_split_network.py).
 
 **Cost.** A program hears later that its anchor has really gone. These are single runs on a loaded machine, from the fault to the verdict:
 

@@ -11,6 +11,8 @@ once it has carried large packets each way, and such a path is a path that is cu
 We did not count breaks instead. A link that breaks often may still carry everything, as it does while an anchor is replaced, and would move programs for nothing.
 
 **Tests.** `padding_lengthens_one_message_and_changes_none`, and in the simulation `a_path_that_passes_only_small_packets_is_worked_around_like_one_that_is_cut`.
+With real processes, [`programs_leave_a_link_that_loses_large_packets.py`](../known-issues/fixed/programs_leave_a_link_that_loses_large_packets.py) and
+[`leader_that_loses_large_packets_makes_way.py`](../known-issues/fixed/leader_that_loses_large_packets_makes_way.py).
 
 **Cost.** 20 KB for each new connection. Small messages no longer trickle through such a path, so an anchor that has a wrong MTU to every other node is treated
 like one that is cut off from them all. The padding is spaces after a message, which every build ignores, so no format changes.

@@ -23,7 +23,7 @@ from .cluster import Cluster, signal_tree
 from .guests import guest
 from .machine import is_isolated, isolate, need_root, need_tools
 from .paths import BIN
-from .verdict import say, unsure
+from .verdict import broken, say, unsure
 from .waiting import background, each, until
 
 ROLES = {it[0]: it for it in ["metadata", "journal", "store", "controller", "anchor", "executor"]}
@@ -227,6 +227,10 @@ class Hosts(Cluster):
         each(apply, names, at_once=len(self.names))
 
     # Questions
+
+    def expect_green(self):
+        if not until(self.is_green, 120, 1):
+            broken(f"the cluster did not recover: {self.problems()}")
 
     def leader(self):
         return until(lambda: self.status().get("leader"), 30)

@@ -16,8 +16,11 @@ import websockets
 
 from .guests import guest
 from .hosts import OUTSIDE
-from .verdict import say, unsure
+from .verdict import broken, say, unsure
 from .waiting import until
+
+UNANSWERED_MAX = 30
+PATIENCE_S = 120
 
 
 class User:
@@ -96,7 +99,7 @@ class User:
 
     async def send(self, socket):
         for number in range(10**6):
-            while len(self.waiting) >= 30:
+            while len(self.waiting) >= UNANSWERED_MAX:
                 await asyncio.sleep(0.1)
             self.waiting.append((number, time.time()))
             try:
@@ -196,6 +199,21 @@ class Users:
 
     def settle(self, seconds):
         return until(lambda: self.are_served() and self.hosts.is_green(), seconds, 0.5)
+
+    def expect_service(self, when):
+        """Fails the test unless every user gets answers to messages that it has yet to send, with
+        nobody reset and nothing wrong so far. A slow machine only takes longer."""
+        goals = {user: user.answers + UNANSWERED_MAX + 10 for user in self.all}
+
+        def waiting():
+            return [user.program for user, goal in goals.items() if user.answers < goal]
+
+        until(lambda: not waiting() or self.resets or self.breaches, PATIENCE_S)
+        if self.resets or self.breaches:
+            broken(f"{when}, these were reset: {self.resets}; and these wrong: {self.breaches}")
+        if waiting():
+            broken(f"{when}, {waiting()} served nobody for {PATIENCE_S} s: {self.hosts.problems()}")
+        say(f"{when}, all are served; the longest stall so far is {self.worst()} s")
 
     def forget(self):
         """Begins counting stalls and resets afresh."""
