@@ -27,19 +27,43 @@ struct Copies {
     key: String,
     cached: Vec<PathBuf>,
     sound: Vec<u8>,
+    /// Of the plaintext.
+    checksum: u64,
+}
+
+/// An object that the cluster has written again since it was damaged. The store has only a new
+/// ciphertext of it, so whether that is right takes the cluster's keys to tell.
+#[derive(Debug)]
+pub struct Rewritten {
+    /// The store's key for it.
+    pub key: String,
+    checksum: u64,
+}
+
+impl Rewritten {
+    /// Whether this is what the executors had before the damage.
+    pub fn was(&self, plaintext: &[u8]) -> bool {
+        checksum(&self.key, plaintext) == self.checksum
+    }
 }
 
 impl Copies {
     /// Of the executors' `files` of `key`, the intact ones, if there are any and the store has it.
     fn find(store: &Objects, key: &str, files: &[PathBuf]) -> Option<Self> {
-        let (sound, mut cached) = (store.read(key)?, files.to_vec());
-        cached.retain(|file| fs::read(file).is_ok_and(|bytes| is_intact(key, &bytes)));
-        (!cached.is_empty()).then(|| Self { key: key.to_owned(), cached, sound })
+        let sound = store.read(key)?;
+        let intact = |file: &PathBuf| Some((file.clone(), verify(key, &fs::read(file).ok()?)?));
+        let (cached, checksums): (_, Vec<_>) = files.iter().filter_map(intact).unzip();
+        Some(Self { key: key.to_owned(), cached, sound, checksum: *checksums.first()? })
     }
 
-    /// Waits until the cluster has restored the object, which is `damaged` or else deleted, and then
-    /// returns `true`. Puts it back instead if its last cached copy goes, or at `until`.
-    fn watch(&self, store: &Objects, damaged: Option<&[u8]>, until: Instant) -> Result<bool> {
+    /// Waits until the cluster has rewritten the object, which is `damaged` or else deleted. Puts it
+    /// back instead if its last cached copy goes, or at `until`.
+    fn watch(
+        self,
+        store: &Objects,
+        damaged: Option<&[u8]>,
+        until: Instant,
+    ) -> Result<Option<Rewritten>> {
         let is_lost = damaged.is_none();
         for round in 1.. {
             let is_over =
@@ -49,12 +73,10 @@ impl Copies {
                 break;
             }
         }
-        // An object that is written again has another ciphertext, which cannot be checked from here.
-        let is_restored = store.read(&self.key).is_some_and(|stored| Some(&*stored) != damaged);
-        if !is_restored {
-            store.write(&self.key, &self.sound)?;
+        if store.read(&self.key).is_some_and(|stored| Some(&*stored) != damaged) {
+            return Ok(Some(Rewritten { key: self.key, checksum: self.checksum }));
         }
-        Ok(is_restored)
+        store.write(&self.key, &self.sound).map(|()| None)
     }
 }
 
@@ -63,8 +85,8 @@ impl Cluster {
     ///
     /// An executor may be about to drop a copy, having just had the store's verified, and no cluster
     /// survives damage in between. So an object is put back if its last copy goes, and at `until`
-    /// if the cluster has not done so. Returns how many the cluster restored.
-    pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<usize> {
+    /// if the cluster has not done so. Returns those that the cluster wrote again.
+    pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<Vec<Rewritten>> {
         let _alone = self.damaging.lock();
         self.expect_damage(Damage::Store);
         let (store, cached) = (&Objects::of(self)?, self.cached_files()?);
@@ -80,7 +102,7 @@ impl Cluster {
                 Ok(Some(scope.spawn(move || copies.watch(store, damaged.as_deref(), until))))
             };
             let watchers = wait::for_all(&cached, OBJECTS_AT_ONCE, damage)?.into_iter().flatten();
-            watchers.map(|it| it.join().expect("no panic").map(usize::from)).sum()
+            watchers.filter_map(|it| it.join().expect("no panic").transpose()).collect()
         })
     }
 
@@ -109,11 +131,14 @@ impl Cluster {
     }
 }
 
-/// A cached file is its object and then a checksum.
-fn is_intact(key: &str, cached: &[u8]) -> bool {
-    cached.split_last_chunk().is_some_and(|(object, checksum)| {
-        xxh3_64_with_seed(object, xxh3_64(key.as_bytes())).to_le_bytes() == *checksum
-    })
+/// A cached file is its object and then a checksum, which this returns if it is right.
+fn verify(key: &str, cached: &[u8]) -> Option<u64> {
+    let (object, stored) = cached.split_last_chunk()?;
+    Some(checksum(key, object)).filter(|it| it.to_le_bytes() == *stored)
+}
+
+fn checksum(key: &str, object: &[u8]) -> u64 {
+    xxh3_64_with_seed(object, xxh3_64(key.as_bytes()))
 }
 
 fn corrupted(sound: &[u8]) -> Vec<u8> {

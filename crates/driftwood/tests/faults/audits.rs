@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use driftwood::cluster_file::ClusterFile;
 use driftwood::commands::block_on;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::StatusView;
+use driftwood_controller::view::{RefusalKind, StatusView};
 use driftwood_lab::{Cluster, Damage, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::Layer;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -33,11 +33,19 @@ fn files(cluster: &Cluster, name: &str) -> Result<(PathBuf, Vec<PathBuf>)> {
     Ok((store(cluster).join(it.module.key()), layers))
 }
 
-/// The store's copy of the program's module, decrypted, since no two ciphertexts of it are alike.
-fn stored_module(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
+/// The store's copy, if it has one. It is decrypted, since no two ciphertexts of it are alike.
+fn stored(cluster: &Cluster, key: &str) -> Result<Option<Vec<u8>>> {
     let file = ClusterFile::read(cluster.dir())?.context("there is no cluster.json")?;
-    let key = inspect(cluster, name)?.module.key();
-    block_on(async { Ok(Client::new(file.apis, Some(file.token)).object(&key).await?.into()) })
+    block_on(async {
+        match Client::new(file.apis, Some(file.token)).object(key).await {
+            Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(None),
+            answer => Ok(Some(answer?.into())),
+        }
+    })
+}
+
+fn stored_module(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
+    stored(cluster, &inspect(cluster, name)?.module.key())?.context("the module is gone")
 }
 
 fn start_sleepers(executors: usize, programs: usize) -> Result<(Cluster, Load)> {
@@ -160,8 +168,17 @@ fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
 fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost() -> Result<()> {
     let cluster = cluster().replicated(true).up()?;
     let load = Load::start(&cluster, Workload::light(2))?;
-    let restored = || cluster.damage_store(true, Instant::now() + wait::TIMEOUT);
-    wait::until("objects to be lost and restored", || Ok(restored()? > 0))?;
+    wait::until("objects to be lost and restored", || {
+        let mut restored = 0;
+        for object in cluster.damage_store(true, Instant::now() + wait::TIMEOUT)? {
+            // A layer may have been merged away and deleted since.
+            if let Some(contents) = stored(&cluster, &object.key)? {
+                assert!(object.was(&contents), "{} came back as something else", object.key);
+                restored += 1;
+            }
+        }
+        Ok(restored > 0)
+    })?;
 
     let standby = || Ok(inspect(&cluster, &load.program(0))?.standby);
     let standby = wait::for_value("a standby", wait::TIMEOUT, standby)?;

@@ -59,8 +59,7 @@ fn a_program_whose_cold_pages_are_corrupted_on_disk_goes_on_from_another_copy() 
 #[test]
 fn a_restored_worker_lets_go_of_layers_that_have_been_merged_away() -> Result<()> {
     if !rustix::process::geteuid().is_root() {
-        eprintln!("skipped: only root may list a worker's files");
-        return Ok(());
+        return driftwood_lab::skip("only root may list a worker's files");
     }
     let cluster = cluster().executors(2).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "500").up()?;
     let load = Load::start(&cluster, write_heavy())?;

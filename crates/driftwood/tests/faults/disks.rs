@@ -30,8 +30,8 @@ fn a_full_or_corrupt_disk_on_any_one_node_loses_nothing() -> Result<()> {
     load.wait_until_served()?;
     nodes.iter().try_for_each(|node| cluster.free_disk(node))?;
 
-    // The bookie that was full is needed from here on.
-    let corrupted = ["journal-1", "executor-0", "executor-1"];
+    // The journal and store nodes that were full are needed from here on.
+    let corrupted = ["journal-1", "store-1", "executor-0", "executor-1"];
     cluster.kill_all(&corrupted)?;
     for node in corrupted {
         assert!(cluster.corrupt(node)? > 0);

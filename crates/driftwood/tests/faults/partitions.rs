@@ -34,8 +34,9 @@ fn in_own_network(test: fn() -> Result<()>) -> Result<()> {
     }
     let cable = "unshare -Urn sh -ec 'ip link add name a type veth peer name b; ip rule add sport 1 blackhole'";
     if shell(cable).is_err() {
-        eprintln!("skipped: this needs `ip`, and a kernel that lets users make network namespaces");
-        return Ok(());
+        return driftwood_lab::skip(
+            "this needs `ip`, and a kernel that lets users make network namespaces",
+        );
     }
     let name = std::thread::current().name().context("a test's thread has its name")?.to_owned();
     let mut again = Command::new("unshare");

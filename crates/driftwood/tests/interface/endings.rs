@@ -1,9 +1,11 @@
 //! How programs end, and what is left of them.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use driftwood_lab::{Damage, Role, guest, wait};
+use driftwood_lab::{Cluster, Damage, Role, guest, wait};
+use memchr::memmem;
 
 use crate::rig::{User, await_state, cluster};
 
@@ -12,9 +14,8 @@ fn files_under(dir: &Path) -> Vec<PathBuf> {
     entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-/// Changes one byte of the longest record in an embedded journal, which is a program's. A byte
-/// chosen from a whole file may be among those that an idle executor wrote, which nobody reads.
-fn damage_longest_record(journal: &[PathBuf]) -> Result<()> {
+/// Where the longest record in an embedded journal is.
+fn longest_record(journal: &[PathBuf]) -> Result<(PathBuf, Range<usize>)> {
     let mut records = Vec::new();
     for index in journal.iter().filter(|file| file.ends_with("offsets")) {
         let offsets = std::fs::read(index)?;
@@ -22,8 +23,13 @@ fn damage_longest_record(journal: &[PathBuf]) -> Result<()> {
         let spans = offsets.clone().zip(offsets.skip(1));
         records.extend(spans.map(|(start, end)| (index.with_file_name("entries"), start..end)));
     }
-    let longest = records.into_iter().max_by_key(|(_, span)| span.len());
-    let (file, span) = longest.context("the journal is empty")?;
+    records.into_iter().max_by_key(|(_, span)| span.len()).context("the journal is empty")
+}
+
+/// Changes one byte of the longest record, which is a program's. A byte chosen from a whole file
+/// may be among those that an idle executor wrote, which nobody reads.
+fn damage_longest_record(journal: &[PathBuf]) -> Result<()> {
+    let (file, span) = longest_record(journal)?;
     let mut bytes = std::fs::read(&file)?;
     bytes[rand::random_range(span)] ^= rand::random_range(1..=u8::MAX);
     Ok(std::fs::write(file, bytes)?)
@@ -149,18 +155,36 @@ fn a_program_whose_journal_is_corrupt_never_runs_on_it_and_goes_on_once_that_is_
     Ok(())
 }
 
+/// Sends long messages, and returns some of the ciphertext that the journal holds for one.
+fn journaled_ciphertext(cluster: &Cluster, user: &mut User) -> Result<Vec<u8>> {
+    let noise: String = (0..1_000).map(|_| format!("{:x}", rand::random::<u128>())).collect();
+    // A checkpoint may have the entry deleted before it is found.
+    let ciphertext = wait::for_value("a long entry", wait::TIMEOUT, || {
+        user.ask(&format!("env {noise}"))?;
+        let record = longest_record(&files_under(&cluster.dir().join("embedded/journal"))).ok();
+        Ok(record.filter(|(_, span)| span.len() > 2_000).and_then(|(file, span)| {
+            Some(std::fs::read(file).ok()?.get(span)?[1_000..1_032].to_vec())
+        }))
+    })?;
+    // A ledger that holds little is kept for five minutes.
+    for _ in 0..20 {
+        user.ask(&format!("env {noise}"))?;
+    }
+    Ok(ciphertext)
+}
+
 #[test]
 fn removing_a_program_deletes_its_data_from_every_disk() -> Result<()> {
     let cluster = cluster("")?;
     let program = cluster.start("probe", "a", &[("MARK", "a-telltale-value".into())])?;
     let mut user = User::connect(&program, "anchor-0")?;
     user.ask("env a-telltale-value")?;
-    let is_its = |file: &PathBuf| {
-        let bytes = std::fs::read(file).unwrap_or_default();
-        file.to_string_lossy().contains("programs")
-            || bytes.windows(16).any(|window| window == b"a-telltale-value")
-    };
-    let remains = || -> Vec<_> {
+    let files_with = |marks: &[&[u8]]| -> Vec<_> {
+        let is_its = |file: &PathBuf| {
+            let bytes = std::fs::read(file).unwrap_or_default();
+            file.to_string_lossy().contains("programs")
+                || marks.iter().any(|mark| memmem::find(&bytes, mark).is_some())
+        };
         let files = files_under(cluster.dir()).into_iter();
         files.filter(|file| !file.to_string_lossy().contains("modules")).filter(is_its).collect()
     };
@@ -168,8 +192,10 @@ fn removing_a_program_deletes_its_data_from_every_disk() -> Result<()> {
     let standby = standby.iter().find(|name| Some(*name) != program.executor.as_ref());
     let standby = cluster.node(standby.expect("there are two"))?.dir;
     wait::until("a checkpoint on the standby", || {
-        Ok(remains().iter().any(|file| file.starts_with(&standby)))
+        Ok(files_with(&[]).iter().any(|file| file.starts_with(&standby)))
     })?;
+    let ciphertext = journaled_ciphertext(&cluster, &mut user)?;
+    let remains = || files_with(&[b"a-telltale-value", &ciphertext]);
 
     assert!(cluster.cli(&["rm", "a"]).is_err(), "it has not been stopped");
     cluster.remove("a")?;

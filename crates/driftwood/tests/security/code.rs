@@ -65,7 +65,7 @@ fn file_in(dir: &Path, prefix: &str) -> Result<PathBuf> {
 
 /// Where a deployed app's code is kept.
 struct Copies {
-    module: PathBuf,
+    module_key: String,
     in_store: PathBuf,
     /// The store's key for that.
     key: String,
@@ -83,13 +83,13 @@ fn deploy(cluster: &Cluster, app: &str, word: &str) -> Result<Copies> {
     let in_store = file_in(&stored, "compiled-")?;
     Ok(Copies {
         key: format!("{}{}", hash.prefix(), in_store.file_name().unwrap_or_default().display()),
-        module: stored.join("module"),
+        module_key: hash.key(),
         in_store,
         on_disk: cluster.node(EXECUTOR)?.dir.join("modules").join(hash.0),
     })
 }
 
-/// Writes an object under the cluster's own data key, so that only its signature gives it away.
+/// Writes an object under the cluster's own data key, so that only its contents give it away.
 fn put_encrypted(cluster: &Cluster, key: &str, contents: &[u8]) -> Result<()> {
     let url = |store| format!("file://{}/embedded/{store}", cluster.dir().display());
     let vault = Vault::new(&fs::read(cluster.dir().join("secrets.key"))?);
@@ -156,9 +156,13 @@ fn replay_refuses_a_module_that_does_not_have_its_hash() -> Result<()> {
     let cluster = cluster().executors(1).up()?;
     let copies = deploy(&cluster, "app", GENUINE)?;
     output_of_a_new_program(&cluster, "p")?;
-    fs::write(&copies.module, prepare(&guest(FORGED)?, &Files::default())?)?;
+    // It would put the genuine module back.
+    cluster.kill(EXECUTOR)?;
+    let forged = prepare(&guest(FORGED)?, &Files::default())?;
+    put_encrypted(&cluster, &copies.module_key, &forged)?;
+    assert!(object(&cluster, &copies.module_key)? == forged, "the fake does not even decrypt");
     let refusal = cluster.cli(&["replay", "p"]).expect_err("it ran another module");
-    assert!(refusal.to_string().contains("is corrupt"), "{refusal}");
+    assert!(refusal.to_string().contains("is corrupt; deploy it again"), "{refusal}");
     Ok(())
 }
 

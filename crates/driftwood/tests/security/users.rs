@@ -103,8 +103,7 @@ fn an_ordinary_users_cluster_checkpoints_moves_and_fails_over() -> Result<()> {
 fn checkpoint_move_and_fail_over() -> Result<()> {
     let home = Home::new()?;
     if geteuid().is_root() && home.user.is_none() {
-        eprintln!("skipped: root cannot become another user here");
-        return Ok(());
+        return driftwood_lab::skip("root cannot become another user here");
     }
     home.write("counter.wasm", wat::parse_str(COUNTER)?)?;
     home.write("driftwood.toml", "name = 'counter'\nmodule = 'counter.wasm'")?;
@@ -139,8 +138,7 @@ fn checkpoint_move_and_fail_over() -> Result<()> {
 #[test]
 fn up_refuses_a_directory_or_a_key_that_another_user_has_planted() -> Result<()> {
     if !has_other_users()? {
-        eprintln!("skipped: this needs root, to be another user");
-        return Ok(());
+        return driftwood_lab::skip("this needs root, to be another user");
     }
     for planted in [".", "secrets.key", "executor-0"] {
         let dir = tempfile::tempdir()?;

@@ -27,8 +27,7 @@ fn with_own_mounts(test: fn() -> Result<()>) -> Result<()> {
         unshare
     };
     if !unshare().args(["mount", "-t", "tmpfs", "none", "/mnt"]).status()?.success() {
-        eprintln!("skipped: this machine allows no mounts in a user namespace");
-        return Ok(());
+        return driftwood_lab::skip("this machine allows no mounts in a user namespace");
     }
     let name = thread::current().name().context("the test has no name")?.to_owned();
     let mut again = unshare();
