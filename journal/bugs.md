@@ -42,7 +42,7 @@ command line, with a stock client. [How, and with what result](reviewing-the-pro
 |---|---|---|---|
 | With the checkpoint store dead, a failover waited 39 s for it to return. | By hand: the store was killed just after a checkpoint, and then the executor. Chaos never keeps the store away for more than 6 s. | The standby had not yet fetched the newest layer. It kept the checkpoint before for just this case, but that was tried only after a divergence. | cbd80db: it is now also tried when the store is down and nothing else is on disk: `a_standby_that_lacks_the_newest_checkpoint_does_not_wait_for_a_dead_store`. |
 | The checker would have passed a failed or repeated effect during much of a chaos run. | Reading it. | Any anchor's death excused every harness for 30 s, one reconnection excused every missing output, and a tool call could come again after its answer. | a92a338: a death excuses one repeat, in the open turn of that anchor's own users. No run has failed for it since. |
-| An executor vanished with nothing in its log or the kernel's. | Once, during the Autobahn suite; not again in four more runs. | **Not proven.** The lab killed a cluster's nodes by pid, dead ones too, and on a machine that used up its 32,768 pids in seconds that can hit a stranger. | a92a338: the lab compares the process's start time first. There is no test of it. |
+| An executor vanished with nothing in its log or the kernel's. | Once, during the Autobahn suite; not again in four more runs. | **Not proven.** The lab killed a cluster's nodes by pid, dead ones too, and on a machine that used up its 32,768 pids in seconds that can hit a stranger. | a92a338: the lab compares the process's start time first: `a_stranger_that_has_a_dead_nodes_pid_is_not_signalled`. |
 
 ## Found by the last review
 
@@ -284,11 +284,19 @@ On an overloaded machine, `drain` never finished: [each round of the move was lo
 `a_program_that_outruns_its_replica_is_released_and_goes_on_from_its_newest_checkpoint` and
 `a_replica_that_is_far_behind_starts_again_from_the_newest_draft` guard it.
 
+## Four failures that were never explained
+
+Each was seen once, and its logs are gone. So none has a proved cause, and this is only what has been found since.
+
+| What was seen | What would fit | What was tried |
+|---|---|---|
+| One chaos run in 14 [ended two programs](a-replicated-checkpoint-store.md#faults) for want of a good copy. | The lab took the last copy itself, which the logs suggested. But bugs that end the same way were in that code too: [a copy discarded for an unread repair](bug-last-copy-discarded-for-an-unread-repair.md), [a standby that deleted layers too soon](bug-standby-deletes-layers-of-a-commit-in-flight.md) and [a good copy that was never read](bug-good-copy-is-never-read.md). | All of those are fixed. After the lab's fix, 14 runs of 14 passed, two with that seed. That shows little at such a rate, and a seed does not fix the timing. The code that drops copies has since been [mutated](mutation-testing.md), which found gaps in its tests and no further bug. |
+| An executor vanished, with nothing in its log or the kernel's. | A `SIGKILL` from another test, whose dead node had had that pid. A panic, or a kill for memory, would have left a line. | Four more runs did not show it. The lab now checks a process's start time, and has a test of that. |
+| On an overloaded machine, [a healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions), in one run of 29. | Its heartbeat thread got no core for 250 ms, which [evicts by design](failure-detection.md#what-it-costs). | The tests of partitions were run two clusters at a time on three cores, at load averages of up to 400. No executor was evicted that a fault had not touched, so it was not reproduced. What held up that thread is not known. |
+| A [benchmark](../docs/benchmarks.md) failed the lab's checks at a load average of 320, and its report was lost. | Its executor fell silent three times, so a user may have waited for over 30 s. Under a load average of 980, another run stalled one for 29 s. The lab's own model could also [lose a last write](#a-reset-that-the-lab-made-itself) on a starved machine. | The three runs after it passed. It has not been run at that load again. A wrong answer cannot be ruled out, since which check failed is not known. |
+
 ## Still open
 
-- On an overloaded machine, [one healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions) in 29 runs, for no known reason.
-- One benchmark run failed the lab's checks while other work took its machine to a load average of 320. Its report was lost, so
-  which check failed is not known. Under a load average of 980, another stalled a user for 29 s.
 - In one of four chaos runs on three starved cores, a program ended as diverged for want of a good copy of a layer, while the lab was corrupting the store's objects.
   The logs fit [the race that cannot be closed](auditing-the-store.md), which has [since been narrowed](bug-last-copy-discarded-for-an-unread-repair.md). That is not proved.
 - Two runs of `dirty-heaps` on one machine failed. In the one whose report survived, some users waited for over 30 s. The disk that all nodes shared had about 9 GB free when

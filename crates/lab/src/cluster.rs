@@ -432,3 +432,18 @@ fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     ensure!(status.success(), "cannot copy {} to {}", from.display(), to.display());
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stranger_that_has_a_dead_nodes_pid_is_not_signalled() -> Result<()> {
+        let node: Node = serde_json::from_value(serde_json::json!({
+            "name": "executor-0", "role": "executor", "dir": "", "log": "", "ports": [],
+            "pid": std::process::id(), "pid_started": 0,
+        }))?;
+        assert!(!node.is_alive() && node.signal(Signal::CONT).is_err());
+        Ok(())
+    }
+}
