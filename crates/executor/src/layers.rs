@@ -335,7 +335,7 @@ fn open(source: Source, trust: Trust) -> Result<image::Layer, Corrupt> {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use driftwood_checkpoint::Store;
     use driftwood_image::{Mode, Tracker};
     use driftwood_protocol::{Epoch, Position};
@@ -348,7 +348,7 @@ mod tests {
 
     const PROGRAM: ProgramId = ProgramId(1);
 
-    fn executor(dir: &tempfile::TempDir, store: Store) -> Layers {
+    pub fn executor(dir: &tempfile::TempDir, store: Store) -> Layers {
         let (cache, scheduler) =
             (Cache::open(dir, store, 1 << 20), Scheduler::new(Arc::new(Linux::new(None).unwrap())));
         let (news, reports) = (unbounded_channel().0, unbounded_channel().0);

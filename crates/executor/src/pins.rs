@@ -263,3 +263,88 @@ impl Pins {
         changed.extend(modules.iter().cloned().map(Subject::Module));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_checkpoint::{Store, Trust};
+    use driftwood_protocol::Epoch;
+
+    use super::*;
+    use crate::layers::tests::executor;
+
+    const PROGRAM: ProgramId = ProgramId(1);
+
+    fn layer(serial: u64) -> Layer {
+        Layer { epoch: Epoch(1), serial, bytes: 1 }
+    }
+
+    /// With layers 1 to 4 on its disk, and none in the store.
+    async fn pins(dir: &tempfile::TempDir) -> Pins {
+        let layers = executor(dir, Store::memory());
+        for serial in 1..=4 {
+            layers.cache.insert(&layer(serial).key(PROGRAM), "x".into(), Trust::Verified).await;
+        }
+        Pins::new(layers)
+    }
+
+    fn on_disk(pins: &Pins) -> Vec<u64> {
+        (1..=4).filter(|&serial| pins.layers.cache.contains(&layer(serial).key(PROGRAM))).collect()
+    }
+
+    #[tokio::test]
+    async fn an_owner_deletes_only_layers_that_are_not_named_and_older_than_one_that_is() {
+        let dir = tempfile::tempdir().unwrap();
+        let pins = pins(&dir).await;
+        pins.keep(PROGRAM, Vec::new());
+        assert_eq!(on_disk(&pins), [1, 2, 3, 4]);
+        pins.keep(PROGRAM, vec![layer(1), layer(3)]);
+        assert_eq!(on_disk(&pins), [1, 3, 4]);
+    }
+
+    #[tokio::test]
+    async fn a_standby_deletes_older_layers_only_once_it_has_all_that_replace_them() {
+        let dir = tempfile::tempdir().unwrap();
+        let pins = pins(&dir).await;
+        for (serials, left) in [(&[3, 5][..], &[1, 2, 3, 4][..]), (&[3], &[3, 4])] {
+            pins.fetch(PROGRAM, serials.iter().copied().map(layer).collect(), Vec::new());
+            pins.download(Subject::Program(PROGRAM)).await;
+            assert_eq!(on_disk(&pins), left);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_late_order_to_discard_spares_an_owners_or_a_standbys_layers() {
+        let duties: [[fn(&Pins); 2]; 3] = [
+            [|it| it.keep(PROGRAM, vec![layer(1)]), |it| it.release(PROGRAM)],
+            [|it| it.fetch(PROGRAM, vec![layer(1)], Vec::new()), Pins::stand_down],
+            [
+                |it| it.fetch(PROGRAM, vec![layer(1)], Vec::new()),
+                |it| it.fetch(PROGRAM, Vec::new(), Vec::new()),
+            ],
+        ];
+        for [begin, end] in duties {
+            let dir = tempfile::tempdir().unwrap();
+            let pins = pins(&dir).await;
+            begin(&pins);
+            pins.discard(PROGRAM);
+            assert_eq!((on_disk(&pins), pins.leftovers()), (vec![1, 2, 3, 4], vec![]));
+            end(&pins);
+            assert_eq!((on_disk(&pins), pins.leftovers()), (vec![1, 2, 3, 4], vec![PROGRAM]));
+            pins.discard(PROGRAM);
+            assert_eq!((on_disk(&pins), pins.leftovers()), (vec![], vec![]));
+        }
+    }
+
+    #[tokio::test]
+    async fn only_modules_that_the_leaders_list_lacks_are_deleted() {
+        let dir = tempfile::tempdir().unwrap();
+        let pins = pins(&dir).await;
+        let (cache, modules) = (&pins.layers.cache, ["a", "b"].map(|it| ModuleHash(it.into())));
+        for module in &modules {
+            cache.insert(&module.key(), "x".into(), Trust::Verified).await;
+        }
+        pins.keep_modules(&modules[..1]);
+        assert_eq!(modules.map(|it| cache.contains(&it.key())), [true, false]);
+        assert_eq!(on_disk(&pins), [1, 2, 3, 4]);
+    }
+}

@@ -259,6 +259,28 @@ mod tests {
     }
 
     #[test]
+    fn one_changed_disk_counts_as_lacking_but_two_do_not() {
+        for (changed, outcome) in
+            [(1, Outcome::Ends { entries: 5, tail: vec![] }), (2, Outcome::Undecided)]
+        {
+            let mut recovery = Recovery::new(vec![false; 3], 2, 5);
+            (0..changed).for_each(|member| recovery.handle_changed_disk(member));
+            (0..3).for_each(|member| recovery.handle_read(member, 5, ReadOutcome::Missing));
+            assert_eq!(recovery.poll_outcome(), Some(outcome));
+        }
+    }
+
+    #[test]
+    fn a_bookie_that_lacks_one_entry_is_still_asked_for_the_next() {
+        let entry = Entry { id: 5, confirmed: 0, length: 0, payload: Bytes::new() };
+        let mut recovery = Recovery::new(vec![false; 3], 2, 5);
+        recovery.handle_read(0, 5, ReadOutcome::Damaged);
+        recovery.handle_read(1, 5, ReadOutcome::Found(vec![entry]));
+        (1..3).for_each(|member| recovery.handle_read(member, 6, ReadOutcome::Missing));
+        assert_eq!((recovery.poll_outcome(), recovery.poll_read()), (None, Some((0, 6))));
+    }
+
+    #[test]
     fn a_bookie_that_was_sent_nothing_and_a_reliable_one_are_enough_but_a_restarted_one_is_not() {
         let mut recovery = Recovery::new(vec![true, false, true], 2, 5);
         recovery.handle_absent(0);

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
+use driftwood_bookkeeper::{Garbage, LedgerId};
 use driftwood_lab::wait;
 
 use crate::rig::{NODES, OBJECTS, Rig, builder, key};
@@ -40,4 +42,21 @@ fn orphans_go_after_their_grace() -> Result<()> {
     let orphans = make_orphans(&rig)?;
     wait::until("a collection", || Ok(!orphans.iter().any(|file| file.exists())))?;
     rig.assert_all(0)
+}
+
+#[test]
+fn metadata_nodes_of_another_cluster_have_no_file_deleted() -> Result<()> {
+    let rig = Rig::new()?;
+    let (catalog, on_disk) = (rig.ledgers.catalog(), [LedgerId::new(1_234_567_890_123)]);
+    let find = |cluster: &str| {
+        rig.runtime.block_on(Garbage::new(Duration::ZERO).find(catalog, cluster, &on_disk))
+    };
+    rig.put(0, 0)?;
+    let name = || Ok(rig.runtime.block_on(catalog.initialise("unused")).ok());
+    let own = wait::for_value("the cluster's name", wait::TIMEOUT, name)?;
+    assert_eq!(wait::for_value("a listing", wait::TIMEOUT, || Ok(find(&own).ok()))?, on_disk);
+    wait::until("a refusal", || {
+        let error = find("another").expect_err("another cluster's index was believed");
+        Ok(error.to_string().contains("another cluster's"))
+    })
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use tokio::time::sleep;
 
 use super::world::{Condition, World};
@@ -168,5 +169,41 @@ fn an_object_is_not_called_lost_while_a_former_holder_is_registered_and_slow_to_
         assert!(matches!(answer, Err(Error::Stranded(_) | Error::Unavailable(_))), "{answer:?}");
         world.lock().nodes[former].is_paused = false;
         until_readable(&ledgers).await;
+    });
+}
+
+#[test]
+fn an_object_is_not_called_lost_or_stranded_while_a_holder_may_merely_be_restarting() {
+    for_seeds(SEEDS, async |seed| {
+        let (world, ledgers, [killed, emptied]) = with_an_object("abc", seed).await;
+        world.kill(killed);
+        world.lock().nodes[emptied].entries.clear();
+        let answer = read(&ledgers, NAME).await;
+        assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
+        world.start(killed);
+        until_readable(&ledgers).await;
+    });
+}
+
+#[test]
+fn an_object_that_is_replaced_under_its_reader_is_not_called_lost() {
+    for_seeds(SEEDS, async |seed| {
+        let (_world, ledgers, _) = with_an_object("abc", seed).await;
+        let Ok(Some(old)) = ledgers.open(NAME).await else { return };
+        assert!(!old.is_lost());
+        write(&ledgers, NAME, "new").await;
+        sleep(Duration::from_secs(60)).await;
+        let answer = old.read(0..1).try_collect::<Vec<_>>().await;
+        assert!(matches!(answer, Err(Error::NoLedger(_) | Error::Unavailable(_))), "{answer:?}");
+    });
+}
+
+#[test]
+fn the_scrub_replaces_a_copy_that_gives_errors() {
+    for_seeds(SEEDS, async |seed| {
+        let (world, _, [unreadable, _]) = with_an_object("abc", seed).await;
+        let id = world.lock().id(NAME);
+        world.lock().nodes[unreadable].entries.insert((id, 0), None);
+        until("the scrub", async || world.lock().at_risk(&[]).is_empty()).await;
     });
 }

@@ -160,3 +160,62 @@ impl ObjectStates {
         self.is_verified() && self.is_damaged() && self.damaged.values().all(is_nowhere)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::ModuleHash;
+
+    use super::*;
+
+    const ONE: Boot = Boot(1);
+    const OTHER: Boot = Boot(2);
+
+    fn objects() -> [Object; 2] {
+        ["a", "b"].map(|name| Object::Module(ModuleHash(name.into())))
+    }
+
+    fn answer(states: &mut ObjectStates, executor: Boot, object: &Object, condition: Condition) {
+        states.ask(executor);
+        states.handle_answer(executor, vec![(object.clone(), condition)]);
+    }
+
+    #[test]
+    fn news_of_damage_or_of_a_repair_voids_the_readings_that_would_release_a_copy() {
+        for news in [Condition::Damaged, Condition::Restored] {
+            let (mut states, [first, second]) = (ObjectStates::default(), objects());
+            states.handle_former_holder(ONE, objects().into());
+            answer(&mut states, ONE, &first, Condition::Sound);
+            answer(&mut states, ONE, &second, news);
+            assert_eq!(states.poll_released(), [], "after {news:?}");
+            answer(&mut states, ONE, &first, Condition::Sound);
+            assert_eq!(states.poll_released(), [ONE]);
+        }
+    }
+
+    #[test]
+    fn an_object_is_lost_only_once_every_holder_has_looked_and_nothing_is_unread() {
+        let (mut states, [damaged, unread]) = (ObjectStates::default(), objects());
+        assert!(!states.is_lost(&[]));
+        states.handle_damage(damaged.clone());
+        assert!(!states.is_lost(&[]));
+        answer(&mut states, ONE, &damaged, Condition::Damaged);
+        assert!(states.is_lost(&[ONE]) && !states.is_lost(&[ONE, OTHER]));
+        assert!(states.is_lacked_by(ONE, &damaged) && !states.is_lacked_by(OTHER, &damaged));
+        assert!(!states.is_in_doubt(&unread));
+        states.verify([unread]);
+        assert!(!states.is_lost(&[ONE]));
+    }
+
+    #[test]
+    fn an_executor_that_hangs_up_is_asked_again_and_one_that_is_evicted_holds_nothing() {
+        let mut states = ObjectStates::default();
+        states.handle_former_holder(ONE, objects().into());
+        states.ask(ONE);
+        states.handle_hang_up(OTHER);
+        assert!(states.is_awaiting());
+        states.handle_hang_up(ONE);
+        assert!(!states.is_awaiting() && states.asked().is_empty());
+        states.handle_eviction(ONE);
+        assert!(states.former_holders().is_empty());
+    }
+}

@@ -12,6 +12,7 @@ mod give_ups;
 mod heartbeats;
 mod housekeeping;
 mod keys;
+mod leadership;
 mod memory;
 mod moves;
 mod node;
