@@ -6,7 +6,9 @@ import { replace } from "./repairs.js";
 
 const EDITS = {
   "assert/build/internal/util/comparisons.js": compareHiddenState,
+  "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),
   "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(source)),
+  "whatwg-url-minimum/dist/whatwg-url-minimum.mjs": decodeAroundBadBytes,
 };
 
 /** A plugin for esbuild. */
@@ -25,6 +27,12 @@ function compareHiddenState(source) {
   const last = /^ {2}return keyCheck\(val1, val2, strict, memos, kNoIterator\);$/m;
   const check = "if (!innerDeepEqual(__driftwood.hiddenState(val1), __driftwood.hiddenState(val2), strict, memos)) return false;";
   return replace(source, last, (line) => check + line, "the comparison of objects");
+}
+
+/** The package gives up on a whole run of escapes if one of them is not UTF-8. */
+function decodeAroundBadBytes(source) {
+  const decode = 'new TextDecoder("utf-8", { ignoreBOM: true }).decode(Uint8Array.fromHex($1.replaceAll("%", "")))';
+  return replace(source, /"\ufffd"\.repeat\((\w+)\.length \/ 3\)/, decode, "the decoding of escapes");
 }
 
 /** As in Node.js, a pipe fails if a write does that it waits for as it ends. The standard ignores that. */

@@ -24,7 +24,7 @@ export class TextDecoderStream {
       transform: (bytes, output) => pass(decoder.decode(bytes, { stream: true }), output),
       flush: (output) => pass(decoder.decode(), output),
     });
-    Object.assign(this, { readable, writable, encoding: decoder.encoding });
+    Object.assign(this, { readable, writable, encoding: decoder.encoding, fatal: decoder.fatal, ignoreBOM: decoder.ignoreBOM });
   }
 }
 

@@ -34,7 +34,7 @@ const CONVERTERS = {
 const converterFor = (encoding) => CONVERTERS[typeof encoding === "string" && encoding ? encoding.toLowerCase() : "utf8"];
 
 const { byteLength, from, isEncoding } = Buffer;
-const { fill, indexOf, lastIndexOf, toString, write } = Buffer.prototype;
+const { copy, fill, indexOf, lastIndexOf, toString, write } = Buffer.prototype;
 
 Buffer.isEncoding = (encoding) => /^base64url$/i.test(encoding) || isEncoding(encoding);
 
@@ -57,10 +57,34 @@ Buffer.prototype.toString = function (encoding, start = 0, end = this.length) {
 };
 
 Buffer.prototype.write = function (text, ...rest) {
+  // The package would take a length that is undefined for the encoding.
+  if (rest.length > 2 && rest[1] === undefined) rest.splice(1, 1);
   const at = rest.findIndex((argument) => /^(base64(url)?|hex)$/i.test(argument));
   if (at < 0) return write.call(this, text, ...rest);
   return write.call(this, Buffer.from(text, rest[at]).toString("latin1"), ...rest.with(at, "latin1"));
 };
+
+Buffer.prototype.copy = function (target, ...places) {
+  return Math.max(copy.call(this, target, ...places.map((at) => at && Math.floor(at))), 0);
+};
+
+// The package rounds a negative fraction down in these.
+for (const name of ["writeInt8", "writeInt32BE", "writeIntBE", "writeIntLE"]) {
+  const original = Buffer.prototype[name];
+  Buffer.prototype[name] = function (value, ...rest) {
+    return original.call(this, Math.trunc(value), ...rest);
+  };
+}
+
+// And it rounds floats by hand, ties away from zero.
+for (const [name, bits] of [["Float", 32], ["Double", 64]]) {
+  for (const order of ["BE", "LE"]) {
+    Buffer.prototype[`write${name}${order}`] = function (value, offset = 0) {
+      new DataView(this.buffer, this.byteOffset, this.length)[`setFloat${bits}`](offset, value, order === "LE");
+      return offset + bits / 8;
+    };
+  }
+}
 
 Buffer.prototype.fill = function (value, ...rest) {
   return fill.call(this, asBuffer(value), ...rest);

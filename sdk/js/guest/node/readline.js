@@ -1,10 +1,13 @@
 // `node:readline`, for splitting a stream into lines. A program has no terminal to ask questions on.
 
-import { EventEmitter, on } from "node:events";
+import { EventEmitter } from "node:events";
 import { StringDecoder } from "node:string_decoder";
+
+import { queueEvents } from "./events.js";
 
 export class Interface extends EventEmitter {
   #isClosed = false;
+  #lines;
 
   constructor(options) {
     super();
@@ -31,8 +34,11 @@ export class Interface extends EventEmitter {
     this.emit("close");
   }
 
-  async *[Symbol.asyncIterator]() {
-    if (!this.#isClosed) for await (const [line] of on(this, "line", { close: ["close"] })) yield line;
+  /** It keeps the lines from now on, however late it is first asked for one. */
+  [Symbol.asyncIterator]() {
+    this.#lines ??= queueEvents(this, "line", { close: ["close"] }, ([line]) => line);
+    if (this.#isClosed) this.#lines.return();
+    return this.#lines;
   }
 
   #emitLine(line) {

@@ -15,8 +15,9 @@ import { createInterface } from "node:readline";
 import { PassThrough, Readable, Writable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { pipeline } from "node:stream/promises";
+import { StringDecoder } from "node:string_decoder";
 import { setTimeout as delay } from "node:timers/promises";
-import { fileURLToPath, parse, pathToFileURL } from "node:url";
+import { fileURLToPath, format, parse, pathToFileURL } from "node:url";
 import util from "node:util";
 import zlib from "node:zlib";
 
@@ -127,6 +128,52 @@ probe("zlib", async () => {
   const cut = await failure(() => zlib.inflateSync(whole.subarray(0, 6)));
   return [await text(output), zlib.inflateSync(whole).toString(), brotli.toString(), cut !== "none"];
 });
+probe("lines that come before the first is asked for", async () => {
+  const input = new PassThrough();
+  const reader = createInterface({ input });
+  const lines = reader[Symbol.asyncIterator]();
+  input.end("one\ntwo\n");
+  await once(reader, "close");
+  return [await lines.next(), await lines.next(), await lines.next()];
+});
+probe("listeners that have been served or ended are gone", async () => {
+  const emitter = new EventEmitter();
+  const first = once(emitter, "first");
+  emitter.emit("first", 1);
+  const [unread, waiting] = [on(emitter, "unread"), on(emitter, "waiting")];
+  const next = waiting.next();
+  unread.return();
+  waiting.return();
+  return [emitter.eventNames(), await first, await Promise.race([next, sleep(0).then(() => "still waiting")])];
+});
+probe("errors that are monitored or captured", async () => {
+  const [emitter, seen] = [new EventEmitter({ captureRejections: true }), []];
+  const fail = async (value) => Promise.reject(value);
+  emitter.on(EventEmitter.errorMonitor, (error) => seen.push(["monitored", error]));
+  emitter.on("error", (error) => seen.push(["handled", error]));
+  emitter.on("event", fail).once("event", () => seen.push("once"));
+  seen.push(emitter.listenerCount("event", fail), emitter.emit("event", "why"), emitter.listenerCount("event"));
+  await sleep(0);
+  return seen;
+});
+probe("bytes that are not UTF-8, beside ones that are", () => {
+  const inPieces = (...pieces) => {
+    const decoder = new StringDecoder();
+    return [...pieces.map((hex) => decoder.write(Buffer.from(hex, "hex"))), decoder.end()].join("|");
+  };
+  return [[...new URLSearchParams("a=%20%ff%e2%82%ac")], new URLSearchParams("b=%EF%BB%BF%ff").get("b"), inPieces("f499"), inPieces("61f09f", "", "99", "82e2", "82")];
+});
+probe("writing into a Buffer", () =>
+  [
+    (bytes) => bytes.write("é", 1, undefined, "utf16le"),
+    (bytes) => bytes.writeInt8(-1.5),
+    (bytes) => bytes.writeInt32BE(-1.5),
+    (bytes) => bytes.writeIntLE(-256.5, 0, 3),
+    (bytes) => bytes.writeFloatBE(2 ** 24 + 1),
+    (bytes) => Buffer.from("abc").copy(bytes, 0, 2, 0),
+  ].map((write, _, __, bytes = Buffer.alloc(4)) => [write(bytes), bytes.toString("hex")]),
+);
+probe("URLs as text", () => [pathToFileURL("/a b ").href, format(new URL("http://xn--a.b:c@xn--bcher-kva.de:81/xn--a"), { unicode: true })]);
 probe("stdout", () => [process.stdout.write("half a line, "), writeSync(1, "by descriptor, ")]);
 
 // Other files have these names too, so the bundler changes them.
