@@ -1,13 +1,16 @@
 """Has NumPy raise where WebAssembly would give another result. NumPy imports this as its last step.
 
 Its default integer has the size of a pointer, so 32 bits here and 64 on any author's machine. Arithmetic
-on it is done in 64 bits (arrays.wat), and raises `OverflowError` if the result does not fit. Nothing
-tells `int32` or `uint32` from those defaults, so they raise too, where natively they would wrap.
+on it and casts to it are done in 64 bits (arrays.wat), and raise `OverflowError` if the result does not fit.
+Nothing tells `int32` or `uint32` from those defaults, so they raise too, where natively they would wrap.
 
-NumPy's structures are written to as its headers describe them, which its stable ABI keeps true.
+NumPy's structures are written to as its headers describe them, which its stable ABI keeps true. Only those of
+casts are private. Their fields are found by comparing two, and the import fails if that has not worked.
 """
 
+import contextlib
 import functools
+import gc
 import itertools
 import struct
 import sys
@@ -15,6 +18,7 @@ import sys
 import _driftwood_arrays as native
 import numpy
 from numpy._core import _multiarray_umath, _ufunc_config, einsumfunc
+from numpy.lib import _histograms_impl
 
 from . import builtin
 
@@ -24,6 +28,8 @@ REFUSED_UFUNCS = ["matvec", "vecdot", "vecmat"]
 
 # The codes of types. NumPy has two of each width, and some of its operations turn one into the other.
 SIGNED, UNSIGNED = "il", "IL"
+# Those that have 64 bits already, and the other numbers. A cast from any other type makes a Python integer, which is checked.
+WIDE, NUMBERS = "qQmM", "bhiIlLefdgFDG"
 
 # Places in structures, counted in words: `PyUFuncObject`, `PyArray_ArrFuncs`, `PyTypeObject` and a capsule.
 FUNCTIONS, DATA, DOTFUNC, AS_NUMBER, POINTER = 6, 7, 27, 12, 2
@@ -35,7 +41,8 @@ REPLACE_LOOP, GET_ARR_FUNCS = 30, 365
 TOO_WIDE = "this may not fit in 32 bits, which is all that NumPy's default integer has on Driftwood: use 64"
 
 _dot, _first_record = native.loops()
-_matmul, _refuse, _first_loop = _dot + 1, _dot + 2, _dot + 3
+_matmul, _refuse, _cast, _first_loop = range(_dot + 1, _dot + 5)
+_casts_to_wide = _first_record + 16 * 2 * len(UFUNCS)
 
 
 def _words(address):
@@ -73,6 +80,34 @@ def _check_arithmetic():
             _replace_loop(getattr(numpy, name), code, _refuse)
 
 
+def _check_casts():
+    kind = {code: type(numpy.dtype(code)) for code in WIDE + NUMBERS}
+    dictionaries = {id(it): it for it in gc.get_referrers(kind["q"], kind["l"]) if type(it) is dict}
+
+    def cast(source, target):
+        """The words of its `PyArrayMethodObject`. A type's `dt_slots`, fourth from its end, lead to a dictionary of those."""
+        slots = _words(_words(id(kind[source]) + type(kind[source]).__basicsize__ - 16)[0])
+        method = next(dictionaries[word] for word in slots if word in dictionaries)[kind[target]]
+        return _words(id(method))[: type(method).__basicsize__ // 4]
+
+    # Two casts differ in four loops in a row, of which the third takes any operands. The function before them chooses one.
+    one, other = list(cast("q", "l")), list(cast("d", "l"))
+    first = bytes(a != b for a, b in zip(one, other)).index(b"\1\1\1\1")
+    chooser = max(index for index in range(first) if one[index])
+    for source in NUMBERS:
+        _words(_casts_to_wide)[numpy.dtype(source).num] = cast(source, "q")[first + 2]
+    for source, target in itertools.product(WIDE + NUMBERS, SIGNED + UNSIGNED):
+        if not numpy.can_cast(source, target):
+            method = cast(source, target)
+            struct.pack_into("4I", method, 4 * first, *[_cast] * 4)
+            if source in "mM":
+                method[chooser] = one[chooser]
+    for source in "qdm":
+        with contextlib.suppress(OverflowError):
+            numpy.array([1 << 40]).astype(source).astype("l")
+            raise ImportError("this release of NumPy cannot be made to check its casts")
+
+
 def _is_default_integer(it):
     return isinstance(it, (numpy.ndarray, numpy.generic)) and it.dtype.char in SIGNED
 
@@ -82,13 +117,29 @@ def _require_same(narrow, wide):
         raise OverflowError(TOO_WIDE)
 
 
-@functools.wraps(_astype := numpy.ndarray.astype)
-def astype(self, *arguments, **options):
-    result = _astype(self, *arguments, **options)
-    if _is_default_integer(result) and self.dtype.kind in "iufmM" and not numpy.can_cast(self.dtype, "l"):
-        with numpy.errstate(all="ignore"):
-            _require_same(numpy.asarray(result), _astype(numpy.asarray(self), "q"))
-    return result
+def _widened(original, dtype_position, is_exempt=lambda *_, **__: False):
+    """For a function that makes integers with C's own arithmetic."""
+
+    @functools.wraps(original)
+    def function(*arguments, **options):
+        is_positional = len(arguments) > dtype_position
+        dtype = numpy.dtype(arguments[dtype_position] if is_positional else options.get("dtype"))
+        if dtype.char not in SIGNED + UNSIGNED or is_exempt(*arguments, **options):
+            return original(*arguments, **options)
+        if is_positional:
+            return original(*arguments[:dtype_position], "q", *arguments[dtype_position + 1 :], **options).astype(dtype)
+        return original(*arguments, **options | {"dtype": "q"}).astype(dtype)
+
+    return function
+
+
+def _is_binary(source=None, dtype=None, count=-1, sep="", *_, **__):
+    return not sep
+
+
+def _unsigned_subtract(*operands, original=_histograms_impl._unsigned_subtract):
+    """`histogram` means this to wrap."""
+    return original(*(it.astype("q") if _is_default_integer(it) else it for it in operands))
 
 
 @functools.wraps(_at := numpy.ufunc.at)
@@ -117,6 +168,13 @@ def _make_extobj(*, original=_ufunc_config._make_extobj, **settings):
 
 
 _check_arithmetic()
-builtin.set_members(numpy.ndarray, {"astype": astype})
+_check_casts()
+builtin.replace(
+    numpy,
+    arange=_widened(numpy.arange, 3),
+    fromfile=_widened(numpy.fromfile, 1, _is_binary),
+    fromstring=_widened(numpy.fromstring, 1, _is_binary),
+)
+_histograms_impl._unsigned_subtract = _unsigned_subtract
 builtin.set_members(numpy.ufunc, {"at": at})
 einsumfunc.c_einsum, _ufunc_config._make_extobj = _einsum, _make_extobj

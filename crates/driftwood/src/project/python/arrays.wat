@@ -2,14 +2,15 @@
 ;;
 ;;     memory(address, size)         Those bytes, as a writable `memoryview`.
 ;;     call(function, a, [b, c, d])  Calls a function of C that takes one word, or four, and returns a word.
-;;     loops()                       The addresses of `$dot`, which `$matmul`, `$refuse` and `$0` follow, and of the first record.
+;;     loops()                       The addresses of `$dot`, which `$matmul`, `$refuse`, `$cast` and `$0` follow, and of the first record.
 ;;
 ;; Its memory, at `$base`:
 ;;
 ;;     0  strings    256  the module's definition    320  its methods    384  arguments    416  their addresses
-;;   448  three operands of 64 bits    472  their addresses    484  the number 1    488  their strides    512  records
+;;   448  three operands of 64 bits    472  their addresses    484  the number 1    488  their strides
+;;   500  the addresses of a cast's operands    512  records    832  for each type's number, its cast to 64 bits
 (module
-  (@dylink.0 (mem-info (memory 832 4) (table 26 0)) (needed "libc.so"))
+  (@dylink.0 (mem-info (memory 928 4) (table 27 0)) (needed "libc.so"))
   (import "env" "memory" (memory 0))
   (import "env" "__indirect_function_table" (table 0 funcref))
   (import "env" "__memory_base" (global $base i32))
@@ -28,7 +29,7 @@
   (data (global.get $base)
     "_driftwood_arrays\00\00\00" "memory\00\00" "call\00\00\00\00" "loops\00\00\00" "II|III\00\00" "II\00\00\00\00\00\00"
     "this may not fit in 32 bits, which is all that NumPy's default integer has on Driftwood: use 64\00")
-  (elem (global.get $table_base) $memory $call $loops $dot $matmul $refuse
+  (elem (global.get $table_base) $memory $call $loops $dot $matmul $refuse $cast
     $0 $1 $2 $3 $4 $5 $6 $7 $8 $9 $10 $11 $12 $13 $14 $15 $16 $17 $18 $19)
 
   ;; NumPy cannot be given a loop with data of our own, so each loop that is replaced has a function and a record.
@@ -144,15 +145,40 @@
         (call_indirect (param i32 i32 i32 i32) (call $at (i32.const 472)) (call $at (i32.const 484)) (call $at (i32.const 488))
           (i32.load offset=4 (local.get $record)) (i32.load (local.get $record)))
         (i64.load (call $operand (local.get $inputs)))))
-      (if (i64.ne (local.get $x)
-            (select (i64.extend32_s (local.get $x)) (i64.and (local.get $x) (i64.const 0xffff_ffff)) (local.get $is_signed)))
-        (then (return (call $raise))))
+      (if (call $is_too_wide (local.get $x) (local.get $is_signed)) (then (return (call $raise))))
       (i64.store32 (local.get $to) (local.get $x))
       (local.set $a (i32.add (local.get $a) (i32.load (local.get $strides))))
       (local.set $b (i32.add (local.get $b) (i32.load offset=4 (local.get $strides))))
       (local.set $to (i32.add (local.get $to) (local.get $to_stride)))
       (local.set $left (i32.sub (local.get $left) (i32.const 1)))
       (br $elements)))
+
+  (func $is_too_wide (param $x i64) (param $is_signed i32) (result i32)
+    (i64.ne (local.get $x) (select (i64.extend32_s (local.get $x)) (i64.and (local.get $x) (i64.const 0xffff_ffff)) (local.get $is_signed))))
+
+  ;; Casts each element to 64 bits, unless its type has no cast for that since it has them already, and then to 32.
+  (func $cast (param $context i32) (param $arrays i32) (param $sizes i32) (param $strides i32) (param $data i32) (result i32)
+    (local $widen i32) (local $is_signed i32) (local $index i32) (local $wide i32) (local $addresses i32)
+    (local.set $widen (i32.load (call $word (call $at (i32.const 832))
+      (i32.load offset=16 (i32.load (i32.load offset=8 (local.get $context)))))))                        ;; descriptors[0]->type_num
+    (local.set $is_signed (i32.eq (i32.const 105)
+      (i32.load8_u offset=12 (i32.load offset=4 (i32.load offset=8 (local.get $context))))))             ;; descriptors[1]->kind == 'i'
+    (local.set $addresses (call $at (i32.const 500)))
+    (i32.store offset=4 (local.get $addresses) (call $operand (i32.const 0)))
+    (loop $elements
+      (if (i32.ge_s (local.get $index) (i32.load (local.get $sizes))) (then (return (i32.const 0))))
+      (local.set $wide (call $element (local.get $arrays) (local.get $strides) (i32.const 0) (local.get $index)))
+      (if (local.get $widen) (then
+        (i32.store (local.get $addresses) (local.get $wide))
+        (local.set $wide (call $operand (i32.const 0)))
+        (if (call_indirect (param i32 i32 i32 i32 i32) (result i32)
+              (local.get $context) (local.get $addresses) (call $at (i32.const 484)) (local.get $strides) (local.get $data) (local.get $widen))
+          (then (return (i32.const -1))))))
+      (if (call $is_too_wide (i64.load (local.get $wide)) (local.get $is_signed)) (then (call $raise) (return (i32.const -1))))
+      (i32.store (call $element (local.get $arrays) (local.get $strides) (i32.const 1) (local.get $index)) (i32.load (local.get $wide)))
+      (local.set $index (i32.add (local.get $index) (i32.const 1)))
+      (br $elements))
+    unreachable)
 
   ;; The sizes are those of the stack, and then m, n and p, in (m, n) @ (n, p). Strides come in the same order.
   (func $matmul (param $arrays i32) (param $sizes i32) (param $strides i32) (param $data i32)

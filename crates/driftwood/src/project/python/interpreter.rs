@@ -19,7 +19,9 @@ use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{
     BlockType, CodeSection, Encode, Function, InstructionSink, MemArg, SectionId, ValType,
 };
-use wasmparser::{FuncType, FunctionBody, KnownCustom, Name, Operator, Parser, Payload, TypeRef};
+use wasmparser::{FuncType, FunctionBody, Operator};
+
+use super::library::{CORE_MODULE, Library, replace_sections};
 
 /// The least that a checked level of recursion takes. `stacks.wat` allows 768 KiB, and so 3,072 levels,
 /// each of which may hold 1,365 of the host's values. Those that were measured hold 90 to 520.
@@ -114,9 +116,6 @@ const SQLITE_RANDOMNESS: &str = "sqlite3_randomness";
 /// The most that `getentropy` gives at once.
 const ENTROPY_BYTES_MAX: i32 = 256;
 
-const HEADER_BYTES: usize = 8;
-const CORE_MODULE: u8 = 1;
-
 pub fn correct(component: &[u8]) -> Result<Vec<u8>> {
     let mut has_interpreter = false;
     let corrected = replace_sections(component, CORE_MODULE, |module| {
@@ -133,83 +132,7 @@ pub fn correct(component: &[u8]) -> Result<Vec<u8>> {
     Ok(corrected)
 }
 
-fn replace_sections(
-    wasm: &[u8],
-    id: u8,
-    mut replace: impl FnMut(&[u8]) -> Result<Vec<u8>>,
-) -> Result<Vec<u8>> {
-    let mut reader = wasmparser::BinaryReader::new(wasm, 0);
-    let mut out = reader.read_bytes(HEADER_BYTES)?.to_vec();
-    while !reader.eof() {
-        let (found, length) = (reader.read_u8()?, reader.read_var_u32()?);
-        let contents = reader.read_bytes(length as usize)?;
-        out.push(found);
-        if found == id { replace(contents)?.encode(&mut out) } else { contents.encode(&mut out) }
-    }
-    Ok(out)
-}
-
-#[derive(Default)]
-struct Library<'a> {
-    stack_pointer: Option<u32>,
-    imported_functions: u32,
-    /// The index of each function that has a name.
-    functions: HashMap<&'a str, u32>,
-    /// The type and the body of each function that it defines.
-    types: Vec<FuncType>,
-    bodies: Vec<FunctionBody<'a>>,
-}
-
-impl<'a> Library<'a> {
-    fn read(module: &'a [u8]) -> Result<Self> {
-        let (mut library, mut types, mut globals) = (Self::default(), Vec::new(), 0);
-        for payload in Parser::new(0).parse_all(module) {
-            match payload? {
-                Payload::TypeSection(section) => {
-                    types = section.into_iter_err_on_gc_types().collect::<Result<_, _>>()?;
-                }
-                Payload::ImportSection(section) => {
-                    for import in section.into_imports() {
-                        let import = import?;
-                        if let TypeRef::Func(_) = import.ty {
-                            library.functions.insert(import.name, library.imported_functions);
-                            library.imported_functions += 1;
-                        } else if let TypeRef::Global(_) = import.ty {
-                            if import.name == "__stack_pointer" {
-                                library.stack_pointer = Some(globals);
-                            }
-                            globals += 1;
-                        }
-                    }
-                }
-                Payload::FunctionSection(section) => {
-                    for ty in section {
-                        library
-                            .types
-                            .push(types.get(ty? as usize).context("no such type")?.clone());
-                    }
-                }
-                Payload::CodeSectionEntry(body) => library.bodies.push(body),
-                Payload::CustomSection(section) => {
-                    let KnownCustom::Name(subsections) = section.as_known() else { continue };
-                    for subsection in subsections.into_iter().map_while(Result::ok) {
-                        let Name::Function(names) = subsection else { continue };
-                        for naming in names.into_iter().map_while(Result::ok) {
-                            library.functions.entry(naming.name).or_insert(naming.index);
-                        }
-                    }
-                }
-                _ => {}
-            }
-        }
-        Ok(library)
-    }
-
-    /// Its place among the bodies.
-    fn defined(&self, name: &str) -> Option<usize> {
-        Some(self.functions.get(name)?.checked_sub(self.imported_functions)? as usize)
-    }
-
+impl Library<'_> {
     /// The contents of its new code section.
     fn code(&self, module: &[u8]) -> Result<Vec<u8>> {
         let checks = CHECKS.map(|name| self.functions.get(name).copied());

@@ -5,13 +5,16 @@
 //! extension    each compiled module, made fit to link     skipped once done
 //! build.py     the interpreter, with libraries loaded     skipped if no import has changed
 //! interpreter  its checks of recursion, made to work
+//! arity        its calls of extensions, made to fit
 //! here         the files that the program may read
 //! ```
 
+mod arity;
 mod compat;
 mod extension;
 mod interpreter;
 mod libc;
+mod library;
 
 use std::fs;
 use std::io::ErrorKind;
@@ -48,7 +51,8 @@ pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     }
     script("build.py")?;
 
-    let mut component = interpreter::correct(&fs::read(work.join("interpreter.wasm"))?)?;
+    let component = interpreter::correct(&fs::read(work.join("interpreter.wasm"))?)?;
+    let mut component = arity::adapt_calls(&component)?;
     attach_files(&mut component, &read_files(&work.join("root"))?);
     let output = work.join("component.wasm");
     fs::write(&output, component)?;

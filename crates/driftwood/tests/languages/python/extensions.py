@@ -76,6 +76,10 @@ with numpy.errstate(all="ignore"):
     assert one / 0 == numpy.inf and numpy.isnan(one * 0 / 0) and numpy.signbit(one * -0.0)
 assert numpy.allclose(numpy.linalg.inv([[2, 0], [0, 4]]), [[0.5, 0], [0, 0.25]])
 
+# These call a getter and a function that declare fewer parameters than CPython passes.
+assert numpy.append([1, 2], [3]).tolist() == [1, 2, 3]
+assert numpy._core._multiarray_umath._get_castingimpl(numpy.dtypes.Float32DType, numpy.dtypes.Float64DType)
+
 
 def use_default_integers():
     """Each gives what it does with 64 bits, or raises."""
@@ -109,9 +113,36 @@ def use_default_integers():
     assert numbers.sum(dtype=numpy.int64) == 4_999_950_000
 
 
-use_default_integers()
-with ThreadPoolExecutor() as pool:
-    pool.submit(use_default_integers).result()
+def cast_to_default_integers():
+    """Each keeps the number, or raises."""
+    for use in (
+        lambda it: numpy.array(it, dtype=int),
+        lambda it: numpy.array(list(it), dtype=int),
+        lambda it: numpy.array(it, dtype=numpy.uint),
+        lambda it: numpy.array(it + 0.5, dtype=int),
+        lambda it: numpy.array(it.astype(">i8"), dtype=int),
+        lambda it: numpy.array(it.astype("datetime64[ms]"), dtype=int),
+        lambda it: numpy.array([it[0].astype(int), numpy.int_(it[1]), it[2].astype(int)]),
+        lambda it: numpy.zeros(3, int).__iadd__(it),
+        lambda it: numpy.add(numpy.tile(it, 10_000), 0, out=numpy.zeros(30_000, int))[-3:],
+        lambda it: (narrow := numpy.zeros(6, int)[::2]).__setitem__(..., it) or narrow,
+        lambda it: (narrow := numpy.zeros(3, int)).__setitem__([0, 1, 2], it) or narrow,
+        lambda it: (narrow := numpy.zeros(3, int)).__setitem__(narrow == 0, it) or narrow,
+        lambda it: (narrow := numpy.zeros(3, int)).put([0, 1, 2], it) or narrow,
+        lambda it: numpy.full(3, it, dtype=int),
+        lambda it: numpy.arange(0, int(it[2]) + 1, int(it[1]), dtype=int),
+        lambda it: numpy.fromstring(" ".join(map(str, it)), dtype=int, sep=" "),
+    ):
+        assert use(numpy.array([0, 1, 2], "q") * 10**9).tolist() == [0, 10**9, 2 * 10**9]
+        assert raises(OverflowError, "", lambda: use(numpy.array([0, 1, 2], "q") * 2 * 10**9 + [0, 0, 2 * 10**9])), use
+    assert numpy.array([-2.7, 2.7]).astype(int).tolist() == [-2, 2]
+    assert numpy.histogram([-3, 4, 5], 2)[0].tolist() == [1, 2]
+
+
+for check in use_default_integers, cast_to_default_integers:
+    check()
+    with ThreadPoolExecutor() as pool:
+        pool.submit(check).result()
 assert raises(NotImplementedError, "floating point", numpy.errstate(all="raise").__enter__)
 assert raises(numpy.linalg.LinAlgError, "Singular", lambda: numpy.linalg.inv([[1, 2], [2, 4]]))
 
