@@ -12,5 +12,4 @@ than any after. The parent's record has its last 32 removals, and an earlier `PU
 
 **The cost.** A field in the anchor's report and in the state that it hands over, two in a program's record, and a write of the parent's record for each removal.
 
-**What is left.** A `PUT` that comes after 32 further removals by that parent starts the child again. It destroys nothing, and is a known issue. The record cannot grow without limit, and refusing
-every `PUT` that is older than those 32 would also fail one that had only waited for a controller beside them.
+**What was left** has been [fixed since](bug-late-put-revives-a-removed-child.md).

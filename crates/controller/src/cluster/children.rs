@@ -6,23 +6,55 @@
 //! An anchor repeats its request until it is answered, and so nothing here waits. One that was paused
 //! or cut off does that long after another has carried the effect out, when the name may be a later
 //! child's. So a request never undoes, or reaches the child of, one that the parent made after it.
+//! A child's record therefore has the keys of its starts, and a parent's those of its last removals.
 
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{AnchorOrder, ChildAction, ChildAnswer, ChildRequest};
 use driftwood_protocol::egress::{is_earlier_key, split_key};
 
-use super::program::Program;
 use super::{Cluster, Output, SessionId};
 use crate::manifest::check_name;
-use crate::records::Key;
+use crate::records::{Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending, Unavailable};
 use crate::view::{Refusal, Start};
 
 /// Children, their children and so on, so that no program can fill the cluster.
 const DESCENDANTS_MAX: usize = 256;
-const REMOVALS_MAX: usize = 32;
+/// As many as a program can have requests under way.
+const REMOVALS_MAX: usize = 256;
 const KEY_BYTES_MAX: usize = 128;
 const REQUEST_PREFIX: &str = "child of ";
+
+/// One of a parent's effects.
+#[derive(Clone, Copy)]
+struct Effect<'a> {
+    key: &'a str,
+    /// That of the parent's present code.
+    uid: &'a str,
+}
+
+impl Effect<'_> {
+    /// Keys from before two different upgrades have no order. Each then counts as the earlier, and so
+    /// undoes nothing.
+    fn is_before(self, other: &str) -> bool {
+        let [ours, theirs] = [self.key, other].map(|key| split_key(key).map(|(uid, _)| uid));
+        is_earlier_key(self.key, other) || ours != theirs && ours != Some(self.uid)
+    }
+
+    fn precedes(self, other: Option<&String>) -> bool {
+        other.is_some_and(|other| self.is_before(other))
+    }
+
+    /// Whether no start that came before this removal would get past the parent's record.
+    fn is_noted_in(self, parent: &ProgramRecord, name: &str) -> bool {
+        let mut noted = last_removal(parent, name).into_iter().chain(&parent.forgotten_removal);
+        noted.any(|key| key == self.key || self.is_before(key))
+    }
+}
+
+fn last_removal<'a>(parent: &'a ProgramRecord, name: &str) -> Option<&'a String> {
+    parent.removals.iter().find(|(it, _)| it == name).map(|(_, key)| key)
+}
 
 impl Cluster {
     pub(super) fn handle_child_request(&mut self, session: SessionId, request: ChildRequest) {
@@ -49,62 +81,95 @@ impl Cluster {
             self.programs[id].record.request == mark && self.programs[id].spec.app == app
         };
         let pending = || Pending.because("the metadata store has not confirmed it");
-        let Program { spec, record, .. } = &self.programs[&parent];
-        let is_current = |key| split_key(key).is_some_and(|(uid, _)| uid == spec.uid);
-        let is_before =
-            |other| is_earlier_key(&key, other) || is_current(other) && !is_current(&key);
-        let is_undone = record.removals.iter().any(|(it, by)| *it == own_name && is_before(by));
-        let is_later =
-            |id: &ProgramId| self.programs[id].record.started_by.as_deref().is_some_and(is_before);
-        let child = self.names.get(&name).copied().filter(is_theirs);
-        let is_late = child.as_ref().is_some_and(is_later);
-        match (child, action) {
-            (None, ChildAction::Start(_)) if is_undone => Ok(ChildAnswer::Removed),
-            (_, ChildAction::Remove) if is_late => Ok(ChildAnswer::Removed),
-            (_, ChildAction::Find) if is_late => {
+        let uid = self.programs[&parent].spec.uid.clone();
+        let request = Effect { key: &key, uid: &uid };
+        let Some(child) = self.names.get(&name).copied().filter(is_theirs) else {
+            let record = &self.programs[&parent].record;
+            return match action {
+                ChildAction::Find => {
+                    Err(NotFound.because(format!("`{name}` has not been started")))
+                }
+                // The start that it is meant to undo may be yet to come.
+                ChildAction::Remove => {
+                    self.note_removal(parent, &own_name, request);
+                    let saved = self.programs[&parent].saved.as_ref();
+                    let is_saved = saved.is_some_and(|it| request.is_noted_in(it, &own_name));
+                    is_saved.then_some(ChildAnswer::Removed).ok_or_else(pending)
+                }
+                ChildAction::Start(_) if request.precedes(last_removal(record, &own_name)) => {
+                    Ok(ChildAnswer::Removed)
+                }
+                ChildAction::Start(_) if request.precedes(record.forgotten_removal.as_ref()) => {
+                    Err(Conflict.because(format!(
+                        "over {REMOVALS_MAX} removals have overtaken this request, and one may have \
+                         been meant to undo it; make it again if `{name}` is still wanted"
+                    )))
+                }
+                ChildAction::Start(_) if self.names.contains_key(&name) => {
+                    Err(Conflict.because(format!("there is already another program `{name}`")))
+                }
+                ChildAction::Start(env) => {
+                    self.check_room_in_family(&name)?;
+                    let child =
+                        self.start(Start { app, name, env, request: mark, ..Start::default() })?;
+                    self.program(child).record.started_by = Some(key);
+                    Err(pending())
+                }
+            };
+        };
+
+        let ProgramRecord { started_by, kept_by, outcome, .. } = &self.programs[&child].record;
+        let (is_late, has_ended) = (request.precedes(started_by.as_ref()), outcome.is_some());
+        let last_start = kept_by.clone().or_else(|| started_by.clone());
+        let is_overtaken = request.precedes(last_start.as_ref());
+        let is_removal = action == ChildAction::Remove && !is_overtaken;
+        if is_removal {
+            self.note_removal(parent, &own_name, request);
+        }
+        // Any request finishes a removal, since the anchor that began it may have died.
+        let is_undone = last_removal(&self.programs[&parent].record, &own_name)
+            .is_some_and(|key| !Effect { key, ..request }.precedes(last_start.as_ref()));
+        if is_removal || is_undone {
+            if !has_ended {
+                self.stop(&name)?;
+            } else if !self.programs[&child].removed {
+                self.remove(&name)?;
+            }
+            return Err(pending());
+        }
+        if matches!(action, ChildAction::Start(_))
+            && !is_overtaken
+            && last_start.as_ref() != Some(&key)
+        {
+            self.program(child).record.kept_by = Some(key);
+            self.unsaved.urgently(Key::Program(child));
+        }
+        let program = &self.programs[&child];
+        let is_saved = |saved: &ProgramRecord| saved.kept_by == program.record.kept_by;
+        match action {
+            _ if program.removed || !program.saved.as_ref().is_some_and(is_saved) => Err(pending()),
+            ChildAction::Find if is_late => {
                 Err(NotFound.because(format!("`{name}` was started after this call was made")))
             }
-            (None, ChildAction::Remove) => Ok(ChildAnswer::Removed),
-            (None, ChildAction::Find) => {
-                Err(NotFound.because(format!("`{name}` has not been started")))
-            }
-            (None, ChildAction::Start(_)) if self.names.contains_key(&name) => {
-                Err(Conflict.because(format!("there is already another program `{name}`")))
-            }
-            (None, ChildAction::Start(env)) => {
-                self.check_room_in_family(&name)?;
-                let child =
-                    self.start(Start { app, name, env, request: mark, ..Start::default() })?;
-                self.program(child).record.started_by = Some(key);
-                Err(pending())
-            }
-            (Some(child), ChildAction::Remove) => {
-                self.note_removal(parent, (own_name, key));
-                let program = &self.programs[&child];
-                if program.record.outcome.is_none() {
-                    self.stop(&name)?;
-                } else if !program.removed {
-                    self.remove(&name)?;
-                }
-                Err(pending())
-            }
-            (Some(child), ChildAction::Find | ChildAction::Start(_)) => {
-                let program = &self.programs[&child];
-                let is_settled = program.saved.is_some() && !program.removed;
-                is_settled.then_some(ChildAnswer::Is(child)).ok_or_else(pending)
-            }
+            ChildAction::Find | ChildAction::Start(_) if !is_late => Ok(ChildAnswer::Is(child)),
+            _ => Ok(ChildAnswer::Removed),
         }
     }
 
     /// It is saved no later than the removal itself.
-    fn note_removal(&mut self, parent: ProgramId, removal: (String, String)) {
-        let removals = &mut self.program(parent).record.removals;
-        if !removals.contains(&removal) {
-            removals.retain(|(name, key)| *name != removal.0 || !is_earlier_key(key, &removal.1));
-            removals.push(removal);
-            removals.drain(..removals.len().saturating_sub(REMOVALS_MAX));
-            self.unsaved.urgently(Key::Program(parent));
+    fn note_removal(&mut self, parent: ProgramId, name: &str, removal: Effect) {
+        let record = &mut self.program(parent).record;
+        if removal.is_noted_in(record, name) {
+            return;
         }
+        let ProgramRecord { removals, forgotten_removal, .. } = record;
+        removals.retain(|(it, _)| it != name);
+        let place = removals.partition_point(|(_, key)| !removal.is_before(key));
+        removals.insert(place, (name.to_owned(), removal.key.to_owned()));
+        if removals.len() > REMOVALS_MAX {
+            *forgotten_removal = Some(removals.remove(0).1);
+        }
+        self.unsaved.urgently(Key::Program(parent));
     }
 
     /// Returns the child's full name, and its app's as that was deployed. A host name has no case.

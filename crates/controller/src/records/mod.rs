@@ -159,9 +159,15 @@ pub struct ProgramRecord {
     /// The key of the effect by which its parent started it, if it is a child.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub started_by: Option<String>,
+    /// That of its parent's last request to start it, if it was running already.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_by: Option<String>,
     /// The children that it removed last, oldest first: each one's name, and the effect's key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removals: Vec<(String, String)>,
+    /// The key of the last removal that has made room among those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forgotten_removal: Option<String>,
 }
 
 impl ProgramRecord {

@@ -1,5 +1,3 @@
-use std::io::{self, Write};
-
 use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildRequest};
 use driftwood_protocol::{ModuleHash, ProgramId};
 
@@ -44,7 +42,7 @@ fn ask_about(world: &mut World, name: &str, key: String, action: ChildAction) ->
 
 #[test]
 fn a_late_copy_of_a_request_neither_removes_nor_reaches_a_later_child_nor_revives_an_earlier() {
-    let (mut world, start) = (with_parent(), || ChildAction::Start(Default::default()));
+    let mut world = with_parent();
     assert_eq!(ask(&mut world, 7, start()), ChildAnswer::Is(ProgramId(2)));
     assert_eq!(ask(&mut world, 9, ChildAction::Remove), ChildAnswer::Removed);
     world.elect();
@@ -63,19 +61,75 @@ fn a_late_copy_of_a_request_neither_removes_nor_reaches_a_later_child_nor_revive
     assert_ne!(ask(&mut world, 13, ChildAction::Find), later);
 }
 
-#[test]
-fn expected_failure_a_late_start_revives_no_child_however_many_others_were_removed_since() {
-    let (mut world, start) = (with_parent(), || ChildAction::Start(Default::default()));
-    for child in 0..40 {
-        for (number, action) in (2 * child..).zip([start(), ChildAction::Remove]) {
-            let key = key(&world, number);
-            ask_about(&mut world, &format!("k{child}"), key, action);
+fn start() -> ChildAction {
+    ChildAction::Start(Default::default())
+}
+
+/// Starts and removes so many other children, with effects from number `first` on.
+fn churn(world: &mut World, first: u64, children: u64) {
+    for child in 0..children {
+        for (number, action) in (first + 2 * child..).zip([start(), ChildAction::Remove]) {
+            let key = key(world, number);
+            ask_about(world, &format!("k{child}"), key, action);
         }
     }
-    let key = key(&world, 0);
-    let answer = ask_about(&mut world, "k0", key, start());
-    assert!(matches!(answer, ChildAnswer::Is(_)), "it is fixed: make this an ordinary test");
-    // Unlike `eprintln`, this is shown although the test passes.
-    writeln!(io::stderr(), "EXPECTED FAILURE, a very late `PUT` starts a removed child again")
-        .unwrap();
+}
+
+#[test]
+fn a_late_start_revives_no_child_however_many_others_were_removed_since() {
+    let mut world = with_parent();
+    ask(&mut world, 1, start());
+    ask(&mut world, 2, ChildAction::Remove);
+    churn(&mut world, 10, 300);
+    world.elect();
+    let answer = ask(&mut world, 1, start());
+    assert!(matches!(answer, ChildAnswer::Refused { status: 409, .. }), "{answer:?}");
+    assert!(matches!(ask(&mut world, 1000, start()), ChildAnswer::Is(_)));
+}
+
+#[test]
+fn a_start_may_be_overtaken_by_all_the_removals_that_can_be_under_way_beside_it() {
+    let mut world = with_parent();
+    churn(&mut world, 10, 255);
+    assert!(matches!(ask(&mut world, 1, start()), ChildAnswer::Is(_)));
+}
+
+#[test]
+fn a_start_that_arrives_only_after_its_removal_starts_nothing() {
+    let mut world = with_parent();
+    assert_eq!(ask(&mut world, 2, ChildAction::Remove), ChildAnswer::Removed);
+    world.elect();
+    assert_eq!(ask(&mut world, 1, start()), ChildAnswer::Removed);
+}
+
+#[test]
+fn a_removal_that_arrives_only_after_the_next_start_spares_the_child() {
+    let mut world = with_parent();
+    let child = ask(&mut world, 1, start());
+    assert_eq!(ask(&mut world, 4, start()), child);
+    world.elect();
+    ask(&mut world, 3, ChildAction::Remove);
+    assert_eq!([2, 5].map(|it| ask(&mut world, it, ChildAction::Find)), [child.clone(), child]);
+}
+
+#[test]
+fn a_start_finishes_a_removal_that_was_left_half_done() {
+    let mut world = with_parent();
+    let child = ask(&mut world, 1, start());
+    let (app, name, key) = ("chat".into(), "k".into(), key(&world, 2));
+    let removal =
+        ChildRequest { id: 1, parent: ProgramId(1), app, name, key, action: ChildAction::Remove };
+    let session = world.node("a0").session.unwrap();
+    world.input(Input::AnchorReport(session, AnchorReport::Child(removal)));
+    world.pass(secs(1));
+    let next = ask(&mut world, 3, start());
+    assert!(matches!(next, ChildAnswer::Is(_)) && next != child, "{next:?}");
+}
+
+#[test]
+fn a_removal_from_two_upgrades_ago_spares_a_child_from_one_ago() {
+    let mut world = with_parent();
+    let child = ask_about(&mut world, "k", "second-1".into(), start());
+    ask_about(&mut world, "k", "first-9".into(), ChildAction::Remove);
+    assert_eq!(ask(&mut world, 1, ChildAction::Find), child);
 }
