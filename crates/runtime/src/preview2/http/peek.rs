@@ -5,12 +5,13 @@
 //! framing around it.
 
 use driftwood_http::{Body, Response};
+use driftwood_protocol::stream::{ACK_BYTES, WINDOW_BYTES_MIN};
 
 use super::Fields;
 use crate::host::Error;
 
 /// Bounds the framing between two pieces of a body, which would otherwise fill the stream's window.
-const MAX_FRAMING_BYTES: usize = 128 << 10;
+const MAX_FRAMING_BYTES: usize = WINDOW_BYTES_MIN - ACK_BYTES;
 
 /// What some bytes turned out to hold.
 pub(super) struct Found<T> {
@@ -64,6 +65,14 @@ mod tests {
             }
         }
         Ok(out)
+    }
+
+    #[test]
+    fn a_reader_waits_for_no_more_than_an_anchor_that_is_short_of_memory_sends() {
+        // The rest of that anchor's window may have been consumed and not yet acknowledged.
+        let trailers = [&b"0\r\n"[..], &b"A: b\r\n".repeat(WINDOW_BYTES_MIN)].concat();
+        let all_that_comes = &trailers[..WINDOW_BYTES_MIN - ACK_BYTES];
+        assert_eq!(body(all_that_comes, Body::chunked(), 1).err(), Some(Error::Invalid));
     }
 
     proptest! {
