@@ -8,6 +8,7 @@ use crate::format::{convert, stored};
 
 /// A name is remembered until at least this many others have been looked up.
 const LOOKUPS_KEPT: usize = 512;
+const LOOPBACK: [&str; 2] = ["localhost", "127.0.0.1"];
 
 #[derive(Default)]
 pub(crate) struct Grants {
@@ -26,6 +27,14 @@ impl Grants {
     pub fn rule_for(&self, host: &str, port: u16) -> Option<EgressRule> {
         let rules = EgressRule::select(&self.rules, host, port);
         rules.max_by_key(|rule| rule.to.scheme.carries_effects())
+    }
+
+    /// The same for a socket. A guest that has looked `localhost` up can no longer tell it from its
+    /// address, so a rule that names either stands for both.
+    pub fn rule_for_socket(&self, host: &str, port: u16) -> Option<EgressRule> {
+        let aliases: &[_] = if LOOPBACK.contains(&host) { &LOOPBACK } else { &[] };
+        let rules = [&host].into_iter().chain(aliases).filter_map(|it| self.rule_for(it, port));
+        rules.min_by_key(|rule| rule.public_only)
     }
 
     /// The rule for raw bytes to the same host and port as `rule`, if there is one.

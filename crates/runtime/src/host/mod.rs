@@ -177,7 +177,7 @@ impl Host {
     pub fn connect(&mut self, address: &str) -> Result<SocketId, Error> {
         let (host, port) = address.rsplit_once(':').ok_or(Error::Invalid)?;
         let port = port.parse().map_err(|_| Error::Invalid)?;
-        let rule = self.grants.rule_for(host.trim_matches(['[', ']']), port);
+        let rule = self.grants.rule_for_socket(host.trim_matches(['[', ']']), port);
         let rule = rule.ok_or_else(|| self.refuse(address))?;
         self.net.connect(&rule)
     }

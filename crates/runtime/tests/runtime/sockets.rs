@@ -2,10 +2,10 @@
 
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{Frame, Offset, Serial, StreamId};
+use driftwood_protocol::{EgressRule, Frame, Offset, Serial, Spec, StreamId};
 use driftwood_runtime::{Fault, Input, Step};
 
-use crate::rig::{ANCHOR, OTHER_ANCHOR, egress};
+use crate::rig::{ANCHOR, Disruption, OTHER_ANCHOR, egress, spec};
 use crate::scripted::*;
 
 /// A user, and the guest's blocking socket for them.
@@ -191,4 +191,17 @@ fn a_sleeper_tells_news_from_repeats_and_knows_whether_an_anchor_has_all_its_out
     assert!(sleeper.resync(user.anchor, &seen(guest.peer(user).receiver.progress())).is_some());
     assert!(sleeper.resync(user.anchor, &seen(Default::default())).is_none());
     assert!(sleeper.resync(user.anchor, &[]).is_none());
+}
+
+#[test]
+fn a_rule_for_either_name_of_this_machine_grants_the_other_and_no_refusal_is_logged() {
+    for (granted, dialled) in [("127.0.0.1", "localhost"), ("localhost", "127.0.0.1")] {
+        let rules = ["tcp://*:7".to_owned(), format!("tcp://{granted}:7")];
+        let rules = rules.map(|to| EgressRule::new(to.parse().unwrap()));
+        let spec = Spec { egress: rules.to_vec(), ..spec() };
+        let mut guest = ScriptedGuest::with(spec, Disruption::Nothing);
+        guest.connect(&format!("{dialled}:7")).unwrap();
+        assert_eq!(guest.peer(egress(ANCHOR, 1)).opening, Some(Opening::Raw(rules[1].clone())));
+        assert!(guest.connect(&format!("{dialled}:8")).is_err());
+    }
 }
