@@ -366,6 +366,43 @@ fn a_new_call_and_a_repeat_that_the_server_invited_are_new_effects() {
 }
 
 #[test]
+fn a_repeat_follows_its_own_try_and_not_that_of_a_like_call_that_was_cancelled_before() {
+    let decline = |guest: &mut ScriptedGuest| {
+        let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
+        let (&stream, _) = guest.peers.last_key_value().unwrap();
+        let sender = &mut guest.peer(stream).sender;
+        sender.write(b"HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\n\r\n");
+        sender.end(Ending::Clean);
+        guest.read(fd).unwrap();
+    };
+    let hang_up = |guest: &mut ScriptedGuest| time_out(guest, "model:80", &sdk_try(0, "pay"));
+    let break_off = |guest: &mut ScriptedGuest| {
+        let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
+        let sender = &mut guest.peer(egress(ANCHOR, 2)).sender;
+        sender.write(chunked("audio/mpeg").as_bytes());
+        sender.end(Ending::Broken(Failure::AnchorLost));
+        guest.read(fd).unwrap();
+    };
+    type Call<'a> = &'a dyn Fn(&mut ScriptedGuest);
+    let cases: [(Call, Call, _); 4] = [
+        (&decline, &hang_up, Some("uid-2")),
+        (&hang_up, &decline, Some("uid-3")),
+        (&decline, &break_off, None),
+        (&hang_up, &break_off, None),
+    ];
+    for (cancelled, repeated, key) in cases {
+        under_every_disruption(|guest| {
+            [cancelled, repeated].iter().for_each(|call| call(guest));
+            let fd = ask(guest, "model:80", &sdk_try(1, "pay"));
+            match key {
+                Some(key) => assert_eq!(effect(guest, egress(ANCHOR, 3)).0, key),
+                None => assert_error(guest.read(fd), "502"),
+            }
+        });
+    }
+}
+
+#[test]
 fn a_long_answer_is_remembered_however_many_calls_were_made_meanwhile() {
     let mut guest = ScriptedGuest::new();
     let long = ask(&mut guest, "model:80", &sdk_try(0, "say"));

@@ -39,6 +39,7 @@ pub(crate) enum Fate {
     Declined,
     Abandoned(Abandoned),
     Taken,
+    Interrupted,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -243,12 +243,13 @@ impl Connection {
 
     /// Cancels the answer, and the requests behind it. One that is on its way is still delivered.
     pub fn abandon(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
-        let mut abandoned = None;
+        let mut fate = Fate::Taken;
         match std::mem::replace(&mut self.answer, Answer::Idle) {
             Answer::Awaited(Effect { request, key, stream, sends }) => {
-                if self.sdk_try.is_some() && !streams.get(stream).has_received() {
-                    abandoned = Abandoned::new(&request.bytes, key, stream, sends);
-                }
+                let is_unanswered = self.sdk_try.is_some() && !streams.get(stream).has_received();
+                let abandoned =
+                    is_unanswered.then(|| Abandoned::new(&request.bytes, key, stream, sends));
+                fate = abandoned.flatten().map_or(Fate::Interrupted, Fate::Abandoned);
                 streams.close(stream);
             }
             Answer::Streaming(stream) if streams.get(stream).ending().is_some() => {
@@ -257,7 +258,7 @@ impl Connection {
             Answer::Streaming(stream) => streams.forget(stream, Frame::Reset(Failure::Aborted)),
             Answer::Idle | Answer::Local(_) | Answer::Broken => {}
         }
-        self.settle(abandoned.map_or(Fate::Taken, Fate::Abandoned), keys);
+        self.settle(fate, keys);
         self.drop_unsent();
         (self.gathered, self.refusal) = Default::default();
     }
@@ -316,7 +317,7 @@ impl Connection {
                 Answer::Streaming(stream) => {
                     let whole = streams.get(stream).ending() == Some(Ending::Clean);
                     streams.forget(stream, Frame::Release);
-                    self.settle(Fate::Taken, keys);
+                    self.settle(if whole { Fate::Taken } else { Fate::Interrupted }, keys);
                     if whole { Answer::Idle } else { Answer::Broken }
                 }
                 Answer::Local(_) | Answer::Broken => Answer::Idle,

@@ -35,6 +35,8 @@ pub(super) enum Fate {
     Abandoned(Box<Abandoned>),
     /// It has been or may be carried out. Even a whole answer can lose the race with a timeout.
     Taken,
+    /// It was carried out, and its answer broke off or was given up before the guest saw any.
+    Interrupted,
 }
 
 /// What it takes to send an abandoned effect again, without holding on to its request.
@@ -83,12 +85,13 @@ impl Try {
 
 impl Tries {
     /// The fate of the try that `repeat` follows. Calls with the same content are interchangeable, so
-    /// it is enough that each error lets one of them be repeated.
+    /// it is enough that each failure lets one of them be repeated. The latest counts, since a call
+    /// that was cancelled leaves one behind for good.
     pub fn take_earlier(&mut self, repeat: Try) -> Option<Fate> {
         let rank = |Remembered { of, fate }: &Remembered| match fate {
             _ if of.call != repeat.call || of.count >= repeat.count => None,
-            Fate::Declined => (of.count + 1 == repeat.count).then_some(2),
-            Fate::Abandoned(_) => Some(1),
+            Fate::Declined => (of.count + 1 == repeat.count).then_some(1),
+            Fate::Abandoned(_) | Fate::Interrupted => Some(1),
             Fate::Taken => Some(0),
         };
         let ranked = self.0.iter().enumerate().filter_map(|(at, it)| Some((rank(it)?, at)));
@@ -131,7 +134,7 @@ impl Tries {
     pub fn fork(&mut self) {
         for Remembered { fate, .. } in &mut self.0 {
             if let Fate::Abandoned(_) = fate {
-                *fate = Fate::Taken;
+                *fate = Fate::Interrupted;
             }
         }
     }
@@ -173,7 +176,7 @@ fn form_delimiter(headers: &Headers) -> Option<Vec<u8>> {
 }
 
 convert!(struct Try as stored::Try { call, count });
-convert!(enum Fate as stored::Fate { Declined, Abandoned(effect), Taken });
+convert!(enum Fate as stored::Fate { Declined, Abandoned(effect), Taken, Interrupted });
 convert!(struct Abandoned as stored::Abandoned { key, stream, sends, count, digest });
 convert!(struct Remembered as stored::Remembered { of, fate });
 convert!(struct Tries(Vec<stored::Remembered>));
