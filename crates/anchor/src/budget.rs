@@ -3,7 +3,7 @@
 //! Nothing can be taken back once it is held, so each holder has to leave room for those that come
 //! later, as with the dynamic thresholds of a network switch's buffer. An app may take three quarters
 //! of what other apps have left, and a program half of what its app's other programs have left of
-//! that. Enough holders could still leave next to nothing, so a small amount is never refused.
+//! that. Enough holders could still leave next to nothing, so a small amount may be guaranteed.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -15,6 +15,15 @@ pub const REQUEST_BYTES_DEFAULT: usize = 2 << 30;
 pub const PROGRAM_BYTES_MAX: usize = 256 << 20;
 /// A prompt of some 250,000 tokens.
 const GUARANTEED_BYTES: usize = 1 << 20;
+
+/// The default for [`Options::descriptors`](crate::Options::descriptors).
+pub const DESCRIPTORS_DEFAULT: usize = 1 << 20;
+const IDLE_CONNECTIONS_MAX: usize = 8192;
+
+/// How many idle connections to users may be kept, and how many to servers.
+pub fn idle_connections_max(descriptors: usize) -> usize {
+    (descriptors / 16).clamp(1, IDLE_CONNECTIONS_MAX)
+}
 
 #[derive(Debug)]
 pub struct Budget {
@@ -40,6 +49,12 @@ impl Budget {
 
     pub fn of_memory(limit_bytes: usize) -> Self {
         Self::new(limit_bytes, GUARANTEED_BYTES..=PROGRAM_BYTES_MAX)
+    }
+
+    /// Leaves some for both kinds of idle connection, and as many for links, lookups and users who have
+    /// yet to make a request. None is guaranteed, since one app may have any number of programs.
+    pub fn of_descriptors(limit: usize) -> Self {
+        Self::new(limit.saturating_sub(3 * idle_connections_max(limit)), 0..=usize::MAX)
     }
 
     /// What is left of `program`'s share.

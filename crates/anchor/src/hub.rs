@@ -14,6 +14,7 @@ use driftwood_protocol::control::{Access, AnchorSettings};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
+use crate::budget::idle_connections_max;
 use crate::egress::{Children, Upstreams};
 use crate::handover::{Gate, Parked, Stage, Task};
 use crate::ingress::{Front, IdleUsers};
@@ -56,7 +57,7 @@ impl Hub {
             linger: options.linger,
             domain: options.domain,
             front: Front { has_tls, proxies: options.proxies },
-            idle_users: IdleUsers::default(),
+            idle_users: IdleUsers::new(idle_connections_max(options.descriptors)),
             scheduler,
             upstreams,
             children: Children::default(),
@@ -64,7 +65,7 @@ impl Hub {
             is_cut_off: AtomicBool::new(false),
             settings: Mutex::default(),
             has_settings: SetOnce::new(),
-            switchboard: Mutex::new(Switchboard::new(options.request_bytes)),
+            switchboard: Mutex::new(Switchboard::new(options.request_bytes, options.descriptors)),
         })
     }
 

@@ -36,7 +36,7 @@ mod switchboard;
 mod trust;
 mod wire;
 
-pub use budget::REQUEST_BYTES_DEFAULT;
+pub use budget::{DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
 pub use egress::LOCAL_PORTS_DEFAULT;
 pub use handover::{Arrivals, Departures, Frozen, Handover};
 pub use ingress::{Proxies, PublicUrl};

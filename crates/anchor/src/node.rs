@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
+use crate::budget::{DESCRIPTORS_DEFAULT, idle_connections_max};
 use crate::egress::{LOCAL_PORTS_DEFAULT, Upstreams};
 use crate::handover::{Frozen, Handover, Stage};
 use crate::hub::Hub;
@@ -78,6 +79,8 @@ pub struct Options {
     pub request_bytes: usize,
     /// How many ports the machine has for its connections to one server. Programs share them.
     pub local_ports: usize,
+    /// How many files the process may open. Programs share most of them.
+    pub descriptors: usize,
 }
 
 impl Default for Options {
@@ -90,6 +93,7 @@ impl Default for Options {
             linger: LINGER_DEFAULT,
             request_bytes: REQUEST_BYTES_DEFAULT,
             local_ports: LOCAL_PORTS_DEFAULT,
+            descriptors: DESCRIPTORS_DEFAULT,
         }
     }
 }
@@ -176,10 +180,11 @@ impl Anchor {
         let link_address = public_address(&config.link_listen, advertise, links.port())?;
 
         let scheduler = Scheduler::new();
+        let idle_max = idle_connections_max(options.descriptors);
         let hub = Hub::new(
             config.boot,
             scheduler.clone(),
-            Upstreams::new(config.outside, config.trust, options.local_ports),
+            Upstreams::new(config.outside, config.trust, options.local_ports, idle_max),
             options,
             has_tls,
             stage,

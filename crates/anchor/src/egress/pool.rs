@@ -12,21 +12,21 @@ use tokio::time::Instant;
 /// Outlasts most pauses between an agent's calls, but not the minute that load balancers allow.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 const IDLE_PER_PROGRAM_MAX: usize = 16;
-/// Bounds descriptors and memory however many programs there are. The oldest makes room.
-const IDLE_TOTAL_MAX: usize = 8192;
 
 /// Rises with each connection that is kept.
 type Sequence = u64;
 
 pub struct Pool<C> {
+    /// Bounds descriptors and memory however many programs there are. The oldest makes room.
+    limit: usize,
     idle: BTreeMap<(ProgramId, Sequence), (Target, C)>,
     by_age: BTreeMap<Sequence, (ProgramId, Instant)>,
     last_sequence: Sequence,
 }
 
 impl<C> Pool<C> {
-    pub fn new() -> Self {
-        Self { idle: BTreeMap::new(), by_age: BTreeMap::new(), last_sequence: 0 }
+    pub fn new(limit: usize) -> Self {
+        Self { limit, idle: BTreeMap::new(), by_age: BTreeMap::new(), last_sequence: 0 }
     }
 
     /// The newest, which the server is least likely to have closed.
@@ -41,7 +41,7 @@ impl<C> Pool<C> {
         self.idle.insert((program, self.last_sequence), (to, idle));
         self.by_age.insert(self.last_sequence, (program, now));
         let own = self.of(program).nth_back(IDLE_PER_PROGRAM_MAX).map(|(sequence, _)| sequence);
-        let anyones = self.by_age.keys().next().filter(|_| self.by_age.len() > IDLE_TOTAL_MAX);
+        let anyones = self.by_age.keys().next().filter(|_| self.by_age.len() > self.limit);
         self.remove(own.or(anyones.copied())?)
     }
 
@@ -52,8 +52,9 @@ impl<C> Pool<C> {
         self.remove(sequence)
     }
 
-    pub fn into_connections(self) -> impl Iterator<Item = C> {
-        self.idle.into_values().map(|(_, connection)| connection)
+    pub fn take_all(&mut self) -> Vec<C> {
+        self.by_age.clear();
+        std::mem::take(&mut self.idle).into_values().map(|(_, connection)| connection).collect()
     }
 
     fn of(&self, program: ProgramId) -> impl DoubleEndedIterator<Item = (Sequence, &Target)> {
@@ -71,13 +72,15 @@ impl<C> Pool<C> {
 mod tests {
     use super::*;
 
+    const IDLE_TOTAL_MAX: usize = 8192;
+
     fn target(host: &str) -> Target {
         format!("https://{host}").parse().unwrap()
     }
 
     #[test]
     fn a_connection_goes_back_only_to_its_own_program_and_target() {
-        let (mut pool, [a, b]) = (Pool::new(), [1, 2].map(ProgramId));
+        let (mut pool, [a, b]) = (Pool::new(IDLE_TOTAL_MAX), [1, 2].map(ProgramId));
         for name in ["old", "new"] {
             pool.keep(a, target("model"), name, Instant::now());
         }
@@ -90,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_busy_program_displaces_only_its_own_connections() {
-        let (mut pool, now) = (Pool::new(), Instant::now());
+        let (mut pool, now) = (Pool::new(IDLE_TOTAL_MAX), Instant::now());
         pool.keep(ProgramId(1), target("model"), 0, now);
         let displaced =
             (1..=10_000).filter_map(|n| pool.keep(ProgramId(2), target("model"), n, now));
@@ -99,7 +102,7 @@ mod tests {
 
     #[test]
     fn forty_thousand_programs_keep_a_bounded_number_for_a_bounded_time() {
-        let (mut pool, now) = (Pool::new(), Instant::now());
+        let (mut pool, now) = (Pool::new(IDLE_TOTAL_MAX), Instant::now());
         let first_kept = 40_000 - IDLE_TOTAL_MAX as u64;
         let displaced =
             (0..40_000).filter_map(|n| pool.keep(ProgramId(n), target("model"), n, now));

@@ -37,8 +37,13 @@ struct Idle {
 }
 
 impl Upstreams {
-    pub fn new(network: Arc<dyn Network>, trust: Trust, local_ports: usize) -> Self {
-        let (ports, idle) = (LocalPorts::new(local_ports), Mutex::new(Pool::new()));
+    pub fn new(
+        network: Arc<dyn Network>,
+        trust: Trust,
+        local_ports: usize,
+        idle_max: usize,
+    ) -> Self {
+        let (ports, idle) = (LocalPorts::new(local_ports), Mutex::new(Pool::new(idle_max)));
         Self { network, trust, resolver: Resolver::default(), ports, idle }
     }
 
@@ -112,8 +117,8 @@ impl Upstreams {
     }
 
     pub fn close_all_idle(&self) {
-        let idle = std::mem::replace(&mut *self.idle.lock(), Pool::new());
-        idle.into_connections().for_each(|it| close(it.wire));
+        let idle = self.idle.lock().take_all();
+        idle.into_iter().for_each(|it| close(it.wire));
     }
 }
 
@@ -168,7 +173,7 @@ mod tests {
     #[tokio::test]
     async fn a_wildcard_dials_the_public_address_that_it_checked_and_only_a_name_a_private_one() {
         let network = Arc::new(Everywhere::default());
-        let upstreams = Upstreams::new(network.clone(), Trust::nobody(), PORTS);
+        let upstreams = Upstreams::new(network.clone(), Trust::nobody(), PORTS, 1);
         let rules = ["http://*", "http://10.0.0.2"].map(|to| EgressRule::new(to.parse().unwrap()));
         for host in ["0x1010101", "10.0.0.1", "10.0.0.2"] {
             let rule = EgressRule::select(&rules, host, 80).next().unwrap();
@@ -179,7 +184,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_program_that_dials_quickly_waits_and_leaves_ports_to_that_server_for_the_others() {
-        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody(), PORTS);
+        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody(), PORTS, 1);
         let dial = async |program, app, to: &str| {
             let (rule, began_at) = (EgressRule::new(to.parse().unwrap()), Instant::now());
             upstreams.dial(&rule, Asker { program: ProgramId(program), app }).await.unwrap();
@@ -203,7 +208,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_wildcard_is_not_given_an_idle_connection_to_a_private_address() {
-        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody(), PORTS);
+        let upstreams = Upstreams::new(Arc::new(Everywhere::default()), Trust::nobody(), PORTS, 1);
         let named = EgressRule::new("http://10.0.0.2".parse().unwrap());
         let wildcard = EgressRule { public_only: true, ..named.clone() };
         for (rule, is_given) in [(&named, true), (&wildcard, false)] {

@@ -8,23 +8,27 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-const IDLE_USERS_MAX: usize = 8192;
-
-/// The last number that was given out, and the places by theirs.
-#[derive(Default)]
-pub struct IdleUsers(Mutex<(u64, BTreeMap<u64, oneshot::Sender<()>>)>);
+pub struct IdleUsers {
+    limit: usize,
+    /// The last number that was given out, and the places by theirs.
+    places: Mutex<(u64, BTreeMap<u64, oneshot::Sender<()>>)>,
+}
 
 struct Place<'a>(&'a IdleUsers, u64);
 
 impl IdleUsers {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, places: Mutex::default() }
+    }
+
     /// Holds a place until it is needed for another, or this is dropped.
     pub async fn until_displaced(&self) {
         let (keep, displaced) = oneshot::channel();
         let _place = {
-            let (last, places) = &mut *self.0.lock();
+            let (last, places) = &mut *self.places.lock();
             *last += 1;
             places.insert(*last, keep);
-            if places.len() > IDLE_USERS_MAX {
+            if places.len() > self.limit {
                 places.pop_first();
             }
             Place(self, *last)
@@ -35,7 +39,7 @@ impl IdleUsers {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().1.remove(&self.1);
+        self.0.places.lock().1.remove(&self.1);
     }
 }
 
@@ -45,9 +49,11 @@ mod tests {
 
     use super::*;
 
+    const IDLE_USERS_MAX: usize = 8192;
+
     #[test]
     fn the_oldest_idle_user_makes_room_and_one_that_has_left_takes_none() {
-        let users = IdleUsers::default();
+        let users = IdleUsers::new(IDLE_USERS_MAX);
         let arrive = || {
             let mut user = Box::pin(users.until_displaced());
             assert!((&mut user).now_or_never().is_none());

@@ -187,7 +187,7 @@ pub fn explain(refusal: Refusal) -> Notice {
     match refusal {
         Refusal::Draining => unavailable("this anchor is restarting; use another of the URLs"),
         Refusal::TooManyConnections => {
-            unavailable("the program has too many connections; try again later")
+            unavailable("the program or its app has too many connections; try again later")
         }
         Refusal::UrlRotated => route::unknown_url(),
         Refusal::Ended => Notice::new(StatusCode::GONE, "the program has ended"),

@@ -81,7 +81,8 @@ fn a_frame_too_long_to_hold_streams_out_and_is_never_interrupted() {
 #[test]
 fn frames_that_a_program_never_finishes_are_held_back_only_within_its_share() {
     const BUDGET_BYTES: usize = 16 << 20;
-    let (mut board, program, link) = (Switchboard::new(BUDGET_BYTES), ProgramId(1), LinkId(1));
+    let (mut board, program, link) =
+        (Switchboard::new(BUDGET_BYTES, crate::DESCRIPTORS_DEFAULT), ProgramId(1), LinkId(1));
     board.allow(&[Boot(1)]);
     assert!(board.open_link(link, Boot(1)));
     let (epoch, app, max_delay_ms, holdings) = Default::default();

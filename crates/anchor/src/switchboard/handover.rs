@@ -55,6 +55,9 @@ impl Switchboard {
             if !stream.orphaned {
                 program.streams.insert(stream.serial, *slot);
             }
+            if !stream.hung_up {
+                self.descriptors.hold(stream.program, &program.app, 1);
+            }
             if stream.charged_bytes > 0 {
                 self.requests.hold(stream.program, &program.app, stream.charged_bytes);
             }

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 pub use stream::{Demand, Output, Stream};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
 
 /// The most users, and the most egress streams, that one program may have here.
 const STREAMS_PER_PROGRAM_MAX: usize = 4096;
@@ -100,7 +100,7 @@ impl Program {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Switchboard {
     links: Links,
     programs: BTreeMap<ProgramId, Program>,
@@ -110,13 +110,23 @@ pub struct Switchboard {
     requests: Budget,
     /// Apart from `requests`, so that input which piles up in a stall gets no effect refused.
     buffers: Budget,
+    /// One for each stream that has not hung up.
+    descriptors: Budget,
 }
 
 impl Switchboard {
     /// Its programs share `request_bytes` for their requests, and as much for their streams' buffers.
-    pub fn new(request_bytes: usize) -> Self {
+    pub fn new(request_bytes: usize, descriptors: usize) -> Self {
         let [requests, buffers] = [request_bytes; 2].map(Budget::of_memory);
-        Self { requests, buffers, ..Self::default() }
+        let descriptors = Budget::of_descriptors(descriptors);
+        let (links, programs, streams, phase, sockets) = Default::default();
+        Self { links, programs, streams, phase, sockets, requests, buffers, descriptors }
+    }
+}
+
+impl Default for Switchboard {
+    fn default() -> Self {
+        Self::new(REQUEST_BYTES_DEFAULT, DESCRIPTORS_DEFAULT)
     }
 }
 
@@ -315,7 +325,8 @@ impl Switchboard {
         } else if self.phase == Phase::Closed {
             Some(Failure::AnchorLost)
         } else {
-            (program.dials >= STREAMS_PER_PROGRAM_MAX).then_some(Failure::Unreachable)
+            let has_room = self.descriptors.room(id, &program.app) > 0;
+            (program.dials >= STREAMS_PER_PROGRAM_MAX || !has_room).then_some(Failure::Unreachable)
         };
         program.used.egress = program.used.egress.max(number);
 
@@ -365,7 +376,8 @@ impl Switchboard {
         if program.retired {
             return Err(Refusal::Ended);
         }
-        if program.users >= STREAMS_PER_PROGRAM_MAX {
+        if program.users >= STREAMS_PER_PROGRAM_MAX || self.descriptors.room(id, &program.app) == 0
+        {
             return Err(Refusal::TooManyConnections);
         }
         program.last_ingress += 1;
@@ -422,6 +434,7 @@ impl Switchboard {
     pub fn hang_up(&mut self, slot: Slot) {
         self.charge(slot, 0);
         self.sockets -= 1;
+        self.descriptors.give_back(self.streams[slot.0].program, 1);
         self.with(slot, |stream| {
             stream.hang_up();
             if !stream.is_announced() {
@@ -440,6 +453,7 @@ impl Switchboard {
         program.streams.insert(serial, slot);
         *program.stream_count(serial) += 1;
         self.sockets += 1;
+        self.descriptors.hold(id, &program.app, 1);
         slot
     }
 

@@ -372,7 +372,7 @@ fn fill(board: &mut Switchboard, slot: Slot) -> usize {
 #[test]
 fn the_users_of_a_program_that_reads_nothing_hold_only_its_share_even_once_they_have_left() {
     const BUDGET_BYTES: usize = 64 << 20;
-    let mut board = Switchboard::new(BUDGET_BYTES);
+    let mut board = Switchboard::new(BUDGET_BYTES, crate::DESCRIPTORS_DEFAULT);
     board.allow(&[Boot(1)]);
     assert!(board.open_link(A, Boot(1)));
     attach(&mut board, A, 1, Holdings::default());
@@ -386,7 +386,7 @@ fn the_users_of_a_program_that_reads_nothing_hold_only_its_share_even_once_they_
     assert!(sent.iter().all(|bytes| *bytes >= WINDOW_BYTES_MIN), "each can make progress");
     assert!(sent.iter().sum::<usize>() < BUDGET_BYTES / 2);
 
-    let mut successor = Switchboard::new(BUDGET_BYTES);
+    let mut successor = Switchboard::new(BUDGET_BYTES, crate::DESCRIPTORS_DEFAULT);
     let saved = postcard::to_extend(&board.save(), Vec::new()).unwrap();
     assert!(successor.load(postcard::from_bytes(&saved).unwrap(), Vec::new()));
     for board in [&mut board, &mut successor] {
@@ -509,4 +509,37 @@ proptest! {
         prop_assert!(talk.upstream.0 == talk.upstream.1);
         prop_assert!(talk.downstream.0 == talk.downstream.1);
     }
+}
+
+#[test]
+fn an_app_with_very_many_programs_leaves_descriptors_for_the_others_even_after_a_handover() {
+    const DESCRIPTORS: usize = 1600;
+    let with_programs = |mut board: Switchboard| {
+        board.allow(&[Boot(1)]);
+        assert!(board.open_link(A, Boot(1)));
+        for id in 0..=DESCRIPTORS as u64 {
+            let (program, epoch, holdings) = (ProgramId(id), Epoch(1), Holdings::default());
+            let app = if id == 0 { "quiet" } else { "crowd" }.into();
+            let attach = ToAnchor::Attach { program, epoch, app, max_delay_ms: 15, holdings };
+            board.handle_message(A, attach);
+        }
+        board
+    };
+    let take = |board: &mut Switchboard, id: usize, number| {
+        let program = ProgramId(id as u64);
+        let rule = driftwood_protocol::EgressRule::new("tcp://db:1".parse().unwrap());
+        let open = Frame::Open(Box::new(Opening::Raw(rule)));
+        let dial = board.handle_message(A, ToAnchor::Frame(program, Serial::Egress(number), open));
+        Vec::from_iter(dial.map(|it| it.slot).into_iter().chain(board.admit(program).ok()))
+    };
+    let mut board = with_programs(Switchboard::new(1 << 30, DESCRIPTORS));
+    let taken = Vec::from_iter((1..=DESCRIPTORS).flat_map(|id| take(&mut board, id, 1)));
+    assert!((DESCRIPTORS / 2..DESCRIPTORS * 2 / 3).contains(&taken.len()), "{}", taken.len());
+
+    let mut successor = Switchboard::new(1 << 30, DESCRIPTORS);
+    assert!(successor.load(board.save(), taken.clone()));
+    let mut board = with_programs(successor);
+    assert_eq!([0, DESCRIPTORS].map(|id| take(&mut board, id, 2).len()), [2, 0]);
+    taken.into_iter().for_each(|slot| board.hang_up(slot));
+    assert_eq!(take(&mut board, DESCRIPTORS, 3).len(), 2);
 }

@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use driftwood_anchor::{
-    Anchor, Config, Domain, FilteredTcp, LINGER_DEFAULT, LOCAL_PORTS_DEFAULT, Listeners,
-    Membership, Options, OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Reserved, Trust,
-    paced_runtime,
+    Anchor, Config, DESCRIPTORS_DEFAULT, Domain, FilteredTcp, LINGER_DEFAULT, LOCAL_PORTS_DEFAULT,
+    Listeners, Membership, Options, OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT,
+    Reserved, Trust, paced_runtime,
 };
 use driftwood_protocol::Boot;
 use driftwood_tls::{Acceptor, Credentials};
+use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 
@@ -210,6 +211,7 @@ impl Args {
             linger: Duration::from_secs(self.linger_s),
             request_bytes: self.requests_mib.saturating_mul(1 << 20),
             local_ports: local_ports().unwrap_or(LOCAL_PORTS_DEFAULT),
+            descriptors: descriptors().unwrap_or(DESCRIPTORS_DEFAULT),
         };
         let listeners = Listeners {
             users: OutsideTcp::listener(share(&ports.users)?),
@@ -242,6 +244,10 @@ async fn called_off(terminate: &mut Signal) -> anyhow::Error {
         _ = terminate.recv() => anyhow!("this process was told to end"),
         () = replacement::until_abandoned() => anyhow!("the command that started it has ended"),
     }
+}
+
+fn descriptors() -> Option<usize> {
+    getrlimit(Resource::Nofile).current?.try_into().ok()
 }
 
 /// How many ports the kernel chooses from for a connection.
