@@ -7,7 +7,7 @@
 **Fix.** If most executors lack an anchor, they are not emptied, and go on as standbys. The anchor already asks the leader about the programs that its peers wait for.
 Only those move, to an executor that reaches it and has memory for them. `status` names the executors that lack it.
 
-An anchor that the leader does not hear either cannot say which programs those are. Then all move, as before, since its users would otherwise wait without end.
+An anchor that the leader does not hear either [says so through the executors](bug-unheard-anchor-draws-every-program.md).
 
 **Test.** `an_anchor_that_few_executors_reach_draws_only_the_programs_that_it_waits_for`.
 

@@ -375,12 +375,13 @@ impl Anchor {
     }
 
     fn inquire(&self, should_ask: impl Fn(bool) -> bool, report: impl Fn(AnchorReport)) {
-        let switchboard = self.hub.switchboard();
+        let mut switchboard = self.hub.switchboard();
         let known_programs =
             switchboard.known_programs().filter(|(_, is_awaited)| should_ask(*is_awaited));
         let programs: Vec<_> = known_programs.map(|(program, _)| program).collect();
         for programs in programs.chunks(LIST_ITEMS_MAX) {
             report(AnchorReport::Inquire(programs.to_vec()));
+            switchboard.relay_awaited(programs);
         }
     }
 

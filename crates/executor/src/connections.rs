@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::lifeline::Lifeline;
 use crate::link::{Dialler, Links};
-use crate::mail::{News, Outbox};
+use crate::mail::Outbox;
 use crate::succession::Succession;
 
 struct Connection {
@@ -69,10 +69,9 @@ impl Connections {
                     anchor,
                     address: link_address,
                     links: self.links.clone(),
+                    outbox: self.outbox.clone(),
                 };
-                let outbox = self.outbox.clone();
-                let run = dialler.run(move || outbox.tell(News::Link(anchor)));
-                let task = self.runtime.spawn(self.diallers.follow(anchor, run));
+                let task = self.runtime.spawn(self.diallers.follow(anchor, dialler.run()));
                 let tasks = [task, self.runtime.spawn(lifeline.clone().run())];
                 let ((anchor, missed_for), _tasks) =
                     (Default::default(), tasks.map(AbortOnDropHandle::new));

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
+use driftwood_protocol::control::Report;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
@@ -15,7 +16,7 @@ use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
-use crate::mail::{Mail, Mailbox, Urgency};
+use crate::mail::{Mail, Mailbox, News, Outbox, Urgency};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_MIN: Duration = Duration::from_millis(10);
@@ -89,12 +90,14 @@ pub struct Dialler {
     pub anchor: Boot,
     pub address: String,
     pub links: Arc<Links>,
+    pub outbox: Outbox,
 }
 
 impl Dialler {
-    /// Calls `changed` whenever the link comes or goes. All mail from one connection is posted
+    /// Tells the supervisor whenever the link comes or goes. All mail from one connection is posted
     /// before the next is announced, so a program can tell them apart by order alone.
-    pub async fn run(self, changed: impl Fn()) {
+    pub async fn run(self) {
+        let changed = || self.outbox.tell(News::Link(self.anchor));
         let mut pause = REDIAL_MIN;
         loop {
             if let Ok(Ok((inbound, outbound))) = timeout(DIAL_TIMEOUT, self.dial()).await {
@@ -167,6 +170,9 @@ impl Dialler {
             }
             FromAnchor::Attached { program, epoch, seen, used } => {
                 (program, Mail::Attached { anchor, epoch, seen, used })
+            }
+            FromAnchor::Awaited(programs) => {
+                return self.outbox.report(Report::Awaited(anchor, programs));
             }
             FromAnchor::Pong => return,
         };

@@ -364,6 +364,8 @@ pub enum Report {
         /// Oldest first.
         streams: Vec<Summary>,
     },
+    /// That anchor does not reach the leader, and its peers wait for these programs.
+    Awaited(Boot, Vec<ProgramId>),
     /// The process was told to end: drain it, for this boot only, then say `Dismissed`.
     Leaving,
 }

@@ -86,6 +86,8 @@ pub enum FromAnchor {
     Gathered(ProgramId, Serial, Frame),
     /// The answer to `Ping`.
     Pong,
+    /// Programs that its peers wait for. It has lost the leader, so the executor passes this on.
+    Awaited(Vec<ProgramId>),
 }
 
 /// A program's side of the attach handshake.

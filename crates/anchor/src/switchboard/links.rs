@@ -150,6 +150,15 @@ impl Links {
         self.open.get_mut(&link)
     }
 
+    /// Has every executor pass a notice on to the controller, if that has been lost.
+    pub fn relay(&mut self, notice: &FromAnchor) {
+        if self.allows_unlisted {
+            Vec::from_iter(self.open.keys().copied())
+                .into_iter()
+                .for_each(|link| self.notify(link, notice.clone()));
+        }
+    }
+
     pub fn notify(&mut self, link: LinkId, notice: FromAnchor) {
         if let Some(link) = self.get(link) {
             link.notices.push_back(notice);

@@ -207,6 +207,11 @@ impl Switchboard {
         self.links.close(link);
     }
 
+    /// While the controller is lost, names these programs to it through the executors.
+    pub fn relay_awaited(&mut self, programs: &[ProgramId]) {
+        self.links.relay(&FromAnchor::Awaited(programs.to_vec()));
+    }
+
     pub fn misses_all_executors(&self) -> bool {
         self.links.are_all_missing()
     }

@@ -201,7 +201,7 @@ impl Executor {
     async fn next(&mut self) -> FromAnchor {
         loop {
             match self.link.as_mut().unwrap().from_anchor.recv().await.expect("the link closed") {
-                FromAnchor::Pong => {}
+                FromAnchor::Pong | FromAnchor::Awaited(_) => {}
                 FromAnchor::Frame(program, ..) | FromAnchor::Gathered(program, ..)
                     if program != self.program => {}
                 FromAnchor::Gathered(program, serial, frame) => {

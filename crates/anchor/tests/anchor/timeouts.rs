@@ -104,6 +104,20 @@ async fn slow_unauthenticated_clients_are_dropped_and_cannot_block_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_anchor_that_has_lost_the_leader_tells_executors_which_programs_it_waits_for() {
+    let rig = Rig::on_pipes().await;
+    let (mut link, _user) = (rig.link().await, rig.get().await);
+    let mut is_told = async || {
+        let awaited = Some(FromAnchor::Awaited(vec![crate::executor::PROGRAM]));
+        let told = async { while link.from_anchor.recv().await != awaited {} };
+        tokio::time::timeout(Duration::from_secs(10), told).await.is_ok()
+    };
+    assert!(!is_told().await);
+    rig.controller.abort();
+    assert!(is_told().await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_link_that_falls_silent_is_closed() {
     let rig = Rig::on_pipes().await;
     rig.link().await;

@@ -96,12 +96,12 @@ impl Cluster {
         }
     }
 
-    /// The anchors that most executors lack, and that can tell us which programs they wait for.
+    /// The anchors that most executors lack. Each says which programs it waits for, if need be through
+    /// the executors that reach it.
     fn badly_connected_anchors(&self) -> BTreeSet<Boot> {
         let anchors = self.anchors.keys().copied().filter(|anchor| {
             let lacks = |it: &&Executor| it.vitals.unreachable.contains_key(anchor);
             self.executors.values().filter(lacks).count() * 2 > self.executors.len()
-                && self.since(self.detector.heard_at(*anchor)) < LAG_MAX
         });
         anchors.collect()
     }

@@ -221,6 +221,7 @@ impl Cluster {
             Report::NotUpgraded(incarnation, uid, why) if self.is_current(boot, incarnation) => {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
+            Report::Awaited(anchor, programs) => self.note_inquiry(anchor, &programs),
             Report::Located(question, durable) => self.handle_located(boot, question, durable),
             Report::Rescued(question, rescued) => self.handle_rescued(question, rescued),
             Report::Status(..)
