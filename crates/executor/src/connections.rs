@@ -12,6 +12,7 @@ use driftwood_worker::{Anchor, Anchors};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::flapping::Flapping;
 use crate::lifeline::Lifeline;
 use crate::link::{Dialler, Links};
 use crate::mail::Outbox;
@@ -23,6 +24,7 @@ struct Connection {
     since: Duration,
     /// How long there has been none, counted in ticks so that our own pauses are left out.
     missed_for: Duration,
+    flapping: Flapping,
     lifeline: Arc<Lifeline>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
@@ -73,18 +75,19 @@ impl Connections {
                 };
                 let task = self.runtime.spawn(self.diallers.follow(anchor, dialler.run()));
                 let tasks = [task, self.runtime.spawn(lifeline.clone().run())];
-                let ((anchor, missed_for), _tasks) =
+                let ((anchor, missed_for, flapping), _tasks) =
                     (Default::default(), tasks.map(AbortOnDropHandle::new));
-                Connection { anchor, since: now, missed_for, lifeline, _tasks }
+                Connection { anchor, since: now, missed_for, flapping, lifeline, _tasks }
             });
             connection.anchor.draining = draining;
         }
     }
 
     /// The link to `anchor` has come or gone.
-    pub fn handle_link(&mut self, now: Duration, anchor: Boot) {
+    pub fn handle_link(&mut self, now: Duration, anchor: Boot, is_open: bool) {
         if let Some(connection) = self.all.get_mut(&anchor) {
             let link = self.links.current(anchor).map(|(id, _)| id);
+            connection.flapping.handle_change(now, is_open);
             connection.anchor = Anchor { link, is_away: false, ..connection.anchor };
             (connection.since, connection.missed_for) = (now, Duration::ZERO);
         }
@@ -105,6 +108,21 @@ impl Connections {
     pub fn lifelines(&self) -> Vec<Boot> {
         let down = self.all.iter().filter(|(_, it)| it.anchor.link.is_none());
         down.filter(|(_, it)| it.lifeline.is_open()).map(|(boot, _)| *boot).collect()
+    }
+
+    /// The anchors whose links keep breaking, and for how many milliseconds.
+    pub fn flapping(&self, now: Duration) -> BTreeMap<Boot, u64> {
+        let durations = self.all.iter().map(|(boot, it)| (*boot, it.flapping.duration(now)));
+        durations.filter_map(|(boot, duration)| Some((boot, millis(duration?)))).collect()
+    }
+
+    /// The anchors whose link has long been open.
+    pub fn steady(&self, now: Duration) -> Vec<Boot> {
+        self.all
+            .iter()
+            .filter(|(_, it)| it.flapping.is_steady(now))
+            .map(|(boot, _)| *boot)
+            .collect()
     }
 
     /// The anchors that have no link, and for how many milliseconds.

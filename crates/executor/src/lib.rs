@@ -14,6 +14,7 @@
 //! send drafts, nor decide where a program runs or what may be deleted.
 
 // Each module uses only those above it.
+mod flapping;
 mod platform;
 
 mod drafts;

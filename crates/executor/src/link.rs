@@ -97,13 +97,13 @@ impl Dialler {
     /// Tells the supervisor whenever the link comes or goes. All mail from one connection is posted
     /// before the next is announced, so a program can tell them apart by order alone.
     pub async fn run(self) {
-        let changed = || self.outbox.tell(News::Link(self.anchor));
+        let changed = |is_open| self.outbox.tell(News::Link(self.anchor, is_open));
         let mut pause = REDIAL_MIN;
         loop {
             if let Ok(Ok((inbound, outbound))) = timeout(DIAL_TIMEOUT, self.dial()).await {
                 let (link, queue) = Link::new();
                 let registration = self.links.open(self.anchor, link.clone());
-                changed();
+                changed(true);
                 let Err(error) = tokio::select! {
                     biased;
                     written = write(outbound, queue) => written,
@@ -111,7 +111,7 @@ impl Dialler {
                 };
                 tracing::warn!(anchor = %self.anchor, %error, "lost the link to an anchor");
                 drop(registration);
-                changed();
+                changed(false);
                 pause = REDIAL_MIN;
             }
             sleep(pause).await;

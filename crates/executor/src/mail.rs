@@ -76,8 +76,8 @@ pub enum News {
     SlowReplay(ProgramId, String),
     /// An incarnation has ended, and cannot say what it has written. Only a seal can settle that.
     Unaccounted,
-    /// The link to this anchor has come or gone.
-    Link(Boot),
+    /// The link to this anchor has come, or else gone.
+    Link(Boot, bool),
     ModuleLoaded,
 }
 

@@ -161,8 +161,8 @@ impl Supervisor {
             News::SlowReplay(program, place) => self.roster.handle_slow_replay(program, place),
             News::Unaccounted => return self.needs_seal = true,
             News::ModuleLoaded => return self.report_modules(),
-            News::Link(anchor) => {
-                self.connections.handle_link(now, anchor);
+            News::Link(anchor, is_open) => {
+                self.connections.handle_link(now, anchor, is_open);
                 return self.announce_anchors();
             }
         };
@@ -185,6 +185,8 @@ impl Supervisor {
 
         vitals.unreachable = self.unreachable();
         vitals.lifelines = self.connections.lifelines();
+        vitals.flapping = self.connections.flapping(now);
+        vitals.steady = self.connections.steady(now);
         vitals.memory = self.ports.platform.memory();
         vitals.programs = self.slots.len() + self.preparations.len();
         vitals.memory_bytes = 0;

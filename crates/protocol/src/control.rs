@@ -388,6 +388,11 @@ pub struct Vitals {
     pub unreachable: BTreeMap<Boot, u64>,
     /// Those of them to which its [lifeline](crate::link::ToAnchor::Lifeline) is still open.
     pub lifelines: Vec<Boot>,
+    /// Anchors whose links break again and again soon after they are made, and for how many
+    /// milliseconds none has lasted. One of them may be open just now.
+    pub flapping: BTreeMap<Boot, u64>,
+    /// Anchors whose link has lasted for so long that no cause which all links share makes others flap.
+    pub steady: Vec<Boot>,
     /// Whether it is repeating a call that the checkpoint store has failed.
     pub store_down: bool,
     /// Whether the metadata store has stopped answering it. It can then read no log.

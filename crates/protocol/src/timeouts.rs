@@ -97,6 +97,8 @@ pub const ANCHOR_LEAVES: Duration = ms(3);
 pub const KEEPALIVE: Duration = ms(1_000);
 /// Either end hangs up on a link that has been silent for longer.
 pub const LINK_SILENCE_MAX: Duration = ms(3_000);
+/// A link that breaks sooner after it was made may have carried nothing.
+pub const LINK_STEADY_AFTER: Duration = ms(5_000);
 /// An executor that has then had no link for this long takes repeatable effects to another anchor.
 pub const AWAY_AFTER: Duration = ms(17_000);
 /// How often an anchor sends its vitals, having no heartbeats.
@@ -193,6 +195,11 @@ const _: () = {
     );
 
     fits(&[EXECUTOR_GATHERS, ms(1)], ANCHOR_LEAVES, "timers round up to a millisecond");
+    fits(
+        &[LINK_SILENCE_MAX, KEEPALIVE],
+        LINK_STEADY_AFTER,
+        "a silent link must not count as steady",
+    );
     fits(&[KEEPALIVE; 3], LINK_SILENCE_MAX, "one late ping must not break a link");
     fits(
         &[ANCHOR_VITALS_EVERY; 3],

@@ -82,6 +82,8 @@ impl Cluster {
             self.try_store();
         }
         let badly_connected = self.badly_connected_anchors();
+        let responsive = self.executors.values().filter(|it| it.presence.is_responsive());
+        let steady = BTreeSet::from_iter(responsive.flat_map(|it| &it.vitals.steady).copied());
         for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
             executor.store.handle_tick(few_lack_store.then_some(self.store_written_at));
             executor.metadata.handle_tick(few_lack_metadata.then_some(self.unsaved.committed_at));
@@ -91,7 +93,8 @@ impl Cluster {
                 let reached = self.anchors.get(anchor).map_or(0, |anchor| anchor.reached_ticks);
                 Duration::from_millis(**for_ms).min(TICK * reached) > LAG_MAX
             });
-            executor.lacked_anchors = unreachable.map(|(&anchor, _)| anchor).collect();
+            let flapping = executor.vitals.flapping.iter().filter(|(it, _)| steady.contains(it));
+            executor.lacked_anchors = unreachable.chain(flapping).map(|(&it, _)| it).collect();
             executor.is_cut_off |= !executor.lacked_anchors.is_subset(&badly_connected);
         }
     }
@@ -100,7 +103,7 @@ impl Cluster {
     /// the executors that reach it.
     fn badly_connected_anchors(&self) -> BTreeSet<Boot> {
         let anchors = self.anchors.keys().copied().filter(|anchor| {
-            let lacks = |it: &&Executor| it.vitals.unreachable.contains_key(anchor);
+            let lacks = |it: &&Executor| it.lacks(*anchor);
             self.executors.values().filter(lacks).count() * 2 > self.executors.len()
         });
         anchors.collect()
@@ -109,8 +112,7 @@ impl Cluster {
     pub(super) fn note_inquiry(&mut self, anchor: Boot, programs: &[ProgramId]) {
         for &id in programs {
             let owner = self.programs.get(&id).and_then(|program| program.record.owner());
-            if owner.is_some_and(|it| self.executors[&it].vitals.unreachable.contains_key(&anchor))
-            {
+            if owner.is_some_and(|it| self.executors[&it].lacks(anchor)) {
                 self.stranded.entry((id, anchor)).or_insert(self.now..self.now).end = self.now;
             }
         }

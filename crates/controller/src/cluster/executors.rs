@@ -110,7 +110,12 @@ impl Executor {
     }
 
     pub fn reaches(&self, anchor: Boot) -> bool {
-        self.presence.is_responsive() && !self.vitals.unreachable.contains_key(&anchor)
+        self.presence.is_responsive() && !self.lacks(anchor)
+    }
+
+    /// Whether it has no link to the anchor, or none that lasts.
+    pub fn lacks(&self, anchor: Boot) -> bool {
+        self.vitals.unreachable.contains_key(&anchor) || self.vitals.flapping.contains_key(&anchor)
     }
 
     /// Whether it has been, or is about to be, declared safe to kill.

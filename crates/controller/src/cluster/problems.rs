@@ -12,6 +12,8 @@ use crate::view::{NodeState, NodeView, ProgramState};
 const NAMES_MAX: usize = 5;
 /// Longer than it takes to dial an anchor that has just joined.
 const UNREACHED_MS: u64 = 2_000;
+/// Longer, since a few replacements of an anchor in a row look the same.
+const FLAPPING_MS: u64 = 15_000;
 
 impl Cluster {
     /// Causes come before their effects.
@@ -64,7 +66,10 @@ impl Cluster {
             }
         };
         let unreached = self.anchors.iter().filter(|(boot, anchor)| {
-            let has_missed = |it: &Executor| it.vitals.unreachable.get(boot) > Some(&UNREACHED_MS);
+            let has_missed = |it: &Executor| {
+                it.vitals.unreachable.get(boot) > Some(&UNREACHED_MS)
+                    || it.vitals.flapping.get(boot) > Some(&FLAPPING_MS)
+            };
             anchor.reached_ticks == 0 && self.executors.values().any(has_missed)
         });
         let unreached = Names::from_iter(unreached.map(|(_, anchor)| &anchor.name)).list();

@@ -12,6 +12,7 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::timeouts::RETIREMENT_RELAYED_FOR;
 use driftwood_protocol::{Epoch, ProgramId};
 
+use super::executors::Executor;
 use super::{Cluster, Output, SessionId};
 
 const RECENT_MAX: usize = 10_000;
@@ -62,7 +63,12 @@ impl Cluster {
         let ended: Vec<_> = recent.iter().map(|&(_, retirement)| retirement).collect();
         let silent = self.anchors.iter().filter(|(_, it)| !it.presence.is_responsive());
         for anchor in silent.map(|(&boot, _)| boot).collect::<Vec<_>>() {
-            if let Some((&relay, _)) = self.executors.iter().find(|(_, it)| it.reaches(anchor)) {
+            let has_link = |(_, it): &(_, &Executor)| {
+                it.presence.is_responsive() && !it.vitals.unreachable.contains_key(&anchor)
+            };
+            if let Some((&relay, _)) =
+                self.executors.iter().filter(has_link).min_by_key(|(_, it)| !it.reaches(anchor))
+            {
                 for ended in ended.chunks(LIST_ITEMS_MAX) {
                     self.order(relay, Order::Relay(anchor, ended.to_vec()));
                 }
