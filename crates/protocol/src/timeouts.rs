@@ -116,6 +116,8 @@ pub const LIFELINE_RENEW_EVERY: Duration = ms(60_000);
 pub const LIFELINE_AGE_MAX: Duration = ms(120_000);
 /// How long an anchor stands still for the process that is to replace it, before it goes on itself.
 pub const HANDOVER_MAX: Duration = ms(2_000);
+/// The most that is added to that for copying what waits in its streams.
+pub const HANDOVER_COPYING_MAX: Duration = ms(14_000);
 /// How long the end of a program is repeated to an anchor that the leader does not hear.
 pub const RETIREMENT_RELAYED_FOR: Duration = ms(40_000);
 
@@ -207,6 +209,7 @@ const _: () = {
         "one late report must not make a suspect",
     );
     fits(&[HANDOVER_MAX, KEEPALIVE], LAG_MAX, "a failed handover must move no program");
+    fits(&[HANDOVER_MAX, HANDOVER_COPYING_MAX, KEEPALIVE], AWAY_AFTER, "effects must outwait it");
     fits(&[LAG_MAX; 3], AWAY_AFTER, "programs must first be moved to an executor with a link");
     fits(&[STALL_MAX, KEEPALIVE], ANCHOR_SILENCE_MAX, "a stall that is allowed must reset nobody");
     fits(

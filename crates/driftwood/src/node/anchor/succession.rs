@@ -28,7 +28,7 @@ use std::{env, io};
 use anyhow::{Context, anyhow, bail};
 use driftwood_anchor::{Anchor, Frozen, Handover, OutsideTcp};
 use driftwood_net::Socket;
-use driftwood_protocol::timeouts::HANDOVER_MAX;
+use driftwood_protocol::timeouts::{HANDOVER_COPYING_MAX, HANDOVER_MAX};
 use driftwood_protocol::{Boot, FormatLevel, FormatRange};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
@@ -42,6 +42,8 @@ use crate::report::{Help, failure};
 /// How long either process waits for the other while nobody is stalled.
 pub const PREPARATION_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+/// Several times what it takes to send and load so much state on an idle machine.
+const COPYING_PER_MIB: Duration = Duration::from_millis(15);
 
 /// What the cluster knows a boot by, and so cannot change with its process.
 pub type Identity = BTreeMap<String, String>;
@@ -106,9 +108,9 @@ impl Incumbent {
         let level = offered.map_err(kill)?.context("the new process gave up")?;
 
         let (began, frozen) = (Instant::now(), self.handover.freeze().await);
+        let state = frozen.state(level);
         let transfer = async {
-            let (state, sockets) = (frozen.state(level), frozen.sockets().map(descriptor));
-            let sockets: Vec<_> = sockets.collect();
+            let sockets = Vec::from_iter(frozen.sockets().map(descriptor));
             channel.send(Step::State, &state, &sockets).await?;
             channel.receive(Step::Loaded).await?;
             channel.send(Step::Go, &[], &[]).await?;
@@ -116,7 +118,7 @@ impl Incumbent {
             tracing::info!(sockets, bytes, ?frozen_for, "handed over to a new process");
             io::Result::Ok(())
         };
-        let problem = match timeout(HANDOVER_MAX, transfer).await {
+        let problem = match timeout(time_to_take_over(state.len()), transfer).await {
             Ok(Ok(())) => return Ok((channel, level, frozen)),
             Ok(Err(error)) => anyhow!(error).context("the new process gave up"),
             Err(elapsed) => kill(elapsed),
@@ -141,6 +143,13 @@ impl Incumbent {
         channel.receive(Step::Freeze).await?;
         Ok(theirs.check(FormatLevel::NEWEST.min(theirs.newest))?.check()?)
     }
+}
+
+/// Users who send faster than their programs read decide how much state there is, and must not be
+/// able to prevent a replacement.
+fn time_to_take_over(state_bytes: usize) -> Duration {
+    let mib = u32::try_from(state_bytes >> 20).unwrap_or(u32::MAX);
+    HANDOVER_MAX + HANDOVER_COPYING_MAX.min(COPYING_PER_MIB * mib)
 }
 
 fn descriptor(socket: &Socket) -> BorrowedFd<'_> {
@@ -295,5 +304,17 @@ impl Ports {
         let successors = channel::listen(dir)
             .with_context(|| format!("cannot make a socket in {}", dir.display()))?;
         Ok(Self { users, links, metrics, successors })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_successor_gets_more_time_for_more_state_but_never_a_whole_stall() {
+        assert_eq!(time_to_take_over(100_000), HANDOVER_MAX);
+        assert!(time_to_take_over(512 << 20) > 4 * HANDOVER_MAX);
+        assert!(time_to_take_over(usize::MAX) < PREPARATION_MAX);
     }
 }
