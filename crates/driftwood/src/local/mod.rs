@@ -27,7 +27,7 @@ use anyhow::Context;
 use driftwood_protocol::FormatLevel;
 use driftwood_tls::{Authority, Roles};
 use rustix::process::{Signal, geteuid};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub use self::layout::Shape;
 use self::ports::Ports;
@@ -40,6 +40,7 @@ use crate::servers;
 
 /// Longer than all that a successor waits for, unless it or the old process is paused.
 const REPLACEMENT_MAX: Duration = Duration::from_secs(65);
+const REPLACED_POLL: Duration = Duration::from_millis(10);
 
 /// What a cluster's directory holds, beside its nodes' disks.
 const OWN_NAMES: [&str; 6] =
@@ -230,14 +231,26 @@ impl Locked {
             };
             return Err(failure(what, format!("its log is {}", old.log.display())));
         }
-        let locked = Self::acquire(&dir)?;
-        *cluster = locked.read()?.context("cluster.json has been deleted")?;
-        // Another command may have stopped it since, or have replaced it in turn.
-        let recorded = &cluster.nodes[index];
-        let is_superseded = recorded.pid != old.pid && recorded.pid_started > new.pid_started;
-        if !is_superseded {
-            cluster.nodes[index] = new;
-            cluster.write(&dir)?;
+        // Another command may have recorded a successor meanwhile, which took over either before ours
+        // or after it. Whichever of the two has been replaced is about to end.
+        loop {
+            let locked = Self::acquire(&dir)?;
+            *cluster = locked.read()?.context("cluster.json has been deleted")?;
+            let recorded = &cluster.nodes[index];
+            let (theirs, ours) = (state(recorded), state(&new));
+            if recorded.pid == old.pid || theirs == State::Gone && ours != State::Gone {
+                cluster.nodes[index] = new;
+                cluster.write(&dir)?;
+                break;
+            }
+            if recorded.pid == new.pid
+                || ours == State::Gone
+                || [theirs, ours].contains(&State::Paused)
+            {
+                break;
+            }
+            drop(locked);
+            sleep(REPLACED_POLL).await;
         }
         Ok(old)
     }

@@ -178,6 +178,29 @@ fn a_replacement_that_waits_holds_up_no_command_and_can_be_called_off() -> Resul
 }
 
 #[test]
+fn cluster_json_names_the_last_to_take_over_even_if_it_was_the_first_to_start() -> Result<()> {
+    let cluster = cluster().anchors(1).up()?;
+    let log = cluster.dir().join("logs/anchor-0.log");
+    cluster.kill("controller-0")?;
+    let mut first = cluster.command().args(["up", "--detach", "--replace", "anchor-0"]).spawn()?;
+    wait::until(
+        "its successor to wait",
+        || Ok(std::fs::read_to_string(&log)?.contains("to lead")),
+    )?;
+    let successor = child_of(first.id())?;
+    signal(successor, Signal::STOP)?;
+    cluster.restart("controller-0")?;
+    cluster.replace("anchor-0")?;
+    let second = cluster.node("anchor-0")?.pid;
+
+    signal(successor, Signal::CONT)?;
+    // On a slow machine, its wait for a controller may have run out meanwhile.
+    let last = if first.wait()?.success() { successor } else { second };
+    assert_eq!(cluster.node("anchor-0")?.pid, last);
+    Ok(())
+}
+
+#[test]
 fn commands_find_an_anchor_that_was_replaced_without_them() -> Result<()> {
     let cluster = cluster().anchors(1).up()?;
     let replace_by_hand = || {
