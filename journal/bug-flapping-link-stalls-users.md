@@ -1,6 +1,6 @@
 # A link that kept breaking stalled users under a green status
 
-**How it showed.** By reading, after [the same bug with a wrong MTU](bug-lost-large-packets-stall-users.md). A firewall or a proxy may pass the start of each connection, and nothing more.
+**How it showed.** A link was cut for 3 s in every 3.7 s. Its users waited nearly all the time, no program moved, and `status` was green. It is [the bug of a wrong MTU](bug-lost-large-packets-stall-users.md), by another cause. A firewall or a proxy may pass the start of each connection, and nothing more.
 
 **Cause.** Every new link counted as a recovery, however soon it broke.
 

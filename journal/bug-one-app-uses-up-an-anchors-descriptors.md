@@ -1,6 +1,6 @@
 # One app could use up an anchor's descriptors
 
-**How it showed.** By reading. With none left, an anchor accepts no user and no executor's link, and dials nobody, for any app.
+**How it showed.** An anchor had a limit of 400 descriptors, and twelve programs of one app were sent 50 users each. A user of another app then got no answer.
 
 **Cause.** Only each program's connections were limited, and an app may have any number of programs. The two pools of idle connections had 8,192 places each, whatever the process's limit.
 
