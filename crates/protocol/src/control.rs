@@ -292,6 +292,7 @@ pub struct AnchorContact {
 
 /// From an executor to the controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most reports are of the large one")]
 pub enum Report {
     /// Sent every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY), or with every
     /// [heartbeat](crate::heartbeat) while those do not arrive, and when a link to an anchor changes.
