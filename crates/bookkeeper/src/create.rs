@@ -18,7 +18,7 @@ const CANDIDATES: usize = 2 * COPIES;
 const GRACE: Duration = Duration::from_millis(200);
 
 /// The bookies chosen for a ledger, each with a connection if it answered.
-pub type Ensemble = Vec<(Address, Option<Connection>)>;
+type Ensemble = Vec<(Address, Option<Connection>)>;
 
 impl Client {
     /// Creates a ledger on bookies in different racks. If only two answer, it gets two copies.
@@ -71,15 +71,16 @@ impl Client {
         }
         let present = candidates.iter().copied().filter(|b| answered.contains_key(&b.address));
         let mut members: Vec<_> = placement::rank(id, &[], present).take(COPIES).collect();
-        // Two copies in one rack can confirm an entry, and be lost together. A rack that is only
-        // slow to answer keeps its place, and the writer moves on once it does.
-        let is_new_rack = |it: &Bookie| members[..ACKS].iter().all(|member| member.rack != it.rack);
-        let slow = candidates.iter().find(|it| it.is_writable() && is_new_rack(it));
-        if let Some(slow) = slow.filter(|_| members.get(ACKS).is_some_and(|it| !is_new_rack(it))) {
-            members[ACKS] = slow;
-        }
         // A bookie that is down is named all the same, so that repair knows where the copy goes.
         members.extend(placement::rank(id, &members, candidates).take(COPIES - members.len()));
+        // Two copies in one rack can confirm an entry, and be lost together. So a rack that is slow or
+        // gone keeps its place, unless two in one rack have to do the confirming anyway.
+        let is_new_rack = |it: &&Bookie| members[..ACKS].iter().all(|other| other.rack != it.rack);
+        let is_of_use = |it: &&Bookie| members[0].rack != members[1].rack || it.is_writable();
+        let elsewhere = placement::rank(id, &[], &*bookie_list).find(is_new_rack).filter(is_of_use);
+        if let Some(elsewhere) = elsewhere.filter(|_| !is_new_rack(&members[ACKS])) {
+            members[ACKS] = elsewhere;
+        }
         Ok(members.iter().map(|b| (b.address.clone(), answered.remove(&b.address))).collect())
     }
 

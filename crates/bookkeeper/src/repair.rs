@@ -2,7 +2,8 @@
 //!
 //! A closed ledger names the boot during which each bookie was known to have all of it. A copy is
 //! in doubt if that boot is over, or there never was one. It is then checked entry by entry and
-//! filled in, or, if its bookie is gone and another is to be had, made afresh there.
+//! filled in, or, if its bookie is gone and another is to be had, made afresh there. A copy that
+//! shares a rack with another is moved once a rack that has none takes writes.
 //!
 //! This takes the place of BookKeeper's autorecovery, which must be off: it would believe an old
 //! disk when it closes a ledger.
@@ -16,7 +17,7 @@ use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::placement;
 use crate::proto::recovery::ReadOutcome;
 use crate::proto::wire::Priority;
-use crate::{Address, Bookie, BookieState, Client, Error, LedgerId};
+use crate::{Address, Bookie, BookieState, BootCount, Client, Error, LedgerId};
 
 const LOOKUPS_IN_FLIGHT: usize = 32;
 
@@ -40,7 +41,7 @@ impl Client {
         let mut lookups = self.look_up(ids);
         while let Some((id, lookup)) = lookups.next().await {
             match lookup {
-                Ok(ledger) if is_fully_replicated(&ledger, &bookie_list) => {}
+                Ok(ledger) if needs_nothing(id, &ledger, &bookie_list) => {}
                 Err(Error::NoLedger(_)) => {}
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 _ => in_doubt.push(id),
@@ -65,21 +66,26 @@ impl Client {
         Ok(repairs)
     }
 
-    /// For each bookie, how many of these ledgers, open or closed, have a copy in doubt there.
+    /// For each bookie, how many of these ledgers, open or closed, have a copy in doubt there, or
+    /// have two in another rack and none in its own.
     pub async fn missing_copies(
         &self,
         ids: &[LedgerId],
     ) -> Result<BTreeMap<Address, usize>, Error> {
         let (bookie_list, mut missing) = (self.catalog.bookies().await?, BTreeMap::new());
         let mut lookups = self.look_up(ids);
-        while let Some((_, lookup)) = lookups.next().await {
+        while let Some((id, lookup)) = lookups.next().await {
             let ledger = match lookup {
                 Ok(ledger) => ledger,
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 Err(_) => continue,
             };
-            for member in members_in_doubt(&ledger, &bookie_list) {
-                *missing.entry(ledger.last_ensemble().1[member].clone()).or_default() += 1;
+            let (_, members) = ledger.last_ensemble();
+            let doubted = members_in_doubt(&ledger, &bookie_list);
+            let crowded = placement::crowded(id, members, &bookie_list);
+            let doubted = doubted.into_iter().map(|member| &members[member]);
+            for bookie in doubted.chain(crowded.iter().map(|(_, to)| &to.address)) {
+                *missing.entry(bookie.clone()).or_default() += 1;
             }
         }
         Ok(missing)
@@ -126,21 +132,38 @@ impl<'a> Round<'a> {
             self.client.recover(id).await?;
             (before, version) = self.client.ledger(id).await?;
         }
-        let doubted = members_in_doubt(&before, self.bookie_list);
-        let (mut ledger, mut boots) = (before.clone(), Vec::new());
-        for &member in &doubted {
-            let Some(target) = self.target(id, &ledger, member) else { continue };
-            // The boot was read before the copy is made, so a restart meanwhile voids the claim.
-            if self.client.fill(id, &before, &target.address).await? {
-                ledger.record_complete_copy(member, target.address.clone(), target.boot);
-                boots.push((target.address.clone(), target.boot));
-            } else {
-                self.failed.insert(&target.address);
-            }
+        let (mut ledger, mut boots, mut is_good) = (before.clone(), Vec::new(), true);
+        for member in members_in_doubt(&before, self.bookie_list) {
+            is_good &= match self.target(id, &ledger, member) {
+                Some(to) => self.copy(id, &mut ledger, member, to, &mut boots).await?,
+                None => false,
+            };
+        }
+        for (member, to) in moves(id, &ledger, self.bookie_list) {
+            is_good &= self.copy(id, &mut ledger, member, to, &mut boots).await?;
         }
         let is_recorded = ledger == before
             || self.client.catalog.put(id, ledger.encode(), Some(version), &boots).await?.is_some();
-        Ok(is_recorded && boots.len() == doubted.len())
+        Ok(is_recorded && is_good)
+    }
+
+    /// Gives `to` a whole copy, and the place of `member`. Returns `false` if it would not take it.
+    async fn copy(
+        &mut self,
+        id: LedgerId,
+        ledger: &mut Ledger,
+        member: usize,
+        to: &'a Bookie,
+        boots: &mut Vec<(Address, BootCount)>,
+    ) -> Result<bool, Error> {
+        if self.failed.contains(&to.address) || !self.client.fill(id, ledger, &to.address).await? {
+            self.failed.insert(&to.address);
+            return Ok(false);
+        }
+        // The boot was read before the copy was made, so a restart meanwhile voids the claim.
+        ledger.record_complete_copy(member, to.address.clone(), to.boot);
+        boots.push((to.address.clone(), to.boot));
+        Ok(true)
     }
 
     /// The member itself if it takes writes, or else the best bookie outside the ensemble.
@@ -157,9 +180,18 @@ impl<'a> Round<'a> {
     }
 }
 
-fn is_fully_replicated(ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
+fn needs_nothing(id: LedgerId, ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
     ledger.copy_states().is_none()
-        || (ledger.closed_at().is_some() && members_in_doubt(ledger, bookie_list).is_empty())
+        || (ledger.closed_at().is_some()
+            && members_in_doubt(ledger, bookie_list).is_empty()
+            && moves(id, ledger, bookie_list).is_empty())
+}
+
+/// The members that share a rack and can leave it now, each with where to.
+fn moves<'a>(id: LedgerId, ledger: &Ledger, bookie_list: &'a [Bookie]) -> Vec<(usize, &'a Bookie)> {
+    let mut moves = placement::crowded(id, ledger.last_ensemble().1, bookie_list);
+    moves.retain(|(_, to)| to.is_writable());
+    moves
 }
 
 /// The members of a ledger that cannot be counted on to serve all of it.

@@ -1,8 +1,9 @@
 //! The writing end of a ledger, which moves bytes between the quorum and its connections.
 
-use std::future::poll_fn;
+use std::collections::BTreeSet;
+use std::future::{pending, poll_fn};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,19 +15,21 @@ use tokio::time::{
 use tracing::warn;
 
 use crate::connection::Connection;
-use crate::create::Ensemble;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::pacing::Pacing;
 use crate::proto::quorum::{Event, Quorum, TICK};
 use crate::proto::wire::{Frame, MAX_PAYLOAD_BYTES, Request};
+use crate::proto::{COPIES, placement};
 use crate::{Address, Client, Error, LedgerId, Version};
 
 /// A bookie remembers for seven days that a deleted ledger was fenced, and would then take its
 /// entries again. So a writer gives up its ledger before it is that old.
 const MAX_AGE: Duration = Duration::from_hours(6 * 24);
 const ROLLOVER_AGE: Duration = Duration::from_hours(24);
-/// How often a ledger that is short of a bookie checks whether a new one would not be.
+/// How often a ledger that is short of a bookie or a rack checks whether a new one would not be.
 const ENSEMBLE_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// The same, if the cluster has no more racks.
+const NEW_RACK_CHECK_PERIOD: Duration = Duration::from_secs(20);
 /// How long closing waits for the slowest bookie.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -49,9 +52,8 @@ pub struct Writer {
 }
 
 enum Rollover {
-    None,
-    /// Resolves once a new ledger would be better.
-    Searching(BoxFuture<'static, ()>),
+    /// Resolves once a new ledger would be better than this one was, with this many bookies.
+    Searching(usize, BoxFuture<'static, ()>),
     Reported,
 }
 
@@ -70,12 +72,14 @@ impl Writer {
         // as ever.
         let members = ledger.last_ensemble().1;
         let lazy_replica = (0..members.len()).max_by_key(|&member| &members[member]).unwrap_or(0);
+        let reached = connections.iter().flatten().count();
+        let search = better_ensemble(client.clone(), id, ledger.clone()).boxed();
         Self {
             quorum: Quorum::new(connections.iter().map(Option::is_some)),
             pacing: Pacing::new(lazy_replica),
             held: Vec::new(),
             release_timer: Box::pin(sleep_until(created)),
-            rollover: Rollover::None,
+            rollover: Rollover::Searching(reached, search),
             client,
             id,
             ledger,
@@ -197,34 +201,56 @@ impl Writer {
     }
 
     fn poll_rollover(&mut self, age: Duration, cx: &mut Context<'_>) -> Poll<()> {
-        if matches!(self.rollover, Rollover::None) && self.quorum.is_under_replicated() {
-            let copy_states = self.ledger.copy_states().unwrap_or_default();
-            let is_recorded = copy_states.contains(&CopyState::Absent);
-            let search = better_ensemble(self.client.clone(), self.id, is_recorded);
-            self.rollover = Rollover::Searching(search.boxed());
+        let Rollover::Searching(reached, search) = &mut self.rollover else { return Poll::Pending };
+        let now_reached = self.connections.iter().flatten().count();
+        if std::mem::replace(reached, now_reached) != now_reached {
+            *search = any_ensemble(self.client.clone(), self.id).boxed();
         }
-        let needs_rollover = match &mut self.rollover {
-            Rollover::None => age > ROLLOVER_AGE,
-            Rollover::Searching(search) => age > ROLLOVER_AGE || search.poll_unpin(cx).is_ready(),
-            Rollover::Reported => false,
-        };
-        if !needs_rollover {
-            return Poll::Pending;
+        if age <= ROLLOVER_AGE {
+            ready!(search.poll_unpin(cx));
         }
         self.rollover = Rollover::Reported;
         Poll::Ready(())
     }
 }
 
-/// Waits for a full ensemble, or for any if this ledger's metadata does not say that it is short of a
-/// bookie. The next one's will, which is how `status` and a seal come to know.
-async fn better_ensemble(client: Client, id: LedgerId, is_recorded: bool) {
+/// For a ledger whose metadata does not say that it has lost a bookie. The next one's will, which is
+/// how `status` and a seal come to know.
+async fn any_ensemble(client: Client, id: LedgerId) {
     loop {
         // Waiting first keeps a bookie that answers probes but not entries from causing a spin.
         sleep(ENSEMBLE_CHECK_PERIOD).await;
-        let ensemble = client.assemble(id).await;
-        let is_full = |members: Ensemble| members.iter().all(|(_, answered)| answered.is_some());
-        if ensemble.is_ok_and(|members| !is_recorded || is_full(members)) {
+        if client.assemble(id).await.is_ok() {
+            return;
+        }
+    }
+}
+
+/// Waits until a new ledger's entries would go to more racks than this one's, or to as many and more
+/// bookies.
+async fn better_ensemble(client: Client, id: LedgerId, ledger: Ledger) {
+    let (members, states) = (ledger.last_ensemble().1, ledger.copy_states().unwrap_or_default());
+    let reached = members.iter().zip(states).filter(|(_, state)| *state != CopyState::Absent);
+    let reached = Vec::from_iter(reached.map(|(member, _)| member));
+    let mut pause = ENSEMBLE_CHECK_PERIOD;
+    loop {
+        sleep(pause).await;
+        let Ok(bookies) = client.bookie_list().await else { continue };
+        let spread = |members: &[&Address]| {
+            let racks = bookies.iter().filter(|it| members.contains(&&it.address));
+            (BTreeSet::from_iter(racks.map(|it| &it.rack)).len(), members.len())
+        };
+        if spread(&reached) == (COPIES, COPIES) {
+            return pending().await;
+        }
+        if reached.len() == COPIES && placement::crowded(id, members, &bookies).is_empty() {
+            pause = NEW_RACK_CHECK_PERIOD;
+            continue;
+        }
+        pause = ENSEMBLE_CHECK_PERIOD;
+        let Ok(ensemble) = client.assemble(id).await else { continue };
+        let answered = ensemble.iter().filter_map(|(it, answer)| answer.is_some().then_some(it));
+        if spread(&Vec::from_iter(answered)) > spread(&reached) {
             return;
         }
     }

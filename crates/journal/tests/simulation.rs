@@ -6,15 +6,14 @@
 //!
 //! `SEEDS=17..18 cargo test -p driftwood-journal --test simulation` runs other seeds.
 
-use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_bookkeeper::simulated::Simulated;
+use driftwood_bookkeeper::simulated::{Simulated, SimulatedBookie};
 use driftwood_encryption::Keys;
 use driftwood_journal::contract::{append, assert_holds, commit, entry, in_time, positions};
-use driftwood_journal::{BookKeeper, Error, Journal, Redundancy, Rolling};
+use driftwood_journal::{BookKeeper, Error, Journal, LogWriter, Redundancy, Rolling};
 use driftwood_protocol::{Boot, Position};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -104,26 +103,78 @@ async fn a_log_that_began_while_one_rack_was_slow_outlives_another_rack() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn expected_failure_a_log_that_began_while_one_rack_was_gone_outlives_another_rack() {
-    let cluster = Simulated::new(4, 0);
+/// Six bookies, of which `n` and `n + 3` share a rack. The racks in `gone` are down as the log begins.
+async fn log_without(gone: &[usize], seed: u64) -> (Arc<Simulated>, Journal, LogWriter) {
+    let cluster = Simulated::new(6, seed);
     let ledgers = Arc::new(BookKeeper::new(cluster.client()));
     let journal =
         Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests());
-    let [first, gone, _, last] = cluster.bookies() else { unreachable!() };
-    gone.kill();
+    gone.iter().for_each(|&it| rack(&cluster, it).for_each(|bookie| bookie.kill()));
     let mut writer = journal.create(LOG).await.unwrap();
     commit(&mut writer, 0..10).await;
-    gone.start();
-    sleep(Duration::from_secs(30)).await;
-    while journal.repair().await != Ok(Redundancy::default()) {}
-    [first, last].into_iter().for_each(|bookie| bookie.kill());
-    let verdict = match journal.seal(LOG).await {
-        Ok(_) => "it does not show, so it may have been fixed".to_owned(),
-        Err(error) => error.to_string(),
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    _ = writeln!(std::io::stderr(), "EXPECTED FAILURE, two copies stay in one rack: {verdict}");
+    (cluster, journal, writer)
+}
+
+fn rack(cluster: &Simulated, rack: usize) -> impl Iterator<Item = &Arc<SimulatedBookie>> {
+    cluster.bookies().iter().skip(rack).step_by(3)
+}
+
+/// Repairs for longer than a writer takes to leave a ledger, and returns whether `status` would be green.
+async fn is_green_after_repair(journal: &Journal) -> bool {
+    for _ in 0..10 {
+        sleep(Duration::from_secs(3)).await;
+        journal.repair().await.ok();
+    }
+    journal.missing_copies().await.unwrap().is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_began_while_racks_were_gone_is_reported_and_mended_and_outlives_another_rack() {
+    for (seed, gone) in (0..20).zip([&[1][..], &[1, 2]].into_iter().cycle()) {
+        let (cluster, journal, mut writer) = log_without(gone, seed).await;
+        for &it in gone {
+            assert!(!is_green_after_repair(&journal).await, "in seed {seed}");
+            rack(&cluster, it).for_each(|bookie| bookie.start());
+        }
+        assert!(is_green_after_repair(&journal).await, "in seed {seed}");
+        commit(&mut writer, 10..20).await;
+        rack(&cluster, 0).for_each(|bookie| bookie.kill());
+        assert_eq!(in_time("a seal", seal(journal.clone())).await, positions(0..20));
+        assert_holds(&journal, LOG, 0..20).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_one_rack_is_gone_no_entry_is_confirmed_by_another_alone() {
+    for (seed, lost) in (0..20).zip([0, 2].into_iter().cycle()) {
+        let (cluster, journal, mut writer) = log_without(&[1], seed).await;
+        let other = || rack(&cluster, 2 - lost);
+        other().for_each(|bookie| bookie.set_paused(true));
+        append(&mut writer, 10..20);
+        let confirmed = tokio::time::timeout(Duration::from_millis(150), writer.committed()).await;
+        assert!(confirmed.is_err(), "in seed {seed}");
+        drop(writer);
+        rack(&cluster, lost).for_each(|bookie| bookie.restore());
+        cluster.bookies().iter().for_each(|bookie| bookie.start());
+        other().for_each(|bookie| bookie.set_paused(false));
+        assert!(in_time("a seal", seal(journal.clone())).await.end >= Position(10));
+        assert_holds(&journal, LOG, 0..10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_were_made_again_in_a_used_rack_are_reported_and_move_once_their_own_is_back() {
+    for seed in 0..20 {
+        let (cluster, journal, _) = log_without(&[], seed).await;
+        seal(journal.clone()).await;
+        rack(&cluster, 1).for_each(|bookie| bookie.restore());
+        assert!(!is_green_after_repair(&journal).await, "in seed {seed}");
+        rack(&cluster, 1).for_each(|bookie| bookie.start());
+        assert!(!journal.missing_copies().await.unwrap().is_empty(), "in seed {seed}");
+        assert!(is_green_after_repair(&journal).await, "in seed {seed}");
+        rack(&cluster, 0).chain(rack(&cluster, 2)).for_each(|bookie| bookie.kill());
+        assert_holds(&journal, LOG, 0..10).await;
+    }
 }
 
 /// Returns where the log ended, and how long everything took.

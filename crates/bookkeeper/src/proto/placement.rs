@@ -1,9 +1,11 @@
 //! Which bookies a ledger should go to.
 
+use std::collections::BTreeSet;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::LedgerId;
-use crate::Bookie;
+use crate::{Address, Bookie};
 
 /// Orders `bookies` from best to worst as places for further copies of a ledger that is already on
 /// `chosen`.
@@ -26,10 +28,29 @@ pub fn rank<'a, I: IntoIterator<Item = &'a Bookie>>(
     })
 }
 
+/// The members that share a rack with an earlier one though another rack has none, each with the best
+/// bookie of such a rack. That bookie may be down: the ledger is then crowded until it is back.
+pub fn crowded<'a>(
+    ledger: LedgerId,
+    members: &[Address],
+    bookies: &'a [Bookie],
+) -> Vec<(usize, &'a Bookie)> {
+    let (mut racks, mut sharing) = (BTreeSet::new(), Vec::new());
+    for (member, address) in members.iter().enumerate() {
+        let bookie = bookies.iter().find(|it| it.address == *address);
+        if bookie.is_some_and(|it| !racks.insert(&it.rack)) {
+            sharing.push(member);
+        }
+    }
+    if sharing.is_empty() {
+        return Vec::new();
+    }
+    let elsewhere = rank(ledger, &[], bookies).filter(|it| racks.insert(&it.rack));
+    sharing.into_iter().zip(elsewhere).collect()
+}
+
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::{BookieState, BootCount};
 
@@ -55,6 +76,19 @@ mod tests {
             used.extend(ensemble.iter().map(|bookie| &bookie.address));
         }
         assert_eq!(used.len(), bookies.len());
+    }
+
+    #[test]
+    fn a_ledger_is_crowded_only_as_far_as_there_are_racks_without_it() {
+        let moves = |racks| {
+            let bookies = bookies(racks);
+            let members = Vec::from_iter(bookies[..3].iter().map(|it| it.address.clone()));
+            let moves = crowded(LedgerId::new(1), &members, &bookies).into_iter();
+            String::from_iter(moves.map(|(member, to)| format!("{member}{}", to.rack)))
+        };
+        assert_eq!(["abcd", "aaaa", "abab"].map(moves), [""; 3]);
+        assert_eq!(["abac", "aabcc", "aaabb"].map(moves), ["2c", "1c", "1b"]);
+        assert_eq!(moves("aaabc").len(), 4);
     }
 
     #[test]
