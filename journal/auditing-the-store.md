@@ -20,7 +20,7 @@ trusted a successful `put`, however long ago.
 | Memory, to move | Nothing new: the destination has restored the program by then. |
 | An owner's files, when layers are merged | The metadata store to stop naming them. |
 | A standby's files, when layers are merged | Good copies of all the new ones, and the metadata store to name those. |
-| Either's files, when the program leaves or the executor restarts | Some executor to read the store's copies, after any repair, and the program to run again. |
+| Either's files, when the program leaves or the executor restarts | The owner or the standby to read the store's copies, after any repair, and to keep them; and the program to run again. |
 | A draining executor | The same, and for the modules too. |
 | The fallback and its journal, when a program is idle | The layers that replace them to be read. |
 | The fallback, at the next checkpoint | [The new layer to be read back](#a-trap-takes-the-memory). And a checkpoint that is known to be damaged does not displace a good one. |
@@ -81,8 +81,8 @@ The simulation used to corrupt a layer and then excuse whatever became of that p
 any of this. Its executors now have disks, and it corrupts and deletes objects and files, empties the store, and
 damages layers as they are written. It never takes the last good copy, and excuses no loss.
 
-Stalls are not timed while faults keep every good copy of a damaged object out of reach. One race cannot be closed:
-the store's copy is verified, then damaged, and then the other is dropped. The
+Stalls are not timed while faults keep every good copy of a damaged object out of reach. One race [remains for executors without a cache](bug-layer-went-bad-after-it-was-verified.md):
+the store's copy is verified, then damaged, and then the other is dropped. For those the
 simulation undoes damage in just that order of events, and chaos puts an object back if its last cached copy goes.
 
 It passed 2,400 seeds, and chaos two runs of 90 s on replicated stores. We then took parts of the design away.
@@ -105,7 +105,7 @@ simulation lost a failed program's evidence to two bad writes in a row, and for 
 | **The owner reads each layer back, and compares it, before it reports the checkpoint** | |
 
 That costs one more download of each layer, on top of the standby's. We have not measured it. It also covers a crash just after a bad write. Layers that
-go bad *after* they were read are the race that cannot be closed. The simulation still does that, so that programs must rewrite their chains from memory,
+go bad *after* they were read are [left to the standby's copy](bug-layer-went-bad-after-it-was-verified.md#what-is-left). The simulation still does that, so that programs must rewrite their chains from memory,
 and only there does it keep them from trapping.
 
 ## A full cache

@@ -17,7 +17,7 @@ that was restoring it had dropped its copy. That run's cause is not proved.
 
 The simulation's bad writes spared repairs. It now spoils one repair in three.
 
-**What is left.** An object can still go bad in the store just after it was read, as the other copies are dropped. No order of steps prevents that.
+**What is left.** An object could still [go bad in the store just after it was read](bug-layer-went-bad-after-it-was-verified.md), as the other copies were dropped.
 
 **Cost.** One more download for each repair. Files that were kept back go up to 20 s later, after another download. The verdict that no copy is left
 takes one more round of questions, to all executors, and waits for one that cannot reach the store. None of this was measured. No format changes.

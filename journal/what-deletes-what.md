@@ -28,7 +28,7 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 
 | What goes | Where | The evidence |
 |---|---|---|
-| A program's cached layers | `Pins::discard` | The leader orders it once the store's copies have been [read back](bug-last-copy-discarded-for-an-unread-repair.md) and the program runs or has ended, or once it has been removed. |
+| A program's cached layers | `Pins::discard` | The leader orders it once the store's copies have been [read back](bug-last-copy-discarded-for-an-unread-repair.md) [and kept](bug-layer-went-bad-after-it-was-verified.md) by its owner or standby, and the program runs or has ended, or once it has been removed. |
 | Cached layers that newer ones replace | `Pins::prune` | They are older than those that the leader names, [a commit in flight included](bug-standby-deletes-layers-of-a-commit-in-flight.md). A standby has first verified the new ones. |
 | A cached copy that is bad | `checkpoint/src/cache.rs` | [A checksum, a short file or "not found"](bug-unreadable-cached-copy-is-deleted.md). A full cache evicts nothing. |
 | Cached modules and machine code | `Pins::keep_modules`, `modules.rs` | The leader's list lacks them. The store keeps the module. |

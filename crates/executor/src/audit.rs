@@ -27,23 +27,31 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    /// Audits objects one at a time, which bounds the memory that it takes.
+    /// Audits objects one at a time, which bounds the memory that it takes. If it `keeps` them, each
+    /// that is called sound is on this disk too, as far as there is room.
     pub async fn audit_all(
         &self,
         objects: Vec<Object>,
+        keeps: bool,
         modules: &Modules,
     ) -> Vec<(Object, Condition)> {
         let (mut findings, mut has_failed) = (Vec::new(), false);
         for object in objects {
             // Each further try would keep the controller from asking an executor that is better placed.
-            let condition = if has_failed { None } else { self.audit(&object, modules).await.ok() };
+            let condition =
+                if has_failed { None } else { self.audit(&object, keeps, modules).await.ok() };
             has_failed = condition.is_none();
             findings.push((object, condition.unwrap_or(Condition::Unknown)));
         }
         findings
     }
 
-    async fn audit(&self, object: &Object, modules: &Modules) -> Result<Condition, Error> {
+    async fn audit(
+        &self,
+        object: &Object,
+        keeps: bool,
+        modules: &Modules,
+    ) -> Result<Condition, Error> {
         // The code goes first, so that a module stays damaged until both are back.
         if let Object::Module(hash) = object {
             modules.audit_code(hash).await?;
@@ -62,7 +70,7 @@ impl Auditor {
             (Some(_), Ok((stored, key_id))) if store.keys().is_old(key_id) => {
                 self.replace(object, stored, Condition::Sound).await
             }
-            (None, Ok((stored, _))) if was_cached => {
+            (None, Ok((stored, _))) if was_cached || keeps => {
                 self.cache.insert(&key, stored, Trust::Verified).await;
                 Ok(Condition::Sound)
             }

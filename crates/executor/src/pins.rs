@@ -124,6 +124,11 @@ impl Pins {
         self.wanted.lock().kept.remove(&program);
     }
 
+    /// Whether it is the program's owner or standby.
+    pub fn has_duty(&self, program: ProgramId) -> bool {
+        self.wanted.lock().has_duty(program)
+    }
+
     /// Is nobody's standby.
     pub fn stand_down(&self) {
         self.wanted.lock().fetched.clear();
@@ -131,7 +136,7 @@ impl Pins {
 
     /// Deletes a program's layers, unless it has come to need them again.
     pub fn discard(&self, program: ProgramId) {
-        if !self.wanted.lock().has_duty(program) {
+        if !self.has_duty(program) {
             self.layers.cache.retain(&program.prefix(), |_| false);
         }
     }

@@ -167,6 +167,10 @@ impl Roster {
         matches!(status, Some(Status::Running(_) | Status::Sleeping))
     }
 
+    pub fn is_running(&self, id: Incarnation) -> bool {
+        self.entries.get(&id).is_some_and(|entry| matches!(entry.status, Status::Running(_)))
+    }
+
     /// Reports that are due. `chunks` counts what each incarnation's program has written.
     pub fn poll_reports(
         &mut self,

@@ -334,10 +334,14 @@ impl Supervisor {
 
     fn audit(&mut self, subject: Subject, objects: Vec<Object>) {
         while self.audits.try_join_next().is_some() {}
+        // Others may drop their files on this answer, and the store's copy must not then be the only one.
+        let is_in_memory = |id| self.slots.get(&id).is_some_and(|it| self.roster.is_running(it.id));
+        let keeps =
+            matches!(subject, Subject::Program(id) if self.pins.has_duty(id) && !is_in_memory(id));
         let restorer = self.ports.restorer.clone();
         self.audits.spawn(async move {
             let auditor = &restorer.layers.auditor;
-            let findings = auditor.audit_all(objects, &restorer.modules).await;
+            let findings = auditor.audit_all(objects, keeps, &restorer.modules).await;
             auditor.outbox.report(Report::Audited(subject, findings));
         });
     }

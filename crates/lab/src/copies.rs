@@ -83,8 +83,8 @@ impl Copies {
 impl Cluster {
     /// Deletes, or else corrupts, every object in the store that an executor has a copy of.
     ///
-    /// An executor may be about to drop a copy, having just had the store's verified, and no cluster
-    /// survives damage in between. So an object is put back if its last copy goes, and at `until`
+    /// An executor may be about to drop a copy, having just had the store's verified, and the copy that
+    /// the verifier keeps is not watched. So an object is put back if its last copy goes, and at `until`
     /// if the cluster has not done so. Returns those that the cluster wrote again.
     pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<Vec<Rewritten>> {
         let _alone = self.damaging.lock();

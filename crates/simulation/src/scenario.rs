@@ -48,6 +48,8 @@ pub enum Scenario {
     RandomDuringSustained(Fault),
     /// A bookie restarts just as another rack is lost, with an executor. Stalls are not excused for that.
     RestartAtRackLoss,
+    /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
+    TrapsAmidCorruption,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
     Changes,
     /// The same, where the faults damage stored objects or executors' copies of them.
@@ -85,6 +87,7 @@ impl FromStr for Scenario {
             Self::Changes,
             Self::ChangesAmidDamage,
             Self::RestartAtRackLoss,
+            Self::TrapsAmidCorruption,
         ];
         let mut all = of_faults.chain(plain);
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
@@ -153,6 +156,14 @@ pub async fn play(scenario: Option<Scenario>) {
             nemesis.inject(Fault::Kill, Host::Bookie(2), Duration::from_millis(100));
             nemesis.inject(Fault::RackLoss, Host::Executor(0), SUSTAINED_LASTS);
             sleep(SUSTAINED_LASTS).await;
+            false
+        }
+        Scenario::TrapsAmidCorruption => {
+            let begin_traps = async {
+                sleep(SUSTAINED_LASTS / 2).await;
+                operator.cluster.history().traps_often = true;
+            };
+            join(sustained_fault(&operator, Fault::EarlyCorruption), begin_traps).await;
             false
         }
         Scenario::Trial(trial) => {

@@ -71,10 +71,11 @@ impl Cluster {
         self.all(Host::Executor).into_iter().filter_map(copy).collect()
     }
 
-    /// Verifying a copy and dropping another are two steps, and no cluster survives damage between
-    /// them. So if the store's copy was verified after the others were made, and they are then
-    /// dropped, the damage is undone before anybody can look again. If it was not, or if the cluster has
-    /// since tried to repair it, the cluster gets no such help.
+    /// An owner or a standby keeps what it verifies, before others drop their copies. One that has no
+    /// cache cannot, and the store's copy is then the only one by design. So where there is such an
+    /// executor, damage between the two steps is undone before anybody can look again. If the store's
+    /// copy was not verified after the others were made, or if the cluster has since tried to repair
+    /// it, the cluster gets no such help.
     fn damage(self: &Arc<Self>, key: String, is_lost: bool) {
         let verified_at = self.objects.seen_sound_at(&key);
         let was_verified = self.cached_copies(&key).iter().all(|(_, since)| *since < verified_at);
@@ -83,7 +84,9 @@ impl Cluster {
         if was_verified {
             let (cluster, watched) = (Arc::downgrade(self), key.clone());
             self.objects.undo_damage_when(&key, move || {
-                cluster.upgrade().is_some_and(|it| it.cached_copies(&watched).is_empty())
+                cluster.upgrade().is_some_and(|it| {
+                    it.cached_copies(&watched).is_empty() && it.history().has_executor_without_cache
+                })
             });
         }
         let cluster = self.clone();

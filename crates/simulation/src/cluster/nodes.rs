@@ -84,6 +84,7 @@ impl Cluster {
     fn open_cache(&self, host: Host, store: Store) -> Cache {
         let disk = self.cache_disk(host);
         let keeps_copies = !disk.keys().is_empty() || !chance::one_in(5);
+        self.history().has_executor_without_cache |= !keeps_copies;
         let cache =
             if keeps_copies { Cache::new(disk, store, u64::MAX) } else { Cache::none(store) };
         self.on(host, |computer| computer.cache = Some(cache.clone()));

@@ -34,6 +34,8 @@ pub struct History {
     pub has_random_faults: bool,
     /// Whether any program's memory may be its only good copy, which a trap would destroy.
     pub has_early_corruption: bool,
+    /// Whether any executor has been started with `--cache-gib 0`.
+    pub has_executor_without_cache: bool,
     /// Whether users make programs fail far more often than usual.
     pub traps_often: bool,
     has_faulty_processor: bool,
@@ -51,6 +53,7 @@ impl History {
             impairments: Impairments::new(hosts),
             has_random_faults: false,
             has_early_corruption: false,
+            has_executor_without_cache: false,
             traps_often: false,
             has_faulty_processor,
             programs: BTreeMap::new(),

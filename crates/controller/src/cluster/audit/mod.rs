@@ -27,6 +27,7 @@ use self::object_states::ObjectStates;
 use self::schedule::Schedule;
 use self::swaps::Witness;
 use super::Cluster;
+use super::executors::Executor;
 use super::program::Program;
 use crate::records::Key;
 use crate::view::Ending;
@@ -56,6 +57,8 @@ struct AuditTask {
     due_at: Option<Duration>,
     /// Whom to ask first, because its own copies are to be scrubbed.
     first: Option<Boot>,
+    /// Whether the last to be asked was then a [keeper](Cluster::keepers).
+    has_asked_keeper: bool,
     /// Its owner has asked to drop the fallback, which would leave only this checkpoint.
     dropping_fallback: Option<(Incarnation, Checkpoint)>,
     /// Why the program could not be restored. It has no owner meanwhile.
@@ -204,6 +207,20 @@ impl Cluster {
         holders
     }
 
+    /// A program's owner and standby, as far as they can audit. Each has its own copy of what it finds
+    /// sound, in memory or on disk, so only their word lets other executors drop theirs.
+    fn keepers(&self, subject: &Subject) -> Vec<Boot> {
+        let record = self.program_of(subject).map(|program| &program.record);
+        let keepers = record.into_iter().flat_map(|it| [it.owner(), it.standby]).flatten();
+        let is_able = |it: &Executor| it.presence.is_responsive() && !it.is_cut_off;
+        keepers.filter(|boot| self.executors.get(boot).is_some_and(is_able)).collect()
+    }
+
+    fn program_of(&self, subject: &Subject) -> Option<&Program> {
+        let Subject::Program(id) = subject else { return None };
+        self.programs.get(id)
+    }
+
     /// Those of a program and its forks whose histories name a layer of it that is damaged.
     fn harmed(&self, id: ProgramId) -> impl Iterator<Item = &Program> {
         self.dependants(id).filter(move |program| {
@@ -225,8 +242,8 @@ impl Cluster {
         layers.map(|(parent, layer)| Object::Layer(parent, layer)).collect()
     }
 
-    /// `executor` no longer needs its copies of `subject`. It may delete them once the store's
-    /// copies have been verified.
+    /// `executor` no longer needs its copies of `subject`. It may delete them once a keeper has
+    /// verified the store's.
     pub(super) fn discard_once_verified(&mut self, executor: Boot, subject: Subject) {
         if self.executors.get(&executor).is_some_and(|it| it.eviction.is_none()) {
             let named = self.named(&subject).into_iter().collect();

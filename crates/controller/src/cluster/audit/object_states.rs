@@ -48,6 +48,12 @@ impl ObjectStates {
         self.verify(objects);
     }
 
+    /// Has those of `objects` read again that a former holder is waiting to drop.
+    pub fn verify_if_offered(&mut self, mut objects: Vec<Object>) {
+        objects.retain(|object| !self.former_holders.is_empty() && self.offered.contains(object));
+        self.verify(objects);
+    }
+
     /// Returns what to ask `executor` about.
     pub fn ask(&mut self, executor: Boot) -> Vec<Object> {
         self.asked.insert(executor);

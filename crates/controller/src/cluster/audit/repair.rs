@@ -48,14 +48,33 @@ impl Cluster {
             self.housekeeping.collect_soon(*id, self.now);
         }
 
-        let states = &mut self.audit.open(subject.clone(), self.now).states;
+        let is_keeper = self.keepers(&subject).contains(&executor);
+        let can_be_kept = self.can_be_kept(&subject);
+        let AuditTask { states, has_asked_keeper, .. } = self.audit.open(subject.clone(), self.now);
         let damaged_before = states.damaged().count();
+        let audited = Vec::from_iter(findings.iter().map(|(object, _)| object.clone()));
         let repaired = states.handle_answer(executor, findings);
+        if can_be_kept && !(is_keeper && *has_asked_keeper) {
+            states.verify_if_offered(audited);
+        }
         if states.damaged().count() + repaired > damaged_before {
             self.notice_damage();
         }
         self.count_repairs(repaired);
         self.advance_audit_task(&subject);
+    }
+
+    /// Whether a program that is not being restored has a keeper, or is about to be given one.
+    fn can_be_kept(&self, subject: &Subject) -> bool {
+        let has_candidate = || self.executors.values().any(|it| it.may_stand_by());
+        self.program_of(subject).is_some_and(|program| match program.record.outcome {
+            None => program.is_live() && !self.keepers(subject).is_empty(),
+            Some(_) => program.wants_standby() && has_candidate(),
+        })
+    }
+
+    fn needs_keeping(&self, subject: &Subject) -> bool {
+        self.program_of(subject).is_some_and(|it| it.is_live() || it.wants_standby())
     }
 
     fn audit_task(&mut self, subject: &Subject) -> &mut AuditTask {
@@ -75,6 +94,7 @@ impl Cluster {
             // Otherwise it keeps them, and reports them as leftovers again.
             if let &Subject::Program(id) = subject
                 && self.dependants(id).all(|it| it.is_live() || it.record.outcome.is_some())
+                && (self.can_be_kept(subject) || !self.needs_keeping(subject))
             {
                 self.order(former_holder, Order::Discard(id));
             }
@@ -107,6 +127,7 @@ impl Cluster {
                 self.audit.open(subject.clone(), self.now + TICK);
             }
             Some(next) => {
+                self.audit_task(subject).has_asked_keeper = self.keepers(subject).contains(&next);
                 let objects = self.audit_task(subject).states.ask(next);
                 self.audit.asked.entry(next).or_default().insert(subject.clone());
                 self.order(next, Order::Audit(subject.clone(), objects));
