@@ -398,6 +398,32 @@ async fn after_a_power_cut_all_three_return_unaided_even_if_one_disk_is_old() {
     ensemble.assert_all_have_everything().await;
 }
 
+/// The machine that never returns shared its last writes with only one of the others.
+#[tokio::test]
+async fn after_a_power_cut_an_empty_node_stands_in_for_a_machine_that_never_returns() {
+    let mut ensemble = Ensemble::new().await;
+    let Copies { good, bad: gone, lagging } = ensemble.leave_one_copy(Ensemble::wipe).await;
+    ALL.into_iter().for_each(|node| ensemble.reboot(node));
+    ensemble.start(lagging, &[]);
+    ensemble.start(good, &[]);
+    ensemble.assert_none_serves().await;
+    ensemble.start(gone, &[]);
+    ensemble.assert_all_have_everything().await;
+    ensemble.kill(good);
+    ensemble.write(1).await;
+}
+
+#[tokio::test]
+async fn after_a_power_cut_two_nodes_with_current_disks_go_on_alone_if_an_operator_trusts_them() {
+    let mut ensemble = Ensemble::new().await;
+    let Copies { good, lagging, .. } = ensemble.leave_one_copy(Ensemble::wipe).await;
+    for node in [lagging, good] {
+        ensemble.reboot(node);
+        ensemble.start(node, &["--trust-disk"]);
+    }
+    ensemble.write(1).await;
+}
+
 #[tokio::test]
 async fn two_rebooted_nodes_rejoin_a_lagging_survivor() {
     let mut ensemble = Ensemble::new().await;

@@ -313,6 +313,38 @@ async fn an_empty_disk_and_a_lagging_bookie_do_not_shorten_a_ledger() {
     one_copy_is_enough_after(Cluster::wipe).await;
 }
 
+/// The machine that never returns shared one ledger with `A` alone, and another with both others.
+#[tokio::test]
+async fn after_a_power_cut_an_empty_bookie_stands_in_for_a_machine_that_never_returns() {
+    let mut cluster = Cluster::new().await;
+    let ledgers = [LEDGER, LedgerId::new(2)];
+    confirm(&mut full_ledger(&cluster).await, 0..100).await;
+    confirm(&mut cluster.client(&[B]).create(ledgers[1], "two").await.unwrap(), 0..100).await;
+    cluster.kill(&[&[A, B, C][..], &METADATA].concat());
+    cluster.wipe(C);
+    cluster.start(&[&[A, B][..], &METADATA].concat()).await;
+
+    let client = cluster.client(&[]);
+    for id in ledgers {
+        let says_how = || async {
+            let error = client.recover(id).await.unwrap_err().to_string();
+            error.contains(&cluster.address(C)) && error.contains("with an empty disk")
+        };
+        eventually("the missing node to be named", says_how).await;
+    }
+    cluster.start(&[C]).await;
+    for id in ledgers {
+        eventually("a seal", || async { client.recover(id).await.is_ok() }).await;
+    }
+    let is_whole = || async { client.repair(&ledgers).await == Ok(Default::default()) };
+    eventually("three copies", is_whole).await;
+    for id in ledgers {
+        let read = || async { cluster.client(&[A, B]).read(id, 0..100).await };
+        eventually("a read", || async { read().await.is_ok() }).await;
+        assert_eq!(read().await, Ok((0..100).map(entry).collect()));
+    }
+}
+
 #[tokio::test]
 async fn a_bookie_whose_index_or_mark_is_damaged_sets_its_disk_aside_and_is_refilled() {
     let mut cluster = Cluster::new().await;
