@@ -82,4 +82,5 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Deterministic simulation](simulation.md), and [what its checks excuse](excuses.md)
 - [Mutation testing](mutation-testing.md)
 - [Reviewing the promises](reviewing-the-promises.md)
+- [Why store nodes' disks grow in a soak](store-disks-in-a-soak.md)
 - [Every bug found](bugs.md)

@@ -298,7 +298,7 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 ## Still open
 
 - In one of four chaos runs on three starved cores, a program ended as diverged for want of a good copy of a layer, while the lab was corrupting the store's objects.
-  The logs fit [the race that cannot be closed](auditing-the-store.md), which has [since been narrowed](bug-last-copy-discarded-for-an-unread-repair.md). That is not proved.
+  The logs fit a race that has [since been closed](bug-layer-went-bad-after-it-was-verified.md) wherever caches have room. That is not proved.
 - Two runs of `dirty-heaps` on one machine failed. In the one whose report survived, some users waited for over 30 s. The disk that all nodes shared had about 9 GB free when
   it was looked at, and may have filled. Two later runs, on a newer build, passed. The cause is not known.
 - While the store is out, three heaps that wait to be stored keep all other large heaps on their executor from being captured. Those programs then send no drafts, and would replay more.
@@ -306,7 +306,7 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 - A draft of up to 128 MB is checked on a thread that also carries the journal's traffic.
 - In one of three [surges](shedding-load.md#what-was-measured) at twice the cluster's capacity, an executor was evicted and users waited for over 30 s. Why it was is not known.
 - A soak of 36 minutes, with 92 faults, broke no promise. Journal nodes' disks stayed at 107 to 114 MB, so the 62 MB an hour that a review saw did not recur, and
-  ZooKeeper's node count levelled off. These had not yet: store nodes' disks (0.8 to 2.1 GB), journal nodes' memory (152 to 216 MB), a controller's (5 to 31 MB), some
+  ZooKeeper's node count levelled off. Store nodes' disks grew from 0.8 to 2.1 GB, [by the modules that the soak deploys](store-disks-in-a-soak.md). These had not levelled off yet: journal nodes' memory (152 to 216 MB), a controller's (5 to 31 MB), some
   executors' memory and disks, and metadata nodes' disks, which are purged once an hour. Only a longer soak can tell which of them leak.
 
 ## A reset that the lab made itself
