@@ -82,5 +82,6 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Deterministic simulation](simulation.md), and [what its checks excuse](excuses.md)
 - [Mutation testing](mutation-testing.md)
 - [Reviewing the promises](reviewing-the-promises.md)
+- [Damaging each kind of file](damaging-each-file.md)
 - [Why store nodes' disks grow in a soak](store-disks-in-a-soak.md)
 - [Every bug found](bugs.md)
