@@ -71,7 +71,8 @@ fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Re
     ensure!(source.contains(last_step), "the template has changed");
     project.write(main, &source.replace(last_step, forget))?;
     let mut agent = InProcess::start(&project, &[("OPENAI_BASE_URL", "http://model/v1")])?;
-    assert_flat(&mut agent, 500, 64, take_turn)
+    // The host remembers the latest 512 calls of an SDK, so the steady state comes after those.
+    assert_flat(&mut agent, 600, 64, take_turn)
 }
 
 #[test]
