@@ -65,7 +65,7 @@ pub enum ProgramState {
     Recovering,
     /// It exited with code 0, or was stopped.
     Exited,
-    /// It trapped, ran out of memory or exited with an error, or no executor could run it.
+    /// It trapped, ran out of memory or exited with an error, or no executor is large enough for it.
     Failed,
     /// Its past could not be replayed faithfully.
     Diverged,
