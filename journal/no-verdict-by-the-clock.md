@@ -21,8 +21,8 @@ No factor is safe: a recording reads memory at gigabytes a second, and a replay 
 | Notice that the guest's state repeats | Free until needed, and sound. But a guest's locals can be read only at a host call, and a loop that counts never repeats. |
 | **Never give up on a replay** | The endless loop needs an operator. |
 
-Only the last was built. A divergence needs a bug of ours or a faulty processor, and nearly all show at a host call, where
-they are still revoked. A slow disk is an ordinary day.
+At first only the last was built: a divergence needs a bug of ours or a faulty processor, while a slow disk is an ordinary day.
+But that broke the promise that a divergence is stopped, so [we now pay for the count](bug-diverged-replay-loops-for-ever.md).
 
 What the limit also did was to free the thread, which a replay held until it ended. Now:
 

@@ -65,13 +65,15 @@ pub(crate) enum Export {
     Flag,
     /// The depth of the guest's stack, which is also the last [`Global`](Self::Global).
     Depth,
+    /// How many steps the guest has taken, which is also the last `Global` but one.
+    Steps,
     Slot(Kind, u32),
     /// Rewinds, when the outermost frame has this shape.
     Resume(u32),
     /// The guest's start function, which instantiation no longer runs.
     Start,
     /// A mutable global of the guest's, the record that it has dropped a segment, or, last of
-    /// all, the depth of its stack.
+    /// all, its count of steps and the depth of its stack.
     Global(u32),
     /// A table that the guest's code changes.
     Table(u32),
@@ -86,6 +88,7 @@ impl fmt::Display for Export {
         match self {
             Self::Flag => write!(f, "flag"),
             Self::Depth => write!(f, "depth"),
+            Self::Steps => write!(f, "steps"),
             Self::Slot(kind, n) => write!(f, "slot:{}:{n}", *kind as u8),
             Self::Resume(shape) => write!(f, "resume:{shape}"),
             Self::Start => write!(f, "start"),

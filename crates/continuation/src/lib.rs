@@ -59,8 +59,9 @@ mod go;
 mod transform;
 
 pub use driver::{
-    Continuation, Dormant, Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, Value, add_to_linker,
-    capture, forget_frames, memories, restore, resume, start_function, switch, unwind,
+    Continuation, Dormant, Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, StepCounter, Value,
+    add_to_linker, capture, forget_frames, memories, restore, resume, start_function, switch,
+    unwind,
 };
 pub use error::TransformError;
 pub use exceptions::lower_exceptions;

@@ -1,14 +1,14 @@
-//! The journal's unit: the records of one slice, and the call count and digest that replay must
+//! The journal's unit: the records of one slice, and the counts and digest that replay must
 //! reach.
 //!
 //! ```text
-//! ┌─────────┬────────┬────────┬──────────────────────┬──────────┐
-//! │ version │ calls  │ digest │ (calls, record) ...  │ checksum │
-//! │ u8      │ varint │ u32    │  varint, postcard    │ u32      │
-//! └─────────┴────────┴────────┴──────────────────────┴──────────┘
+//! ┌─────────┬────────┬────────┬────────┬──────────────────────┬──────────┐
+//! │ version │ calls  │ steps  │ digest │ (calls, record) ...  │ checksum │
+//! │ u8      │ varint │ varint │ u32    │  varint, postcard    │ u32      │
+//! └─────────┴────────┴────────┴────────┴──────────────────────┴──────────┘
 //! ```
 //!
-//! Counts of calls are relative to the end of the previous chunk. The checksum is seeded with the
+//! Counts are relative to the end of the previous chunk. The checksum is seeded with the
 //! previous chunk's, so a chunk that is damaged, missing, repeated or another program's is refused
 //! before the guest runs on it. The version and the checksum are the same at every format level, so
 //! that a chunk from a newer build can be told from a damaged one.
@@ -20,10 +20,11 @@ use crate::Fault;
 use crate::format::{Convert, convert, stored};
 use crate::record::Record;
 
-/// The call count and checksum at the end of the previous chunk.
+/// The counts and checksum at the end of the previous chunk.
 #[derive(Clone, Copy)]
 pub(crate) struct Boundary {
     pub calls: u64,
+    steps: u64,
     checksum: u32,
 }
 
@@ -31,16 +32,18 @@ pub(crate) struct Boundary {
 pub(crate) struct Summary {
     /// How many calls the guest had finished.
     pub calls: u64,
+    /// How many steps it had taken at the last of them.
+    pub steps: u64,
     pub digest: u32,
 }
 
-convert!(struct Boundary as stored::Boundary { calls, checksum });
-convert!(struct Summary as stored::Summary { calls, digest });
+convert!(struct Boundary as stored::Boundary { calls, steps, checksum });
+convert!(struct Summary as stored::Summary { calls, steps, digest });
 
 impl Boundary {
     /// Where the first chunk of the program with this unique id begins.
     pub fn first(uid: &str) -> Self {
-        Self { calls: 0, checksum: crc32fast::hash(uid.as_bytes()) }
+        Self { calls: 0, steps: 0, checksum: crc32fast::hash(uid.as_bytes()) }
     }
 
     fn checksum_of(self, body: &[u8]) -> u32 {
@@ -61,7 +64,7 @@ pub(crate) struct Writer {
 impl Writer {
     /// Room for a few streamed events, which is all that is worth keeping between chunks.
     const KEPT_BYTES: usize = 4096;
-    const FRAMING_BYTES: usize = 32;
+    const FRAMING_BYTES: usize = 40;
 
     /// Writes at `level` from now on, unless a chunk has been begun.
     pub fn follow(&mut self, level: FormatLevel) {
@@ -81,12 +84,17 @@ impl Writer {
 
     pub fn finish(&mut self, boundary: &mut Boundary, summary: Summary) -> Vec<u8> {
         let mut chunk = Vec::with_capacity(Self::FRAMING_BYTES + self.records.len());
-        let relative: stored::Summary =
-            Summary { calls: summary.calls - boundary.calls, ..summary }.store();
+        let Summary { calls, steps, digest } = summary;
+        let relative: stored::Summary = Summary {
+            calls: calls - boundary.calls,
+            steps: steps.wrapping_sub(boundary.steps),
+            digest,
+        }
+        .store();
         append(&mut chunk, &(self.level.version(), relative));
         chunk.append(&mut self.records);
         self.records.shrink_to(Self::KEPT_BYTES);
-        *boundary = Boundary { calls: summary.calls, checksum: boundary.checksum_of(&chunk) };
+        *boundary = Boundary { calls, steps, checksum: boundary.checksum_of(&chunk) };
         chunk.extend(boundary.checksum.to_le_bytes());
         chunk
     }
@@ -147,12 +155,14 @@ impl Reader {
         let (summary, records) = postcard::take_from_bytes::<stored::Summary>(body)
             .map_err(|_| corrupt("is malformed"))?;
         let summary = Summary::load(summary).map_err(|_| corrupt("is malformed"))?;
-        self.summary = Summary { calls: boundary.calls.saturating_add(summary.calls), ..summary };
+        let calls = boundary.calls.saturating_add(summary.calls);
+        let steps = boundary.steps.wrapping_add(summary.steps);
+        self.summary = Summary { calls, steps, ..summary };
         self.base_calls = boundary.calls;
         self.records.clear();
         self.records.extend_from_slice(records);
         self.cursor = 0;
-        *boundary = Boundary { calls: self.summary.calls, checksum };
+        *boundary = Boundary { calls, steps, checksum };
         Ok(())
     }
 

@@ -8,10 +8,14 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use driftwood_component::LoweredResult;
-use driftwood_continuation::{self as continuation, Continuation, Stack, StackOverflow};
+use driftwood_continuation::{
+    self as continuation, Continuation, Stack, StackOverflow, StepCounter,
+};
 use driftwood_image::{Image, Snapshot, Tracker};
 use parking_lot::Mutex;
-use wasmtime::{AsContextMut, Caller, Instance, Memory, Store, Trap, WasmBacktrace};
+use wasmtime::{
+    AsContextMut, Caller, Instance, Memory, Store, Trap, UpdateDeadline, WasmBacktrace,
+};
 
 use crate::engine::{Code, RESERVED_BYTES};
 use crate::format::{convert, stored};
@@ -25,6 +29,7 @@ use crate::{Fault, backtrace};
 pub(crate) struct Context {
     recorder: Arc<Mutex<Recorder>>,
     memory: Option<Memory>,
+    step_counter: Option<StepCounter>,
     stack: Stack,
     limits: Limits,
     /// The result of a component's last call, while the guest allocates for it.
@@ -43,6 +48,11 @@ impl AsMut<Stack> for Context {
     }
 }
 
+/// How many steps the guest has taken.
+fn steps(mut store: impl AsContextMut<Data = Context>) -> u64 {
+    store.as_context().data().step_counter.map_or(0, |counter| counter.get(&mut store))
+}
+
 /// Makes a host call, waiting as long as it is pending. Every import goes through here.
 ///
 /// `None` means that the stack is being saved instead: the import must return at once, with any
@@ -52,10 +62,10 @@ pub(crate) async fn host_call<T>(
     import: Import,
     mut call: impl FnMut(&mut State, &mut [u8]) -> Poll<T>,
 ) -> wasmtime::Result<Option<T>> {
-    let memory = caller.data().memory();
+    let (memory, steps) = (caller.data().memory(), steps(&mut *caller));
     loop {
         let (bytes, context) = memory.data_and_store_mut(&mut *caller);
-        let attempt = context.recorder.lock().attempt(import, |state| call(state, bytes));
+        let attempt = context.recorder.lock().attempt(import, steps, |state| call(state, bytes));
         match attempt {
             Attempt::Finished(result) => return Ok(Some(result)),
             Attempt::Unwind => return continuation::unwind(caller).map(|()| None),
@@ -197,13 +207,18 @@ impl Vm {
         let context = Context {
             recorder: recorder.clone(),
             memory: None,
+            step_counter: None,
             stack: Stack::default(),
             limits,
             lowered: None,
         };
         let mut store = Store::new(code.linked().module().engine(), context);
         store.limiter(|context| &mut context.limits);
-        store.epoch_deadline_async_yield_and_update(1);
+        store.epoch_deadline_callback(|mut store| {
+            let steps = steps(&mut store);
+            store.data().recorder.lock().steps_so_far = steps;
+            Ok(UpdateDeadline::Yield(1))
+        });
         let instance = {
             let mut instantiate = pin!(code.linked().instantiate_async(&mut store));
             loop {
@@ -215,6 +230,7 @@ impl Vm {
         let memory = instance.get_memory(&mut store, MEMORY);
         let memory = memory.ok_or_else(|| Fault::Host("its module exports no memory".into()))?;
         store.data_mut().memory = Some(memory);
+        store.data_mut().step_counter = StepCounter::of(&mut store, instance);
         Ok(Box::new(Self { store, instance, memory, stage: Stage::StartFunction }))
     }
 
@@ -249,7 +265,8 @@ impl Vm {
             state.host.exit(0);
             Poll::Ready(())
         };
-        while matches!(recorder.lock().attempt(import, exit), Attempt::Paused) {
+        let steps = steps(store);
+        while matches!(recorder.lock().attempt(import, steps, exit), Attempt::Paused) {
             yield_thread().await;
         }
         Ok(())

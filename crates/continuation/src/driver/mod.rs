@@ -2,6 +2,7 @@
 
 mod continuation;
 mod stack;
+mod steps;
 mod switch;
 mod value;
 
@@ -11,6 +12,7 @@ pub use self::continuation::{Continuation, capture, forget_frames, restore};
 pub use self::stack::{
     Frame, NATIVE_STACK_BYTES, Stack, StackOverflow, add_to_linker, resume, unwind,
 };
+pub use self::steps::StepCounter;
 pub use self::switch::{Dormant, switch};
 pub use self::value::Value;
 use crate::abi::Export;

@@ -125,6 +125,8 @@ impl Sections {
         [layout.flag(), layout.depth()].iter().for_each(|_| self.add_global(Kind::I32));
         self.export(Export::Flag, ExportKind::Global, layout.flag());
         self.export(Export::Depth, ExportKind::Global, layout.depth());
+        self.add_global(Kind::I64);
+        self.export(Export::Steps, ExportKind::Global, layout.steps());
         layout.dropped.iter().for_each(|_| self.add_global(Kind::I32));
         for kind in Kind::ALL {
             for n in 0..layout.slots_used[kind as usize] {
@@ -166,8 +168,9 @@ impl Sections {
     }
 
     fn export_state(&mut self, layout: &Layout) {
-        let globals =
-            mutable_globals(layout).chain(layout.dropped.values().copied()).chain([layout.depth()]);
+        let globals = mutable_globals(layout)
+            .chain(layout.dropped.values().copied())
+            .chain([layout.steps(), layout.depth()]);
         for (n, global) in (0..).zip(globals) {
             self.export(Export::Global(n), ExportKind::Global, global);
         }

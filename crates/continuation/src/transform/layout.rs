@@ -4,7 +4,8 @@
 //! types       the guest's │ [] → results, for each shape │ push │ pop │ overflow
 //! functions   the guest's imports │ push │ pop │ overflow │ the guest's own │ their resume copies
 //!             │ a wrapper and its resume copy, for each suspending import │ a dispatcher, for each shape
-//! globals     the guest's │ the flag │ the depth │ one for each segment that can be dropped │ slots, by kind
+//! globals     the guest's │ the flag │ the depth │ the steps │ one for each segment that can be dropped
+//!             │ slots, by kind
 //! tables      the guest's │ the catalogue, if needed
 //! ```
 
@@ -71,7 +72,7 @@ impl<'a> Layout<'a> {
             analysis,
             wrappers,
             copies: copies.into_iter().collect(),
-            dropped: analysis.dropped_segments.iter().copied().zip(flag + 2..).collect(),
+            dropped: analysis.dropped_segments.iter().copied().zip(flag + 3..).collect(),
             slots_used,
             charges: depth::charges(plans, slots_used),
             first_dispatcher: next_function,
@@ -138,6 +139,11 @@ impl<'a> Layout<'a> {
         self.flag() + 1
     }
 
+    /// The global that counts the guest's steps.
+    pub fn steps(&self) -> u32 {
+        self.depth() + 1
+    }
+
     /// What the guest's `function` adds to the depth while it runs, if it is counted.
     pub fn charge(&self, function: u32) -> Option<u32> {
         Some(self.charges[(function - self.push()) as usize]).filter(|&values| values > 0)
@@ -145,7 +151,7 @@ impl<'a> Layout<'a> {
 
     pub fn slot(&self, kind: Kind, n: u32) -> u32 {
         let earlier: u32 = self.slots_used[..kind as usize].iter().sum();
-        self.depth() + 1 + count(self.dropped.len()) + earlier + n
+        self.steps() + 1 + count(self.dropped.len()) + earlier + n
     }
 }
 

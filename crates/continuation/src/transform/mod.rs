@@ -1,7 +1,7 @@
 //! Rewrites a module so that its call stack can be saved.
 //!
 //! A *site* is a call that may end in a suspending import. After each site the function tests a
-//! flag, and if it is set, saves its live variables and returns. That test is the only cost to
+//! flag, and if it is set, saves its live variables and returns. That test is all that saving costs
 //! ordinary execution. Rewinding uses a separate *resume copy* of the function, which can start at
 //! any site.
 //!
@@ -51,8 +51,8 @@ use crate::{TransformError, lower_exceptions};
 type Result<T> = std::result::Result<T, TransformError>;
 
 /// Makes `wasm` resumable inside every function import for which `suspends(module, name)` holds.
-/// It also limits recursion, with a [`StackOverflow`](crate::StackOverflow). Equal input gives equal
-/// output.
+/// It also limits recursion, with a [`StackOverflow`](crate::StackOverflow), and counts
+/// [steps](crate::StepCounter). Equal input gives equal output.
 ///
 /// The result keeps the original's imports and exports, apart from exported tags. It needs
 /// [`add_to_linker`](crate::add_to_linker), and its start function waits for

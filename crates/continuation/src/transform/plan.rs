@@ -124,6 +124,10 @@ impl Plan {
     pub fn is_resumable(&self) -> bool {
         !self.sites.is_empty()
     }
+
+    pub fn has_tail_calls(&self) -> bool {
+        self.tail_calls_indirectly || self.steps.iter().any(|it| matches!(it.op, Op::TailCall(_)))
+    }
 }
 
 impl Construct {

@@ -178,9 +178,10 @@ impl Copier<'_> {
                 self.out.store(height, &params);
                 self.out.close();
                 self.out.load(height, &params);
-                self.out.instruction(&self.out.plan.steps[at]);
+                self.out.open(index, &self.out.plan.steps[at]);
                 self.out.store(height, &params);
                 self.open_region(index);
+                self.out.count_step();
                 self.out.load(height, &params);
             }
         }

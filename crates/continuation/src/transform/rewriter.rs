@@ -88,6 +88,12 @@ impl<'a> Rewriter<'a> {
         self.code.constant(values).i32_sub().global_set(self.layout.depth());
     }
 
+    /// Adds one to the guest's [steps](crate::StepCounter). Rewinding must never pass this code.
+    pub fn count_step(&mut self) {
+        let steps = self.layout.steps();
+        self.code.emit().global_get(steps).i64_const(1).i64_add().global_set(steps);
+    }
+
     /// Copies the instructions before `step`.
     pub fn advance_to(&mut self, step: &Step) {
         self.code.raw(&self.layout.source.wasm[self.cursor..step.bytes.start]);
@@ -137,8 +143,10 @@ impl<'a> Rewriter<'a> {
         }
         match step.op {
             Op::Open(construct) => {
-                code.raw(unchanged);
-                self.levels[construct] = take(&mut self.labels);
+                self.open(construct, step);
+                if self.plan.constructs[construct].form == Form::Loop {
+                    self.count_step();
+                }
             }
             Op::End(_) => self.close(),
             Op::Br(target) => _ = code.emit().br(depth(&target)),
@@ -166,6 +174,12 @@ impl<'a> Rewriter<'a> {
             }
             _ => code.raw(unchanged),
         }
+    }
+
+    /// Writes the instruction that opens `construct`, and nothing else.
+    pub fn open(&mut self, construct: usize, step: &Step) {
+        self.code.raw(&self.layout.source.wasm[step.bytes.clone()]);
+        self.levels[construct] = take(&mut self.labels);
     }
 
     pub fn close(&mut self) {

@@ -175,8 +175,8 @@ impl Cluster {
         let (name, place) = slow.next()?;
         let others = Names::from_iter(slow.map(|(name, _)| name)).list();
         Some(format!(
-            "the replay of {name} is still computing at {place}: it is slow, or has diverged into \
-             an endless loop, which only `driftwood stop {name}` ends{}",
+            "the replay of {name} is still computing at {place}, and its users wait until it \
+             has caught up{}",
             others.map(|names| format!("; the same goes for {names}")).unwrap_or_default()
         ))
     }

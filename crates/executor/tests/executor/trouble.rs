@@ -85,11 +85,26 @@ async fn a_program_that_exits_from_a_long_computation_hears_that_its_output_has_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replay_that_loops_for_ever_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
+async fn a_replay_that_loops_for_ever_is_revoked() {
     let (mut rig, mut user) = Rig::with_user().await;
     user.ask(b'l').await;
     rig.release().await;
     Arc::make_mut(&mut rig.program.spec).args.push("diverge".into());
+    rig.assign();
+    let is_revoked = |why: &str| why.contains("epoch 1") && why.contains("steps of computation");
+    rig.until_status(
+        |it| matches!(it, Status::Ended(_, Outcome::Diverged(why)) if is_revoked(why)),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    // No checkpoint is to spare the replay its computation.
+    rig.objects.config_mut(|it| it.wait_put_per_call = 1_000 * MINUTE);
+    assert_eq!(rig.during(user.ask(b'c')).await, b'c');
+    rig.release().await;
     // As in a failover, the replay begins before the program is assigned.
     rig.order(Order::Prepare(rig.program.clone()));
     rig.during(sleep(Duration::from_secs(10))).await;

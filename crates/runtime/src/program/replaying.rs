@@ -9,7 +9,7 @@ impl Program {
     /// Runs the guest through the next chunk, and checks that it does what it did the first time.
     /// Its output stays in its streams until [`Self::resync`] finds out who lacks it.
     ///
-    /// This does not return if the guest has diverged into an endless loop. An embedder that has
+    /// This takes as long as the guest computes. An embedder that has
     /// other work uses [`Self::begin_replay`] and [`Self::replay_slice`] instead.
     ///
     /// # Panics

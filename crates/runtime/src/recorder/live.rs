@@ -170,10 +170,11 @@ impl Recorder {
     /// restored without it.
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         let Mode::Live(live) = &mut self.mode else { return None };
-        let State { host, calls, boundary, .. } = &mut self.state;
+        let State { host, calls, steps, boundary, .. } = &mut self.state;
         (live.writer.len() > 0 || *calls != boundary.calls).then(|| {
             live.writer.follow(live.world.format_level());
-            live.writer.finish(boundary, Summary { calls: *calls, digest: host.digest() })
+            live.writer
+                .finish(boundary, Summary { calls: *calls, steps: *steps, digest: host.digest() })
         })
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct State {
     /// Only a component has these.
     pub preview2: Option<Box<preview2::Resources>>,
     calls: u64,
+    /// How many [steps](driftwood_continuation::StepCounter) the guest had taken at the last of those.
+    steps: u64,
     boundary: Boundary,
 }
 
@@ -39,7 +41,7 @@ impl State {
     pub fn new(spec: &Spec, bundle: Arc<Bundle>) -> Self {
         let (host, boundary) = (Host::new(spec, bundle), Boundary::first(&spec.uid));
         let (preview1, preview2) = Default::default();
-        Self { host, preview1, preview2, calls: 0, boundary }
+        Self { host, preview1, preview2, calls: 0, steps: 0, boundary }
     }
 
     pub fn calls(&self) -> u64 {
@@ -99,6 +101,8 @@ pub(crate) struct Recorder {
     pub table_bytes: usize,
     /// What the guest last asked the two to grow to together, whether or not it was allowed.
     pub wanted_bytes: usize,
+    /// How many steps the guest had taken when a time slice last ran out.
+    pub steps_so_far: u64,
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -129,6 +133,7 @@ impl Recorder {
             memory_bytes: 0,
             table_bytes: 0,
             wanted_bytes: 0,
+            steps_so_far: 0,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },
@@ -145,10 +150,12 @@ impl Recorder {
         Ok(())
     }
 
-    /// Attempts a host call. While `call` is pending it must change nothing that the guest can see.
+    /// Attempts a host call, which the guest has reached after so many `steps`. While `call` is pending
+    /// it must change nothing that the guest can see.
     pub fn attempt<T>(
         &mut self,
         import: Import,
+        steps: u64,
         call: impl FnOnce(&mut State) -> Poll<T>,
     ) -> Attempt<T> {
         self.last_import = import.name;
@@ -168,7 +175,7 @@ impl Recorder {
         let state = &mut self.state;
         state.host.add_to_digest(import.id);
         state.host.finish_call();
-        state.calls += 1;
+        (state.calls, state.steps) = (state.calls + 1, steps);
         self.apply_due();
         Attempt::Finished(result)
     }
@@ -205,7 +212,7 @@ fn nanos(duration: Duration) -> u64 {
 }
 
 convert!(struct State as stored::State {
-    host, preview1, preview2, calls, boundary,
+    host, preview1, preview2, calls, steps, boundary,
 } then State::checked);
 
 impl State {

@@ -4,6 +4,7 @@ use driftwood_protocol::sabotage::Safeguard;
 
 use super::{Mode, Pause, Recorder};
 use crate::Fault;
+use crate::chunk::Summary;
 
 impl Recorder {
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Fault> {
@@ -23,15 +24,29 @@ impl Recorder {
     /// Fails if the guest, short of the chunk's end, can never get there.
     ///
     /// There is no time limit. A correct replay can be any number of times slower than its
-    /// recording was, for example when each page that it touches comes from a cold disk.
+    /// recording was, for example when each page that it touches comes from a cold disk. But it takes
+    /// exactly as many steps.
     pub fn check_progress(&self) -> Result<(), Fault> {
         match self.state.host.exit_code() {
             Some(code) => Err(self.stopped_early(&format!("exited with code {code}"))),
             None if self.pause == Some(Pause::Blocked) => {
                 Err(self.stopped_early(&format!("blocked in `{}`", self.last_import)))
             }
-            None => Ok(()),
+            None => match &self.mode {
+                Mode::Replay { reader, .. } if self.steps_so_far > reader.summary.steps => {
+                    self.check_steps(reader.summary, self.steps_so_far)
+                }
+                _ => Ok(()),
+            },
         }
+    }
+
+    fn check_steps(&self, Summary { calls, steps, .. }: Summary, taken: u64) -> Result<(), Fault> {
+        if taken == steps || Safeguard::DivergenceCheck.is_disabled() {
+            return Ok(());
+        }
+        let expected = format!("{steps} steps of computation up to call {calls}");
+        Err(self.diverged(expected, format!("the guest has taken {taken}")))
     }
 
     /// The guest did `what` instead of making the calls that the chunk still has.
@@ -57,7 +72,7 @@ impl Recorder {
             let actual = format!("calls and output up to `{}` give {actual:08x}", self.last_import);
             return Err(self.diverged(format!("digest {:08x}", expected.digest), actual));
         }
-        Ok(())
+        self.check_steps(expected, self.state.steps)
     }
 
     pub fn diverged(&self, expected: String, actual: String) -> Fault {

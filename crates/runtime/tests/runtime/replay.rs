@@ -48,6 +48,7 @@ fn a_divergence_says_where_what_was_expected_and_what_happened() {
         ('a', "(call $sleep)", "blocked in `poll_oneoff`"),
         ('a', "unreachable", "trapped"),
         ('a', "return", "exited with code 0"),
+        ('a', "(loop)", "has taken 1"),
     ] {
         let fault = rig.replay_on(&guests::wat(&source(byte, middle))).err();
         let Some(Fault::Diverged { call, expected, actual }) = fault else {
@@ -57,6 +58,33 @@ fn a_divergence_says_where_what_was_expected_and_what_happened() {
             (1..=3).contains(&call) && !expected.is_empty() && actual.contains(what),
             "{actual}"
         );
+    }
+}
+
+#[test]
+fn a_replay_that_diverges_into_an_endless_loop_or_endless_calls_is_stopped() {
+    let rig = record(&guests::wat(&source('a', "")));
+    for spin in [
+        "(loop (br 0))",
+        "(return_call $spin)",
+        "(return_call_indirect (i32.const 0))",
+        "(if (i32.load (i32.const 32)) (then (return_call_indirect (i32.const 0)))) (return_call $spin)",
+        "(call $tree (i32.const 100))",
+    ] {
+        let functions = format!(
+            "(call $spin) (call $print))
+            (table funcref (elem $spin))
+            (func $spin {spin})
+            (func $tree (param i32)
+                (br_if 0 (i32.eqz (local.get 0)))
+                (call $tree (local.tee 0 (i32.sub (local.get 0) (i32.const 1))))
+                (call $tree (local.get 0)))
+            (func"
+        );
+        let fault = rig.replay_on(&guests::wat(&source('a', &functions))).err();
+        let is_stopped =
+            matches!(&fault, Some(Fault::Diverged { expected, .. }) if expected.contains("steps"));
+        assert!(is_stopped, "{spin}: {fault:?}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Replays a batch of chunks, one time slice after another.
 //!
-//! Nothing tells a replay that has diverged into an endless loop from one that is slow, so neither is
-//! ever cut short. One that has long made no host call is reported, and an operator can stop it.
+//! A replay is never cut short for being slow, but only once it has done more work than its recording.
+//! One that has long made no host call is reported.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -7,6 +7,7 @@ use super::{Ending, Failure};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub calls: u64,
+    pub steps: u64,
     #[serde(with = "postcard::fixint::le")]
     pub digest: u32,
 }
@@ -86,5 +87,6 @@ pub(crate) enum Record<'a> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Boundary {
     pub calls: u64,
+    pub steps: u64,
     pub checksum: u32,
 }

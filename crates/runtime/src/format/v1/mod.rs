@@ -66,5 +66,6 @@ pub(crate) struct State {
     pub preview1: Vec<Option<Descriptor>>,
     pub preview2: Option<Resources>,
     pub calls: u64,
+    pub steps: u64,
     pub boundary: Boundary,
 }
