@@ -12,7 +12,7 @@ use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -30,6 +30,7 @@ use crate::modules::{Modules, Templates};
 use crate::monitor::Probe;
 use crate::pins::Pins;
 use crate::platform::Clock;
+use crate::progress::{PROBE_EVERY, Progress, Watch};
 use crate::restore::Restorer;
 use crate::scheduler::Scheduler;
 use crate::supervisor::{Supervisor, TICK};
@@ -76,7 +77,9 @@ impl Node {
         }));
         let (log, contact) = (ports.log.clone(), writer.contact());
         let progress = move || log.progress(&contact);
-        let (orders, _uplink) = self.connect(boot, progress, &meters, &vitals, outgoing);
+        let followed = Progress::default();
+        let watch = Watch::new(followed.clone());
+        let (orders, _uplink) = self.connect(boot, progress, watch, &meters, &vitals, outgoing);
         let log = ports.log.clone();
         let writing = platform.io_runtime().spawn(async move { log.write(writer, &meters).await });
 
@@ -91,7 +94,7 @@ impl Node {
                 sealed.expect("the log's task does not panic");
                 BootEnd::Evicted
             }
-            end = self.supervise(supervisor, &outbox, &vitals, orders, incoming) => end,
+            end = self.supervise(supervisor, &outbox, &vitals, orders, &followed, incoming) => end,
             never = pins.run() => match never {},
             never = self.executor.cache.watch_disk() => match never {},
             never = self.executor.journal.watch_metadata(boot) => match never {},
@@ -126,11 +129,13 @@ impl Node {
     }
 
     /// The heartbeat has a thread of its own, so that a busy executor is not taken for a dead one. One
-    /// whose I/O thread is stuck gives itself away by its log, which no longer advances.
+    /// whose I/O thread is stuck gives itself away by its log, which no longer advances. Whether it
+    /// still follows `orders` is watched from that thread too.
     fn connect(
         &self,
         boot: Boot,
         progress: impl Fn() -> LogProgress + Clone + Send + Sync + 'static,
+        orders: Watch,
         meters: &Arc<Meters>,
         vitals: &Arc<Mutex<Vitals>>,
         reports: mpsc::UnboundedReceiver<Report>,
@@ -152,7 +157,14 @@ impl Node {
         };
         let (journal, meters, vitals) = (executor.journal.clone(), meters.clone(), vitals.clone());
         let (controllers, keys) = (executor.controllers.len(), executor.keys.clone());
-        let cache = executor.cache.clone();
+        let (cache, orders) = (executor.cache.clone(), Arc::new(Mutex::new(orders)));
+        let watched = orders.clone();
+        let watch = async move {
+            loop {
+                sleep(PROBE_EVERY).await;
+                watched.lock().handle_probe();
+            }
+        };
         let probe: Arc<Probe> = Arc::new(move || {
             let slow_figures = vitals.lock().clone();
             let LogProgress { durable, stalled_ms, unreached_ms } = progress();
@@ -163,6 +175,7 @@ impl Node {
                 store_down: meters.is_store_down(),
                 metadata_down: journal.is_metadata_down(),
                 disk_hangs: cache.hangs(),
+                orders_stalled_ms: micros(orders.lock().idle_for()) / 1000,
                 keys: keys.progress(),
                 controllers,
                 commit_us: meters.commit_us.get(),
@@ -175,7 +188,13 @@ impl Node {
         let vitals = move || Report::Vitals(probe());
         let (events, orders) = mpsc::channel(ORDERS_QUEUED_MAX);
         let over = CancellationToken::new();
-        let uplink = over.clone().run_until_cancelled_owned(uplink.run(vitals, reports, events));
+        let uplink = over.clone().run_until_cancelled_owned(async {
+            tokio::select! {
+                biased;
+                () = uplink.run(vitals, reports, events) => {}
+                () = watch => {}
+            }
+        });
         executor.platform.spawn_heartbeat(Box::pin(async { _ = uplink.await }));
         (orders, over.drop_guard())
     }
@@ -186,6 +205,7 @@ impl Node {
         outbox: &Outbox,
         vitals: &Mutex<Vitals>,
         mut orders: mpsc::Receiver<UplinkEvent<Order>>,
+        followed: &Progress,
         mut news: mpsc::UnboundedReceiver<News>,
     ) -> BootEnd {
         let platform = &self.executor.platform;
@@ -195,6 +215,9 @@ impl Node {
         let mut lag = Duration::ZERO;
         let mut has_said_leaving = false;
         while !supervisor.needs_seal() {
+            if orders.is_empty() {
+                followed.advance();
+            }
             tokio::select! {
                 biased;
                 due = ticks.tick() => {
@@ -226,7 +249,10 @@ impl Node {
                     Some(UplinkEvent::Joined(_) | UplinkEvent::Disconnected) => {}
                     Some(UplinkEvent::Message(Order::Evicted)) | None => return BootEnd::Evicted,
                     Some(UplinkEvent::Message(Order::Dismissed)) => return BootEnd::Dismissed,
-                    Some(UplinkEvent::Message(order)) => supervisor.handle_order(order),
+                    Some(UplinkEvent::Message(order)) => {
+                        supervisor.handle_order(order);
+                        followed.advance();
+                    }
                 },
             }
         }

@@ -1,4 +1,4 @@
-//! Whether a restore or a wake is getting anywhere, and if not, what it waits for.
+//! Whether a restore, a wake or the following of orders is getting anywhere, and if not, what it waits for.
 //!
 //! A restore makes progress whenever one of its steps ends, however long all of them take. Steps find
 //! their restore through its task. One that does not say what it waits for is noticed all the same.
@@ -56,6 +56,11 @@ impl Progress {
     pub fn track<F: Future>(&self, restore: F) -> impl Future<Output = F::Output> + use<F> {
         CURRENT.scope(self.clone(), restore)
     }
+
+    /// Counts a step that had nothing to wait for.
+    pub fn advance(&self) {
+        self.0.lock().ended += 1;
+    }
 }
 
 /// Runs one step. Outside a restore, that is all it does.
@@ -89,6 +94,11 @@ pub struct Watch {
 impl Watch {
     pub fn new(progress: Progress) -> Self {
         Self { progress, ended: 0, idle_for: Duration::ZERO }
+    }
+
+    /// How long it has made no progress, as of the last probe.
+    pub fn idle_for(&self) -> Duration {
+        self.idle_for
     }
 
     /// Returns a new status if the restore has just stalled, or has got going again.

@@ -400,6 +400,8 @@ pub struct Vitals {
     pub metadata_down: bool,
     /// Whether its own disk has stopped answering.
     pub disk_hangs: bool,
+    /// How long the task that follows the leader's orders has neither done so nor found that there were none.
+    pub orders_stalled_ms: u64,
     /// Which of the cluster's keys it has, and which it writes with.
     pub keys: KeyProgress,
     /// How many controllers it was given. The leader may not have met them all.

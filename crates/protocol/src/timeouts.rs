@@ -62,9 +62,9 @@ pub const LOG_EVICT_AFTER: Duration = ms(1_000);
 /// apart they may be in getting over trouble that they shared.
 pub const LAG_MAX: Duration = ms(5_000);
 
-// Restores and wakes.
+// Restores, wakes and orders.
 
-/// One that has finished no step for this long is reported, and tried on another executor as well.
+/// One that has finished no step for this long is reported, and its programs are tried on another executor.
 pub const STALLED_AFTER: Duration = ms(8_000);
 
 // An executor's load.
@@ -190,6 +190,11 @@ const _: () = {
         "the goal would be missed",
     );
 
+    fits(
+        &[STALLED_AFTER, LAG_MAX, FAILOVER_BUDGET],
+        STALL_MAX,
+        "an executor that follows no orders must lose its programs in time",
+    );
     fits(
         &[LAG_MAX, STALLED_AFTER, STALLED_AFTER, LAG_MAX],
         STALL_MAX,

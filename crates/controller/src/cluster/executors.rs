@@ -7,7 +7,7 @@ use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{
     ASSIGNMENTS_MAX, ClusterInfo, Hello, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
 };
-use driftwood_protocol::timeouts::LOG_EVICT_AFTER;
+use driftwood_protocol::timeouts::{LOG_EVICT_AFTER, STALLED_AFTER};
 use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
 use super::cut_off::Reachability;
@@ -106,7 +106,12 @@ impl Executor {
 
     /// Whether its heartbeats arrive and its log grows.
     pub fn is_healthy(&self) -> bool {
-        self.presence.is_responsive() && is_log_moving(&self.vitals)
+        self.presence.is_responsive() && is_log_moving(&self.vitals) && !self.is_stuck()
+    }
+
+    /// Whether it has stopped following orders.
+    pub fn is_stuck(&self) -> bool {
+        Duration::from_millis(self.vitals.orders_stalled_ms) >= STALLED_AFTER
     }
 
     pub fn reaches(&self, anchor: Boot) -> bool {

@@ -1,5 +1,7 @@
 //! Takes in an executor's heartbeats and vitals, and tells it when the heartbeats do not arrive.
 
+use std::time::Duration;
+
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{Secret, Vitals};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath, HeartbeatVerifier, LogProgress};
@@ -49,6 +51,7 @@ impl Cluster {
     pub(super) fn handle_vitals(&mut self, boot: Boot, vitals: Vitals) {
         self.note_use_of_stores(boot, &vitals);
         self.note_room(vitals.memory.room_bytes());
+        self.detector.handle_orders_stall(boot, Duration::from_millis(vitals.orders_stalled_ms));
         let executor = self.executor(boot);
         let known = std::mem::replace(&mut executor.vitals, vitals).log_progress();
         self.handle_log_progress(boot, known);

@@ -75,8 +75,12 @@ impl Cluster {
         let unreached = Names::from_iter(unreached.map(|(_, anchor)| &anchor.name)).list();
         let sentences = [
             those(
-                |it| !it.is_healthy(),
+                |it| !it.is_healthy() && !it.is_stuck(),
                 "waiting for the journal: output is held back, and nothing is lost",
+            ),
+            those(
+                Executor::is_stuck,
+                "not following orders: programs go elsewhere if they can; restart the executor",
             ),
             those(
                 |it| it.vitals.store_down,

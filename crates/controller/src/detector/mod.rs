@@ -4,6 +4,8 @@
 //! others have.** The rule is applied to three signs of progress: a node's messages, an executor's
 //! contact with the journal, and its commits. Trouble that most nodes share is more likely the
 //! leader's, the network's or the journal's, so it is not counted, or a far longer time must pass.
+//! A fourth sign depends on nobody else: that an executor follows orders. One that does not would not
+//! release a program either, so only a seal can take them from it.
 //!
 //! Time is counted in the leader's own ticks, which come only after all waiting input. So a leader
 //! that is paused or overloaded holds none of that time against anybody.
@@ -86,6 +88,11 @@ impl Detector {
     /// An executor has sent a heartbeat, by whatever way.
     pub fn handle_heartbeat(&mut self, boot: Boot, log: LogProgress) {
         self.update(boot, |node, now| node.handle_heartbeat(log, now));
+    }
+
+    /// An executor has said for how long it has followed no orders.
+    pub fn handle_orders_stall(&mut self, boot: Boot, stall: Duration) {
+        self.update(boot, |node, _| node.handle_orders_stall(stall));
     }
 
     pub fn handle_tick(&mut self) {

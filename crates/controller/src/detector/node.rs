@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::timeouts::{
     ANCHOR_SILENCE_MAX, ANCHOR_SUSPECT_AFTER, CONTROL_SILENCE_MAX, EVICT_IN_DOUBT_AFTER, LAG_MAX,
-    LOG_EVICT_AFTER, LOG_SLOW_AFTER, LOG_SUSPECT_AFTER, SUSPECT_AFTER, TICK,
+    LOG_EVICT_AFTER, LOG_SLOW_AFTER, LOG_SUSPECT_AFTER, STALLED_AFTER, SUSPECT_AFTER, TICK,
 };
 
 use super::{Kind, Verdict};
@@ -29,6 +29,7 @@ pub struct Node {
     /// How long it has been awake while most executors had contact. No more of its wait counts: one
     /// that wakes from a pause reports a long wait at once, and has not had its chance to end it.
     watched: Duration,
+    orders_stall: Duration,
 }
 
 impl Node {
@@ -45,6 +46,7 @@ impl Node {
             stall: Duration::ZERO,
             // A new leader takes most of a wait on trust, or an election would double it.
             watched: LOG_EVICT_AFTER.saturating_sub(LOG_SLOW_AFTER),
+            orders_stall: Duration::ZERO,
         }
     }
 
@@ -79,6 +81,10 @@ impl Node {
                 self.stall = Duration::ZERO;
             }
         }
+    }
+
+    pub fn handle_orders_stall(&mut self, stall: Duration) {
+        self.orders_stall = stall;
     }
 
     pub fn count_silence(&mut self) {
@@ -119,6 +125,8 @@ impl Node {
             Verdict::Failed(Cause::CutOff)
         } else if stalled_for > LAG_MAX.max(evict_after) {
             Verdict::Failed(Cause::Stalled)
+        } else if self.orders_stall >= STALLED_AFTER.max(evict_after) {
+            Verdict::Failed(Cause::Stuck)
         } else if self.silence > silence.suspect || cut_off_for > LOG_SUSPECT_AFTER {
             Verdict::Suspect
         } else {

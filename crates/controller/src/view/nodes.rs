@@ -20,6 +20,8 @@ pub enum Cause {
     CutOff,
     /// Its log stood still while others' moved.
     Stalled,
+    /// It had stopped following orders.
+    Stuck,
     /// An earlier leader had decided it.
     Inherited,
 }
@@ -32,6 +34,7 @@ impl fmt::Display for Cause {
             Self::Rebooted => "it restarted",
             Self::CutOff => "it could not reach the journal",
             Self::Stalled => "it could not write to the journal",
+            Self::Stuck => "it had stopped following orders",
             Self::Inherited => "an earlier leader evicted it",
         })
     }

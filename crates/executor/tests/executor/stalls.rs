@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Order, Report, Status};
+use driftwood_protocol::timeouts::STALLED_AFTER;
 use driftwood_runtime::{Engine, Files, prepare};
 use driftwood_worker::{Launcher, Processes};
 use tokio::time::timeout;
@@ -50,6 +51,20 @@ async fn a_program_whose_task_panics_is_given_up_and_goes_on_with_nothing_lost()
         |it: &Report| matches!(it, Report::Diverged(..) | Report::Status(_, Status::Running(_)));
     assert!(matches!(rig.until(is_over).await, Report::Status(..)));
     assert_eq!(rig.during(user.hear()).await, b'z');
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_executor_that_stops_following_orders_says_so_while_its_log_goes_on() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let is_stuck = |it: &Report| matches!(it, Report::Vitals(it) if Duration::from_millis(it.orders_stalled_ms) >= STALLED_AFTER);
+    assert!(timeout(MINUTE, rig.until(is_stuck)).await.is_err());
+
+    rig.is_stuck.send_replace(true);
+    timeout(2 * STALLED_AFTER, rig.until(is_stuck)).await.expect("it does not say so");
+    assert_eq!(rig.during(user.ask(b'a')).await, b'a');
+
+    rig.is_stuck.send_replace(false);
+    rig.until(|it| matches!(it, Report::Vitals(it) if it.orders_stalled_ms == 0)).await;
 }
 
 #[tokio::test]

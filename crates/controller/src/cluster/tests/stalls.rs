@@ -110,3 +110,20 @@ fn a_rival_comes_to_get_as_long_as_its_restore_takes_even_if_one_step_looks_like
         assert_ne!(world.owner("p0"), owner, "after {begun} races");
     }
 }
+
+#[test]
+fn an_executor_that_follows_no_orders_loses_its_programs_once_another_can_take_them() {
+    let mut world = World::with_programs(2, 2, 1);
+    let owner = world.owner("p0");
+    let other = world.inspect("p0").standby.unwrap();
+    for name in [&other, &owner] {
+        world.node(name).vitals.orders_stalled_ms = 8_000;
+    }
+    world.pass(secs(5));
+    assert!(world.has_problem("not following orders") && !world.has_problem("the journal"));
+    assert_eq!(world.owner("p0"), owner);
+
+    world.boot("fresh", "r2");
+    world.pass(secs(5));
+    assert_eq!((world.state("p0"), &*world.owner("p0")), (ProgramState::Running, "fresh"));
+}
