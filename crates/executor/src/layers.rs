@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error, Trust};
-use driftwood_image::{self as image, Corrupt, Source, Spool};
+use driftwood_image::{self as image, Corrupt, Merger, Source, Spool};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec};
 use driftwood_runtime::Sleeper;
@@ -25,7 +25,7 @@ use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
 /// tried after that. Should it never succeed, `driftwood replay` prints the same text.
 const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONSOLE_KEPT_FOR: Duration = Duration::from_hours(1);
-/// A layer is in memory twice while it is downloaded, so a program's larger ones take turns.
+/// A program's larger layers take turns to be downloaded, when each is in memory twice, and to be merged.
 const ONE_AT_A_TIME_BYTES: u64 = 64 << 20;
 
 /// Why part of a checkpoint cannot be had.
@@ -226,6 +226,12 @@ impl Layers {
         self.scheduler.run(Work::Draft, || layer.share()).await
     }
 
+    /// One layer that holds all of `drafts`.
+    pub async fn merge_drafts(&self, drafts: Vec<Draft>) -> Result<Source, LayerError> {
+        let objects = Vec::from_iter(drafts.into_iter().map(|draft| draft.object));
+        Ok(self.scheduler.run(Work::Bulk, move || Merger::new(&objects)?.finish()).await?)
+    }
+
     /// Stores `drafts` as one layer on top of `layers`, merged with some of them if it is time for
     /// that, and returns the new chain once it is durable.
     pub async fn store(
@@ -293,29 +299,52 @@ impl Layers {
         Err(Error::NotFound(lost.key(program)).into())
     }
 
+    /// Merges from the top down, so that it holds the result and one large layer at a time.
     async fn compact(
         &self,
         program: ProgramId,
-        below: &[Layer],
+        mut below: &[Layer],
         top: Bytes,
     ) -> Result<Bytes, LayerError> {
-        let ticket = self.scheduler.admit(Work::Maintenance).await;
-        let gets = below.iter().map(|layer| async {
+        let _ticket = self.scheduler.admit(Work::Maintenance).await;
+        let (mut merger, mut top) = (None::<Merger>, Some(top));
+        while !below.is_empty() {
+            let held_bytes = top.as_ref().map_or(0, |top| top.len() as u64);
+            let fitting = below.iter().rev().scan(held_bytes, |bytes, layer| {
+                *bytes += layer.bytes;
+                (*bytes <= ONE_AT_A_TIME_BYTES).then_some(())
+            });
+            let part;
+            (below, part) = below.split_at(below.len() - fitting.count().max(top.is_none().into()));
+            let mut objects = self.read(program, part).await?;
+            objects.extend(top.take());
+            let all = objects.clone();
+            let add = move || match merger {
+                Some(merger) => merger.add_below(&all),
+                None => Merger::new(&all),
+            };
+            let merged = self.scheduler.run(Work::Bulk, add).await;
+            // A merge verifies what it reads, but does not say which layer was bad.
+            for (layer, bytes) in part.iter().zip(objects).filter(|_| merged.is_err()) {
+                let layer = Object::Layer(program, *layer);
+                if self.auditor.sound(&layer, bytes).await.is_err() {
+                    self.auditor.report(layer);
+                }
+            }
+            merger = Some(merged?);
+        }
+        let merger = merger.expect("a compaction takes at least two layers");
+        let finish = move || Ok::<_, Corrupt>(merger.finish()?.read_all()?);
+        Ok(self.scheduler.run(Work::Bulk, finish).await?)
+    }
+
+    async fn read(&self, program: ProgramId, layers: &[Layer]) -> Result<Vec<Bytes>, Error> {
+        let gets = layers.iter().map(|layer| async {
             let (key, layer) = (layer.key(program), Object::Layer(program, *layer));
             let object = retry(&self.meters, || self.cache.get(&key)).await;
             object.inspect_err(|error| self.auditor.report_if_damaged(&layer, error))
         });
-        let objects = try_join_all(gets).await?;
-        let all: Vec<_> = objects.iter().cloned().chain([top]).collect();
-        let merged = ticket.run(move || image::merge(&all)).await;
-        // A merge verifies what it reads, but does not say which layer was bad.
-        for (layer, bytes) in below.iter().zip(objects).filter(|_| merged.is_err()) {
-            let layer = Object::Layer(program, *layer);
-            if self.auditor.sound(&layer, bytes).await.is_err() {
-                self.auditor.report(layer);
-            }
-        }
-        Ok(merged?)
+        try_join_all(gets).await
     }
 }
 

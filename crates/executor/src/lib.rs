@@ -130,7 +130,8 @@ impl Executor {
         listener: Option<DraftListener>,
         leave: CancellationToken,
     ) -> Result<(), UnsupportedFormat> {
-        let drafts = Arc::new(DraftStore::within(self.platform.memory()));
+        let platform = self.platform.clone();
+        let drafts = Arc::new(DraftStore::within(move || platform.memory()));
         let drafts_address =
             listener.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
         let receive = listener.map(|it| drafts::receive(it.listener, self.cluster, drafts.clone()));

@@ -16,7 +16,8 @@ use crate::platform::Platform;
 
 /// A layer of more than this is scheduled as a whole heap.
 pub const LARGE_BYTES: u64 = 8 << 20;
-/// Two being uploaded, and the next being compressed. More would only wait in memory.
+/// Two being uploaded, and the next being compressed. More would only wait in memory, and are
+/// [let in](Scheduler::admit_extra_heap) only slowly.
 const HEAPS_MAX: usize = 3;
 /// More calls than this would time out and be sent again when the store is slow.
 const STORE_CALLS_MAX: usize = 8;
@@ -104,9 +105,17 @@ impl RunQueue {
 
     /// The next request that may start.
     fn poll_start(&mut self) -> Option<u64> {
-        let first = |work| self.waiting.range((work, 0)..=(work, u64::MAX)).next().copied();
-        let (work, number) =
-            Work::ALL.into_iter().filter(|it| self.has_room(*it)).find_map(first)?;
+        let is_ready = |work: &Work| self.has_room(*work) && self.first(*work).is_some();
+        self.start(Work::ALL.into_iter().find(is_ready)?)
+    }
+
+    fn first(&self, work: Work) -> Option<u64> {
+        self.waiting.range((work, 0)..=(work, u64::MAX)).next().map(|(_, number)| *number)
+    }
+
+    /// Starts the oldest request of this kind, whether or not there is room.
+    fn start(&mut self, work: Work) -> Option<u64> {
+        let number = self.first(work)?;
         self.waiting.remove(&(work, number));
         self.running[work as usize] += 1;
         Some(number)
@@ -158,6 +167,15 @@ impl Scheduler {
         let ticket = self.request(work);
         poll_fn(|cx| ticket.poll_admitted(cx)).await;
         ticket
+    }
+
+    /// Lets one more heap be captured, if any waits. Those before it may be waiting for a store that
+    /// is out, and its standby should get it all the same.
+    pub fn admit_extra_heap(&self) {
+        self.update(|queue, wakers| {
+            let waker = queue.start(Work::Heap).and_then(|number| wakers.remove(&number));
+            waker.into_iter().for_each(Waker::wake);
+        });
     }
 
     /// Runs `job` on another thread, once `work` may start.

@@ -8,7 +8,7 @@ use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{
-    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals, micros,
+    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Vitals, micros,
 };
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, Page, Pages, ProgramId, Spec};
@@ -30,6 +30,8 @@ use crate::succession::Succession;
 pub const TICK: Duration = Duration::from_millis(250);
 /// How often a module that failed to load is tried again, and one that is loaded is checked.
 const PRELOAD_EVERY: Duration = Duration::from_secs(10);
+/// Memory is measured this often, so the last heap shows there before the next is let in.
+const EXTRA_HEAP_EVERY: Duration = Duration::from_secs(1);
 /// As many as the controller moves off an executor at a time.
 const LARGEST_MAX: usize = 8;
 /// A few guests may be starved by something else on the machine. So many are starving each other.
@@ -61,6 +63,7 @@ pub struct Supervisor {
     /// The last epoch that was started here, of each program that has no slot any more.
     forgotten: BTreeMap<ProgramId, Epoch>,
     needs_seal: bool,
+    next_extra_heap_at: Duration,
     drivers: Succession<ProgramId>,
     preparations: BTreeMap<ProgramId, Preparation>,
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
@@ -91,6 +94,7 @@ impl Supervisor {
             slots: BTreeMap::new(),
             forgotten: BTreeMap::new(),
             needs_seal: false,
+            next_extra_heap_at: Duration::ZERO,
             drivers: Succession::new(),
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
@@ -200,9 +204,18 @@ impl Supervisor {
             answers += counted.answers - before.answers;
             answer_delay += counted.answer_delay - before.answer_delay;
         }
+        self.admit_extra_heap(now, vitals.memory);
         vitals.largest =
             if vitals.memory.percent_with(0) > 50 { self.largest() } else { Vec::new() };
         answer_delay / u32::try_from(answers).unwrap_or(u32::MAX).max(1)
+    }
+
+    fn admit_extra_heap(&mut self, now: Duration, memory: Memory) {
+        let largest = self.slots.values().map(|slot| slot.counted.memory_bytes).max().unwrap_or(0);
+        if now >= self.next_extra_heap_at && memory.can_spare(largest.saturating_mul(2)) {
+            self.next_extra_heap_at = now + EXTRA_HEAP_EVERY;
+            self.ports.restorer.scheduler.admit_extra_heap();
+        }
     }
 
     /// Whether the guests that compute are too many for the cores, as of the last tick. Nothing else need

@@ -62,6 +62,12 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    pub fn builds_on(&self, parent: &Self) -> bool {
+        self.parent == parent.id
+            && self.baseline_bytes == parent.baseline_bytes
+            && self.memory_bytes >= parent.memory_bytes
+    }
+
     /// Whether `page` would read as zeros if this layer left it out.
     pub fn is_zero_beneath(&self, page: u32) -> bool {
         self.parent == Id::BASELINE && page as usize >= self.baseline_bytes / PAGE_BYTES
@@ -128,6 +134,11 @@ impl Layer {
         self.header.parent == below.map_or(Id::BASELINE, |below| below.header.id)
     }
 
+    /// Names what it builds on. A merge has the parent of the first layer that it replaces.
+    pub fn parent(&self) -> u128 {
+        self.header.parent.0
+    }
+
     /// The state given to the last capture that it holds.
     pub fn state(&self) -> Result<Vec<u8>, Corrupt> {
         zstd::bulk::decompress(&self.stored_state, self.header.state_bytes)
@@ -140,11 +151,7 @@ impl Layer {
 /// Checks that each layer builds on the one before, and returns the first and the last.
 pub(crate) fn ends_of_chain(layers: &[Layer]) -> Result<(&Layer, &Layer), Corrupt> {
     for (index, pair) in layers.windows(2).enumerate() {
-        let (parent, child) = (pair[0].header, pair[1].header);
-        if child.parent != parent.id
-            || child.baseline_bytes != parent.baseline_bytes
-            || child.memory_bytes < parent.memory_bytes
-        {
+        if !pair[1].header.builds_on(&pair[0].header) {
             return Err(Corrupt::BrokenChain { index: index + 1 });
         }
     }

@@ -41,7 +41,7 @@ pub use compaction::compaction;
 pub use corrupt::Corrupt;
 pub use image::Image;
 pub use layer::Layer;
-pub use merge::merge;
+pub use merge::{Merger, merge};
 pub use pager::Prefetch;
 pub use snapshot::Snapshot;
 pub use source::Source;

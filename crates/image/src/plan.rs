@@ -14,7 +14,11 @@ pub(crate) struct Plan {
 impl Plan {
     pub fn new(chain: &[Layer]) -> Self {
         let memory_bytes = chain.last().map_or(0, |tip| tip.header.memory_bytes);
-        let mut taken = Table(vec![false; memory_bytes / PAGE_BYTES]);
+        Self::without(chain, &mut Table(vec![false; memory_bytes / PAGE_BYTES]))
+    }
+
+    /// Leaves out the pages that are `taken` by newer layers, and takes the rest.
+    pub fn without(chain: &[Layer], taken: &mut [bool]) -> Self {
         let mut blocks =
             Table(Vec::with_capacity(chain.iter().map(|layer| layer.blocks.len()).sum()));
         for (index, layer) in chain.iter().enumerate().rev() {

@@ -7,11 +7,15 @@ use driftwood_protocol::FormatLevel;
 use sha2::{Digest, Sha256};
 
 use crate::layer::{Header, Id, MAX_STATE_BYTES};
+use crate::merge::copy_live_pages;
+use crate::plan::Plan;
 use crate::writer::{Writer, narrow};
-use crate::{Buffer, PAGE_BYTES, Source, Spool};
+use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source, Spool};
 
 /// Enough that the pass during the pause seldom has to map another buffer.
 const BUFFER_PAGES: usize = 2048;
+/// Fewer pages than this may be in a layer twice.
+const REPACK_ABOVE_PAGES: usize = 4096;
 
 /// The pages that a capture has read so far.
 ///
@@ -129,6 +133,11 @@ impl Snapshot {
         let new = || Writer::new(Spool::default());
         let mut writer = self.copies.compressed.take().unwrap_or_else(new);
         writer.supersede(|page| self.copies.slots.contains_key(&page));
+        if self.copies.slots.len() > REPACK_ABOVE_PAGES.max(self.copies.compressed_pages / 4)
+            && self.copies.compressed_pages > REPACK_ABOVE_PAGES
+        {
+            writer = repack(writer, &self.header).expect("a file in memory can be read");
+        }
         self.copies.pages().for_each(|(page, contents)| writer.push_page(page, contents));
         let stored_state = writer.compress(&self.state);
         writer.finish(&self.header, &stored_state).finish()
@@ -138,4 +147,13 @@ impl Snapshot {
     pub fn encode(self) -> Bytes {
         self.finish().read_all().expect("a file in memory can be read")
     }
+}
+
+/// Drops what has been superseded. A heap that was rewritten after its first pass would otherwise make a
+/// layer of twice its size.
+fn repack(first_pass: Writer<Spool>, header: &Header) -> Result<Writer<Spool>, Corrupt> {
+    let layer = Layer::reopen(first_pass.finish(header, &[]).finish())?;
+    let mut writer = Writer::new(Spool::default());
+    copy_live_pages(&Plan::new(&[layer]), header.memory_bytes, &mut writer)?;
+    Ok(writer)
 }

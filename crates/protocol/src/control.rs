@@ -468,9 +468,15 @@ impl Memory {
             .unwrap_or(0)
     }
 
+    /// Whether it is at most half full, and would not be nearly full with `more_bytes`. Work that can
+    /// wait takes much memory only then.
+    pub fn can_spare(self, more_bytes: u64) -> bool {
+        self.percent_with(0) <= 50 && self.percent_with(more_bytes) <= 75
+    }
+
     /// The most that one guest's memory and tables may take. A guest that has rewritten them all is
-    /// there four times while it is checkpointed: as itself, as a copy, as a layer, and as the layer
-    /// before that, which is still being stored.
+    /// there three times while it is saved: as itself, and as what each step reads and what it writes.
+    /// The steps take turns unless there is memory to [spare](Self::can_spare).
     pub fn room_bytes(self) -> u64 {
         self.capacity_bytes / 4
     }

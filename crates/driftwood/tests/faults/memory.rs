@@ -139,3 +139,75 @@ fn a_guest_that_rewrites_its_memory_for_ever_costs_its_worker_at_most_three_time
     assert!(figure("/vitals/memory/used_bytes")? >= MIB << 20, "its executor does not count it");
     Ok(())
 }
+
+/// Deploys a guest that fills so many MiB with noise, and then does so `again` or naps, for ever.
+fn deploy_noise(cluster: &Cluster, mib: u64, again: bool) -> Result<()> {
+    let (pages, bytes, again) = (mib * 16 + 1, mib << 20, u8::from(again));
+    let module = wat::parse_str(format!(
+        r#"(module
+        (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
+        (memory (export "memory") {pages})
+        (func (export "_start") (local $at i32) (local $noise i64)
+            (i32.store (i32.const 16) (i32.const 1))
+            (i64.store (i32.const 24) (i64.const 10000000))
+            (loop $fill
+                (local.set $at (i32.const 0))
+                (loop $words
+                    (local.set $noise (i64.add (i64.const 1)
+                        (i64.mul (local.get $noise) (i64.const 6364136223846793005))))
+                    (i64.store offset=65536 (local.get $at)
+                        (i64.xor (local.get $noise) (i64.shr_u (local.get $noise) (i64.const 32))))
+                    (local.tee $at (i32.add (local.get $at) (i32.const 8)))
+                    (br_if $words (i32.ne (i32.const {bytes}))))
+                (loop $nap
+                    (drop (call $poll (i32.const 0) (i32.const 64) (i32.const 1) (i32.const 128)))
+                    (br_if $fill (i32.const {again}))
+                    (br $nap)))))"#
+    ))?;
+    deploy_wasm(cluster, "noise", &module, "")
+}
+
+/// A figure from the only executor's `/proc/PID/status`.
+fn executors_mib(cluster: &Cluster, name: &str) -> Result<u64> {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.node("executor-0")?.pid))?;
+    let kib = status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"));
+    Ok(kib.expect("Linux reports it").trim().parse::<u64>()? >> 10)
+}
+
+#[test]
+fn saving_a_guest_that_fills_its_room_takes_the_executor_under_three_times_as_much() -> Result<()> {
+    const MIB: u64 = 128;
+    let cluster = (cluster().executors(1).set("DRIFTWOOD_MEMORY_MIB", (4 * MIB + 4).to_string()))
+        .set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "500")
+        .set("DRIFTWOOD_EVICT_ABOVE_PERCENT", "100")
+        .up()?;
+    deploy_noise(&cluster, MIB, true)?;
+    let idle_mib = executors_mib(&cluster, "VmHWM:")?;
+    cluster.start("noise", "p", &[])?;
+    // The third layer brings on a merge.
+    for layers in 1..=4 {
+        wait::until("another layer of the whole heap", || {
+            let nodes: Vec<NodeView> = serde_json::from_str(&cluster.cli(&["nodes", "--json"])?)?;
+            let mut vitals = nodes.into_iter().filter_map(|it| it.vitals);
+            Ok(vitals.any(|it| it.checkpoint_bytes >> 20 >= layers * MIB))
+        })?;
+    }
+    let peak_mib = executors_mib(&cluster, "VmHWM:")? - idle_mib;
+    assert!((MIB..3 * MIB).contains(&peak_mib), "the executor has taken {peak_mib} MiB");
+    Ok(())
+}
+
+#[test]
+fn heaps_that_wait_for_the_store_keep_no_other_from_being_captured() -> Result<()> {
+    const MIB: u64 = 34;
+    let cluster = cluster().executors(1).up()?;
+    deploy_noise(&cluster, MIB, false)?;
+    // No layer can be written under a file.
+    fs::write(cluster.dir().join("embedded/store/programs"), "")?;
+    (0..5).try_for_each(|index| cluster.start("noise", &format!("p{index}"), &[]).map(drop))?;
+    // Drafts are the only shared memory that it maps.
+    wait::until(
+        "five heaps to be captured",
+        || Ok(executors_mib(&cluster, "RssShmem:")? >= 5 * MIB),
+    )
+}

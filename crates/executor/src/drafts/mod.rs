@@ -28,9 +28,13 @@ use tokio::time::timeout;
 pub use self::sender::{Route, Senders};
 pub use self::store::{DraftStore, receive};
 
-/// A larger draft is not sent. It brings on a checkpoint, which the standby gets from the store. Most
-/// whole heaps are smaller, and so reach the standby sooner than that, and for less work.
-const DRAFT_BYTES_MAX: u64 = 128 << 20;
+/// A larger draft is sent only if the store is late. It brings on a checkpoint, which the standby gets
+/// from there. Most whole heaps are smaller, and so reach the standby sooner than that, and for less work.
+pub const LARGE_DRAFT_BYTES: u64 = 128 << 20;
+/// No layer is larger.
+const DRAFT_BYTES_MAX: u64 = 5 << 30;
+/// A standby drops drafts that their owner has not sent again for this long.
+const STALE_AFTER: Duration = Duration::from_secs(120);
 /// For dialling, and for sending one piece.
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// A draft is sent in pieces, so that no message is large and other tasks get their turns.
@@ -42,6 +46,12 @@ pub struct Draft {
     pub label: Label,
     /// It is in memory.
     pub object: Source,
+}
+
+/// A draft that has been verified, and what it builds on.
+struct Received {
+    draft: Draft,
+    parent: u128,
 }
 
 impl Draft {
@@ -61,23 +71,32 @@ impl Draft {
         Ok(())
     }
 
-    async fn recv(inbound: &mut Inbound) -> io::Result<(Incarnation, Self)> {
-        let Envelope { sender, label } = inbound.recv().await?;
+    /// Receives what follows an envelope. Unless it `is_wanted`, it is only read past.
+    async fn recv(
+        inbound: &mut Inbound,
+        label: Label,
+        is_wanted: bool,
+    ) -> io::Result<Option<Received>> {
         let bytes = Some(label.layer.bytes).filter(|bytes| *bytes <= DRAFT_BYTES_MAX);
         let bytes = bytes.and_then(|bytes| usize::try_from(bytes).ok());
         let bytes = bytes.ok_or_else(|| io::Error::other("a draft is too large"))?;
-        let mut object = Spool::default();
-        while object.size() < bytes {
+        let (mut object, mut missing_bytes) = (Spool::default(), bytes);
+        while missing_bytes > 0 {
             let piece: Bytes = inbound.recv().await?;
-            if piece.len() > bytes - object.size() {
-                return Err(io::Error::other("a draft is larger than its label says"));
+            missing_bytes = (missing_bytes.checked_sub(piece.len()))
+                .ok_or_else(|| io::Error::other("a draft is larger than its label says"))?;
+            if is_wanted {
+                object.extend(&piece);
             }
-            object.extend(&piece);
             tokio::task::yield_now().await;
         }
+        if !is_wanted {
+            return Ok(None);
+        }
         let object = object.finish().share()?;
-        driftwood_image::Layer::open(object.clone()).map_err(io::Error::other)?;
-        Ok((sender, Self { label, object }))
+        let parent =
+            driftwood_image::Layer::open(object.clone()).map_err(io::Error::other)?.parent();
+        Ok(Some(Received { draft: Self { label, object }, parent }))
     }
 }
 
@@ -100,7 +119,9 @@ mod tests {
             .await
             .unwrap();
         drop(outbound);
-        Draft::recv(&mut channel(Socket::new(far), Encoding::Compact).0).await.is_ok()
+        let (mut inbound, _) = channel(Socket::new(far), Encoding::Compact);
+        let Envelope { label, .. } = inbound.recv().await.unwrap();
+        Draft::recv(&mut inbound, label, true).await.is_ok()
     }
 
     #[tokio::test]

@@ -12,12 +12,14 @@ use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{ClusterId, FormatRange, Layer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{DRAFT_BYTES_MAX, Draft, TIMEOUT};
+use super::{Draft, STALE_AFTER, TIMEOUT};
 
 const REDIAL: Duration = Duration::from_millis(500);
+/// A chain that the store has not taken, and that has not grown, is mentioned within two of these.
+const REMIND_EVERY: Duration = Duration::from_secs(STALE_AFTER.as_secs() * 3 / 8);
 
 /// The connections to standbys, each of which lasts while some [`Route`] leads over it.
 pub struct Senders {
@@ -51,6 +53,8 @@ struct Queue {
     wanted: BTreeMap<Incarnation, Vec<Draft>>,
     /// The last draft sent for each. `None` while there is no connection.
     sent: Option<BTreeMap<Incarnation, Layer>>,
+    /// What `sent` was at the last reminder.
+    sent_earlier: BTreeMap<Incarnation, Layer>,
     /// Senders take turns.
     last_served: Option<Incarnation>,
 }
@@ -83,9 +87,8 @@ impl Route {
 
     /// Has the standby sent whichever of `drafts` it lacks.
     pub fn offer(&self, drafts: &[Draft]) {
-        let sendable = drafts.iter().filter(|draft| draft.label.layer.bytes <= DRAFT_BYTES_MAX);
         let Shared { queue, changed, .. } = &*self.connection.shared;
-        queue.lock().wanted.insert(self.sender, sendable.cloned().collect());
+        queue.lock().wanted.insert(self.sender, drafts.into());
         changed.notify_one();
     }
 }
@@ -120,7 +123,12 @@ impl Shared {
     }
 
     async fn carry(&self, mut inbound: Inbound, mut outbound: Outbound) -> io::Result<Infallible> {
+        let mut remind_at = Instant::now() + REMIND_EVERY;
         loop {
+            if Instant::now() >= remind_at {
+                remind_at = Instant::now() + REMIND_EVERY;
+                self.queue.lock().remind();
+            }
             let next = self.queue.lock().next();
             match next {
                 Some((sender, draft)) => draft.send(sender, &mut outbound).await?,
@@ -129,6 +137,7 @@ impl Shared {
                     biased;
                     said = inbound.recv::<()>() => said?,
                     () = self.changed.notified() => {}
+                    () = sleep_until(remind_at) => {}
                 },
             }
         }
@@ -136,6 +145,17 @@ impl Shared {
 }
 
 impl Queue {
+    /// Has the last draft of each idle chain sent again, so that the standby keeps the chain.
+    fn remind(&mut self) {
+        let Some(sent) = &mut self.sent else { return };
+        let earlier = std::mem::replace(&mut self.sent_earlier, sent.clone());
+        for (sender, last) in sent.iter_mut().filter(|(it, last)| earlier.get(it) == Some(last)) {
+            if self.wanted.get(sender).is_some_and(|drafts| !drafts.is_empty()) {
+                last.serial = last.serial.saturating_sub(1);
+            }
+        }
+    }
+
     fn next(&mut self) -> Option<(Incarnation, Draft)> {
         let sent = self.sent.as_mut()?;
         let unsent = self.wanted.iter().filter_map(|(sender, drafts)| {

@@ -45,6 +45,8 @@ pub enum Action {
 
     /// Give the standby whichever of these it lacks.
     OfferDrafts(Vec<Draft>),
+    /// Make one layer of these, and answer with [`Input::Merged`].
+    Merge(Vec<Draft>),
     /// Store `drafts` as one layer on top of `below`, and answer with [`Input::Stored`].
     Store {
         below: Vec<Layer>,
@@ -111,6 +113,7 @@ pub enum Input {
     /// The sync is over. It waited for the entry at this position, and no earlier one had a record
     /// from after it was asked for.
     Synced(Awaiting, Position),
+    Merged(Result<image::Source, LayerError>),
     /// The new checkpoint's layers.
     Stored(Result<Vec<Layer>, LayerError>),
     /// Holds the program as a sleeper, unless the checkpoint caught it with something to do.

@@ -161,6 +161,7 @@ impl Driver {
                 None if self.is_alone => Standby::Nobody,
                 _ => Standby::Behind,
             });
+            self.incarnation.set_executor_memory(self.ports.platform.memory());
             while self.incarnation.deadline().is_some_and(|deadline| deadline <= now) {
                 self.incarnation.handle_timeout(now);
             }
@@ -343,7 +344,14 @@ impl Driver {
             }
             Action::Sync(awaiting) => self.sync(awaiting),
             Action::OfferDrafts(drafts) => self.standby.iter().for_each(|it| it.offer(&drafts)),
+            Action::Merge(drafts) => {
+                let layers = layers();
+                self.spawn(
+                    async move { Done::Input(Input::Merged(layers.merge_drafts(drafts).await)) },
+                );
+            }
             Action::Store { below, drafts, memory_bytes } => {
+                self.standby.iter().for_each(|it| it.offer(self.incarnation.drafts_on_offer()));
                 let (layers, log) = (layers(), ports.log.clone());
                 let heap = self.worker.as_mut().and_then(|worker| worker.take_heap_ticket());
                 self.spawn(async move {

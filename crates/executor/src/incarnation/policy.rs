@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::control::Memory;
+
 use super::limits::CheckpointLimits;
 use crate::restore::Cost;
 
@@ -11,9 +13,15 @@ const OVERDUE: u32 = 4;
 const TIME_PER_PAUSE: u32 = 200;
 /// Drafts this heavy are stored without waiting for any other limit...
 const UNSTORED_BYTES_DUE: u64 = 8 << 20;
-/// ...and while the store cannot take them, no more are made beyond these.
-const UNSTORED_BYTES_MAX: u64 = 32 << 20;
-const DRAFTS_MAX: usize = 128;
+/// ...and while the store cannot take them, they are merged once there are this many. If that does not
+/// bring them under these limits, more are made only rarely, and only with memory to spare.
+pub const UNSTORED_BYTES_MAX: u64 = 32 << 20;
+pub const DRAFTS_MAX: usize = 128;
+const HEAVY_GAP: Duration = Duration::from_secs(4);
+/// No checkpoint bounds the tail during an upload, so drafts must, however long they hold the guest up.
+const STORING_GAP_MAX: Duration = Duration::from_secs(10);
+/// With no memory to spare, nothing is captured beside an upload of over one part in this many of it.
+const MEMORY_PER_UPLOAD: u64 = 32;
 
 /// Something to do when the time comes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +64,10 @@ pub struct Policy {
     /// How long the last two captures held the guest up. One slow one may have been bad luck.
     pauses: [Duration; 2],
     stored_at: Option<Duration>,
-    is_storing: bool,
+    /// The size of the upload that is under way.
+    storing_bytes: Option<u64>,
+    /// The executor's memory, and the size of the guest's.
+    memory: (Memory, u64),
     active_at: Duration,
 }
 
@@ -71,7 +82,8 @@ impl Policy {
             captured_at: None,
             pauses: Default::default(),
             stored_at: None,
-            is_storing: false,
+            storing_bytes: None,
+            memory: Default::default(),
             active_at: now,
         }
     }
@@ -102,18 +114,40 @@ impl Policy {
         self.drafts = (self.drafts.0 + 1, self.drafts.1 + bytes);
     }
 
-    pub fn handle_storing(&mut self, now: Duration) {
+    /// The drafts that no checkpoint has taken have become one.
+    pub fn handle_merged(&mut self, bytes: u64) {
+        self.drafts = (1, bytes);
+    }
+
+    pub fn handle_storing(&mut self, now: Duration, bytes: u64) {
         (self.drafted, self.drafts) = Default::default();
-        (self.stored_at, self.is_storing) = (Some(now), true);
+        (self.stored_at, self.storing_bytes) = (Some(now), Some(bytes));
     }
 
     pub fn handle_stored(&mut self) {
-        self.is_storing = false;
+        self.storing_bytes = None;
+    }
+
+    pub fn set_memory(&mut self, executor: Memory, guest_bytes: u64) {
+        self.memory = (executor, guest_bytes);
+    }
+
+    /// Whether the upload that is under way leaves no room for a capture.
+    pub fn is_crowded_by_upload(&self) -> bool {
+        let share = self.memory.0.capacity_bytes / MEMORY_PER_UPLOAD;
+        self.storing_bytes > Some(share.max(UNSTORED_BYTES_DUE)) && !self.has_memory_to_spare()
+    }
+
+    /// A capture can hold the guest's memory twice, and merging or storing drafts holds them once more.
+    fn has_memory_to_spare(&self) -> bool {
+        let (executor, guest_bytes) = self.memory;
+        let unstored_bytes = self.storing_bytes.unwrap_or(0) + self.drafts.1;
+        executor.can_spare(guest_bytes.saturating_mul(2).saturating_add(unstored_bytes))
     }
 
     /// Asks for a capture and a checkpoint as soon as may be, because the last is of no use.
     pub fn demand_checkpoint(&mut self, now: Duration) {
-        (self.drafted, self.drafts, self.is_storing) = Default::default();
+        (self.drafted, self.drafts, self.storing_bytes) = Default::default();
         self.recent.cost.time = self.limits.checkpoint.time.max(self.limits.sole_checkpoint.time);
         self.recent.since = Some(now);
     }
@@ -127,7 +161,7 @@ impl Policy {
     pub fn next(&self, standby: Standby, idle_until: Option<Duration>) -> Option<(Duration, Task)> {
         let draft = self.draft_at().filter(|_| standby == Standby::InSync);
         let draft = draft.map(|at| (at, Task::Capture));
-        if self.is_storing {
+        if self.storing_bytes.is_some() {
             return draft;
         }
         let Some(store_at) = self.store_at(standby) else {
@@ -141,9 +175,12 @@ impl Policy {
 
     fn draft_at(&self) -> Option<Duration> {
         let (limit, (count, bytes)) = (self.limits.draft, self.drafts);
-        let since =
-            self.recent.since.filter(|_| count < DRAFTS_MAX && bytes < UNSTORED_BYTES_MAX)?;
-        let gap = limit.gap.max(self.pauses[0].min(self.pauses[1]) * TIME_PER_PAUSE);
+        let is_heavy = count >= DRAFTS_MAX || bytes >= UNSTORED_BYTES_MAX;
+        let has_room = !self.is_crowded_by_upload() && (!is_heavy || self.has_memory_to_spare());
+        let since = self.recent.since.filter(|_| has_room)?;
+        let gap = if is_heavy { HEAVY_GAP } else { limit.gap };
+        let gap = gap.max(self.pauses[0].min(self.pauses[1]) * TIME_PER_PAUSE);
+        let gap = if self.storing_bytes.is_some() { gap.min(STORING_GAP_MAX) } else { gap };
         let allowed = self.captured_at.map(|last| last + gap);
         Some(limit.due_at(self.recent.cost, since).max(allowed.unwrap_or_default()))
     }
@@ -175,11 +212,12 @@ mod tests {
         Duration::from_secs(count)
     }
 
-    /// It has stored a checkpoint at ten seconds.
+    /// It has stored a checkpoint at ten seconds, on an executor with no memory to spare.
     fn checkpointed() -> Policy {
         let mut policy = Policy::new(CheckpointLimits::default(), Cost::default(), Duration::ZERO);
-        policy.handle_storing(seconds(10));
+        policy.handle_storing(seconds(10), 0);
         policy.handle_stored();
+        policy.set_memory(Memory { capacity_bytes: 100 << 20, used_bytes: 60 << 20 }, 0);
         policy
     }
 
@@ -196,7 +234,7 @@ mod tests {
                     policy.handle_capture(now, pause);
                     policy.handle_draft(if is_store_up { 100_000 } else { 1 << 20 });
                 }
-                Some((_, Task::Store)) => policy.handle_storing(now),
+                Some((_, Task::Store)) => policy.handle_storing(now, 0),
                 _ if is_store_up => policy.handle_stored(),
                 _ => {}
             }
@@ -218,7 +256,7 @@ mod tests {
     }
 
     #[test]
-    fn drafts_go_on_without_the_store_but_not_for_ever() {
+    fn drafts_go_on_without_the_store_but_not_for_ever_if_memory_is_short() {
         assert_eq!(stream(Standby::InSync, Duration::ZERO, false), (8 + 32, 1));
     }
 
@@ -241,7 +279,7 @@ mod tests {
         policy.handle_chunk(seconds(11), 100);
         policy.handle_capture(seconds(13), Duration::ZERO);
         assert_eq!(next(&policy, Some(Duration::MAX)), Some((seconds(26), Task::Store)));
-        policy.handle_storing(seconds(26));
+        policy.handle_storing(seconds(26), 0);
         assert_eq!(next(&policy, Some(Duration::MAX)), None);
         policy.handle_stored();
         let sleep_at = seconds(11) + CheckpointLimits::default().sleep_after;

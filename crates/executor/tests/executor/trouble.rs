@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Status};
+use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Standby, Status};
 use driftwood_protocol::{Epoch, History, Page, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -82,6 +82,27 @@ async fn a_program_that_exits_from_a_long_computation_hears_that_its_output_has_
     rig.during(user.until_closed()).await;
     let ended = rig.until_status(|status| matches!(status, Status::Ended(..)));
     timeout(Duration::from_secs(10), ended).await.expect("it waits for what it has been sent");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_is_spared_the_replay_however_long_the_store_has_been_out() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    rig.objects.config_mut(|it| it.wait_put_per_call = 1_000 * MINUTE);
+    rig.until(|report| matches!(report, Report::Vitals(it) if it.address.is_some())).await;
+    // The executor stands by for itself.
+    rig.order(Order::Standby(PROGRAM, Standby::At(rig.vitals.address.clone().unwrap())));
+    for byte in [b'a'; 300].into_iter().chain(*b"ca") {
+        assert_eq!(rig.during(user.ask(byte)).await, byte);
+        rig.during(sleep(Duration::from_secs(2))).await;
+    }
+    rig.during(sleep(10 * MINUTE)).await;
+    rig.release().await;
+    rig.assign();
+    let is_over =
+        |it: &Report| matches!(it, Report::Status(_, Status::SlowReplay(_) | Status::Running(_)));
+    let report = rig.until(is_over).await;
+    assert!(matches!(report, Report::Status(_, Status::Running(_))), "{report:?}");
+    assert_eq!(rig.during(user.ask(b'z')).await, b'z');
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! Random sequences of operations on a memory, compared with a plain vector.
 
 use bytes::Bytes;
-use driftwood_image::{Image, Mode, PAGE_BYTES, Precopy, Prefetch, merge};
+use driftwood_image::{Image, Merger, Mode, PAGE_BYTES, Precopy, Prefetch, merge};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use rand::rngs::SmallRng;
@@ -81,7 +81,14 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
             Step::Merge { from, length } => {
                 let from = from.index(layers.len());
                 let range = from..=from + length.index(layers.len() - from);
-                let merged = merge(&layers[range.clone()]).unwrap();
+                let merged = match layers[range.clone()].split_last() {
+                    Some((top, below)) if number % 2 == 0 => {
+                        let merger = Merger::new(std::slice::from_ref(top));
+                        let merger = below.rchunks(2).try_fold(merger.unwrap(), Merger::add_below);
+                        merger.unwrap().finish().unwrap().read_all().unwrap()
+                    }
+                    _ => merge(&layers[range.clone()]).unwrap(),
+                };
                 layers.splice(range, [merged]);
             }
             Step::Back { layers: last, evict } => {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 
-use driftwood_image::{Image, Mode, PAGE_BYTES, merge};
+use driftwood_image::{Image, Merger, Mode, PAGE_BYTES, merge};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::memory::Memory;
@@ -30,6 +30,27 @@ fn a_capture_holds_only_what_was_written_since_the_last() {
         (0..4000).step_by(4).for_each(|page| memory[page * PAGE_BYTES + 9] ^= 1);
         assert_eq!(memory.capture(&[]).changed_bytes(), 1000 * PAGE_BYTES);
     }
+}
+
+#[test]
+fn a_heap_that_is_rewritten_during_its_capture_is_in_the_layer_once() {
+    let (data, bytes) = (module_data(1), 32 << 20);
+    let mut memory = Memory::start(&data, Mode::Fastest);
+    memory.grow(bytes);
+    rand::fill(&mut memory[..bytes - 9 * PAGE_BYTES]);
+    memory.precopy().unwrap().run();
+    rand::fill(&mut memory[1001 * PAGE_BYTES..bytes - 99 * PAGE_BYTES]);
+    let layer = memory.capture(b"state").encode();
+    assert!(layer.len() < bytes + bytes / 16, "it has {} bytes", layer.len());
+    let image = Image::open(vec![layer]).unwrap();
+    assert!(*Memory::restore(&data, &image, Mode::Eager).unwrap() == *memory);
+}
+
+#[test]
+fn a_merge_in_parts_refuses_one_that_does_not_come_next() {
+    let mut memory = Memory::start(&module_data(1), Mode::Portable);
+    let layers = [(); 3].map(|()| memory.capture(&[]).encode());
+    assert!(Merger::new(&layers[2..]).unwrap().add_below(&layers[..1]).is_err());
 }
 
 #[test]

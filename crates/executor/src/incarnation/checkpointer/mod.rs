@@ -8,7 +8,8 @@
 //! ```
 //!
 //! There is one capture at a time, which bounds the snapshots in memory, and one upload. A slow store
-//! must not hold drafts up, so the two overlap.
+//! must not hold drafts up, so the two overlap. Drafts that pile up meanwhile are merged, so they take
+//! about as much as the guest has changed, however long the store is out.
 //!
 //! **No checkpoint straddles a split.** A guest in a long computation cannot be captured, and would
 //! keep the log from being trimmed, so its span is split. A checkpoint from before the split would
@@ -18,14 +19,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftwood_image::Source;
-use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::control::{Incarnation, Memory};
 use driftwood_protocol::{Checkpoint, Layer, Position};
 
 use super::action::{Action, Awaiting};
 use super::eviction::Eviction;
-use super::policy::{Policy, Standby, Task};
-use crate::drafts::{Draft, Label};
+use super::policy::{DRAFTS_MAX, Policy, Standby, Task, UNSTORED_BYTES_MAX};
+use crate::drafts::{Draft, LARGE_DRAFT_BYTES, Label};
 use crate::layers::LayerError;
 use crate::mail::News;
 use crate::scheduler::Work;
@@ -34,6 +36,8 @@ use crate::scheduler::Work;
 const BULK_BYTES: u64 = 8 << 20;
 /// After this much growth it is much of a heap, which stays in memory until it is stored.
 const HEAP_BYTES: u64 = 32 << 20;
+/// Once an upload has taken this long, the standby cannot count on the store, and is sent large drafts too.
+const UPLOAD_LATE_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 enum Capture {
@@ -48,6 +52,8 @@ enum Capture {
         from: Option<Position>,
         object: Option<Source>,
     },
+    /// It has become a draft, and so many of the last drafts are becoming one.
+    Merging(usize),
 }
 
 /// Times are the machine's uptime.
@@ -61,6 +67,7 @@ pub struct Checkpointer {
     capture: Capture,
     /// How many of the drafts are being stored.
     upload: Option<usize>,
+    is_upload_late: bool,
     is_securing: bool,
     /// Whether nobody has a good copy of some of the checkpoint's layers.
     is_lost: bool,
@@ -91,6 +98,7 @@ impl Checkpointer {
             captures: 0,
             capture: Capture::Idle,
             upload: None,
+            is_upload_late: false,
             is_securing: false,
             is_lost: false,
             needs_base: false,
@@ -105,8 +113,16 @@ impl Checkpointer {
         &self.checkpoint
     }
 
-    pub fn drafts(&self) -> &[Draft] {
-        &self.drafts
+    /// The drafts that the standby should have. None is of use without those before it.
+    pub fn on_offer(&self) -> &[Draft] {
+        let is_offered = |Draft { label, object }: &&Draft| {
+            object.size() > 0 && (self.is_upload_late || label.layer.bytes <= LARGE_DRAFT_BYTES)
+        };
+        &self.drafts[..self.drafts.iter().take_while(is_offered).count()]
+    }
+
+    pub fn set_executor_memory(&mut self, memory: Memory) {
+        self.policy.set_memory(memory, self.memory_bytes);
     }
 
     pub fn is_lost(&self) -> bool {
@@ -137,6 +153,7 @@ impl Checkpointer {
     ) {
         tracing::debug!(pause_us = pause.as_micros(), "captured");
         self.policy.handle_capture(now, pause);
+        self.is_upload_late = self.upload.is_some() && now >= self.uploads[1].0 + UPLOAD_LATE_AFTER;
         self.captured_memory_bytes = Some(self.memory_bytes);
         self.capture = Capture::Taken { chunks, from: None, object: None };
         actions.push_back(Action::Sync(Awaiting::Draft));
@@ -157,6 +174,26 @@ impl Checkpointer {
         self.finish_draft(actions);
     }
 
+    pub fn handle_merged(
+        &mut self,
+        merged: Result<Source, LayerError>,
+        actions: &mut VecDeque<Action>,
+    ) {
+        let Capture::Merging(count) = std::mem::take(&mut self.capture) else {
+            unreachable!("a merge was under way")
+        };
+        let object = match merged {
+            Ok(object) => object,
+            Err(error) => return self.give_up_chain(&error),
+        };
+        let mut label = self.drafts.last().expect("it has been merged").label;
+        label.layer.bytes = object.size() as u64;
+        self.policy.handle_merged(label.layer.bytes);
+        self.drafts.truncate(self.drafts.len() - count);
+        self.drafts.push(Draft { label, object });
+        actions.push_back(Action::OfferDrafts(self.on_offer().into()));
+    }
+
     /// Whether the program is still in the computation that a split was asked for. If not, records
     /// from after it may share the entry that the sync waited for.
     pub fn may_split(&self) -> bool {
@@ -169,6 +206,7 @@ impl Checkpointer {
         actions: &mut VecDeque<Action>,
     ) {
         let count = self.upload.take().expect("an upload was under way");
+        self.is_upload_late = false;
         let layers = match stored {
             Ok(layers) => layers,
             Err(error) => return self.give_up_chain(&error),
@@ -183,7 +221,7 @@ impl Checkpointer {
         self.drafts.drain(..count);
         actions.extend([
             Action::Tell(News::Checkpointed(self.id, self.checkpoint.clone(), from)),
-            Action::OfferDrafts(self.drafts.clone()),
+            Action::OfferDrafts(self.on_offer().into()),
             Action::Back(self.eviction),
         ]);
     }
@@ -229,7 +267,7 @@ impl Checkpointer {
             _ if self.is_lost && self.is_at_rest() => Some(Duration::ZERO),
             Capture::Idle => self.next_task(standby, idle_until).map(|(at, _)| at),
             Capture::Deferred(split_at) => split_at.filter(|_| self.upload.is_none()),
-            Capture::Requested | Capture::Taken { .. } => None,
+            Capture::Requested | Capture::Taken { .. } | Capture::Merging(_) => None,
         }
     }
 
@@ -298,17 +336,28 @@ impl Checkpointer {
             Layer { epoch: self.id.epoch, serial: self.captures, bytes: object.size() as u64 };
         self.policy.handle_draft(layer.bytes);
         self.drafts.push(Draft { label: Label { layer, chunks, from }, object: object.clone() });
-        self.capture = Capture::Idle;
-        actions.push_back(Action::OfferDrafts(self.drafts.clone()));
+        let waiting = &self.drafts[self.upload.unwrap_or(0)..];
+        // The merge takes the new draft's name, so the standby is sent only one of the two.
+        if !self.is_lost && is_worth_merging(waiting) {
+            self.capture = Capture::Merging(waiting.len());
+            actions.push_back(Action::Merge(waiting.into()));
+        } else {
+            self.capture = Capture::Idle;
+            actions.push_back(Action::OfferDrafts(self.on_offer().into()));
+        }
     }
 
     fn store(&mut self, now: Duration) -> Action {
         let top = self.drafts.last().expect("a capture came first").label.layer;
         assert_eq!(top.epoch, self.id.epoch, "a checkpoint must lie in the open span");
-        self.policy.handle_storing(now);
+        self.policy.handle_storing(now, total_bytes(&self.drafts));
         self.upload = Some(self.drafts.len());
         self.uploads = [self.uploads[1], (now, self.memory_bytes)];
         let (below, drafts) = (self.checkpoint.layers.clone(), self.drafts.clone());
+        if self.policy.is_crowded_by_upload() {
+            // Only the upload keeps them, so that they are freed as soon as it has merged them.
+            self.drafts.iter_mut().for_each(|draft| draft.object = Bytes::new().into());
+        }
         Action::Store { below, drafts, memory_bytes: self.memory_bytes }
     }
 
@@ -316,6 +365,16 @@ impl Checkpointer {
         tracing::error!(%error, "writing a whole new checkpoint");
         self.is_lost = true;
     }
+}
+
+/// Waiting until they have doubled keeps the work of merging in proportion to that of capturing.
+fn is_worth_merging(drafts: &[Draft]) -> bool {
+    let limit_bytes = UNSTORED_BYTES_MAX.max(2 * drafts[0].label.layer.bytes);
+    drafts.len() >= DRAFTS_MAX || total_bytes(drafts) >= limit_bytes
+}
+
+fn total_bytes(drafts: &[Draft]) -> u64 {
+    drafts.iter().map(|draft| draft.label.layer.bytes).sum()
 }
 
 #[cfg(test)]

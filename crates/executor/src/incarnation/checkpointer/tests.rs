@@ -55,10 +55,33 @@ impl Rig {
         self.finish_capture();
     }
 
+    /// Makes a draft of so many MiB. Returns whether that brings on a merge, which makes `merged_mib`.
+    fn large_draft(&mut self, mib: usize, merged_mib: usize) -> bool {
+        self.chunk();
+        assert!(matches!(self.next(), Some(Action::Capture { .. })));
+        self.finish_capture_with(untouched(mib));
+        let is_merged = matches!(self.actions.back(), Some(Action::Merge(_)));
+        if is_merged {
+            assert!(self.next().is_none());
+            self.checkpointer.handle_merged(Ok(untouched(merged_mib)), &mut self.actions);
+        }
+        is_merged
+    }
+
+    /// The serial and the MiB of each draft that the standby was last offered.
+    fn offered(&self) -> Vec<(u64, u64)> {
+        let Some(Action::OfferDrafts(drafts)) = self.actions.back() else { panic!("no offer") };
+        drafts.iter().map(|it| (it.label.layer.serial, it.label.layer.bytes >> 20)).collect()
+    }
+
     fn finish_capture(&mut self) {
+        self.finish_capture_with(Bytes::from("layer").into());
+    }
+
+    fn finish_capture_with(&mut self, layer: Source) {
         let Self { checkpointer, actions, .. } = self;
         checkpointer.handle_captured(self.now, Duration::ZERO, self.chunks, actions);
-        checkpointer.handle_compressed(Bytes::from("layer").into(), actions);
+        checkpointer.handle_compressed(layer, actions);
         checkpointer.handle_draft_synced(Position(self.chunks), actions);
     }
 
@@ -95,6 +118,60 @@ fn a_draft_is_offered_only_once_the_records_before_it_are_durable() {
     rig.checkpointer.handle_draft_synced(Position(7), &mut rig.actions);
     let Some(Action::OfferDrafts(drafts)) = rig.actions.pop_back() else { panic!("no offer") };
     assert_eq!((drafts[0].label.chunks, drafts[0].label.from), (1, Position(7)));
+}
+
+fn untouched(mib: usize) -> Source {
+    Bytes::from(vec![0; (mib << 20).max(1)]).into()
+}
+
+#[test]
+fn however_long_an_upload_takes_drafts_of_any_size_go_on_and_take_what_has_changed() {
+    for mib in [0, 1, 40, 200] {
+        let mut rig = Rig::new();
+        rig.large_draft(mib, mib);
+        let layers = rig.begin_store();
+        for serial in 2..300 {
+            let before = rig.now;
+            rig.large_draft(mib, mib);
+            assert!(rig.now - before <= Duration::from_secs(4));
+            let (offered, mib) = (rig.offered(), mib as u64);
+            assert!(serial < 5 || (offered[0].0, offered[offered.len() - 1].0) == (1, serial));
+            let offered_mib: u64 = offered.iter().map(|(_, mib)| mib).sum();
+            assert!(offered.len() <= DRAFTS_MAX && offered_mib <= (3 * mib).max(33), "{offered:?}");
+        }
+        rig.checkpointer.handle_stored(Ok(layers), &mut rig.actions);
+        rig.store();
+        assert_eq!(rig.checkpointer.checkpoint().chunks, rig.chunks);
+    }
+}
+
+#[test]
+fn an_upload_that_ends_during_a_merge_takes_only_its_own_drafts() {
+    let mut rig = Rig::new();
+    rig.draft();
+    let layers = rig.begin_store();
+    rig.large_draft(20, 20);
+    rig.chunk();
+    rig.next();
+    rig.finish_capture_with(untouched(20));
+    rig.checkpointer.handle_stored(Ok(layers), &mut rig.actions);
+    assert!(rig.next().is_none());
+    rig.checkpointer.handle_merged(Ok(untouched(30)), &mut rig.actions);
+    assert_eq!((rig.checkpointer.checkpoint().chunks, rig.offered()), (1, vec![(3, 30)]));
+}
+
+#[test]
+fn a_heap_that_fills_its_room_is_neither_captured_again_nor_kept_while_it_is_stored() {
+    let mut rig = Rig::new();
+    rig.checkpointer.handle_run(Duration::ZERO, 100 << 20);
+    rig.checkpointer
+        .set_executor_memory(Memory { capacity_bytes: 400 << 20, used_bytes: 100 << 20 });
+    rig.large_draft(100, 100);
+    let layers = rig.begin_store();
+    rig.chunk();
+    assert!(rig.next().is_none() && rig.checkpointer.on_offer().is_empty());
+    rig.checkpointer.handle_stored(Ok(layers), &mut rig.actions);
+    assert!(matches!(rig.next(), Some(Action::Capture { .. })));
 }
 
 #[test]

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{self, Assignment, Outcome, Recovery, Report};
+use driftwood_protocol::control::{self, Assignment, Memory, Outcome, Recovery, Report};
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::{Boot, ClockShift, FormatLevel, Frame, Layer, Position, Spec, StreamId};
 use driftwood_worker::{Activity, Anchors, Command};
@@ -36,6 +36,7 @@ use super::linger::Linger;
 use super::policy::Standby;
 use super::rate_limiter::RateLimiter;
 use super::starvation::Starvation;
+use crate::drafts::Draft;
 use crate::mail::{Mail, News, Query, Urgency};
 
 enum State {
@@ -158,6 +159,9 @@ impl Incarnation {
             Input::Layer(layer) => {
                 self.checkpointing(|it, actions| it.handle_compressed(layer, actions));
             }
+            Input::Merged(layer) => {
+                self.checkpointing(|it, actions| it.handle_merged(layer, actions));
+            }
             Input::Stored(stored) => {
                 self.checkpointing(|it, actions| it.handle_stored(stored, actions));
             }
@@ -170,6 +174,16 @@ impl Incarnation {
     /// Says who would take the program over just now.
     pub fn set_standby(&mut self, standby: Standby) {
         self.standby = standby;
+    }
+
+    /// Says how full the executor is just now.
+    pub fn set_executor_memory(&mut self, memory: Memory) {
+        self.checkpointer.iter_mut().for_each(|it| it.set_executor_memory(memory));
+    }
+
+    /// What its standby should have.
+    pub fn drafts_on_offer(&self) -> &[Draft] {
+        self.checkpointer.as_ref().map_or(&[], |it| it.on_offer())
     }
 
     /// When to call [`Self::handle_timeout`].
@@ -371,7 +385,7 @@ impl Incarnation {
 
     fn offer_drafts(&mut self) {
         self.checkpointing(|it, actions| {
-            actions.push_back(Action::OfferDrafts(it.drafts().into()))
+            actions.push_back(Action::OfferDrafts(it.on_offer().into()))
         });
     }
 
