@@ -231,6 +231,7 @@ impl Vm {
         let memory = memory.ok_or_else(|| Fault::Host("its module exports no memory".into()))?;
         store.data_mut().memory = Some(memory);
         store.data_mut().step_counter = StepCounter::of(&mut store, instance);
+        recorder.lock().compares_steps = store.data().step_counter.is_some();
         Ok(Box::new(Self { store, instance, memory, stage: Stage::StartFunction }))
     }
 

@@ -21,6 +21,11 @@ impl Program {
         Ok(())
     }
 
+    /// Has replay compare only host calls and output, because another module made the recording.
+    pub fn ignore_steps(&mut self) {
+        self.recorder.lock().compares_steps = false;
+    }
+
     /// Verifies the next chunk, and makes it the one that [`Self::replay_slice`] works through.
     ///
     /// # Panics

@@ -103,6 +103,8 @@ pub(crate) struct Recorder {
     pub wanted_bytes: usize,
     /// How many steps the guest had taken when a time slice last ran out.
     pub steps_so_far: u64,
+    /// Whether replay compares steps. Only the very module that was recorded takes the same.
+    pub compares_steps: bool,
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -134,6 +136,7 @@ impl Recorder {
             table_bytes: 0,
             wanted_bytes: 0,
             steps_so_far: 0,
+            compares_steps: false,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },

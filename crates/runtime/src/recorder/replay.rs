@@ -42,7 +42,7 @@ impl Recorder {
     }
 
     fn check_steps(&self, Summary { calls, steps, .. }: Summary, taken: u64) -> Result<(), Fault> {
-        if taken == steps || Safeguard::DivergenceCheck.is_disabled() {
+        if taken == steps || !self.compares_steps || Safeguard::DivergenceCheck.is_disabled() {
             return Ok(());
         }
         let expected = format!("{steps} steps of computation up to call {calls}");

@@ -88,6 +88,14 @@ fn a_replay_that_diverges_into_an_endless_loop_or_endless_calls_is_stopped() {
     }
 }
 
+#[test]
+fn another_build_may_take_more_steps_to_do_the_same() {
+    let rig = record(&guests::wat(&source('a', "")));
+    let mut program = Program::new(&guests::wat(&source('a', "(loop)")), &rig.spec).unwrap();
+    program.ignore_steps();
+    rig.chunks.iter().for_each(|chunk| program.replay(chunk).unwrap());
+}
+
 /// An incarnation may start from an older checkpoint than the newest, which must still fit its records.
 #[test]
 fn a_checkpoint_is_never_ahead_of_the_journal_even_by_calls_that_observe_nothing() {

@@ -73,6 +73,9 @@ impl Args {
         }
         let mut program =
             Program::new(&compile::code(&solo::engine(), &recording.module)?, &recording.spec)?;
+        if self.module.is_some() {
+            program.ignore_steps();
+        }
         let places = (0u64..).map(|chunk| format!("at chunk {chunk} of {path}"));
         let chunks = std::iter::from_fn(|| recording.next_chunk().transpose());
         replay(&mut program, places.zip(chunks))?;
