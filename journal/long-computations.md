@@ -25,3 +25,18 @@ Two things could have gone wrong:
 
 A failover still begins the computation again from the last host call, and a guest that never makes another now runs
 until it is stopped.
+
+## Why a failover still begins it again
+
+That is [an open bug](../known-issues/failover_repeats_a_long_computation_and_stalls_over_30_s.py). Two fixes were worked out on paper. Neither was built or measured.
+
+**Save the guest at a loop.** Each loop would test a flag that the host sets when a capture has waited for a second, and unwind through an import that is no host call.
+That is sound: such a checkpoint lies between two calls, as records that arrive meanwhile do already, and the [count of steps](bug-diverged-replay-loops-for-ever.md) shows if it resumes wrongly.
+But every loop becomes a site, so every function with a loop, and all its callers, needs a resume copy, with its loops peeled. Modules near the transform's limits on size would be
+refused, and every interpreter would compile for longer. The policy would also have to capture a program that has written no chunk. It is the right fix, and too large a change to the
+transform to make just before a release.
+
+**Let the standby compute too.** A replica needs no input until its next host call, so it could run ahead from the moment that the span is split. It would be 15 s behind, and would
+double the computation's CPU time. And it covers one failover only: the next standby starts from the beginning. A program with a replica can also be neither moved nor checkpointed, so drains would wait for it.
+
+Until then, a guest that computes for long can make any host call now and then, such as reading the clock.

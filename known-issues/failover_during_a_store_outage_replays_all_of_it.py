@@ -4,7 +4,7 @@ spare, so a failover replays the whole outage.
 Guarantee 8 holds out 30 s if "one of the program's last two checkpoints" is on the successor's
 disk, as it is here. Drafts are kept only in memory.
 
-Steps: a program keeps changing a heap of 40 MiB, with most of a core, on executors of 200 MiB. Make
+Steps: a program keeps changing a heap of 40 MiB, with most of a core, on executors of 300 MiB. Make
 the store read-only, as when it is full. After 80 s, kill the program's executor, and send a request.
 
 What shows: the answer takes about as long as the program has computed since the outage began.
@@ -24,7 +24,7 @@ from support.web import Request, get, is_answer
 
 module = guest("heap.c")
 isolate()
-with Cluster("--executors", "2", "--anchors", "1", env={"DRIFTWOOD_MEMORY_MIB": "200"}) as c:
+with Cluster("--executors", "2", "--anchors", "1", env={"DRIFTWOOD_MEMORY_MIB": "300"}) as c:
     c.deploy("app", module)
     url = c.start_program("app", "p")
     get(url + "/grow/40/100")
