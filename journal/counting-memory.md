@@ -33,7 +33,7 @@ With that bound, a worker's `RLIMIT_DATA` went from 8 times its limit plus 4 GiB
 | **Check each growth against the executor's room** | A guest that reserves much and touches little is counted in full. |
 
 An executor's capacity is the least of its machine's memory, its cgroups' limits and `--memory-mib`. One guest gets a quarter of it,
-because a heap that has been wholly rewritten exists [three times](bug-saving-a-heap-takes-too-much-memory.md) during a checkpoint. Growth beyond that stops the incarnation before the
+because a heap that has been wholly rewritten exists [three or four times](bug-saving-a-heap-takes-too-much-memory.md) during a checkpoint. Growth beyond that stops the incarnation before the
 guest sees anything. The controller moves the program to a larger executor, or fails it with the two figures if there is none. A program
 that only cannot be *restored* waits instead: it came from a larger executor, and losing that must not make it fail.
 

@@ -57,34 +57,40 @@ impl Auditor {
             modules.audit_code(hash).await?;
         }
         let (key, store) = (object.key(), self.cache.store());
+        let bytes = if let Object::Layer(_, layer) = object { layer.bytes } else { 0 };
+        let _turn = self.scheduler.turn_for(bytes).await;
         let was_cached = self.cache.contains(&key);
-        match (self.cache.verify(&key).await, self.download(object).await) {
+        // It is read again if it is needed, so that the two copies are not in memory together.
+        let is_cached = self.cache.verify(&key).await.is_some();
+        match (is_cached, self.download(object).await) {
             (_, Err(unread @ Error::Unsupported(..))) => Err(unread),
             // What the store has given up on may be replaced, but is not known to be gone.
-            (local, Err(unread @ Error::Unavailable(_)))
-                if local.is_none() || !store.is_given_up(&key).await =>
+            (_, Err(unread @ Error::Unavailable(_)))
+                if !is_cached || !store.is_given_up(&key).await =>
             {
                 Err(unread)
             }
             // The store's copy is overwritten only while there is another.
-            (Some(_), Ok((stored, key_id))) if store.keys().is_old(key_id) => {
+            (true, Ok((stored, key_id))) if store.keys().is_old(key_id) => {
                 self.replace(object, stored, Condition::Sound).await
             }
-            (None, Ok((stored, _))) if was_cached || keeps => {
+            (false, Ok((stored, _))) if was_cached || keeps => {
                 self.cache.insert(&key, stored, Trust::Verified).await;
                 Ok(Condition::Sound)
             }
             (_, Ok(_)) => Ok(Condition::Sound),
-            (Some(local), Err(_)) => match self.sound(object, local).await {
-                Ok(local) => self.replace(object, local, Condition::Restored).await,
-                Err(_) => Ok(Condition::Damaged),
-            },
+            (true, Err(_)) if let Some(local) = self.cache.verify(&key).await => {
+                match self.sound(object, local).await {
+                    Ok(local) => self.replace(object, local, Condition::Restored).await,
+                    Err(_) => Ok(Condition::Damaged),
+                }
+            }
             // This disk's copy could not be read, and may be the last good one.
-            (None, Err(_)) if self.cache.contains(&key) => {
+            (_, Err(_)) if self.cache.contains(&key) => {
                 self.report(object.clone());
                 Ok(Condition::Unknown)
             }
-            (None, Err(_)) => Ok(Condition::Damaged),
+            (_, Err(_)) => Ok(Condition::Damaged),
         }
     }
 

@@ -11,7 +11,7 @@ use driftwood_protocol::audit::Object;
 use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
 use crate::audit::Auditor;
@@ -157,6 +157,7 @@ impl Layers {
         if !self.cache.has_room_to_spare(missing.map(|(layer, _)| layer.bytes).sum()).await {
             return None;
         }
+        let _turn = self.scheduler.turn_for(layers.iter().map(|layer| layer.bytes).max()?).await;
         self.cache.insert(keys.last()?, top, Trust::Verified).await;
         for (layer, _) in layers.iter().zip(&keys).filter(|(_, key)| !self.cache.contains(key)) {
             self.auditor.warm(&Object::Layer(program, *layer)).await.ok()?;
@@ -270,9 +271,23 @@ impl Layers {
     /// any moment. Two bad writes in a row would then have left no good copy.
     async fn put_and_read_back(&self, key: &str, object: &Bytes) -> Result<(), Error> {
         let store = self.cache.store();
-        retry(&self.meters, || store.put(key, object.clone())).await?;
-        let stored = retry(&self.meters, || store.get(key)).await?;
+        let bytes = object.len() as u64;
+        drop(self.retry_in_turn(bytes, || store.put(key, object.clone())).await?);
+        let (stored, _turn) = self.retry_in_turn(bytes, || store.get(key)).await?;
         if stored == *object { Ok(()) } else { Err(Error::Corrupt(key.to_owned())) }
+    }
+
+    /// Repeats a call that copies so many `bytes`, and returns its answer with the turn that it took.
+    async fn retry_in_turn<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        bytes: u64,
+        call: impl Fn() -> F,
+    ) -> Result<(T, Option<SemaphorePermit<'_>>), Error> {
+        let call_in_turn = || async {
+            let turn = self.scheduler.turn_for(bytes).await;
+            Ok((call().await?, turn))
+        };
+        retry(&self.meters, call_in_turn).await
     }
 
     /// Keeps the end of a program's stdout and stderr readable after it has gone.
@@ -316,7 +331,9 @@ impl Layers {
             });
             let part;
             (below, part) = below.split_at(below.len() - fitting.count().max(top.is_none().into()));
-            let mut objects = self.read(program, part).await?;
+            let bytes = part.iter().map(|layer| layer.bytes).sum();
+            let (mut objects, _turn) =
+                self.retry_in_turn(bytes, || self.read(program, part)).await?;
             objects.extend(top.take());
             let all = objects.clone();
             let add = move || match merger {
@@ -341,8 +358,10 @@ impl Layers {
     async fn read(&self, program: ProgramId, layers: &[Layer]) -> Result<Vec<Bytes>, Error> {
         let gets = layers.iter().map(|layer| async {
             let (key, layer) = (layer.key(program), Object::Layer(program, *layer));
-            let object = retry(&self.meters, || self.cache.get(&key)).await;
-            object.inspect_err(|error| self.auditor.report_if_damaged(&layer, error))
+            self.cache
+                .get(&key)
+                .await
+                .inspect_err(|error| self.auditor.report_if_damaged(&layer, error))
         });
         try_join_all(gets).await
     }

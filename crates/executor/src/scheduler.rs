@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::platform::Platform;
 
@@ -19,6 +19,8 @@ pub const LARGE_BYTES: u64 = 8 << 20;
 /// Two being uploaded, and the next being compressed. More would only wait in memory, and are
 /// [let in](Scheduler::admit_extra_heap) only slowly.
 const HEAPS_MAX: usize = 3;
+/// A layer of over one part in this many of the executor's memory is [huge](Scheduler::turn_for).
+const MEMORY_PER_HUGE_LAYER: u64 = 16;
 /// More calls than this would time out and be sent again when the store is slow.
 const STORE_CALLS_MAX: usize = 8;
 
@@ -140,6 +142,7 @@ impl RunQueue {
 #[derive(Clone)]
 pub struct Scheduler {
     state: Arc<Mutex<(RunQueue, BTreeMap<u64, Waker>)>>,
+    huge_layer: Arc<Semaphore>,
     platform: Arc<dyn Platform>,
 }
 
@@ -154,7 +157,8 @@ impl Scheduler {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
         let (waiting, running) = Default::default();
         let queue = RunQueue { cores: platform.cores(), last_number: 0, waiting, running };
-        Self { state: Arc::new(Mutex::new((queue, BTreeMap::new()))), platform }
+        let state = Arc::new(Mutex::new((queue, BTreeMap::new())));
+        Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform }
     }
 
     pub fn request(&self, work: Work) -> Ticket {
@@ -167,6 +171,13 @@ impl Scheduler {
         let ticket = self.request(work);
         poll_fn(|cx| ticket.poll_admitted(cx)).await;
         ticket
+    }
+
+    /// Waits until a layer of so many `bytes` may be copied to or from the store. Huge ones take turns.
+    /// A turn must not be kept while waiting out an outage: the repair may need it.
+    pub async fn turn_for(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+        let share = self.platform.memory().capacity_bytes / MEMORY_PER_HUGE_LAYER;
+        if (1..bytes).contains(&share) { self.huge_layer.acquire().await.ok() } else { None }
     }
 
     /// Lets one more heap be captured, if any waits. Those before it may be waiting for a store that
