@@ -11,5 +11,5 @@ When that one timed out, its repeat went out under a second key. If the first ha
 
 **Cost.** A checkpoint has one more fate. A call that backs off from a 429 gets the 502 if the stream of an identical call breaks just then.
 
-A try whose answer the guest was reading when it hung up still ranks last, since that is how SDKs end every stream. If it is repeated, and an identical call was cancelled before, it takes that call's place.
-Nothing in a request tells this from two identical calls at once, of which one backs off. Either way, the server carries out no more calls than the program has made.
+**What is left** is a known issue. A try whose answer the guest was reading when it hung up still ranks last, since that is how SDKs end every stream. If it is repeated, and an identical call was cancelled before, it takes that call's place.
+Nothing in a request tells this from two identical calls at once, of which one backs off, and refusing both would fail ordinary parallel calls. Either way, the server carries out no more calls than the program has made.

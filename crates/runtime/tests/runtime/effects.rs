@@ -403,6 +403,21 @@ fn a_repeat_follows_its_own_try_and_not_that_of_a_like_call_that_was_cancelled_b
 }
 
 #[test]
+fn expected_failure_a_repeat_after_a_whole_answer_takes_no_cancelled_calls_place() {
+    let mut guest = ScriptedGuest::new();
+    time_out(&mut guest, "model:80", &sdk_try(0, "pay"));
+    let fd = ask(&mut guest, "model:80", &sdk_try(0, "pay"));
+    answer(&mut guest, egress(ANCHOR, 2));
+    guest.close(fd);
+    ask(&mut guest, "model:80", &sdk_try(1, "pay"));
+    assert_eq!(guest.peers.len(), 3, "it is fixed: make this an ordinary test");
+    let key = effect(&mut guest, egress(ANCHOR, 3)).0;
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    let line = format!("EXPECTED FAILURE, an SDK's repeat of uid-2 goes out as {key}\n");
+    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+}
+
+#[test]
 fn a_long_answer_is_remembered_however_many_calls_were_made_meanwhile() {
     let mut guest = ScriptedGuest::new();
     let long = ask(&mut guest, "model:80", &sdk_try(0, "say"));
