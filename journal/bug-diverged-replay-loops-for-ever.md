@@ -13,7 +13,7 @@ its last call. A replay has diverged if it has taken more when a time slice ends
 The module only adds. The host compares, at the interruptions that it makes anyway. `driftwood replay --module` does not compare, since another build takes other steps.
 
 **Tests.** `a_replay_that_diverges_into_an_endless_loop_or_endless_calls_is_stopped`, `a_replay_that_loops_for_ever_is_revoked`. Every test that
-replays a guest across checkpoints now checks the count too, Go's own test suites among them.
+replays a guest across checkpoints now checks the count too, Go's own test suites among them, and `random_modules_behave_the_same_however_they_are_suspended` compares it.
 
 **Cost.** A chunk has one to three more bytes. Chunks, checkpoints and prepared modules changed at level 1. CPU time for encoding and decoding JSON, less that
 of starting, as the median of three runs in turn on a busy machine:

@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 
 use arbitrary::Unstructured;
-use driftwood_continuation as continuation;
+use driftwood_continuation::{self as continuation, StepCounter};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use rayon::prelude::*;
@@ -57,8 +57,9 @@ fn check(seed: u64) -> Vec<usize> {
         depths.push(guest.capture().depth());
         guest.relocate();
     };
-    let expected = observe(&original, &original, |_| false, |_| {});
-    for (how, seen) in [
+    let (expected, _) = observe(&original, &original, |_| false, |_| {});
+    let mut unsuspended_steps = None;
+    for (how, (seen, steps)) in [
         ("transformed", observe(&original, &module, |_| false, |_| {})),
         (
             "resumed in place",
@@ -68,6 +69,8 @@ fn check(seed: u64) -> Vec<usize> {
     ] {
         let difference = expected.iter().zip(&seen).find(|(expected, seen)| expected != seen);
         assert_eq!((difference, seen.len()), (None, expected.len()), "{how}");
+        // A replay that took another number would count as diverged.
+        assert_eq!(*unsuspended_steps.get_or_insert(steps.clone()), steps, "steps when {how}");
     }
     depths
 }
@@ -111,13 +114,14 @@ fn generate(seed: u64) -> Vec<u8> {
     pauses::scatter(&wasm, [0.02, 0.1, 0.5][random.random_range(0..3)], seed)
 }
 
-/// Calls each of the original's exported functions in turn, and notes all that can be seen.
+/// Calls each of the original's exported functions in turn, and notes all that can be seen, and the
+/// count of steps after each.
 fn observe(
     original: &Module,
     module: &Module,
     schedule: fn(usize) -> bool,
     mut meanwhile: impl FnMut(&mut Guest),
-) -> Vec<String> {
+) -> (Vec<String>, Vec<u64>) {
     let started = Guest::new(module, schedule).and_then(|mut guest| {
         if let Some(start) = continuation::start_function(&mut guest.store, guest.instance) {
             guest.finish(start, &[], &mut meanwhile)?;
@@ -126,9 +130,11 @@ fn observe(
     });
     let mut guest = match started {
         Ok(guest) => guest,
-        Err(error) => return vec![format!("no start: {:?}", error.downcast_ref::<Trap>())],
+        Err(error) => {
+            return (vec![format!("no start: {:?}", error.downcast_ref::<Trap>())], vec![]);
+        }
     };
-    let mut seen = Vec::new();
+    let (mut seen, mut steps) = (Vec::new(), Vec::new());
     for (n, export) in (1..).zip(original.exports()) {
         let Some(ty) = export.ty().func().cloned() else { continue };
         let arguments: Vec<_> = ty.params().map(|ty| value_of(&ty, n)).collect();
@@ -140,9 +146,11 @@ fn observe(
             Err(error) => format!("{}", error.downcast::<Trap>().unwrap()),
         });
         seen.extend(state(original, &mut guest));
+        let counter = StepCounter::of(&mut guest.store, guest.instance);
+        steps.extend(counter.map(|counter| counter.get(&mut guest.store)));
     }
     seen.append(&mut guest.store.data_mut().log);
-    seen
+    (seen, steps)
 }
 
 /// The exported globals, tables and memories, with functions called by their exported names.
