@@ -5,7 +5,7 @@
 //!   header   version: u8 │ start: u64, big-endian │ CRC-32      the first entry of a ledger
 //! ```
 //!
-//! These layouts are those of format level 1, and are frozen once Driftwood 0.3.0 is released.
+//! These layouts are those of format level 1, and have been frozen since Driftwood 0.3.0.
 
 use bytes::Bytes;
 use driftwood_protocol::envelope::{self, Unreadable};

@@ -1,4 +1,4 @@
-//! A program's state at format level 1, which Driftwood 0.3.0 writes. **Frozen once that is released.**
+//! A program's state at format level 1, which Driftwood 0.3.0 writes. **It is frozen.**
 //!
 //! The encoding is [postcard](https://postcard.jamesmunns.com/wire-format): fields in the order that
 //! they are declared, variants by their index, and integers wider than a byte as varints.
