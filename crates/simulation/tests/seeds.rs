@@ -249,15 +249,15 @@ fn an_executor_that_alone_fails_is_evicted_in_time_for_its_users() {
     // An idle log begins to wait up to 500 ms after the fault, and no user waits before it does.
     let trial = |seed| simulate_scenario(Scenario::Trial(Trial::CutFromJournal), seed);
     let mut prompt = 0;
-    for (seed, Report { violation, tally, .. }) in play(0..40, trial, |_| false) {
+    for (seed, Report { violation, tally, .. }) in play(0..80, trial, |_| false) {
         assert_eq!((violation, tally["evictions"]), (None, 1), "in seed {seed}");
         let (ms, idle_ms) = (tally["ms until eviction"], tally["ms until the log waits"]);
         println!("seed {seed}: its log waited from {idle_ms} ms, and it was evicted at {ms} ms");
         assert!((950..=1_125 + idle_ms.min(500)).contains(&ms), "in seed {seed}");
         prompt += usize::from(ms <= 1_125);
     }
-    // `idle_ms` is the executor's own word, so some must be in time without it.
-    assert!(prompt >= 5, "not even busy executors were evicted in time");
+    // `idle_ms` is the executor's own word, so a quarter must be in time without it.
+    assert!(prompt >= 20, "not even busy executors were evicted in time");
 }
 
 #[test]

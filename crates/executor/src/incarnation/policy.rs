@@ -261,6 +261,21 @@ mod tests {
     }
 
     #[test]
+    fn drafts_that_no_merge_shrinks_stop_before_they_fill_an_executor_that_had_memory_to_spare() {
+        let (mut policy, mut now) = (checkpointed(), seconds(10));
+        policy.set_memory(Memory { capacity_bytes: 1_000 << 20, used_bytes: 100 << 20 }, 100 << 20);
+        policy.handle_storing(now, 0);
+        let drafts = (0..100).map_while(|_| {
+            policy.handle_chunk(now, 200);
+            (now, _) = policy.next(Standby::InSync, Some(Duration::MAX))?;
+            policy.handle_capture(now, Duration::ZERO);
+            policy.handle_draft(100 << 20);
+            Some(())
+        });
+        assert_eq!(drafts.count(), 5);
+    }
+
+    #[test]
     fn a_tail_inherited_from_earlier_incarnations_counts() {
         let limit = CheckpointLimits::default().sole_checkpoint;
         for (times, wait) in [(1, limit.gap), (OVERDUE, Duration::ZERO)] {

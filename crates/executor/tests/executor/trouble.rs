@@ -124,7 +124,9 @@ async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
     let (mut rig, mut user) = Rig::with_user().await;
     // No checkpoint is to spare the replay its computation.
     rig.objects.config_mut(|it| it.wait_put_per_call = 1_000 * MINUTE);
-    assert_eq!(rig.during(user.ask(b'c')).await, b'c');
+    for _ in 0..3 {
+        assert_eq!(rig.during(user.ask(b'c')).await, b'c');
+    }
     rig.release().await;
     // As in a failover, the replay begins before the program is assigned.
     rig.order(Order::Prepare(rig.program.clone()));
@@ -136,10 +138,17 @@ async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
     let mut history = History::default();
     history.open(Epoch(1), rig.boot, rig.vitals.durable);
     rig.order(Order::Assign(Assignment { spec: spec.into(), epoch: Epoch(1), history }));
-    rig.until_status(|status| matches!(status, Status::Running(_))).await;
+    // The replay does end, minutes later, and neither of these may wait for that.
+    let is_settled =
+        |it: &Report| matches!(it, Report::Status(_, Status::Running(_) | Status::Ended(..)));
+    let first = rig.until(is_settled).await;
+    let is_neighbour =
+        matches!(first, Report::Status(it, Status::Running(_)) if it.program != PROGRAM);
+    assert!(is_neighbour, "{first:?}");
 
     rig.order(Order::Stop(rig.program.incarnation()));
-    rig.until_status(|status| matches!(status, Status::Ended(_, Outcome::Stopped))).await;
+    let next = timeout(Duration::from_secs(10), rig.until(is_settled)).await;
+    assert!(matches!(next, Ok(Report::Status(_, Status::Ended(_, Outcome::Stopped)))), "{next:?}");
 }
 
 #[tokio::test(start_paused = true)]
