@@ -12,7 +12,8 @@ grown to a minute. And a connection that carries votes says nothing of whether i
 greeting of 9 KiB in each direction, so a node that loses large packets drops out of the election. In one run of each case, users waited 2 s after the healing, and
 7.5 s for the failover.
 
-**Test.** `a_node_without_a_quorum_dials_again_and_votes_only_where_large_packets_pass`, and with a whole cluster
-[`metadata_leader_that_loses_large_packets_makes_way.py`](../known-issues/fixed/metadata_leader_that_loses_large_packets_makes_way.py).
+**Test.** `a_node_without_a_quorum_dials_again_and_votes_only_where_large_packets_pass`.
+[`metadata_leader_that_loses_large_packets_makes_way.py`](../known-issues/fixed/metadata_leader_that_loses_large_packets_makes_way.py) shows that a whole cluster
+serves again after the second fault. It is no proof of this fix: it has also passed without it, only more slowly.
 
 **Cost.** 18 KiB for each connection between metadata nodes. One without a quorum logs its failed calls every 5 s, where it used to slow down to once a minute.
