@@ -25,6 +25,8 @@ import org.apache.zookeeper.common.ZKConfig;
 public final class SecureCnxnFactory extends NettyServerCnxnFactory {
     /** A connection must have shown its certificate by the time that this many more have come. */
     private static final int MAX_STRANGERS = 1024;
+    /** Other threads close connections, and a flood could outrun them. Accepting waits for this many. */
+    private static final int MAX_CLOSING = 64;
 
     public SecureCnxnFactory() throws ReflectiveOperationException {
         ((ServerBootstrap) field("bootstrap").get(this)).handler(new Strangers());
@@ -41,6 +43,7 @@ public final class SecureCnxnFactory extends NettyServerCnxnFactory {
     @ChannelHandler.Sharable
     private static final class Strangers extends ChannelInboundHandlerAdapter {
         private final Queue<Channel> latest = new ArrayDeque<>();
+        private int closing;
 
         @Override
         public synchronized void channelRead(ChannelHandlerContext context, Object accepted) {
@@ -50,9 +53,16 @@ public final class SecureCnxnFactory extends NettyServerCnxnFactory {
                 Channel oldest = latest.remove();
                 SslHandler tls = oldest.pipeline().get(SslHandler.class);
                 if (tls == null || !tls.handshakeFuture().isSuccess()) {
+                    countClosing(context.channel(), 1);
+                    oldest.closeFuture().addListener(closed -> countClosing(context.channel(), -1));
                     oldest.close();
                 }
             }
+        }
+
+        private synchronized void countClosing(Channel listener, int change) {
+            closing += change;
+            listener.config().setAutoRead(closing < MAX_CLOSING);
         }
     }
 

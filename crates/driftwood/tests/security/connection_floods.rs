@@ -1,5 +1,6 @@
 //! Floods of connections that send a few bytes and never authenticate.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
@@ -105,6 +106,26 @@ fn a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_man
     })?;
     load.wait_until_served()?;
     load.finish().map(drop)
+}
+
+#[test]
+fn a_metadata_node_accepts_strangers_no_faster_than_it_drops_them() -> Result<()> {
+    let cluster = cluster().replicated(true).executors(1).up()?;
+    for node in file_of(&cluster)?.with_role(Role::Metadata) {
+        let (mut sockets, mut most) = (VecDeque::new(), 0);
+        for count in 0..3 * CONNECTIONS {
+            let mut socket = TcpStream::connect(node.address(0))?;
+            _ = socket.write_all(&[0x16, 3, 1, 0x3f, 0]);
+            sockets.push_front(socket);
+            sockets.truncate(CONNECTIONS);
+            if count % 100 == 99 {
+                most = most.max(descriptors(node)?);
+            }
+        }
+        // A JVM also has its jars open.
+        assert!(most <= DESCRIPTORS_MAX + 300, "{} held {most} descriptors", node.name);
+    }
+    wait::until("a write", || Ok(cluster.cli(&["secret", "set", "KEY", "value"]).is_ok()))
 }
 
 /// Begins a TLS record of 16 KB, and sends it too slowly ever to finish. It calls again if it is cut off.
