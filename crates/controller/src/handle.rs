@@ -5,7 +5,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cluster::Cluster;
 use crate::view::{AppView, Event, Inspection, KeysView, NodeView, ProgramView, SecretView};
-use crate::view::{Refusal, RefusalKind, StatusView};
+use crate::view::{Refusal, StatusView};
 use crate::{Answer, Command};
 
 /// Who leads, as far as this controller knows.
@@ -134,7 +134,7 @@ impl Handle {
     }
 
     async fn call<T>(&self, call: impl FnOnce(oneshot::Sender<T>) -> Call) -> Result<T, Refusal> {
-        let lost = || RefusalKind::Unavailable.because("this controller does not lead any more");
+        let lost = || Refusal::leader_lost("it does not lead any more");
         let Leadership::Leading(calls) = self.leadership.borrow().clone() else {
             return Err(lost());
         };

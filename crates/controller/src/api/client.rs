@@ -32,6 +32,8 @@ use crate::view::{Fork, Forked, Refusal, Retry, Start, StatusView, StreamView, U
 const ABSENT_FOR_MAX: Duration = Duration::from_secs(3);
 const UNAVAILABLE_FOR_MAX: Duration = Duration::from_secs(30);
 const PENDING_FOR_MAX: Duration = Duration::from_secs(300);
+/// Longer than a controller waits for an election. So a call that lasted this long had a leader.
+const HELD_FOR_MIN: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const HEALTH_CHECK_EVERY: Duration = Duration::from_millis(500);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -355,7 +357,10 @@ impl Client {
         loop {
             let api = &self.apis[turn % self.apis.len()];
             let request = self.request(&method, api, path, body.clone())?;
-            let refusal = match self.exchange_while_alive(api, request).await {
+            let sent_at = Instant::now();
+            let answer = self.exchange_while_alive(api, request).await;
+            let was_cut_off = answer.as_ref().is_err_and(|broken| broken.is_in_doubt);
+            let refusal = match answer {
                 Ok(response) if response.status().is_success() => return Ok(response),
                 Ok(response) => match refusal_in(&response) {
                     // An earlier attempt did the deleting.
@@ -383,6 +388,13 @@ impl Client {
                         )
                 }
             };
+            // The time for which a leader worked on the call was no outage.
+            if (was_cut_off || refusal.is_leader_lost())
+                && sent_at.elapsed() > HELD_FOR_MIN
+                && began_at.elapsed() < PENDING_FOR_MAX
+            {
+                failing_since = None;
+            }
             let may_go_on = match refusal.kind {
                 Pending => {
                     failing_since = None;

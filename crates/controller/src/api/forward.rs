@@ -54,8 +54,7 @@ pub(super) async fn to_leader(
                     _ = leadership.changed() => Broken { is_in_doubt: true, why: "it was replaced".into() },
                 };
                 if broken.is_in_doubt && head.method != Method::GET {
-                    let error = format!("the leader did not answer: {}", broken.why);
-                    return Err(RefusalKind::Unavailable.because(error));
+                    return Err(Refusal::leader_lost(&broken.why));
                 }
             }
             _ => {}

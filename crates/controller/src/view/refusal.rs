@@ -3,6 +3,8 @@
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
+const LEADER_LOST: &str = "the leader did not answer: ";
+
 /// Why a request was not carried out: the body of every error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{error}{}", help.iter().map(|help| format!("\nhelp: {help}")).collect::<String>())]
@@ -61,6 +63,15 @@ impl Refusal {
         RefusalKind::NotFound.because(format!(
             "`{name}` was removed meanwhile, and that is now another program's name"
         ))
+    }
+
+    /// For a call whose leader died or was deposed before it could answer.
+    pub(crate) fn leader_lost(why: &str) -> Self {
+        RefusalKind::Unavailable.because(format!("{LEADER_LOST}{why}"))
+    }
+
+    pub(crate) fn is_leader_lost(&self) -> bool {
+        self.error.starts_with(LEADER_LOST)
     }
 
     /// Adds advice.

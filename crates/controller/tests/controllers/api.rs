@@ -1,12 +1,17 @@
 //! Over real HTTP.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
+use axum::body::Body;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
 use bytes::Bytes;
 use driftwood_controller::api::{self, Access, Client, Compiler, StoreHealth, Upload, router};
-use driftwood_controller::view::{ProgramState, RefusalKind, Start, Upgrade};
+use driftwood_controller::view::{ProgramState, Refusal, RefusalKind, Start, Upgrade};
 use driftwood_metadata::Metadata;
 use driftwood_net::{Network, Tcp};
 use driftwood_protocol::control::{Binding, Secret};
@@ -17,6 +22,7 @@ use futures::{FutureExt, TryFutureExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 
 use crate::rig::{Rig, Running, until};
 
@@ -246,4 +252,38 @@ async fn a_command_that_arrives_late_leaves_the_next_program_of_that_name_alone(
         assert!(refusal.error.contains("another program's name"), "{refusal:?}");
         assert_eq!(direct.programs().await.unwrap(), [successor]);
     }
+}
+
+/// One leader is lost at once, a second after long work, and the third answers.
+async fn lose_two_leaders(loss: fn() -> Response) -> Result<(), Refusal> {
+    let calls = Arc::new(AtomicUsize::new(0));
+    let answer = move || async move {
+        match calls.fetch_add(1, Relaxed) {
+            0 => loss(),
+            1 => {
+                sleep(Duration::from_secs(30)).await;
+                loss()
+            }
+            _ => ().into_response(),
+        }
+    };
+    let router = axum::Router::new().route("/v1/format/raise", post(answer));
+    let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
+    let url = format!("http://127.0.0.1:{}", listener.port());
+    tokio::spawn(api::serve(listener, router, Access::token(Secret("token".into()))));
+    client(&[&url]).raise_format().await
+}
+
+#[tokio::test]
+async fn a_long_call_outlives_two_leaders_that_are_lost_far_apart() {
+    let told = || {
+        RefusalKind::Unavailable
+            .because("the leader did not answer: it was replaced")
+            .into_response()
+    };
+    let cut_off = || {
+        let body = futures::stream::iter([Err::<Bytes, _>(io::Error::other("killed"))]);
+        Body::from_stream(body).into_response()
+    };
+    tokio::try_join!(lose_two_leaders(told), lose_two_leaders(cut_off)).unwrap();
 }
