@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftwood::cluster_file::{Node, Role};
 use driftwood_lab::{Load, Workload, wait};
+use rustix::net::sockopt::set_socket_linger;
 
 use crate::{cluster, file_of};
 
@@ -19,6 +20,13 @@ const CONNECTIONS: usize = 3000;
 const DESCRIPTORS_MAX: usize = 1024 + 200;
 /// How long an unauthenticated connection may stay if nothing evicts it sooner.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It is reset when it is dropped. Else thousands of them would keep other tests from their ports for a minute.
+fn connect(address: &str) -> Result<TcpStream> {
+    let socket = TcpStream::connect(address)?;
+    set_socket_linger(&socket, Some(Duration::ZERO))?;
+    Ok(socket)
+}
 
 fn descriptors(node: &Node) -> Result<usize> {
     Ok(fs::read_dir(format!("/proc/{}/fd", node.pid))?.count())
@@ -34,7 +42,7 @@ fn flood(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
         let began = Instant::now();
         let (mut sockets, mut most) = (Vec::new(), 0);
         for count in 0..CONNECTIONS {
-            let mut socket = TcpStream::connect(node.address(port))?;
+            let mut socket = connect(&node.address(port))?;
             _ = socket.write_all(opening);
             sockets.push(socket);
             if count % 100 == 99 {
@@ -83,7 +91,7 @@ fn a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_man
     for role in [Role::Journal, Role::Store] {
         let address = file.with_role(role).next().expect("there are three").address(0);
         let start_frame = |sent_bytes| {
-            let mut socket = TcpStream::connect(&address)?;
+            let mut socket = connect(&address)?;
             _ = socket
                 .write_all(&[&1_000_000_u32.to_be_bytes()[..], &vec![0; sent_bytes]].concat());
             anyhow::Ok(socket)
@@ -99,7 +107,7 @@ fn a_bookie_hangs_up_on_large_frames_from_strangers_and_on_the_oldest_of_too_man
     let address = file.with_role(Role::Metadata).next().expect("there are three").address(0);
     wait::until("a metadata node to make room", || {
         let began = std::time::Instant::now();
-        let sockets = (0..1_100).map(|_| TcpStream::connect(&address));
+        let sockets = (0..1_100).map(|_| connect(&address));
         let sockets = sockets.collect::<Result<Vec<_>, _>>()?;
         wait::until("the oldest to be dropped", || is_closed(&sockets[0]))?;
         Ok(began.elapsed().as_secs() < 10)
@@ -114,7 +122,7 @@ fn a_metadata_node_accepts_strangers_no_faster_than_it_drops_them() -> Result<()
     for node in file_of(&cluster)?.with_role(Role::Metadata) {
         let (mut sockets, mut most) = (VecDeque::new(), 0);
         for count in 0..3 * CONNECTIONS {
-            let mut socket = TcpStream::connect(node.address(0))?;
+            let mut socket = connect(&node.address(0))?;
             _ = socket.write_all(&[0x16, 3, 1, 0x3f, 0]);
             sockets.push_front(socket);
             sockets.truncate(CONNECTIONS);
