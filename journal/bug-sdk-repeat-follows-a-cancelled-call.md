@@ -11,5 +11,28 @@ When that one timed out, its repeat went out under a second key. If the first ha
 
 **Cost.** A checkpoint has one more fate. A call that backs off from a 429 gets the 502 if the stream of an identical call breaks just then.
 
-**What is left** is a known issue. A try whose answer the guest was reading when it hung up still ranks last, since that is how SDKs end every stream. If it is repeated, and an identical call was cancelled before, it takes that call's place.
-Nothing in a request tells this from two identical calls at once, of which one backs off, and refusing both would fail ordinary parallel calls. Either way, the server carries out no more calls than the program has made.
+## After an answer that had begun
+
+A try whose answer had begun still ranked last, since SDKs end every stream by hanging up. If its timeout won the race with that answer, as after a stall, its repeat took the place of a like call
+that had been cancelled at any time before.
+
+**Fix.** An answer of which the guest has read nothing counts as a failure. And each try is dated by the guest's own clock. These SDKs back off for 8 s at most, or for what `Retry-After` says. If a like try was made
+or ended over 10 s later than that, the repeat may be its, and gets the 502.
+
+**Tests.** `a_repeat_after_an_unread_answer_takes_no_cancelled_calls_place`, `a_repeat_after_a_whole_answer_takes_the_place_of_no_call_whose_own_is_overdue` and `a_call_that_backs_off_while_a_like_one_is_answered_is_repeated`.
+
+**Cost.** Two more fields for each try in a checkpoint. A call whose backoff a stall stretches beyond 10 s gets the 502, if an identical call is made or answered after that and before its repeat.
+
+## What is left, and why no fix is possible
+
+It is a known issue when the two calls end within one backoff of each other. These two programs make the same host calls, with the same bytes, at the same times:
+
+| | One | The other |
+|---|---|---|
+| 0 s | Call A gets a 429, and is cancelled. | Call A gets a 429, and backs off. |
+| 0.1 s | An identical call B is answered, but its timeout wins. | An identical call B is answered. |
+| 0.5 s | B's repeat, which must not be a new effect. | A's repeat, which must be one. |
+
+Only the guest's heap knows which it is. A refusal would serve the first and break the [promise](../docs/programs.md#egress) to the second, which is what any program does that samples one prompt several times under a rate limit,
+with no fault at all. Likewise, a repeat cannot say which of two like calls that were given up together it belongs to. In every case the server carries out no more calls than the program has made.
+A program that gives each call an `Idempotency-Key` of its own is not affected, since no two of its calls are alike.

@@ -129,6 +129,7 @@ impl Host {
     pub fn finish_call(&mut self) {
         self.wait.since = None;
         self.memory_limit.finish_call();
+        self.net.handle_call(self.clock.now());
     }
 
     pub fn args(&self) -> Vec<String> {
@@ -220,6 +221,7 @@ impl Host {
 
     /// Sends all of `bytes`, past the socket's room if need be. The caller bounds by how much.
     pub fn send_whole(&mut self, socket: SocketId, bytes: &[u8]) -> Result<(), Error> {
+        self.net.handle_call(self.clock.now());
         self.net.write(socket, bytes, &self.grants)?;
         self.add_to_digest(xxh3_64(bytes));
         Ok(())

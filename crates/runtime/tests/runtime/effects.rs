@@ -1,5 +1,7 @@
 //! HTTP requests as effects.
 
+use std::time::Duration;
+
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Frame, Serial, StreamId};
 use driftwood_runtime::Input;
@@ -403,13 +405,68 @@ fn a_repeat_follows_its_own_try_and_not_that_of_a_like_call_that_was_cancelled_b
 }
 
 #[test]
-fn expected_failure_a_repeat_after_a_whole_answer_takes_no_cancelled_calls_place() {
-    let mut guest = ScriptedGuest::new();
-    time_out(&mut guest, "model:80", &sdk_try(0, "pay"));
-    let fd = ask(&mut guest, "model:80", &sdk_try(0, "pay"));
-    answer(&mut guest, egress(ANCHOR, 2));
+fn a_repeat_after_an_unread_answer_takes_no_cancelled_calls_place() {
+    under_every_disruption(|guest| {
+        time_out(guest, "model:80", &sdk_try(0, "pay"));
+        let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
+        answer(guest, egress(ANCHOR, 2));
+        guest.close(fd);
+        let fd = ask(guest, "model:80", &sdk_try(1, "pay"));
+        assert_error(guest.read(fd), "502");
+    });
+}
+
+/// A first try fails after a minute: with a 429 that has these headers, or else unanswered. The guest
+/// reads the answer to a like call `seconds` later, and then repeats one of the two.
+fn repeat_after_a_like_call(guest: &mut ScriptedGuest, busy: Option<&str>, seconds: u64) -> u64 {
+    let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
+    guest.world.advance(Duration::from_secs(60));
+    if let Some(headers) = busy {
+        let busy = format!("HTTP/1.1 429 Too Many Requests\r\n{headers}Content-Length: 0\r\n\r\n");
+        guest.peer(egress(ANCHOR, 1)).sender.write(busy.as_bytes());
+        guest.peer(egress(ANCHOR, 1)).sender.end(Ending::Clean);
+        guest.run_until_idle();
+    }
     guest.close(fd);
-    ask(&mut guest, "model:80", &sdk_try(1, "pay"));
+    let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
+    guest.world.advance(Duration::from_secs(seconds));
+    answer(guest, egress(ANCHOR, 2));
+    assert_eq!(guest.read(fd), Ok(ANSWER.into()));
+    guest.close(fd);
+    ask(guest, "model:80", &sdk_try(1, "pay"))
+}
+
+#[test]
+fn a_repeat_after_a_whole_answer_takes_the_place_of_no_call_whose_own_is_overdue() {
+    for (busy, seconds) in [(None, 11), (Some(""), 11), (Some("Retry-After: 30\r\n"), 41)] {
+        under_every_disruption(|guest| {
+            let fd = repeat_after_a_like_call(guest, busy, seconds);
+            assert_error(guest.read(fd), "502");
+            assert_eq!(guest.peers.len(), 2);
+        });
+    }
+}
+
+#[test]
+fn a_call_that_backs_off_while_a_like_one_is_answered_is_repeated() {
+    for (headers, seconds) in [
+        ("", 9),
+        ("Retry-After: 30\r\n", 39),
+        ("Retry-After-Ms: 30000\r\n", 39),
+        ("Retry-After: Fri, 31 Dec 1999 23:59:59 GMT\r\n", 69),
+    ] {
+        let mut guest = ScriptedGuest::new();
+        repeat_after_a_like_call(&mut guest, Some(headers), seconds);
+        assert_eq!(effect(&mut guest, egress(ANCHOR, 3)).0, "uid-3");
+    }
+}
+
+/// If the 429's call was cancelled, this repeat is the other's. The host sees the same as in the
+/// test above, where it must go out.
+#[test]
+fn expected_failure_a_repeat_takes_no_place_of_a_call_that_was_cancelled_seconds_before() {
+    let mut guest = ScriptedGuest::new();
+    repeat_after_a_like_call(&mut guest, Some(""), 9);
     assert_eq!(guest.peers.len(), 3, "it is fixed: make this an ordinary test");
     let key = effect(&mut guest, egress(ANCHOR, 3)).0;
     // Unlike `eprintln!`, this is shown for a test that passes.

@@ -26,6 +26,8 @@ pub(crate) struct EffectKeys {
 pub(crate) struct Remembered {
     pub of: Try,
     pub fate: Fate,
+    pub seen_at: Option<u64>,
+    pub retry_after_s: u32,
 }
 
 #[derive(Serialize, Deserialize)]

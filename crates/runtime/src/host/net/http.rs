@@ -18,7 +18,7 @@ use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
 use crate::format::{Malformed, convert, stored};
-use crate::host::{Error, Grants};
+use crate::host::{Error, Grants, Instant};
 
 /// What a waiting request costs beyond its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
@@ -44,6 +44,10 @@ impl EffectKeys {
     pub fn fork(&mut self, uid: &str) {
         *self = Self { tries: std::mem::take(&mut self.tries), ..Self::new(uid) };
         self.tries.fork();
+    }
+
+    pub fn handle_call(&mut self, now: Instant) {
+        self.tries.handle_call(now);
     }
 }
 
@@ -243,7 +247,9 @@ impl Connection {
 
     /// Cancels the answer, and the requests behind it. One that is on its way is still delivered.
     pub fn abandon(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
-        let mut fate = Fate::Taken;
+        let is_unread = |stream| streams.get(stream).is_unread();
+        let mut fate =
+            if self.stream().is_some_and(is_unread) { Fate::Interrupted } else { Fate::Taken };
         match std::mem::replace(&mut self.answer, Answer::Idle) {
             Answer::Awaited(Effect { request, key, stream, sends }) => {
                 let is_unanswered = self.sdk_try.is_some() && !streams.get(stream).has_received();

@@ -162,6 +162,11 @@ impl Net {
         }
     }
 
+    /// The guest makes a host call.
+    pub(super) fn handle_call(&mut self, now: super::Instant) {
+        self.keys.handle_call(now);
+    }
+
     pub(super) fn has_connection(&self) -> bool {
         self.streams.has_connection()
     }

@@ -13,10 +13,15 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::streams::Key;
 use crate::format::{convert, stored};
+use crate::host::Instant;
 
 const COUNT_HEADER: &str = "x-stainless-retry-count";
 /// All the requests that can fail together, and as many again while the SDK backs off.
 const REMEMBERED_MAX: usize = 512;
+/// These SDKs back off for 8 s at most, unless the server asks for longer.
+const BACKOFF_MAX_S: u64 = 10;
+/// Stands for a `Retry-After` that is no whole number, such as a date.
+const RETRY_AFTER_UNKNOWN_S: u32 = 60;
 
 /// One request that an SDK has made for a call.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +57,17 @@ pub(super) struct Abandoned {
 struct Remembered {
     of: Try,
     fate: Fate,
+    /// When the guest could first know of that fate. Nothing until it has made a host call since.
+    seen_at: Option<Instant>,
+    retry_after_s: u32,
+}
+
+impl Remembered {
+    /// Whether its repeat should have come before `instant`, so that it may have been cancelled.
+    fn is_overdue_at(&self, instant: Instant) -> bool {
+        let wait_ns = (BACKOFF_MAX_S + u64::from(self.retry_after_s)) * 1_000_000_000;
+        self.seen_at.is_some_and(|seen_at| instant.saturating_sub(seen_at) > wait_ns)
+    }
 }
 
 /// A program's latest tries, in the order in which they last changed.
@@ -62,7 +78,7 @@ impl Try {
     /// Nothing, unless `request` comes from such an SDK.
     pub fn of(request: &[u8], rule: &EgressRule) -> Option<Self> {
         let (head, length) = Request::parse(request).ok()??;
-        let count = count_in(&head.headers)?;
+        let count = number_in(&head.headers, COUNT_HEADER)?;
         let mut call = Xxh3::new();
         // Other headers may differ between tries: the time that is left, a trace, a fresh token.
         let own_key = head.headers.values("idempotency-key").next().unwrap_or_default();
@@ -86,13 +102,18 @@ impl Try {
 impl Tries {
     /// The fate of the try that `repeat` follows. Calls with the same content are interchangeable, so
     /// it is enough that each failure lets one of them be repeated. The latest counts, since a call
-    /// that was cancelled leaves one behind for good.
+    /// that was cancelled leaves one behind for good. For the same reason a failure does not count
+    /// if it was overdue when a like try was taken, since the guest may have dropped that one's answer.
     pub fn take_earlier(&mut self, repeat: Try) -> Option<Fate> {
-        let rank = |Remembered { of, fate }: &Remembered| match fate {
-            _ if of.call != repeat.call || of.count >= repeat.count => None,
-            Fate::Declined => (of.count + 1 == repeat.count).then_some(1),
-            Fate::Abandoned(_) | Fate::Interrupted => Some(1),
+        let is_like = |it: &Remembered| it.of.call == repeat.call && it.of.count < repeat.count;
+        let taken = self.0.iter().filter(|it| is_like(it) && matches!(it.fate, Fate::Taken));
+        let taken_at = taken.filter_map(|it| it.seen_at).max();
+        let rank = |it: &Remembered| match it.fate {
+            _ if !is_like(it) => None,
             Fate::Taken => Some(0),
+            _ if taken_at.is_some_and(|taken_at| it.is_overdue_at(taken_at)) => None,
+            Fate::Declined => (it.of.count + 1 == repeat.count).then_some(1),
+            Fate::Abandoned(_) | Fate::Interrupted => Some(1),
         };
         let ranked = self.0.iter().enumerate().filter_map(|(at, it)| Some((rank(it)?, at)));
         let (_, at) = ranked.max()?;
@@ -106,7 +127,13 @@ impl Tries {
         if self.0.len() >= REMEMBERED_MAX {
             self.0.pop_front();
         }
-        self.0.push_back(Remembered { of, fate });
+        self.0.push_back(Remembered { of, fate, seen_at: None, retry_after_s: 0 });
+    }
+
+    /// The guest is running. While it is blocked its clock stands still, and so cannot date an answer.
+    pub fn handle_call(&mut self, now: Instant) {
+        let unseen = self.0.iter_mut().rev().take_while(|it| it.seen_at.is_none());
+        unseen.for_each(|it| it.seen_at = Some(now));
     }
 
     /// Replaces the fate of a try that was added as taken.
@@ -122,8 +149,8 @@ impl Tries {
         match head.status {
             ..300 => return true,
             _ if advises("false") => return true,
-            408 | 409 | 429 | 500.. => self.settle(of, Fate::Declined),
-            _ if advises("true") => self.settle(of, Fate::Declined),
+            408 | 409 | 429 | 500.. => self.decline(of, &head.headers),
+            _ if advises("true") => self.decline(of, &head.headers),
             // No repeat is to be expected, so nothing may be left that would let another call's pass.
             _ => self.forget(of),
         }
@@ -139,6 +166,16 @@ impl Tries {
         }
     }
 
+    fn decline(&mut self, of: Try, headers: &Headers) {
+        let asked = [("retry-after", 1), ("retry-after-ms", 1000)].map(|(name, per_second)| {
+            let number = number_in(headers, name).map(|it| it / per_second);
+            headers.contains(name).then(|| number.unwrap_or(RETRY_AFTER_UNKNOWN_S))
+        });
+        self.settle(of, Fate::Declined);
+        let declined = self.0.back_mut().expect("it has just been added");
+        declined.retry_after_s = asked.into_iter().flatten().max().unwrap_or(0);
+    }
+
     fn forget(&mut self, of: Try) {
         let at = self.0.iter().rposition(|it| it.of == of && matches!(it.fate, Fate::Taken));
         at.into_iter().for_each(|at| _ = self.0.remove(at));
@@ -147,7 +184,7 @@ impl Tries {
 
 impl Abandoned {
     pub fn new(request: &[u8], key: String, stream: Key, sends: u8) -> Option<Box<Self>> {
-        let count = count_in(&Request::parse(request).ok()??.0.headers)?;
+        let count = number_in(&Request::parse(request).ok()??.0.headers, COUNT_HEADER)?;
         Some(Box::new(Self { key, stream, sends, count, digest: xxh3_64(request) }))
     }
 
@@ -164,8 +201,8 @@ impl Abandoned {
     }
 }
 
-fn count_in(headers: &Headers) -> Option<u32> {
-    str::from_utf8(headers.values(COUNT_HEADER).next()?).ok()?.parse().ok()
+fn number_in(headers: &Headers, name: &str) -> Option<u32> {
+    str::from_utf8(headers.values(name).next()?).ok()?.parse().ok()
 }
 
 /// What the lines between the parts of a multipart body begin with.
@@ -178,5 +215,5 @@ fn form_delimiter(headers: &Headers) -> Option<Vec<u8>> {
 convert!(struct Try as stored::Try { call, count });
 convert!(enum Fate as stored::Fate { Declined, Abandoned(effect), Taken, Interrupted });
 convert!(struct Abandoned as stored::Abandoned { key, stream, sends, count, digest });
-convert!(struct Remembered as stored::Remembered { of, fate });
+convert!(struct Remembered as stored::Remembered { of, fate, seen_at, retry_after_s });
 convert!(struct Tries(Vec<stored::Remembered>));

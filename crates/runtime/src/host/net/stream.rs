@@ -68,6 +68,12 @@ impl Stream {
         self.receiver.progress().offset.0 > u64::from(self.receiver.ending().is_some())
     }
 
+    /// Whether nothing has been consumed of what it has received.
+    pub fn is_unread(&self) -> bool {
+        let end = u64::from(self.receiver.ending().is_some());
+        self.receiver.progress().offset.0 == self.receiver.unread().len() as u64 + end
+    }
+
     /// Whether it is an effect that may be sent again, and whose answer is wanted but has not begun.
     pub fn is_repeatable(&self) -> bool {
         let Some(Opening::Effect { rule, .. }) = self.opening.as_deref() else { return false };
