@@ -57,6 +57,11 @@ impl Budget {
         Self::new(limit.saturating_sub(3 * idle_connections_max(limit)), 0..=usize::MAX)
     }
 
+    /// For dialling once users have taken all of a share of those.
+    pub fn of_spare_descriptors(limit: usize) -> Self {
+        Self::new(idle_connections_max(limit), 0..=usize::MAX)
+    }
+
     /// What is left of `program`'s share.
     pub fn room(&self, program: ProgramId, app: &str) -> usize {
         let holder = self.programs.get(&program);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_protocol::ProgramId;
+use driftwood_protocol::{ProgramId, Serial};
 use serde::{Deserialize, Serialize};
 
 use super::links::Admission;
@@ -57,6 +57,9 @@ impl Switchboard {
             }
             if !stream.hung_up {
                 self.descriptors.hold(stream.program, &program.app, 1);
+                if let Serial::Egress(_) = stream.serial {
+                    self.dialled.hold(stream.program, &program.app, 1);
+                }
             }
             if stream.charged_bytes > 0 {
                 self.requests.hold(stream.program, &program.app, stream.charged_bytes);

@@ -112,15 +112,18 @@ pub struct Switchboard {
     buffers: Budget,
     /// One for each stream that has not hung up.
     descriptors: Budget,
+    /// Those of them that were dialled. Room in either will do, so that users get no effect refused.
+    dialled: Budget,
 }
 
 impl Switchboard {
     /// Its programs share `request_bytes` for their requests, and as much for their streams' buffers.
     pub fn new(request_bytes: usize, descriptors: usize) -> Self {
         let [requests, buffers] = [request_bytes; 2].map(Budget::of_memory);
+        let dialled = Budget::of_spare_descriptors(descriptors);
         let descriptors = Budget::of_descriptors(descriptors);
         let (links, programs, streams, phase, sockets) = Default::default();
-        Self { links, programs, streams, phase, sockets, requests, buffers, descriptors }
+        Self { links, programs, streams, phase, sockets, requests, buffers, descriptors, dialled }
     }
 }
 
@@ -330,7 +333,8 @@ impl Switchboard {
         } else if self.phase == Phase::Closed {
             Some(Failure::AnchorLost)
         } else {
-            let has_room = self.descriptors.room(id, &program.app) > 0;
+            let budgets = [&self.descriptors, &self.dialled];
+            let has_room = budgets.iter().any(|it| it.room(id, &program.app) > 0);
             (program.dials >= STREAMS_PER_PROGRAM_MAX || !has_room).then_some(Failure::Unreachable)
         };
         program.used.egress = program.used.egress.max(number);
@@ -439,7 +443,11 @@ impl Switchboard {
     pub fn hang_up(&mut self, slot: Slot) {
         self.charge(slot, 0);
         self.sockets -= 1;
-        self.descriptors.give_back(self.streams[slot.0].program, 1);
+        let Stream { program, serial, .. } = self.streams[slot.0];
+        self.descriptors.give_back(program, 1);
+        if let Serial::Egress(_) = serial {
+            self.dialled.give_back(program, 1);
+        }
         self.with(slot, |stream| {
             stream.hang_up();
             if !stream.is_announced() {
@@ -459,6 +467,9 @@ impl Switchboard {
         *program.stream_count(serial) += 1;
         self.sockets += 1;
         self.descriptors.hold(id, &program.app, 1);
+        if let Serial::Egress(_) = serial {
+            self.dialled.hold(id, &program.app, 1);
+        }
         slot
     }
 

@@ -543,3 +543,30 @@ fn an_app_with_very_many_programs_leaves_descriptors_for_the_others_even_after_a
     taken.into_iter().for_each(|slot| board.hang_up(slot));
     assert_eq!(take(&mut board, DESCRIPTORS, 3).len(), 2);
 }
+
+#[test]
+fn users_who_take_all_of_a_programs_descriptors_leave_it_some_to_dial_with() {
+    let linked = |mut board: Switchboard| {
+        board.allow(&[Boot(1)]);
+        assert!(board.open_link(A, Boot(1)));
+        attach(&mut board, A, 1, Holdings::default());
+        board
+    };
+    let dial = |board: &mut Switchboard, number| {
+        let rule = driftwood_protocol::EgressRule::new("tcp://db:1".parse().unwrap());
+        let open = Frame::Open(Box::new(Opening::Raw(rule)));
+        let open = ToAnchor::Frame(PROGRAM, Serial::Egress(number), open);
+        board.handle_message(A, open).map(|it| it.slot)
+    };
+    let mut board = linked(Switchboard::new(1 << 30, 4096));
+    let users = Vec::from_iter(std::iter::from_fn(|| board.admit(PROGRAM).ok()));
+    let dials = Vec::from_iter((1..1000).filter_map(|number| dial(&mut board, number)));
+    assert!((64..128).contains(&dials.len()), "{}", dials.len());
+
+    let mut successor = Switchboard::new(1 << 30, 4096);
+    assert!(successor.load(board.save(), [&users[..], &dials].concat()));
+    let mut board = linked(successor);
+    assert!(dial(&mut board, 1000).is_none());
+    board.hang_up(dials[0]);
+    assert!(dial(&mut board, 1001).is_some());
+}
