@@ -6,7 +6,7 @@
 
 **Fix.** An executor reports that its links to an anchor flap, once three in a row have broken within 5 s (`executor/src/flapping.rs`). If another executor's link has lasted for 10 s, it
 counts as lacking that anchor: its programs move, and `status` names it. Replacements of an anchor break every link at once, and so move nothing. If all links flap for 15 s, `status` names the anchor.
-That is no evidence of its death, and effects do not leave it, since such links may still carry everything.
+That is no evidence of its death, since such links may still carry everything. Effects [leave it for a better one](bug-effects-stay-on-an-anchor-whose-links-keep-breaking.md).
 
 **Tests.** `links_flap_from_the_third_that_breaks_early_until_one_lasts` and `links_that_keep_breaking_are_reported_and_worked_around_but_kill_no_anchor`.
 

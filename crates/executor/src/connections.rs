@@ -88,15 +88,26 @@ impl Connections {
         if let Some(connection) = self.all.get_mut(&anchor) {
             let link = self.links.current(anchor).map(|(id, _)| id);
             connection.flapping.handle_change(now, is_open);
-            connection.anchor = Anchor { link, is_away: false, ..connection.anchor };
+            connection.anchor = Anchor { link, ..connection.anchor };
             (connection.since, connection.missed_for) = (now, Duration::ZERO);
         }
+        self.find_away(now);
     }
 
-    pub fn handle_tick(&mut self, tick: Duration) {
+    pub fn handle_tick(&mut self, now: Duration, tick: Duration) {
         for connection in self.all.values_mut().filter(|it| it.anchor.link.is_none()) {
             connection.missed_for += tick;
-            connection.anchor.is_away = connection.missed_for >= AWAY_AFTER;
+        }
+        self.find_away(now);
+    }
+
+    /// Links that keep breaking may still carry everything, so they are left only for a steady one.
+    fn find_away(&mut self, now: Duration) {
+        let has_better =
+            self.all.values().any(|it| it.flapping.is_steady(now) && !it.anchor.draining);
+        for it in self.all.values_mut() {
+            it.anchor.is_away =
+                it.missed_for >= AWAY_AFTER || has_better && it.flapping.is_hopeless(now);
         }
     }
 

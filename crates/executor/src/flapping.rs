@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::timeouts::LINK_STEADY_AFTER;
+use driftwood_protocol::timeouts::{AWAY_AFTER, LINK_STEADY_AFTER};
 
 /// Fewer short lives in a row may be chance, or an anchor that is being replaced.
 const SHORT_LIVES_MIN: u32 = 3;
@@ -16,11 +16,20 @@ pub struct Flapping {
     /// How many in a row have broken early, and when the first of them was made.
     short_lives: u32,
     began_at: Duration,
+    /// When the first was made of those that have broken since one lasted, however long the gaps.
+    failing_since: Option<Duration>,
+    has_failed_again: bool,
 }
 
 impl Flapping {
     /// A link has come or gone.
     pub fn handle_change(&mut self, now: Duration, is_open: bool) {
+        if self.is_open && self.has_settled(now) {
+            (self.failing_since, self.has_failed_again) = (None, false);
+        } else if self.is_open {
+            self.has_failed_again = self.failing_since.is_some();
+            self.failing_since.get_or_insert(self.changed_at);
+        }
         if self.has_settled(now) {
             self.short_lives = 0;
         } else if self.is_open {
@@ -35,6 +44,13 @@ impl Flapping {
     /// For how long no link has lasted, if they keep breaking.
     pub fn duration(&self, now: Duration) -> Option<Duration> {
         (self.short_lives >= SHORT_LIVES_MIN && !self.has_settled(now)).then(|| now - self.began_at)
+    }
+
+    /// Whether links have been made, and none has lasted, for as long as effects wait for one.
+    pub fn is_hopeless(&self, now: Duration) -> bool {
+        let has_lasted = self.is_open && self.has_settled(now);
+        let is_long = self.failing_since.is_some_and(|since| now >= since + AWAY_AFTER);
+        self.has_failed_again && is_long && !has_lasted
     }
 
     /// It takes twice as long as to stop flapping, since executors make their links at different times.
@@ -77,5 +93,18 @@ mod tests {
         assert!(!flapping.is_steady(later) && flapping.is_steady(later + LINK_STEADY_AFTER));
         flapping.handle_change(later, false);
         assert_eq!(flapping.duration(later), None);
+    }
+
+    #[test]
+    fn short_links_are_hopeless_however_far_apart_until_one_lasts() {
+        let (mut flapping, secs) = (Flapping::default(), Duration::from_secs);
+        for (at, is_open) in [(0, true), (3, false), (12, true), (15, false)] {
+            flapping.handle_change(secs(at), is_open);
+            assert!(!flapping.is_hopeless(secs(at)));
+        }
+        flapping.handle_change(secs(24), true);
+        assert!(flapping.is_hopeless(secs(28)) && !flapping.is_hopeless(secs(29)));
+        flapping.handle_change(secs(29), false);
+        assert!(!flapping.is_hopeless(secs(60)));
     }
 }

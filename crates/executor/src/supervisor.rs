@@ -184,7 +184,7 @@ impl Supervisor {
         self.report(reports);
         self.ports.restorer.tails.expire();
         self.ports.restorer.drafts.expire();
-        self.connections.handle_tick(TICK);
+        self.connections.handle_tick(now, TICK);
         self.announce_anchors();
 
         vitals.unreachable = self.unreachable();

@@ -99,7 +99,7 @@ pub const KEEPALIVE: Duration = ms(1_000);
 pub const LINK_SILENCE_MAX: Duration = ms(3_000);
 /// A link that breaks sooner after it was made may have carried nothing.
 pub const LINK_STEADY_AFTER: Duration = ms(5_000);
-/// An executor that has then had no link for this long takes repeatable effects to another anchor.
+/// An executor that has then had no lasting link for this long takes repeatable effects to another anchor.
 pub const AWAY_AFTER: Duration = ms(17_000);
 /// How often an anchor sends its vitals, having no heartbeats.
 pub const ANCHOR_VITALS_EVERY: Duration = ms(100);

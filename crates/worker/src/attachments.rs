@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 
-use crate::{Anchors, LinkId};
+use crate::{Anchor, Anchors, LinkId};
 
 /// Long enough to hear that an anchor which has turned a stream away is draining, or dead.
 const RETELL_AFTER: Duration = Duration::from_secs(1);
@@ -98,7 +98,7 @@ impl Attachments {
     }
 
     fn is_good(&self, boot: Boot) -> bool {
-        self.anchors.get(&boot).is_some_and(|anchor| anchor.link.is_some() && !anchor.draining)
+        self.anchors.get(&boot).is_some_and(Anchor::is_good)
     }
 
     fn best_route(&self) -> Option<Boot> {
@@ -124,7 +124,6 @@ mod tests {
     use std::sync::atomic::{AtomicU64, Ordering};
 
     use super::*;
-    use crate::Anchor;
 
     const A: Boot = Boot(1);
     const B: Boot = Boot(2);

@@ -299,8 +299,15 @@ pub struct Anchor {
     pub link: Option<LinkId>,
     /// Whether new streams should go elsewhere.
     pub draining: bool,
-    /// Whether it has had no link for so long that effects should not wait for it.
+    /// Whether it has had no lasting link for so long that effects should not wait for it.
     pub is_away: bool,
+}
+
+impl Anchor {
+    /// Whether new streams may be opened through it.
+    pub fn is_good(&self) -> bool {
+        self.link.is_some() && !self.draining && !self.is_away
+    }
 }
 
 /// Every living anchor. One that is missing is dead for good.

@@ -56,7 +56,7 @@ impl Asleep {
     /// stream to open and there is somewhere to do so. Other changes can wait until it next wakes.
     pub fn is_affected_by(&self, anchors: &Anchors) -> bool {
         let has_gone = |anchor| anchors.get(&anchor).is_none_or(|it| it.is_away);
-        let has_route = anchors.values().any(|it| it.link.is_some() && !it.draining);
+        let has_route = anchors.values().any(|it| it.is_good());
         self.sleeper.anchors().any(has_gone) || self.sleeper.awaits_route() && has_route
     }
 

@@ -75,6 +75,8 @@ pub struct Cables {
     pub pipes: Arc<Pipes>,
     links: Mutex<JoinSet<io::Result<(u64, u64)>>>,
     is_cut: AtomicBool,
+    /// Each connection to this address passes its first milliseconds, and then nothing more.
+    pub stifled: Mutex<String>,
 }
 
 impl Cables {
@@ -101,7 +103,16 @@ impl Network for Cables {
             return Err(io::ErrorKind::HostUnreachable.into());
         }
         let ((near, mut far), mut socket) = (duplex(1 << 16), join(socket.reader, socket.writer));
-        self.links.lock().spawn(async move { copy_bidirectional(&mut far, &mut socket).await });
+        let is_stifled = *self.stifled.lock() == address;
+        self.links.lock().spawn(async move {
+            let mut copy = std::pin::pin!(copy_bidirectional(&mut far, &mut socket));
+            if is_stifled {
+                _ = tokio::time::timeout(Duration::from_millis(1), &mut copy).await;
+                tokio::time::sleep(Duration::from_secs(10)).await;
+                return Ok((0, 0));
+            }
+            copy.await
+        });
         Ok(Socket::new(near))
     }
 

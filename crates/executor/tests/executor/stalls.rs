@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Order, Report, Status};
-use driftwood_protocol::timeouts::STALLED_AFTER;
+use driftwood_protocol::timeouts::{STALL_MAX, STALLED_AFTER};
 use driftwood_runtime::{Engine, Files, prepare};
 use driftwood_worker::{Launcher, Processes};
 use tokio::time::timeout;
@@ -36,6 +36,21 @@ async fn a_wake_or_a_restore_that_stalls_says_what_it_waits_for_and_can_be_taken
     rig.objects.config_mut(|it| it.wait_get_per_call = Duration::ZERO);
     rig.assign();
     assert_eq!(rig.during(user.hear()).await, b'z');
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_effect_leaves_an_anchor_whose_links_keep_breaking_but_only_for_a_better_one() {
+    for has_other in [true, false] {
+        let (mut rig, mut user) = Rig::with_user().await;
+        user.ask(b'e').await;
+        let _unanswered = rig.server.accept().await.unwrap();
+        rig.stifle_links();
+        if has_other {
+            rig.start_anchor().await;
+        }
+        let second_attempt = timeout(STALL_MAX, rig.server.accept()).await;
+        assert_eq!(second_attempt.is_ok(), has_other);
+    }
 }
 
 #[tokio::test(start_paused = true)]
