@@ -1,7 +1,7 @@
 //! New connections to upstream servers, and idle ones that are used again.
 
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -20,6 +20,8 @@ use crate::wire::Wire;
 use crate::{Trust, outside};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// That time is counted in ticks, so a pause of the anchor itself takes no more of it than this.
+const TICK: Duration = Duration::from_secs(1);
 
 pub struct Upstreams {
     network: Arc<dyn Network>,
@@ -127,10 +129,15 @@ async fn within<T>(
     time_left: &mut Duration,
     step: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    let began_at = Instant::now();
-    let outcome = timeout(*time_left, step).await;
-    *time_left = time_left.saturating_sub(began_at.elapsed());
-    outcome?
+    let mut step = pin!(step);
+    loop {
+        let (began_at, tick) = (Instant::now(), TICK.min(*time_left));
+        let outcome = timeout(tick, &mut step).await;
+        *time_left -= tick.min(began_at.elapsed());
+        if outcome.is_ok() || time_left.is_zero() {
+            return outcome?;
+        }
+    }
 }
 
 /// Closes cleanly if that needs no waiting, to spare the server's log a reset.
@@ -204,6 +211,21 @@ mod tests {
         assert_eq!(dial(1, "noisy", "tcp://tool:80").await, Duration::ZERO);
         assert!(dial(1, "noisy", "tcp://model:80").await > CONNECT_TIMEOUT);
         assert!(flood(1, "noisy").await >= counts[0] - 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dial_times_out_for_a_silent_server_but_not_for_a_pause_of_the_anchor() {
+        let (mut time_left, began_at) = (CONNECT_TIMEOUT, Instant::now());
+        let error = within::<()>(&mut time_left, std::future::pending()).await.unwrap_err();
+        assert_eq!((error.kind(), began_at.elapsed()), (io::ErrorKind::TimedOut, CONNECT_TIMEOUT));
+
+        time_left = CONNECT_TIMEOUT;
+        let handshake = async {
+            tokio::time::advance(2 * CONNECT_TIMEOUT).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            Ok(())
+        };
+        within(&mut time_left, handshake).await.unwrap();
     }
 
     #[tokio::test]
