@@ -46,6 +46,15 @@ impl Auditor {
         findings
     }
 
+    /// Whether the disk works, and could take these layers without crowding out any that are needed.
+    pub async fn has_room_to_spare(&self, objects: &[Object]) -> bool {
+        let sizes = objects.iter().map(|object| match object {
+            Object::Layer(_, layer) if !self.cache.contains(&object.key()) => layer.bytes,
+            _ => 0,
+        });
+        !self.cache.hangs() && self.cache.has_room_to_spare(sizes.sum()).await
+    }
+
     async fn audit(
         &self,
         object: &Object,

@@ -348,12 +348,16 @@ impl Supervisor {
     fn audit(&mut self, subject: Subject, objects: Vec<Object>) {
         while self.audits.try_join_next().is_some() {}
         // Others may drop their files on this answer, and the store's copy must not then be the only one.
-        let is_in_memory = |id| self.slots.get(&id).is_some_and(|it| self.roster.is_running(it.id));
-        let keeps =
-            matches!(subject, Subject::Program(id) if self.pins.has_duty(id) && !is_in_memory(id));
+        let is_running = |id| self.slots.get(&id).is_some_and(|it| self.roster.is_running(it.id));
+        let (has_duty, is_in_memory) = match subject {
+            Subject::Program(id) => (self.pins.has_duty(id), is_running(id)),
+            Subject::Module(_) => (false, false),
+        };
         let restorer = self.ports.restorer.clone();
         self.audits.spawn(async move {
             let auditor = &restorer.layers.auditor;
+            // Memory is a copy of a kind, so sleepers and standbys have first call on the disk.
+            let keeps = has_duty && (!is_in_memory || auditor.has_room_to_spare(&objects).await);
             let findings = auditor.audit_all(objects, keeps, &restorer.modules).await;
             auditor.outbox.report(Report::Audited(subject, findings));
         });

@@ -75,9 +75,12 @@ fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_progr
     let base = || Ok(files(&cluster, &name)?.1.into_iter().next());
     let bad = wait::for_value("a checkpoint", wait::TIMEOUT, base)?;
     assert_eq!(corrupt(&bad)?, 1);
+    let flipped = fs::read(&bad)?;
 
     wait::until("it to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
-    wait::until("a new chain", || Ok(base()?.is_some_and(|base| base != bad)))?;
+    // If the scrub came by just before the damage, the owner has kept a copy to repair it from.
+    let is_repaired = || fs::read(&bad).is_ok_and(|now| now != flipped);
+    wait::until("a new chain", || Ok(base()?.is_some_and(|base| base != bad) || is_repaired()))?;
     wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
     replace_every_executor(&cluster)?;
     load.finish().map(drop)
