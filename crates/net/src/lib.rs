@@ -6,6 +6,7 @@
 
 mod channel;
 mod datagram;
+mod deadline;
 mod handshake;
 mod heartbeat;
 mod network;
@@ -19,6 +20,7 @@ mod uplink;
 
 pub use channel::{Encoding, Inbound, Outbound, channel};
 pub use datagram::{DatagramReceiver, DatagramSender};
+pub use deadline::within;
 pub use handshake::{format_mismatch, handshake};
 pub use network::{Listener, Network, SendQueue, Socket, Tcp};
 #[cfg(feature = "pipes")]

@@ -6,9 +6,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::{Listener, Socket};
+use crate::{Listener, Socket, within};
 
 const PENDING_MAX: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,8 +78,9 @@ where
         {
             oldest.abort();
         }
-        let handshake = timeout(HANDSHAKE_TIMEOUT, (self.authenticate)(socket));
-        self.by_age.push_back(self.handshakes.spawn(async { handshake.await.ok().flatten() }));
+        let (handshake, mut time_left) = ((self.authenticate)(socket), HANDSHAKE_TIMEOUT);
+        let in_time = async move { within(&mut time_left, handshake).await.ok().flatten() };
+        self.by_age.push_back(self.handshakes.spawn(in_time));
     }
 }
 

@@ -1,16 +1,16 @@
 //! New connections to upstream servers, and idle ones that are used again.
 
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use driftwood_net::Network;
+use driftwood_net::{Network, within};
 use driftwood_protocol::{EgressRule, ProgramId};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::local_ports::LocalPorts;
 use super::pool::Pool;
@@ -20,8 +20,6 @@ use crate::wire::Wire;
 use crate::{Trust, outside};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// That time is counted in ticks, so a pause of the anchor itself takes no more of it than this.
-const TICK: Duration = Duration::from_secs(1);
 
 pub struct Upstreams {
     network: Arc<dyn Network>,
@@ -58,7 +56,7 @@ impl Upstreams {
             false => self.connect(&authority, asker, &mut time_left).await?,
         };
         if to.scheme.is_encrypted() {
-            within(&mut time_left, self.trust.secure(&to.host, &mut wire)).await?;
+            within(&mut time_left, self.trust.secure(&to.host, &mut wire)).await??;
         }
         Ok(wire)
     }
@@ -70,7 +68,9 @@ impl Upstreams {
         time_left: &mut Duration,
     ) -> io::Result<Wire> {
         let mut outcome = Err(io::ErrorKind::NotFound.into());
-        for address in within(time_left, public::resolve(&self.resolver, authority, asker)).await? {
+        for address in
+            within(time_left, public::resolve(&self.resolver, authority, asker)).await??
+        {
             outcome = self.connect(&address.to_string(), asker, time_left).await;
             if outcome.is_ok() || time_left.is_zero() {
                 break;
@@ -86,7 +86,7 @@ impl Upstreams {
         time_left: &mut Duration,
     ) -> io::Result<Wire> {
         let mut lease = self.ports.lease(server, asker).await;
-        let socket = within(time_left, self.network.connect(server)).await?;
+        let socket = within(time_left, self.network.connect(server)).await??;
         // Over loopback, Linux uses a port again after a second.
         lease.outlasts_close = !socket.peer.is_some_and(|peer| peer.ip().is_loopback());
         Ok(Wire { socket, tls: None, _lease: Some(Box::new(lease)) })
@@ -124,22 +124,6 @@ impl Upstreams {
     }
 }
 
-/// Runs one step of a dial, and takes its time from what the dial has left.
-async fn within<T>(
-    time_left: &mut Duration,
-    step: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    let mut step = pin!(step);
-    loop {
-        let (began_at, tick) = (Instant::now(), TICK.min(*time_left));
-        let outcome = timeout(tick, &mut step).await;
-        *time_left -= tick.min(began_at.elapsed());
-        if outcome.is_ok() || time_left.is_zero() {
-            return outcome?;
-        }
-    }
-}
-
 /// Closes cleanly if that needs no waiting, to spare the server's log a reset.
 pub fn close(mut wire: Wire) {
     _ = Pin::new(&mut wire).poll_shutdown(&mut Context::from_waker(Waker::noop()));
@@ -156,6 +140,7 @@ fn is_quiet(wire: &mut Wire) -> bool {
 mod tests {
     use async_trait::async_trait;
     use driftwood_net::{Listener, Socket};
+    use tokio::time::{advance, sleep, timeout};
 
     use super::*;
 
@@ -216,16 +201,40 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_dial_times_out_for_a_silent_server_but_not_for_a_pause_of_the_anchor() {
         let (mut time_left, began_at) = (CONNECT_TIMEOUT, Instant::now());
-        let error = within::<()>(&mut time_left, std::future::pending()).await.unwrap_err();
+        let error = within(&mut time_left, std::future::pending::<()>()).await.unwrap_err();
         assert_eq!((error.kind(), began_at.elapsed()), (io::ErrorKind::TimedOut, CONNECT_TIMEOUT));
 
         time_left = CONNECT_TIMEOUT;
         let handshake = async {
-            tokio::time::advance(2 * CONNECT_TIMEOUT).await;
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            Ok(())
+            advance(2 * CONNECT_TIMEOUT).await;
+            sleep(Duration::from_millis(10)).await;
         };
         within(&mut time_left, handshake).await.unwrap();
+    }
+
+    /// Its connections are made at once, but are noticed only after a turn of the clock.
+    struct Late;
+
+    #[async_trait]
+    impl Network for Late {
+        async fn connect(&self, _: &str) -> io::Result<Socket> {
+            sleep(Duration::from_millis(1)).await;
+            sleep(Duration::from_millis(1)).await;
+            Ok(Socket::new(tokio::io::duplex(1).0))
+        }
+
+        async fn listen(&self, _: &str) -> io::Result<Box<dyn Listener>> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dial_outlasts_a_pause_of_the_anchor() {
+        let upstreams = Upstreams::new(Arc::new(Late), Trust::nobody(), PORTS, 1);
+        let rule = EgressRule::new("tcp://tool:80".parse().unwrap());
+        let dial = upstreams.dial(&rule, Asker { program: ProgramId(1), app: "app" });
+        let (dialled, ()) = tokio::join!(biased; dial, advance(2 * CONNECT_TIMEOUT));
+        dialled.unwrap();
     }
 
     #[tokio::test]

@@ -9,7 +9,7 @@ use driftwood_protocol::FormatRange;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::timeouts::{HANDOVER_MAX, KEEPALIVE, LIFELINE_AGE_MAX, STALL_MAX};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, advance, sleep};
 
 use crate::rig::{ANCHOR, EXECUTOR, Rig};
 
@@ -101,6 +101,18 @@ async fn slow_unauthenticated_clients_are_dropped_and_cannot_block_others() {
     assert!(start.elapsed() < Duration::from_secs(1), "the oldest makes room at once");
     assert_eq!(crowd[2999].read_to_end().await, Ok(vec![]));
     assert!(start.elapsed() < Duration::from_secs(11));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_who_has_just_connected_outlasts_a_pause_of_the_anchor() {
+    let rig = Rig::on_pipes().await;
+    let mut user = rig.user("").await;
+    sleep(Duration::from_millis(100)).await;
+    // As after SIGCONT, all timers fire before the request is seen.
+    advance(STALL_MAX).await;
+    sleep(Duration::from_millis(1)).await;
+    user.write("GET /healthz HTTP/1.1\r\n\r\n").await;
+    assert!(user.read_head().await.starts_with("HTTP/1.1 "));
 }
 
 #[tokio::test(start_paused = true)]
