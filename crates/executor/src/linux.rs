@@ -89,6 +89,12 @@ impl Linux {
             background: Box::leak(Box::new(background)),
         })
     }
+
+    /// Runs a job that the I/O threads may have to wait for, at their priority. At a lower one it could
+    /// be starved while it held a lock, and the log would stand still for long enough to be sealed.
+    fn spawn_holding_locks(&self, job: impl FnOnce() + Send + 'static) {
+        self.io.spawn_blocking(job);
+    }
 }
 
 impl World for Linux {
@@ -124,10 +130,10 @@ impl Platform for Linux {
     }
 
     fn trim_memory(&self) {
-        self.background.spawn_blocking(Buffer::release_idle);
+        self.spawn_holding_locks(Buffer::release_idle);
         #[cfg(target_env = "gnu")]
         // SAFETY: it has no preconditions, and takes the allocator's own locks.
-        self.background.spawn_blocking(|| unsafe { libc::malloc_trim(0) });
+        self.spawn_holding_locks(|| _ = unsafe { libc::malloc_trim(0) });
     }
 
     fn spawn_blocking(&self, is_urgent: bool, job: Box<dyn FnOnce() + Send>) {
@@ -254,6 +260,15 @@ mod tests {
             }
         };
         std::thread::spawn(at_the_limit).join().unwrap();
+    }
+
+    #[tokio::test]
+    async fn memory_is_trimmed_at_the_priority_of_the_threads_that_wait_for_that() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (platform, (found, seen)) = (Linux::new(None).unwrap(), oneshot::channel());
+        platform.spawn_holding_locks(move || _ = found.send(niceness()));
+        let of_io = platform.io_runtime().spawn(async move { niceness() }).await.unwrap();
+        assert_eq!(seen.await.unwrap(), of_io);
     }
 
     #[tokio::test]
