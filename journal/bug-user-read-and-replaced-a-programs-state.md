@@ -10,6 +10,7 @@
 - The path is searched without what parsers drop, after four decodings and with its case folded. `/xdriftwood/state` is refused too, since a route may be a regular expression.
 - A handshake offers only `websocket`. With `Upgrade: h2c, websocket`, a server that speaks HTTP/2 would have been given requests that nobody had read.
 - After a 101, text in place of a frame breaks the connection. A second review found that Go's server goes on reading requests if a handler only sets that status, as one that lets its user choose a status does.
+  The bytes 0x85 and 0xA0 count as text, since Python's `http.server` skips them before a method. So a malformed frame whose first two bytes are such is reset, and not answered by the program.
 - An answer with `Driftwood-State` never reaches a user. That holds however a server routes, but it protects only against reading.
 
 The TypeScript SDK decides by the raw target, and no longer by the parsed URL. Python's already decided by the connection.

@@ -77,7 +77,8 @@ impl PingFilter {
             }
             None => {
                 self.passing_bytes = usize::MAX;
-                let is_text = self.partial[..2].is_ascii();
+                // Python's `http.server` skips Latin-1's two spaces before a method.
+                let is_text = self.partial[..2].iter().all(|it| matches!(it, ..0x80 | 0x85 | 0xa0));
                 emit(if is_text {
                     Piece::Text(&self.partial)
                 } else {

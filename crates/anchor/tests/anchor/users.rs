@@ -141,7 +141,7 @@ async fn frames_sent_before_the_upgrade_was_answered_are_not_lost() {
 async fn no_request_reaches_a_program_in_place_of_a_frame() {
     let rig = Rig::on_sockets().await;
     let mut executor = rig.executor().await;
-    for before in [&b""[..], b"\r\n", PING] {
+    for before in [&b""[..], b"\r\n", PING, b"\x85", b"\xa0", b" \xa0"] {
         let (mut user, serial) = rig.websocket(&mut executor).await;
         user.write([before, b"PUT /.driftwood/state HTTP/1.1\r\n\r\n"].concat()).await;
         let broken = Ending::Broken(Failure::PeerLost);
