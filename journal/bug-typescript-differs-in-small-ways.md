@@ -16,6 +16,7 @@
 | One bad byte in a query spoilt the good escapes beside it, and `StringDecoder` took several bad bytes for one | Both use the engine's decoder. |
 | `write(text, offset, undefined, encoding)` wrote UTF-8. Fractions and ties were rounded otherwise, and `copy` could count below 0 | Mistakes of the package for `Buffer`, which are corrected around it. |
 | `pathToFileURL` dropped a final space, and `format` with `unicode` the credentials | Likewise for `url`. |
+| `Buffer`'s `write` wrote part of a character that did not fit, and heeded an encoding after an undefined offset | It stops where Node.js does. |
 
 Of those web-platform-tests that Node.js 22 passes, 14 still fail. Nine fail with an error, for want of byte streams, `data:` URLs or `MessageChannel`. Four count a
 proxy's traps or give `Headers` a symbol as a name, and in one a header is added to `Response.error()`, which Node.js refuses.
@@ -26,7 +27,7 @@ streams' tests and two of backpressure that observe an order or a prototype, two
 has thrown, and mistakes some broken sequences of GBK and ISO-2022-JP, as Firefox does.
 
 Node's own suite could not be had. In its place, 26,000 random calls into `buffer`, `string_decoder`, `path`, `querystring`, `url`, `util`, `readline`, `zlib`, `fs` and `events` were compared with
-Node.js, for two seeds. What still differs is input with no meaning: emoji in base64, half a UTF-16 unit, a search for text that is not in its encoding, and places or values out of
+Node.js, for two seeds. What still differs is input with no meaning: emoji in base64, a search for text that is not in its encoding, and places or values out of
 range, of which Node.js refuses more. And the loose `assert.deepEqual` throws on some pairs that Node.js accepts.
 
 **Test.** `web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node`.

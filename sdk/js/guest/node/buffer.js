@@ -56,12 +56,19 @@ Buffer.prototype.toString = function (encoding, start = 0, end = this.length) {
   return converterFor(encoding)?.toText(bytes) ?? toString.call(this, encoding, start, end);
 };
 
-Buffer.prototype.write = function (text, ...rest) {
-  // The package would take a length that is undefined for the encoding.
-  if (rest.length > 2 && rest[1] === undefined) rest.splice(1, 1);
-  const at = rest.findIndex((argument) => /^(base64(url)?|hex)$/i.test(argument));
-  if (at < 0) return write.call(this, text, ...rest);
-  return write.call(this, Buffer.from(text, rest[at]).toString("latin1"), ...rest.with(at, "latin1"));
+/** Like Node.js, this ignores what follows an offset that is undefined, and writes only whole characters or UTF-16 units. */
+Buffer.prototype.write = function (text, offset, length, encoding) {
+  if (offset === undefined) [offset, length, encoding] = [0];
+  if (typeof offset === "string" && length === undefined) [offset, encoding] = [0, offset];
+  if (typeof length === "string") [length, encoding] = [undefined, length];
+  if (/^(base64(url)?|hex)$/i.test(encoding)) [text, encoding] = [Buffer.from(text, encoding).toString("latin1"), "latin1"];
+  let room = Math.min(length ?? Infinity, this.length - offset);
+  if (/^(ucs-?2|utf-?16le)$/i.test(encoding)) room &= ~1;
+  if (converterFor(encoding) === UTF8 && room < 3 * text.length) {
+    const bytes = encoder.encode(text);
+    while ((bytes[room] & 0xc0) === 0x80) room--;
+  }
+  return write.call(this, text, offset, room, encoding);
 };
 
 Buffer.prototype.copy = function (target, ...places) {

@@ -166,6 +166,11 @@ probe("bytes that are not UTF-8, beside ones that are", () => {
 probe("writing into a Buffer", () =>
   [
     (bytes) => bytes.write("é", 1, undefined, "utf16le"),
+    (bytes) => bytes.write("a€", 1, "utf16le"),
+    (bytes) => bytes.write("6162", undefined, undefined, "hex"),
+    (bytes) => bytes.write("6162", "hex"),
+    (bytes) => bytes.write("€€"),
+    (bytes) => bytes.write("a€", 0, 3),
     (bytes) => bytes.writeInt8(-1.5),
     (bytes) => bytes.writeInt32BE(-1.5),
     (bytes) => bytes.writeIntLE(-256.5, 0, 3),
