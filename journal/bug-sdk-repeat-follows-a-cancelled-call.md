@@ -23,6 +23,18 @@ or ended over 10 s later than that, the repeat may be its, and gets the 502.
 
 **Cost.** Two more fields for each try in a checkpoint. A call whose backoff a stall stretches beyond 10 s gets the 502, if an identical call is made or answered after that and before its repeat.
 
+## Like calls whose backoffs overlap
+
+**How it showed.** In an independent review of that fix, six loops sampled one prompt with OpenAI's SDK under a rate limit. A repeat that came on time got the 502, which needs no fault.
+
+**Cause.** A repeat uses up the latest 429, which may be a like call's. That call was left with the older date, and so seemed overdue.
+
+**Fix.** Of the like 429s whose backoffs overlap, the date that is due first is the one given up.
+
+**Test.** `like_calls_whose_backoffs_overlap_are_all_repeated`.
+
+**Cost.** The 429 of a cancelled call counts for as long as like calls keep getting one within a backoff of each other. No format changed.
+
 ## What is left, and why no fix is possible
 
 It is a known issue when the two calls end within one backoff of each other. These two programs make the same host calls, with the same bytes, at the same times:

@@ -461,6 +461,29 @@ fn a_call_that_backs_off_while_a_like_one_is_answered_is_repeated() {
     }
 }
 
+#[test]
+fn like_calls_whose_backoffs_overlap_are_all_repeated() {
+    under_every_disruption(|guest| {
+        // The first is repeated at once, and the second after a third has been answered.
+        for (serial, headers) in [(1, ""), (2, "Retry-After: 30\r\n")] {
+            let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
+            let busy = format!("HTTP/1.1 429 Busy\r\n{headers}Content-Length: 0\r\n\r\n");
+            guest.peer(egress(ANCHOR, serial)).sender.write(busy.as_bytes());
+            guest.peer(egress(ANCHOR, serial)).sender.end(Ending::Clean);
+            guest.run_until_idle();
+            guest.close(fd);
+        }
+        for (serial, count, seconds) in [(3, 1, 0), (4, 0, 30), (5, 1, 0)] {
+            let fd = ask(guest, "model:80", &sdk_try(count, "pay"));
+            assert_eq!(guest.peers.len() as u64, serial, "it was refused");
+            guest.world.advance(Duration::from_secs(seconds));
+            answer(guest, egress(ANCHOR, serial));
+            assert_eq!(guest.read(fd), Ok(ANSWER.into()));
+            guest.close(fd);
+        }
+    });
+}
+
 /// If the 429's call was cancelled, this repeat is the other's. The host sees the same as in the
 /// test above, where it must go out.
 #[test]

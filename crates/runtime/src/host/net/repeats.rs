@@ -63,10 +63,15 @@ struct Remembered {
 }
 
 impl Remembered {
-    /// Whether its repeat should have come before `instant`, so that it may have been cancelled.
-    fn is_overdue_at(&self, instant: Instant) -> bool {
+    /// By when its repeat should have come.
+    fn due_at(&self) -> Option<Instant> {
         let wait_ns = (BACKOFF_MAX_S + u64::from(self.retry_after_s)) * 1_000_000_000;
-        self.seen_at.is_some_and(|seen_at| instant.saturating_sub(seen_at) > wait_ns)
+        self.seen_at.map(|seen_at| seen_at.saturating_add(wait_ns))
+    }
+
+    /// Whether it may have been cancelled by `instant`.
+    fn is_overdue_at(&self, instant: Instant) -> bool {
+        self.due_at().is_some_and(|due_at| instant > due_at)
     }
 }
 
@@ -117,9 +122,26 @@ impl Tries {
         };
         let ranked = self.0.iter().enumerate().filter_map(|(at, it)| Some((rank(it)?, at)));
         let (_, at) = ranked.max()?;
-        match self.0[at].fate {
-            Fate::Taken => Some(Fate::Taken),
-            _ => self.0.remove(at).map(|it| it.fate),
+        if let Fate::Taken = self.0[at].fate {
+            return Some(Fate::Taken);
+        }
+        let earlier = self.0.remove(at)?;
+        if let Fate::Declined = earlier.fate {
+            self.pass_date_on(&earlier);
+        }
+        Some(earlier.fate)
+    }
+
+    /// The repeat that has used up `declined` may belong to a like call that was backing off too. So
+    /// the date to be given up is the one that is due first.
+    fn pass_date_on(&mut self, declined: &Remembered) {
+        let Some(seen_at) = declined.seen_at else { return };
+        let others = self.0.iter_mut().filter(|it| {
+            it.of == declined.of && matches!(it.fate, Fate::Declined) && !it.is_overdue_at(seen_at)
+        });
+        let first = others.min_by_key(|it| it.due_at());
+        if let Some(first) = first.filter(|it| it.due_at() < declined.due_at()) {
+            (first.seen_at, first.retry_after_s) = (declined.seen_at, declined.retry_after_s);
         }
     }
 
