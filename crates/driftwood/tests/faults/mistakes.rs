@@ -156,7 +156,12 @@ fn a_second_cluster_is_refused_the_checkpoint_store_of_the_first() -> Result<()>
     let complaint = refusal()?;
     assert!(complaint.contains("holds programs' data"), "{complaint}");
     cluster.restart("controller-0")?;
-    wait::until("a new claim", || Ok(listing(&store.join("cluster")) == [id.clone()]))?;
+    wait::until("a new claim", || {
+        // The leader soon puts a witness beside it, which claims nothing.
+        let mut claims = listing(&store.join("cluster"));
+        claims.retain(|name| !name.starts_with("witness-"));
+        Ok(claims == [id.clone()])
+    })?;
     load.finish().map(drop)
 }
 
