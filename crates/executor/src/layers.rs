@@ -427,6 +427,9 @@ pub mod tests {
                 .await;
             assert!(!standby.cache.contains(&key), "from {some:?}");
         }
+        // This is how a base that replaces older layers is named. It is more than its drafts.
+        standby.assemble(PROGRAM, &[layers[0]; 2], drafts[1..].to_vec()).await;
+        assert!(!standby.cache.contains(&key));
         standby.assemble(PROGRAM, &layers, drafts.to_vec()).await;
         assert_eq!(standby.cache.get(&key).await, Ok(top));
     }

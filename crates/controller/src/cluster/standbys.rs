@@ -244,8 +244,10 @@ impl Cluster {
         let mut older = self.inherited_layers(id).unwrap_or_default();
         older.retain(|layer| !self.audit.is_lacked_by(standby, &Object::Layer(id, *layer)));
         older.extend(named);
-        let layers = older.iter().filter(|it| !latest.contains(it)).chain(latest).copied();
-        let order = Order::Warm(id, layers.collect());
+        older.retain(|layer| !latest.contains(layer));
+        let base_again = latest.iter().filter(|_| latest.len() == 1 && !older.is_empty());
+        let order =
+            Order::Warm(id, older.iter().chain(base_again).chain(latest).copied().collect());
         if let Some(&candidate) = self.reviews.candidates.get(&id) {
             self.order(candidate, order.clone());
         }
