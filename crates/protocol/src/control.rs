@@ -189,6 +189,9 @@ pub enum Order {
     Forget(Incarnation),
     /// Keep these layers on disk, as the program's standby: it may come here in a hurry. With none,
     /// the executor is no longer its standby, but keeps what it has until `Discard`.
+    ///
+    /// The last is the newest, and is made of drafts if those build on the one before it. So a new base
+    /// that comes after older layers is named twice.
     Warm(ProgramId, Vec<Layer>),
     /// Delete the layers of a program that it is neither the owner nor the standby of. The store's
     /// copies have been verified, or are not needed.
@@ -365,7 +368,7 @@ pub enum Report {
         /// Oldest first.
         streams: Vec<Summary>,
     },
-    /// That anchor does not reach the leader, and its peers wait for these programs.
+    /// That anchor may not reach the leader, and its peers wait for these programs.
     Awaited(Boot, Vec<ProgramId>),
     /// The process was told to end: drain it, for this boot only, then say `Dismissed`.
     Leaving,

@@ -86,7 +86,7 @@ pub enum FromAnchor {
     Gathered(ProgramId, Serial, Frame),
     /// The answer to `Ping`.
     Pong,
-    /// Programs that its peers wait for. It has lost the leader, so the executor passes this on.
+    /// Programs that its peers wait for. The leader may not hear it, so the executor passes this on.
     Awaited(Vec<ProgramId>),
 }
 

@@ -150,9 +150,10 @@ impl Links {
         self.open.get_mut(&link)
     }
 
-    /// Has every executor pass a notice on to the controller, if that has been lost.
+    /// Has every executor pass a notice on to the controller, if that has been lost, or if some executor
+    /// has no link: we may then hear a controller that does not hear us.
     pub fn relay(&mut self, notice: &FromAnchor) {
-        if self.allows_unlisted {
+        if self.allows_unlisted || self.open.len() < self.executors.len() {
             Vec::from_iter(self.open.keys().copied())
                 .into_iter()
                 .for_each(|link| self.notify(link, notice.clone()));

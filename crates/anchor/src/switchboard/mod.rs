@@ -210,7 +210,7 @@ impl Switchboard {
         self.links.close(link);
     }
 
-    /// While the controller is lost, names these programs to it through the executors.
+    /// While the controller may not hear us, names these programs to it through the executors.
     pub fn relay_awaited(&mut self, programs: &[ProgramId]) {
         self.links.relay(&FromAnchor::Awaited(programs.to_vec()));
     }

@@ -129,6 +129,19 @@ async fn an_anchor_that_has_lost_the_leader_tells_executors_which_programs_it_wa
     assert!(is_told().await);
 }
 
+/// It cannot tell whether the leader hears it.
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_hears_the_leader_does_so_too_while_some_executor_has_no_link() {
+    let rig = Rig::on_pipes().await;
+    let (mut link, _user) = (rig.link().await, rig.get().await);
+    let mut settings = crate::rig::settings();
+    settings.executors.push(driftwood_protocol::Boot(77));
+    rig.order(driftwood_protocol::control::AnchorOrder::Settings(settings));
+    let awaited = Some(FromAnchor::Awaited(vec![crate::executor::PROGRAM]));
+    let told = async { while link.from_anchor.recv().await != awaited {} };
+    tokio::time::timeout(Duration::from_secs(10), told).await.expect("it is never told");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_link_that_falls_silent_is_closed() {
     let rig = Rig::on_pipes().await;
