@@ -246,4 +246,7 @@ class Hosts(Cluster):
         return report.split("Mode: ")[1].split()[0] if "Mode: " in report else "other"
 
     def metadata_leader(self):
-        return next(name for name in self.pick("m") if self.metadata_mode(name) == "other")
+        def leaders():
+            return [name for name in self.pick("m") if self.metadata_mode(name) == "other"]
+
+        return until(leaders, 60)[0]

@@ -204,7 +204,14 @@ fn heaps_that_wait_for_the_store_keep_no_other_from_being_captured() -> Result<(
     deploy_noise(&cluster, MIB, false)?;
     // No layer can be written under a file.
     fs::write(cluster.dir().join("embedded/store/programs"), "")?;
-    (0..5).try_for_each(|index| cluster.start("noise", &format!("p{index}"), &[]).map(drop))?;
+    for index in 0..5 {
+        wait::until("an executor that is not overloaded", || {
+            match cluster.start("noise", &format!("p{index}"), &[]) {
+                Err(refusal) if refusal.to_string().contains("is overloaded") => Ok(false),
+                outcome => outcome.map(|_| true),
+            }
+        })?;
+    }
     // Drafts are the only shared memory that it maps.
     wait::until(
         "five heaps to be captured",
