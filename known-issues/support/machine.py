@@ -1,6 +1,8 @@
 """What a test needs of the machine: root, tools, namespaces and disks."""
 
+import contextlib
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -41,3 +43,24 @@ def isolate():
 
 def is_isolated():
     return "KNOWN_ISSUES_ISOLATED" in os.environ
+
+
+def confine(cores):
+    """Keeps the test, and all that it starts from now on, to so many of the cores that it may use."""
+    allowed = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, random.sample(allowed, min(cores, len(allowed))))
+
+
+@contextlib.contextmanager
+def other_work(processes):
+    """Has so many processes compete for the test's cores. Call `confine` first."""
+    spin = ["sh", "-c", "while :; do :; done"]
+    # Linux may share a core out among sessions first.
+    spinners = [subprocess.Popen(spin, start_new_session=True) for _ in range(processes)]
+    try:
+        yield
+    finally:
+        for spinner in spinners:
+            spinner.kill()
+        for spinner in spinners:
+            spinner.wait()
