@@ -12,6 +12,9 @@ Several of the stalls began as a trim was due. No stack was taken, so that is th
 **What remains.** One more run had one such eviction, between two trims. Background threads take other locks that the I/O threads need: the scheduler's, and the allocator's
 whenever they allocate. And the probe of the journal runs on the I/O threads, so whatever holds those up for a second looks like a cut.
 
+[A test shows](../known-issues/overloaded_executor_is_evicted.py) a healthy executor being evicted, with 100 programs and 40 other processes on one core. There the reason is that
+it fell silent, or had stopped following orders. In a run like it, users then waited for 32 s. No small load has reproduced the eviction for not reaching the journal, so that has no test of its own.
+
 **Test.** `memory_is_trimmed_at_the_priority_of_the_threads_that_wait_for_that`. It checks the priority, and makes no overload.
 
 **Cost.** A trim goes ahead of guests. Not measured.
