@@ -65,7 +65,7 @@ An independent review read the executor, controller and anchor, and ran nothing.
 | Output computed from a page that failed to load could be journaled and sent. | The slice was submitted before its fault was looked at. | The slice is dropped, and the program goes to another executor: `nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said` |
 | A sleeper whose effect had lost its only anchor waited for ever. | Sleepers were not told of new routes. | One that has no route is told: `a_sleeper_whose_effect_has_lost_the_only_anchor_sends_it_through_the_next` |
 | A program that exited during a journal outage could lose its last output. | The 30 s that it waits for anchors ran on while the gate was shut. | Only time with a working journal counts: `a_program_that_exits_while_the_journal_is_down_has_its_last_word` |
-| A standby that became the owner kept its old layers, even after `rm`. | Nobody told it to stop standing by. | An assignment says as much: `a_standby_that_became_the_owner_keeps_no_layer_of_a_program_that_has_gone` |
+| A standby that became the owner kept its old layers, even after `rm`. | Nobody told it to stop standing by. | An assignment says as much: `a_standby_that_became_the_owner_keeps_a_departed_programs_layers_until_told_to_discard_them` |
 | One broken link loaded and checkpointed every connected sleeper. | Resending output made an empty chunk. Also, the anchor acknowledged more than it had before, and a change of route was journaled on the way. | None of the three happens now: `a_sleeper_sleeps_through_broken_links` |
 | A connection shut only for reading was reset after a quiet minute. | The anchor took that for a close. | `a_program_that_only_writes_may_be_quiet_for_any_time` |
 | One spinning guest kept its executor's log from ever being trimmed. | It could not be checkpointed. | At first it failed after ten minutes. Now [its span is split](long-computations.md): `a_long_computation_lets_the_log_be_trimmed_and_survives_a_move` |
@@ -306,7 +306,7 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 - A standby with a full cache keeps up to two programs that it has no room for, though another might have.
 - A standby checks each draft in one go, on a thread of the executor's main runtime, whose other tasks may wait meanwhile. Other threads write the journal.
   While the store is late and memory is to spare, a draft can be as large as a heap. Only one of over 5 GiB is refused outright, by `Draft::recv`.
-- In one of three [surges](shedding-load.md#what-was-measured) at twice the cluster's capacity, an executor was evicted and users waited for over 30 s. Why it was is not known.
+- In one of three [surges](shedding-load.md#what-was-measured) at twice the cluster's capacity, an executor was evicted and users waited for over 30 s. [Part of the cause](bug-overloaded-executor-is-evicted.md) has since been found.
 - A soak of 36 minutes, with 92 faults, broke no promise. Journal nodes' disks stayed at 107 to 114 MB, so the 62 MB an hour that a review saw did not recur, and
   ZooKeeper's node count levelled off. Store nodes' disks grew from 0.8 to 2.1 GB, [by the modules that the soak deploys](store-disks-in-a-soak.md). These had not levelled off yet: journal nodes' memory (152 to 216 MB), a controller's (5 to 31 MB), some
   executors' memory and disks, and metadata nodes' disks, which are purged once an hour. Only a longer soak can tell which of them leak.
