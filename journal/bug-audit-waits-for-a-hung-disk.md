@@ -1,13 +1,14 @@
-# An audit waits without end for an executor whose disk hangs
+# An audit waited without end for an executor whose disk hung
 
-This bug is open.
-
-**How it showed.** In seed 30049689 of the simulation, the store's copy of a layer was corrupt, and the program's owner was evicted. A sound executor had a good copy, while a third's
+**How it showed.** In seed 30049689 of the simulation, the store's copy of a layer was corrupt, and the program's owner was evicted. A sound executor had a good copy, while another's
 disk hung. The layer was not repaired, and a user waited for over 30 s.
 
-**Cause.** The leader asks one executor at a time, and waits for its answer for as long as it stays connected. An audit that touches a hung disk gives none. That this is what
-happened in the seed was inferred from its log.
+**Cause.** The leader asks one executor at a time, and waits for its answer for as long as it stays connected. An audit that touched a hung disk gave none.
 
-**Fix.** None yet. An executor whose disk hangs could answer `Unknown`, so that the next is asked.
+**Fix.** An executor already notices within about 10 s that its disk hangs. It now drops its audits then, and begins no other, and answers `Unknown`. So the leader asks the next.
+Nothing is deleted or given up on that answer. In the seed, the layer is repaired 2 s after the failover.
 
-**Test.** `expected_failure_an_executor_that_never_answers_an_audit_keeps_no_other_from_repairing`.
+**Tests.** `an_executor_whose_disk_hangs_answers_that_it_does_not_know`, which gets no answer without the fix. `an_executor_that_does_not_know_keeps_no_other_from_repairing` is the leader's half,
+which needed no change. They replace an expected failure in which the executor stayed silent.
+
+**Cost.** While any read from its disk hangs, an executor audits nothing, even with files that it could read. If the last good copy is there, its repair waits until the disk answers or the executor restarts.
