@@ -79,6 +79,6 @@ Much of what remains is the interpreter specialising bytecode in place.
 
 ## What holds it
 
-`tests/languages/ageing.rs` takes each language's template through 1,500 connections and requests, and
+`tests/languages/ageing.rs` takes each language's template through 1,800 connections and requests, and
 `fetch.rs` makes 9,000 requests, and abandons their answers in every way we know. Both compare linear memory and the host's state.
 Run once for 120,000 turns, [none of them grew](../docs/benchmarks.md#three-languages-on-a-cluster).

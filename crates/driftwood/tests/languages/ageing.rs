@@ -1,6 +1,7 @@
 //! Neither a program's memory nor what the host keeps for it grows with the requests that it has made.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::stream::Ending;
@@ -71,7 +72,9 @@ fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Re
     ensure!(source.contains(last_step), "the template has changed");
     project.write(main, &source.replace(last_step, forget))?;
     let mut agent = InProcess::start(&project, &[("OPENAI_BASE_URL", "http://model/v1")])?;
-    // The host remembers the latest 512 calls of an SDK, so the steady state comes after those.
+    // The host remembers the latest 512 calls of an SDK, so the steady state comes after those. Each has
+    // a date, stored as a varint, which gains a byte at 34 s and at 73 minutes, and then not for six days.
+    agent.rig.world.advance(Duration::from_hours(2));
     assert_flat(&mut agent, 600, 64, take_turn)
 }
 
