@@ -12,13 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use driftwood_image::{Corrupt, Source};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot, watch};
+use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::calls::Calls;
@@ -88,7 +89,7 @@ struct Local {
     offered_bytes: Arc<Semaphore>,
     /// Those that are short on any working disk.
     calls: Calls,
-    hangs: watch::Sender<bool>,
+    hangs: AtomicBool,
 }
 
 impl Cache {
@@ -108,7 +109,7 @@ impl Cache {
             downloads: Semaphore::new(DOWNLOADS_MAX),
             offered_bytes: Arc::new(Semaphore::new(OFFERED_BYTES_MAX as usize)),
             calls: Calls::default(),
-            hangs: watch::Sender::new(false),
+            hangs: AtomicBool::new(false),
         };
         let found = local.disk.list().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the checkpoint cache");
@@ -152,19 +153,7 @@ impl Cache {
 
     /// Whether the disk has stopped answering, as far as [`Self::watch_disk`] has seen.
     pub fn hangs(&self) -> bool {
-        self.local.as_ref().is_some_and(|local| *local.hangs.borrow())
-    }
-
-    /// Does `work`, but drops it as soon as the disk [hangs](Self::hangs). It is not begun while the disk
-    /// does, since each call would block another thread.
-    pub async fn unless_hung<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        let Some(local) = &self.local else { return Some(work.await) };
-        let mut hangs = local.hangs.subscribe();
-        tokio::select! {
-            biased;
-            _ = hangs.wait_for(|hangs| *hangs) => None,
-            done = work => Some(done),
-        }
+        self.local.as_ref().is_some_and(|local| local.hangs.load(Ordering::Relaxed))
     }
 
     /// Looks out for a short call that never returns, and makes one whenever there is none. Probes are
@@ -176,8 +165,7 @@ impl Cache {
             let oldest = local.calls.oldest();
             probes = if oldest.is_some() && oldest == watched { probes + 1 } else { 1 };
             watched = oldest;
-            let hangs = probes >= UNANSWERED_PROBES_MAX;
-            local.hangs.send_if_modified(|hung| std::mem::replace(hung, hangs) != hangs);
+            local.hangs.store(probes >= UNANSWERED_PROBES_MAX, Ordering::Relaxed);
             if oldest.is_none() {
                 let (call, shared) = (local.calls.begin(), local.clone());
                 local.disk.run(Box::new(move || {

@@ -38,11 +38,8 @@ impl Auditor {
         let (mut findings, mut has_failed) = (Vec::new(), false);
         for object in objects {
             // Each further try would keep the controller from asking an executor that is better placed.
-            let condition = match has_failed {
-                true => None,
-                false => self.cache.unless_hung(self.audit(&object, keeps, modules)).await,
-            };
-            let condition = condition.and_then(Result::ok);
+            let condition =
+                if has_failed { None } else { self.audit(&object, keeps, modules).await.ok() };
             has_failed = condition.is_none();
             findings.push((object, condition.unwrap_or(Condition::Unknown)));
         }
@@ -55,7 +52,7 @@ impl Auditor {
             Object::Layer(_, layer) if !self.cache.contains(&object.key()) => layer.bytes,
             _ => 0,
         });
-        self.cache.unless_hung(self.cache.has_room_to_spare(sizes.sum())).await == Some(true)
+        !self.cache.hangs() && self.cache.has_room_to_spare(sizes.sum()).await
     }
 
     async fn audit(

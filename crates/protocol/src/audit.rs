@@ -32,7 +32,7 @@ pub enum Condition {
     Restored,
     /// It is missing or corrupt, and the executor has no good copy.
     Damaged,
-    /// The store or the executor's disk did not answer, or the store did not keep what was written.
+    /// The store did not answer, or did not keep what was written.
     Unknown,
 }
 

@@ -38,7 +38,7 @@ pub struct Audit {
     due: BTreeSet<(Duration, Subject)>,
     /// The unanswered audits of each executor. An executor appears here only once it has reported
     /// its `Leftovers`.
-    asked: BTreeMap<Boot, BTreeSet<Subject>>,
+    asked: BTreeMap<Boot, BTreeMap<Subject, Question>>,
     /// Retiring executors whose modules are, or have been, being verified.
     retiring: BTreeSet<Boot>,
     schedule: Schedule,
@@ -46,6 +46,12 @@ pub struct Audit {
     witness: Witness,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
+}
+
+struct Question {
+    asked_at: Duration,
+    /// Whether the executor was then a [keeper](Cluster::keepers).
+    is_to_keeper: bool,
 }
 
 /// The audit of one subject, and whatever waits for its result.
@@ -57,8 +63,6 @@ struct AuditTask {
     due_at: Option<Duration>,
     /// Whom to ask first, because its own copies are to be scrubbed.
     first: Option<Boot>,
-    /// Whether the last to be asked was then a [keeper](Cluster::keepers).
-    has_asked_keeper: bool,
     /// Its owner has asked to drop the fallback, which would leave only this checkpoint.
     dropping_fallback: Option<(Incarnation, Checkpoint)>,
     /// Why the program could not be restored. It has no owner meanwhile.
@@ -68,6 +72,13 @@ struct AuditTask {
     asks_everybody: bool,
     /// Since when all of them have looked in vain.
     nowhere_since: Option<Duration>,
+}
+
+impl AuditTask {
+    /// Whether a repair or a program waits for it.
+    fn is_urgent(&self) -> bool {
+        self.states.is_damaged() || self.unrestorable.is_some()
+    }
 }
 
 impl Audit {
@@ -106,7 +117,7 @@ impl Audit {
     /// `executor` has reconnected or gone, so its audits will not be answered, and it must report
     /// its `Leftovers` again.
     pub fn handle_hang_up(&mut self, executor: Boot, now: Duration) {
-        for subject in self.asked.remove(&executor).unwrap_or_default() {
+        for subject in self.asked.remove(&executor).unwrap_or_default().into_keys() {
             self.open(subject, now).states.handle_hang_up(executor);
         }
     }

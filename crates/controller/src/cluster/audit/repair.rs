@@ -7,13 +7,15 @@ use driftwood_protocol::audit::{Condition, Object, Subject};
 use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::{Boot, History, ProgramId};
 
-use super::AuditTask;
+use super::{AuditTask, Question};
 use crate::cluster::{Cluster, TICK};
 use crate::records::Key;
 use crate::view::{NodeRole, NodeView};
 
 /// Each audit holds one object in memory, and competes with restores for the store.
 const AUDITS_PER_EXECUTOR_MAX: usize = 2;
+/// After this, an urgent task goes on to the next executor, since this one's disk may hang.
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const INQUIRIES_PER_TICK: usize = 256;
 const ROUND_EVERY: Duration = Duration::from_secs(2);
 /// The slower pace for objects that are lost, which an operator may yet put back.
@@ -38,9 +40,8 @@ impl Cluster {
         mut findings: Vec<(Object, Condition)>,
     ) {
         // An answer to an earlier connection's question may be of any age.
-        if !self.audit.asked.get_mut(&executor).is_some_and(|asked| asked.remove(&subject)) {
-            return;
-        }
+        let question = self.audit.asked.get_mut(&executor).and_then(|it| it.remove(&subject));
+        let Some(question) = question else { return };
         let named = self.named(&subject);
         let unnamed = findings.extract_if(.., |(object, _)| !named.contains(object));
         let has_restored_garbage = unnamed.filter(|it| it.1 == Condition::Restored).count() > 0;
@@ -50,11 +51,11 @@ impl Cluster {
 
         let is_keeper = self.keepers(&subject).contains(&executor);
         let can_be_kept = self.can_be_kept(&subject);
-        let AuditTask { states, has_asked_keeper, .. } = self.audit.open(subject.clone(), self.now);
+        let AuditTask { states, .. } = self.audit.open(subject.clone(), self.now);
         let damaged_before = states.damaged().count();
         let audited = Vec::from_iter(findings.iter().map(|(object, _)| object.clone()));
         let repaired = states.handle_answer(executor, findings);
-        if can_be_kept && !(is_keeper && *has_asked_keeper) {
+        if can_be_kept && !(is_keeper && question.is_to_keeper) {
             states.verify_if_offered(audited);
         }
         if states.damaged().count() + repaired > damaged_before {
@@ -100,10 +101,18 @@ impl Cluster {
             }
         }
 
-        let states = &self.audit.tasks[subject].states;
-        if states.is_awaiting() {
-            return;
+        if let Some(awaited) = self.audit_task(subject).states.awaited() {
+            let overdue_at = self.audit.asked[&awaited][subject].asked_at + ANSWER_WITHIN;
+            if !self.audit_task(subject).is_urgent() {
+                return;
+            }
+            if self.now < overdue_at {
+                self.audit.open(subject.clone(), overdue_at);
+                return;
+            }
+            self.audit_task(subject).states.stop_waiting();
         }
+        let states = &self.audit.tasks[subject].states;
         let (is_verified, is_damaged) = (states.is_verified(), states.is_damaged());
         if is_verified && self.awaits_parents_layers(subject) {
             self.audit.open(subject.clone(), self.now + TICK);
@@ -127,10 +136,12 @@ impl Cluster {
                 self.audit.open(subject.clone(), self.now + TICK);
             }
             Some(next) => {
-                self.audit_task(subject).has_asked_keeper = self.keepers(subject).contains(&next);
+                let is_to_keeper = self.keepers(subject).contains(&next);
+                let question = Question { asked_at: self.now, is_to_keeper };
                 let objects = self.audit_task(subject).states.ask(next);
-                self.audit.asked.entry(next).or_default().insert(subject.clone());
+                self.audit.asked.entry(next).or_default().insert(subject.clone(), question);
                 self.order(next, Order::Audit(subject.clone(), objects));
+                self.audit.open(subject.clone(), self.now + ANSWER_WITHIN);
             }
             None => self.end_round(subject),
         }
@@ -143,10 +154,15 @@ impl Cluster {
 
     /// Holders go first, since they can repair what they find. But anybody can verify.
     fn next_to_ask(&self, subject: &Subject) -> Option<Boot> {
-        let AuditTask { states, first, .. } = &self.audit.tasks[subject];
+        let task @ AuditTask { states, first, .. } = &self.audit.tasks[subject];
         let may_ask = |boot: &Boot| {
-            let is_able = |boot| self.executors[boot].presence.is_responsive();
-            self.audit.asked.contains_key(boot) && is_able(boot) && !states.asked().contains(boot)
+            let Some(unanswered) = self.audit.asked.get(boot) else { return false };
+            let overdue = unanswered.values().filter(|it| self.now >= it.asked_at + ANSWER_WITHIN);
+            let is_passed_over = unanswered.contains_key(subject)
+                || task.is_urgent() && overdue.count() >= AUDITS_PER_EXECUTOR_MAX;
+            self.executors[boot].presence.is_responsive()
+                && !is_passed_over
+                && !states.asked().contains(boot)
         };
         let holders = self.holders(subject);
         let holder = first.iter().chain(&holders).copied().filter(may_ask);
