@@ -261,6 +261,22 @@ mod tests {
     }
 
     #[test]
+    fn a_late_answer_releases_no_copy_of_what_a_later_reader_has_found_damaged() {
+        let (mut states, [object, _]) = (ObjectStates::default(), objects());
+        let [first, second, third] = [2, 3, 4].map(Boot);
+        states.handle_former_holder(ONE, vec![object.clone()]);
+        for executor in [first, second, third] {
+            states.ask(executor);
+        }
+        // The first is neither the owner nor the standby.
+        states.handle_answer(first, vec![(object.clone(), Condition::Sound)]);
+        states.verify_if_offered(vec![object.clone()]);
+        states.handle_answer(third, vec![(object.clone(), Condition::Damaged)]);
+        states.handle_answer(second, vec![(object, Condition::Sound)]);
+        assert_eq!(states.poll_released(), []);
+    }
+
+    #[test]
     fn an_object_is_lost_only_once_every_holder_has_looked_and_nothing_is_unread() {
         let (mut states, [damaged, unread]) = (ObjectStates::default(), objects());
         assert!(!states.is_lost(&[]));

@@ -19,6 +19,7 @@ mod node;
 mod secrets;
 mod shedding;
 mod sizes;
+mod slow_audits;
 mod stalls;
 mod status;
 mod succession;

@@ -1,0 +1,267 @@
+//! Audits that are answered late, or never.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use driftwood_protocol::audit::{Condition, Object, Subject};
+use driftwood_protocol::control::{Order, Report};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::audit::{cannot_restore_program, checkpoint, standby};
+use super::world::*;
+use crate::cluster::{Command, TICK};
+use crate::view::{Fork, ProgramState};
+
+const NEVER: Duration = Duration::from_secs(1 << 30);
+
+struct SlowAudit {
+    executor: String,
+    subject: Subject,
+    objects: Vec<Object>,
+    findings: Vec<(Object, Condition)>,
+    look_at: Duration,
+    answer_at: Duration,
+}
+
+/// Does the executors' audits for them, and takes its time.
+#[derive(Default)]
+struct Auditors {
+    under_way: Vec<SlowAudit>,
+    begun: usize,
+}
+
+impl Auditors {
+    fn new(world: &mut World) -> Self {
+        for node in world.nodes.values_mut() {
+            node.ignores_audits = true;
+            node.received.clear();
+        }
+        Self::default()
+    }
+
+    /// `delays` says how long an executor takes to look, and how long from then on to answer.
+    fn pass(
+        &mut self,
+        world: &mut World,
+        duration: Duration,
+        mut delays: impl FnMut(&str) -> (Duration, Duration),
+    ) {
+        let until = world.now + duration;
+        while world.now < until {
+            for (name, node) in &mut world.nodes {
+                for order in node.received.drain(..) {
+                    let Order::Audit(subject, objects) = order else { continue };
+                    let (to_look, to_answer) = delays(name);
+                    let (executor, look_at) = (name.clone(), world.now + to_look);
+                    let (findings, answer_at) = (Vec::new(), look_at + to_answer);
+                    let audit =
+                        SlowAudit { executor, subject, objects, findings, look_at, answer_at };
+                    self.under_way.push(audit);
+                    self.begun += 1;
+                }
+            }
+            let now = world.now;
+            for audit in self.under_way.iter_mut().filter(|it| it.look_at <= now) {
+                for object in audit.objects.drain(..) {
+                    let condition = look(world, &audit.executor, &object);
+                    audit.findings.push((object, condition));
+                }
+            }
+            for audit in Vec::from_iter(self.under_way.extract_if(.., |it| it.answer_at <= now)) {
+                world.report(&audit.executor, Report::Audited(audit.subject, audit.findings));
+            }
+            world.pass(TICK);
+        }
+    }
+}
+
+/// An owner or a standby keeps what it finds sound.
+fn look(world: &mut World, executor: &str, object: &Object) -> Condition {
+    let node = world.nodes.get_mut(executor).unwrap();
+    if world.damaged.contains(object) {
+        if !node.copies.contains(object) {
+            return Condition::Damaged;
+        }
+        world.damaged.remove(object);
+        return Condition::Restored;
+    }
+    if let Object::Layer(id, _) = object
+        && (node.warm.contains_key(id) || node.running().any(|it| it.program == *id))
+    {
+        node.copies.insert(object.clone());
+    }
+    Condition::Sound
+}
+
+fn taking(time: Duration) -> (Duration, Duration) {
+    (Duration::ZERO, time)
+}
+
+/// The layers are large, so to read them takes far longer than to find them missing.
+#[test]
+fn no_program_is_given_up_while_a_store_that_is_mounted_again_is_still_being_read() {
+    for (programs, read_time) in [(20, secs(12)), (6, secs(12)), (1, secs(25))] {
+        let mut world = World::with_programs(2, 2, programs);
+        let names = Vec::from_iter((0..programs).map(|index| format!("p{index}")));
+        let mut layers = BTreeSet::new();
+        for name in &names {
+            layers.extend([1, 2].map(|serial| checkpoint(&mut world, name, &[serial])));
+        }
+        (world.damaged, world.is_store_swapped) = (layers, true);
+        names.iter().for_each(|name| cannot_restore_program(&mut world, name));
+        world.pass(secs(60));
+        assert!(names.iter().all(|name| world.state(name) == ProgramState::Recovering));
+
+        world.damaged.clear();
+        world.is_store_swapped = false;
+        Auditors::new(&mut world).pass(&mut world, secs(400), |_| taking(read_time));
+        let outcomes = names.iter().filter_map(|name| world.inspect(name).program.outcome);
+        assert_eq!(Vec::from_iter(outcomes), [], "of {programs}, at {read_time:?} a read");
+        assert!(names.iter().all(|name| world.state(name) == ProgramState::Running));
+    }
+}
+
+#[test]
+fn a_program_of_which_no_copy_is_left_ends_though_every_audit_is_slow() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
+    let mut auditors = Auditors::new(&mut world);
+    cannot_restore_program(&mut world, "p0");
+    auditors.pass(&mut world, secs(600), |_| taking(secs(35)));
+    assert_eq!(world.state("p0"), ProgramState::Diverged);
+}
+
+#[test]
+fn the_last_copy_repairs_the_store_however_slow_the_executors_are() {
+    for (time, others_time) in [(11, 0), (45, 0), (11, 11), (45, 45), (300, 12)] {
+        let mut world = World::with_programs(3, 3, 1);
+        let (layer, holder) = (checkpoint(&mut world, "p0", &[1]), standby(&world));
+        world.node(&holder).copies.insert(layer.clone());
+        let mut auditors = Auditors::new(&mut world);
+        world.damaged.insert(layer);
+        auditors.pass(&mut world, secs(2 * time + 2 * others_time + 30), |name| {
+            (secs(if name == holder { time } else { others_time }), Duration::ZERO)
+        });
+        assert!(world.damaged.is_empty() && !world.has_problem("lacks a good copy"));
+    }
+}
+
+#[test]
+fn a_late_repair_leaves_nothing_waiting_for_the_executor_that_was_asked_next() {
+    let mut world = World::with_programs(2, 2, 1);
+    checkpoint(&mut world, "p0", &[1]);
+    let (layer, owner) = (checkpoint(&mut world, "p0", &[1, 2]), world.owner("p0"));
+    world.node(&owner).copies.insert(layer.clone());
+    let mut auditors = Auditors::new(&mut world);
+    world.damaged.insert(layer.clone());
+    world.report(&owner, Report::Damaged(layer));
+    world.report(&owner, Report::DropFallback(world.incarnation("p0")));
+    let delays = |name: &str| taking(if name == owner { secs(12) } else { NEVER });
+    auditors.pass(&mut world, secs(60), delays);
+    assert!(world.damaged.is_empty());
+    assert_eq!(world.inspect("p0").history.fallback, None);
+}
+
+#[test]
+fn a_fork_does_not_wait_for_a_hung_disk_to_verify_its_parents_layers() {
+    let mut world = World::with_programs(3, 3, 1);
+    checkpoint(&mut world, "p0", &[1]);
+    let fork = Fork { name: "child".into(), request: None };
+    world.command(Command::Fork("p0".into(), fork)).unwrap();
+    world.pass(secs(1));
+    let hung = world.owner("p0");
+    world.node(&hung).ignores_audits = true;
+    cannot_restore_program(&mut world, "child");
+    world.pass(secs(60));
+    assert_eq!(world.state("child"), ProgramState::Running);
+}
+
+/// Audits take up to a minute, and in every other run one executor answers none.
+fn run_with_slow_audits(seed: u64) {
+    const EXECUTORS: [&str; 4] = ["e0", "e1", "e2", "e3"];
+    const PROGRAMS: [&str; 4] = ["p0", "p1", "p2", "p3"];
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut world = World::with_programs(EXECUTORS.len(), 2, PROGRAMS.len());
+    let mut layers = BTreeMap::new();
+    for name in PROGRAMS {
+        layers.insert(name, [&[1][..], &[1, 2]].map(|it| checkpoint(&mut world, name, it)));
+        for layer in &layers[name] {
+            world.node(EXECUTORS.choose(&mut rng).unwrap()).copies.insert(layer.clone());
+        }
+    }
+    world.is_damage_silent = rng.random();
+    let hung = rng.random_bool(0.5).then(|| *EXECUTORS.choose(&mut rng).unwrap());
+    let mut auditors = Auditors::new(&mut world);
+    let is_on_a_disk = |world: &World, layer: &Object, except: Option<&str>| {
+        EXECUTORS.iter().any(|&it| Some(it) != except && world.nodes[it].copies.contains(layer))
+    };
+
+    for _ in 0..60 {
+        let executor = *EXECUTORS.choose(&mut rng).unwrap();
+        let name = *PROGRAMS.choose(&mut rng).unwrap();
+        let layer = layers[name].choose(&mut rng).unwrap().clone();
+        match rng.random_range(0..12) {
+            0 | 1 => _ = world.damaged.insert(layer),
+            2..=4 => {
+                world.damaged.insert(layer.clone());
+                world.report(executor, Report::Damaged(layer));
+            }
+            5..=7 => {
+                world.report(executor, Report::Leftovers(vec![world.incarnation(name).program]))
+            }
+            8 | 9 if world.state(name) == ProgramState::Running => {
+                cannot_restore_program(&mut world, name)
+            }
+            10 => {
+                auditors.under_way.retain(|it| it.executor != executor);
+                world.node(executor).received.clear();
+                world.connect(executor);
+            }
+            _ => {}
+        }
+        let pause = ms(rng.random_range(0..8_000));
+        auditors.pass(&mut world, pause, |executor| {
+            let mut delay = || secs(*[0, 0, 0, 1, 9, 11, 30].choose(&mut rng).unwrap());
+            if Some(executor) == hung { (NEVER, NEVER) } else { (delay(), delay()) }
+        });
+        for (name, layers) in &layers {
+            let is_kept = layers.iter().all(|it| is_on_a_disk(&world, it, None));
+            assert!(is_kept, "seed {seed}: the last file of a layer of {name} was discarded");
+            assert_eq!(world.inspect(name).program.outcome, None, "seed {seed}");
+        }
+    }
+
+    let calm = |executor: &str| match Some(executor) == hung {
+        true => (NEVER, NEVER),
+        false => taking(Duration::ZERO),
+    };
+    // The leader asks no bystander for a program that is running, unless it knows of its files.
+    for executor in EXECUTORS {
+        let programs = PROGRAMS.map(|name| world.incarnation(name).program);
+        world.report(executor, Report::Leftovers(programs.into()));
+    }
+    for layer in world.damaged.clone() {
+        world.report("e0", Report::Damaged(layer));
+    }
+    auditors.pass(&mut world, secs(200), calm);
+    for (name, layers) in layers.iter().filter(|_| hung.is_none()) {
+        assert!(layers.iter().all(|it| !world.damaged.contains(it)), "seed {seed}: {name}");
+        assert_eq!(world.state(name), ProgramState::Running, "seed {seed}");
+    }
+    for (name, layers) in &layers {
+        let keepers = [world.inspect(name).program.executor, world.inspect(name).standby];
+        for keeper in keepers.iter().flatten().filter(|it| Some(it.as_str()) != hung) {
+            let is_unused =
+                |it| world.damaged.contains(it) && world.nodes[keeper].copies.contains(it);
+            assert!(!layers.iter().any(is_unused), "seed {seed}: {keeper} could repair {name}");
+        }
+    }
+    assert!(auditors.begun < 5_000, "seed {seed}: {} audits", auditors.begun);
+}
+
+#[test]
+fn slow_audits_lose_no_copy_and_give_no_program_up() {
+    (0..50).for_each(run_with_slow_audits);
+}
