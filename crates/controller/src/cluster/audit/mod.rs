@@ -72,6 +72,10 @@ struct AuditTask {
     asks_everybody: bool,
     /// Since when all of them have looked in vain.
     nowhere_since: Option<Duration>,
+    /// When the store was then shown to be the right one. What was found earlier may be of another.
+    witnessed_at: Option<Duration>,
+    /// When the last question was asked whose answer called all the damaged objects damaged.
+    confirmed_at: Option<Duration>,
 }
 
 impl AuditTask {

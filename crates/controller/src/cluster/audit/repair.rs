@@ -51,7 +51,11 @@ impl Cluster {
 
         let is_keeper = self.keepers(&subject).contains(&executor);
         let can_be_kept = self.can_be_kept(&subject);
-        let AuditTask { states, .. } = self.audit.open(subject.clone(), self.now);
+        let AuditTask { states, confirmed_at, .. } = self.audit.open(subject.clone(), self.now);
+        let is_confirmed = |it: &Object| findings.contains(&(it.clone(), Condition::Damaged));
+        if states.damaged().all(is_confirmed) {
+            *confirmed_at = Some(question.asked_at).max(*confirmed_at);
+        }
         let damaged_before = states.damaged().count();
         let audited = Vec::from_iter(findings.iter().map(|(object, _)| object.clone()));
         let repaired = states.handle_answer(executor, findings);
@@ -299,7 +303,11 @@ impl Cluster {
         let (now, task) = (self.now, self.audit_task(subject));
         task.asks_everybody = !is_lost;
         task.nowhere_since = task.nowhere_since.or(Some(now)).filter(|_| is_lost);
-        task.nowhere_since.is_some_and(|since| self.has_witness_since(since))
+        let is_witnessed = task.nowhere_since.is_some_and(|since| self.has_witness_since(since));
+        let task = self.audit_task(subject);
+        task.witnessed_at = task.witnessed_at.or(Some(now)).filter(|_| is_witnessed);
+        // A round can end with no answer at all, if every executor is slow.
+        is_witnessed && task.confirmed_at >= task.witnessed_at
     }
 
     fn end_as_lost(&mut self, id: ProgramId) {
