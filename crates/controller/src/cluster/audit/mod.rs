@@ -78,13 +78,6 @@ struct AuditTask {
     confirmed_at: Option<Duration>,
 }
 
-impl AuditTask {
-    /// Whether a repair or a program waits for it.
-    fn is_urgent(&self) -> bool {
-        self.states.is_damaged() || self.unrestorable.is_some()
-    }
-}
-
 impl Audit {
     pub fn new(now: Duration, scrubbed: Option<Subject>) -> Self {
         Self {

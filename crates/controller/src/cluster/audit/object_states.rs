@@ -99,7 +99,8 @@ impl ObjectStates {
                     }
                 }
                 Condition::Damaged if meanwhile.found_good.contains(&object) => {
-                    self.verify([object])
+                    self.doubt(&object);
+                    self.verify([object]);
                 }
                 Condition::Damaged => {
                     self.doubt(&object);

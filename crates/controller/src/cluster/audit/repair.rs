@@ -105,9 +105,14 @@ impl Cluster {
             }
         }
 
-        if let Some(awaited) = self.audit_task(subject).states.awaited() {
+        let states = &mut self.audit_task(subject).states;
+        // One that was passed over may have settled the matter.
+        if states.is_verified() && !states.is_damaged() {
+            states.stop_waiting();
+        }
+        if let Some(awaited) = states.awaited() {
             let overdue_at = self.audit.asked[&awaited][subject].asked_at + ANSWER_WITHIN;
-            if !self.audit_task(subject).is_urgent() {
+            if !self.is_urgent(subject) {
                 return;
             }
             if self.now < overdue_at {
@@ -151,6 +156,15 @@ impl Cluster {
         }
     }
 
+    /// Whether a repair, the program or one of its forks waits for the audit.
+    fn is_urgent(&self, subject: &Subject) -> bool {
+        let task = &self.audit.tasks[subject];
+        let is_awaited = |id| self.dependants(id).any(|it| self.is_unrestorable(it.spec.id));
+        task.states.is_damaged()
+            || task.unrestorable.is_some()
+            || matches!(*subject, Subject::Program(id) if is_awaited(id))
+    }
+
     fn is_being_restored(&self, subject: &Subject) -> bool {
         let Subject::Program(id) = subject else { return false };
         self.programs.get(id).is_some_and(|it| it.record.owner().is_some() && !it.is_live())
@@ -158,12 +172,13 @@ impl Cluster {
 
     /// Holders go first, since they can repair what they find. But anybody can verify.
     fn next_to_ask(&self, subject: &Subject) -> Option<Boot> {
-        let task @ AuditTask { states, first, .. } = &self.audit.tasks[subject];
+        let AuditTask { states, first, .. } = &self.audit.tasks[subject];
+        let is_urgent = self.is_urgent(subject);
         let may_ask = |boot: &Boot| {
             let Some(unanswered) = self.audit.asked.get(boot) else { return false };
             let overdue = unanswered.values().filter(|it| self.now >= it.asked_at + ANSWER_WITHIN);
             let is_passed_over = unanswered.contains_key(subject)
-                || task.is_urgent() && overdue.count() >= AUDITS_PER_EXECUTOR_MAX;
+                || is_urgent && overdue.count() >= AUDITS_PER_EXECUTOR_MAX;
             self.executors[boot].presence.is_responsive()
                 && !is_passed_over
                 && !states.asked().contains(boot)
