@@ -40,8 +40,9 @@ impl ObjectStates {
     pub fn handle_damage(&mut self, object: Object) -> bool {
         self.unverified.remove(&object);
         let is_new = !self.damaged.contains_key(&object);
+        // Even if it is known, it may have been repaired since, and have gone bad again.
+        self.doubt(&object);
         if is_new {
-            self.doubt(&object);
             self.damaged.insert(object, BTreeSet::new());
             self.asked.clear();
         }
