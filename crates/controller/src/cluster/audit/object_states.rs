@@ -279,6 +279,16 @@ mod tests {
     }
 
     #[test]
+    fn damage_that_is_reported_again_is_not_cleared_by_an_audit_that_was_under_way() {
+        let (mut states, [object, _]) = (ObjectStates::default(), objects());
+        states.handle_damage(object.clone());
+        states.ask(ONE);
+        states.handle_damage(object.clone());
+        states.handle_answer(ONE, vec![(object, Condition::Restored)]);
+        assert!(states.is_damaged());
+    }
+
+    #[test]
     fn an_object_is_lost_only_once_every_holder_has_looked_and_nothing_is_unread() {
         let (mut states, [damaged, unread]) = (ObjectStates::default(), objects());
         assert!(!states.is_lost(&[]));

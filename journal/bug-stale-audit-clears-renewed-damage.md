@@ -1,0 +1,11 @@
+# A slow audit's answer cleared damage that had come after it
+
+**How it showed.** An independent review delayed the answers to audits at random. In one run, a layer stayed damaged that an executor could have repaired.
+
+**Cause.** Only the first report of damage voided the audit that was under way. If that audit repaired the object, and it went bad again and was reported before the answer came, the leader called it sound.
+
+**Fix.** Every report voids what audits under way say of that object.
+
+**Test.** `damage_that_is_reported_again_is_not_cleared_by_an_audit_that_was_under_way`.
+
+**Cost.** One more audit, 2 s later, if a report arrives during a repair.
