@@ -265,3 +265,96 @@ fn run_with_slow_audits(seed: u64) {
 fn slow_audits_lose_no_copy_and_give_no_program_up() {
     (0..50).for_each(run_with_slow_audits);
 }
+
+#[test]
+fn no_fallback_is_dropped_by_a_round_in_which_nobody_has_answered() {
+    let mut world = World::with_programs(2, 2, 1);
+    let layer = checkpoint(&mut world, "p0", &[1]);
+    world.report(&world.owner("p0"), Report::DropFallback(world.incarnation("p0")));
+    world.pass(secs(1));
+    assert_eq!(world.inspect("p0").history.fallback, None);
+    world.nodes.values_mut().for_each(|node| node.copies.clear());
+    world.damaged.insert(layer);
+    world.pass(secs(10));
+
+    // The layer is back, and slow to read. Nobody has read the one that is to replace it.
+    world.damaged.clear();
+    let mut auditors = Auditors::new(&mut world);
+    auditors.pass(&mut world, secs(3), |_| taking(secs(40)));
+    checkpoint(&mut world, "p0", &[2]);
+    assert!(world.inspect("p0").history.fallback.is_some());
+    auditors.pass(&mut world, secs(100), |_| taking(secs(40)));
+    assert!(world.inspect("p0").history.fallback.is_some());
+}
+
+/// An executor goes down at each moment before the program would be given up.
+#[test]
+fn no_program_is_given_up_on_answers_from_before_its_layers_were_put_back() {
+    let mut given_up = Vec::new();
+    for moment in (0..40).map(|step| ms(500 * step)) {
+        let mut world = World::with_programs(3, 3, 1);
+        world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
+        let owner = world.owner("p0");
+        let mut auditors = Auditors::new(&mut world);
+        cannot_restore_program(&mut world, "p0");
+        auditors.pass(&mut world, moment, |_| taking(secs(1)));
+        if world.state("p0") != ProgramState::Recovering {
+            continue;
+        }
+        world.kill(&[&owner]);
+        auditors.under_way.retain(|it| it.executor != owner);
+        auditors.pass(&mut world, secs(600), |_| taking(secs(1)));
+        assert_eq!(world.state("p0"), ProgramState::Recovering);
+
+        world.damaged.clear();
+        auditors.pass(&mut world, secs(8), |_| taking(secs(40)));
+        world.command(Command::Forget(owner)).unwrap();
+        auditors.pass(&mut world, secs(200), |_| taking(secs(40)));
+        given_up.extend(world.inspect("p0").program.outcome.map(|_| moment));
+    }
+    assert!(given_up.is_empty(), "if the executor goes down after {given_up:?}");
+}
+
+#[test]
+fn reports_that_go_on_until_the_store_is_repaired_do_not_starve_the_repair() {
+    for time in [1, 9, 12, 45].map(secs) {
+        let mut world = World::with_programs(3, 3, 1);
+        let (layer, holder) = (checkpoint(&mut world, "p0", &[1]), standby(&world));
+        world.node(&holder).copies.insert(layer.clone());
+        let mut auditors = Auditors::new(&mut world);
+        world.damaged.insert(layer.clone());
+        cannot_restore_program(&mut world, "p0");
+        for _ in 0..400 {
+            if world.damaged.contains(&layer) {
+                world.report("e0", Report::Damaged(layer.clone()));
+            }
+            auditors.pass(&mut world, ms(500), |_| (time, Duration::ZERO));
+        }
+        assert_eq!(world.state("p0"), ProgramState::Running, "at {time:?} a read");
+    }
+}
+
+#[test]
+fn a_lost_program_and_its_fork_end_whatever_the_audits_take() {
+    for seed in 0..40 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut world = World::with_programs(3, 3, 4);
+        let mut names = vec!["p0", "p1", "p2", "p3"];
+        let mut layers = BTreeSet::new();
+        for name in &names {
+            layers.extend([1, 2].map(|serial| checkpoint(&mut world, name, &[serial])));
+        }
+        let fork = Fork { name: "child".into(), request: None };
+        world.command(Command::Fork("p0".into(), fork)).unwrap();
+        world.pass(secs(1));
+        names.push("child");
+        let mut auditors = Auditors::new(&mut world);
+        world.damaged = layers;
+        names.iter().for_each(|name| cannot_restore_program(&mut world, name));
+        let mut delay = || secs(*[0, 0, 1, 9, 11, 30].choose(&mut rng).unwrap());
+        auditors.pass(&mut world, secs(900), |_| (delay(), delay()));
+        for name in names {
+            assert_eq!(world.state(name), ProgramState::Diverged, "seed {seed}: {name}");
+        }
+    }
+}
