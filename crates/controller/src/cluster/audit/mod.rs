@@ -74,7 +74,8 @@ struct AuditTask {
     nowhere_since: Option<Duration>,
     /// When the store was then shown to be the right one. What was found earlier may be of another.
     witnessed_at: Option<Duration>,
-    /// When the last question was asked whose answer called all the damaged objects damaged.
+    /// When the last question was asked whose answer, in this round, called all the damaged objects
+    /// damaged.
     confirmed_at: Option<Duration>,
 }
 

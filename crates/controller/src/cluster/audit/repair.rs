@@ -242,16 +242,18 @@ impl Cluster {
         let task = self.audit_task(subject);
         task.states.end_round();
         task.nowhere_since.take_if(|_| !is_lost);
+        // A round can end with no answer at all, and the store may have been put right meanwhile.
+        let is_still_lost = is_lost && task.confirmed_at.is_some();
         let is_final = match *subject {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
-                self.do_without_files(id, is_lost);
-                self.do_without_inheritance(id, is_lost);
+                self.do_without_files(id, is_still_lost);
+                self.do_without_inheritance(id, is_still_lost);
                 is_lost && self.harmed(id).all(|it| it.record.outcome.is_some())
             }
         };
         let pause = if is_final { LOST_ROUND_EVERY } else { ROUND_EVERY };
-        self.audit.open(subject.clone(), self.now + pause);
+        self.audit.open(subject.clone(), self.now + pause).confirmed_at = None;
     }
 
     /// No file has repaired the store, but the program's memory or its other lineage may.
@@ -321,7 +323,7 @@ impl Cluster {
         let is_witnessed = task.nowhere_since.is_some_and(|since| self.has_witness_since(since));
         let task = self.audit_task(subject);
         task.witnessed_at = task.witnessed_at.or(Some(now)).filter(|_| is_witnessed);
-        // A round can end with no answer at all, if every executor is slow.
+        // A slow answer may be to a question from before that.
         is_witnessed && task.confirmed_at >= task.witnessed_at
     }
 
