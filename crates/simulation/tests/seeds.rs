@@ -90,8 +90,9 @@ fn assert_survived(scenario: Scenario, seeds: Range<u64>) {
 }
 
 /// For a bug that is still open, which shows as `symptom`. It says whether it did, and passes either way.
-fn expect_failure(bug: &str, scenario: Scenario, seeds: Range<u64>, symptom: &str) {
-    let reports = play(seeds, |seed| simulate_scenario(scenario, seed), |_| false);
+fn expect_failure(bug: &str, scenario: Option<Scenario>, seeds: Range<u64>, symptom: &str) {
+    let play_one = |seed| scenario.map_or_else(|| simulate(seed), |it| simulate_scenario(it, seed));
+    let reports = play(seeds, play_one, |_| false);
     let failures = reports.iter().filter_map(|(seed, it)| Some((seed, it.violation.as_ref()?)));
     let failures = Vec::from_iter(failures);
     for (seed, violation) in &failures {
@@ -114,13 +115,19 @@ fn expect_failure(bug: &str, scenario: Scenario, seeds: Range<u64>, symptom: &st
 #[test]
 fn expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_has_restarted() {
     let bug = "a seal waits for a dead journal node if another has just restarted";
-    expect_failure(bug, Scenario::RestartAtRackLoss, 0..12, "stall");
+    expect_failure(bug, Some(Scenario::RestartAtRackLoss), 0..12, "stall");
 }
 
 #[test]
 fn expected_failure_a_program_whose_standby_has_no_cache_outlives_bad_layers_and_then_a_trap() {
     let bug = "a program is lost with its memory if its only other copy has gone bad in the store";
-    expect_failure(bug, Scenario::TrapsAmidCorruption, 0..24, "no good copy");
+    expect_failure(bug, Some(Scenario::TrapsAmidCorruption), 0..24, "no good copy");
+}
+
+#[test]
+fn expected_failure_a_program_that_has_moved_out_of_its_anchors_reach_moves_back() {
+    let bug = "an anchor does not ask for a program that has moved out of its reach";
+    expect_failure(bug, None, 43_010_248..43_010_249, "stall");
 }
 
 #[test]
