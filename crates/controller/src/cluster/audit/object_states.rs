@@ -87,7 +87,10 @@ impl ObjectStates {
         let (mut repaired, mut has_news, mut others) = (0, false, self.offered.clone());
         for (object, condition) in findings {
             match condition {
-                Condition::Sound | Condition::Restored if meanwhile.doubted.contains(&object) => {}
+                Condition::Sound | Condition::Restored if meanwhile.doubted.contains(&object) => {
+                    // Either reading may be the later, so it is not lost until all have looked again.
+                    self.damaged.entry(object).and_modify(BTreeSet::clear);
+                }
                 Condition::Sound | Condition::Restored => {
                     for other in self.unanswered.values_mut() {
                         other.found_good.insert(object.clone());

@@ -358,3 +358,50 @@ fn a_lost_program_and_its_fork_end_whatever_the_audits_take() {
         }
     }
 }
+
+/// The layers are put back at each moment before the program would be given up.
+#[test]
+fn no_program_is_given_up_whose_layers_the_last_to_answer_has_found_sound() {
+    let mut given_up = Vec::new();
+    for moment in (1..120).map(secs) {
+        let mut world = World::with_programs(3, 3, 1);
+        world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
+        let mut auditors = Auditors::new(&mut world);
+        cannot_restore_program(&mut world, "p0");
+        auditors.pass(&mut world, moment, |_| taking(secs(14)));
+
+        world.damaged.clear();
+        let (until, mut is_found_sound) = (world.now + secs(60), false);
+        while world.now < until && world.state("p0") == ProgramState::Recovering {
+            let answers = auditors.under_way.iter().filter(|it| it.answer_at <= world.now);
+            is_found_sound |=
+                answers.flat_map(|it| &it.findings).any(|it| it.1 == Condition::Sound);
+            auditors.pass(&mut world, TICK, |_| taking(secs(5)));
+        }
+        if is_found_sound && world.state("p0") == ProgramState::Diverged {
+            given_up.push(moment);
+        }
+    }
+    assert!(given_up.is_empty(), "if they are put back after {given_up:?}");
+}
+
+/// The owner's answer, from before the layer was put back, comes while the standby is reading it.
+#[test]
+fn no_fallback_is_dropped_that_the_last_to_answer_has_found_sound() {
+    let mut world = World::with_programs(2, 2, 1);
+    let (layer, owner) = (checkpoint(&mut world, "p0", &[1]), world.owner("p0"));
+    world.report(&owner, Report::DropFallback(world.incarnation("p0")));
+    world.pass(secs(1));
+    checkpoint(&mut world, "p0", &[2]);
+    // A scrub would have the leader wait for more answers.
+    world.pass(secs(15));
+    world.nodes.values_mut().for_each(|node| node.copies.clear());
+    let mut auditors = Auditors::new(&mut world);
+    world.damaged.insert(layer.clone());
+    world.report(&owner, Report::Damaged(layer));
+    auditors.pass(&mut world, secs(11), |name| taking(secs(if name == owner { 14 } else { 0 })));
+
+    world.damaged.clear();
+    auditors.pass(&mut world, secs(150), |name| taking(secs(if name == owner { 14 } else { 5 })));
+    assert!(world.inspect("p0").history.fallback.is_some());
+}
