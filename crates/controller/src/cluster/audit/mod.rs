@@ -38,7 +38,7 @@ pub struct Audit {
     due: BTreeSet<(Duration, Subject)>,
     /// The unanswered audits of each executor. An executor appears here only once it has reported
     /// its `Leftovers`.
-    asked: BTreeMap<Boot, BTreeMap<Subject, Question>>,
+    asked: BTreeMap<Boot, BTreeSet<Subject>>,
     /// Retiring executors whose modules are, or have been, being verified.
     retiring: BTreeSet<Boot>,
     schedule: Schedule,
@@ -46,12 +46,6 @@ pub struct Audit {
     witness: Witness,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
-}
-
-struct Question {
-    asked_at: Duration,
-    /// Whether the executor was then a [keeper](Cluster::keepers).
-    is_to_keeper: bool,
 }
 
 /// The audit of one subject, and whatever waits for its result.
@@ -63,6 +57,8 @@ struct AuditTask {
     due_at: Option<Duration>,
     /// Whom to ask first, because its own copies are to be scrubbed.
     first: Option<Boot>,
+    /// Whether the last to be asked was then a [keeper](Cluster::keepers).
+    has_asked_keeper: bool,
     /// Its owner has asked to drop the fallback, which would leave only this checkpoint.
     dropping_fallback: Option<(Incarnation, Checkpoint)>,
     /// Why the program could not be restored. It has no owner meanwhile.
@@ -72,11 +68,6 @@ struct AuditTask {
     asks_everybody: bool,
     /// Since when all of them have looked in vain.
     nowhere_since: Option<Duration>,
-    /// When the store was then shown to be the right one. What was found earlier may be of another.
-    witnessed_at: Option<Duration>,
-    /// When the last question was asked whose answer, in this round, called all the damaged objects
-    /// damaged.
-    confirmed_at: Option<Duration>,
 }
 
 impl Audit {
@@ -115,7 +106,7 @@ impl Audit {
     /// `executor` has reconnected or gone, so its audits will not be answered, and it must report
     /// its `Leftovers` again.
     pub fn handle_hang_up(&mut self, executor: Boot, now: Duration) {
-        for subject in self.asked.remove(&executor).unwrap_or_default().into_keys() {
+        for subject in self.asked.remove(&executor).unwrap_or_default() {
             self.open(subject, now).states.handle_hang_up(executor);
         }
     }

@@ -6,7 +6,6 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::audit::{Condition, Object};
 
 /// Executors are asked in rounds: each once, and one at a time, until nothing is left to ask about.
-/// One that is slow to answer can be passed over, and its answer still counts.
 #[derive(Default)]
 pub struct ObjectStates {
     /// Objects that are to be read.
@@ -18,17 +17,11 @@ pub struct ObjectStates {
     former_holders: BTreeSet<Boot>,
     /// What they would like to drop.
     offered: BTreeSet<Object>,
-    /// Who has been asked in this round, and which of them is waited for.
+    /// Who has been asked in this round, and which of them has yet to answer.
     asked: BTreeSet<Boot>,
     awaited: Option<Boot>,
-    unanswered: BTreeMap<Boot, Meanwhile>,
-}
-
-/// What has come to light since an executor was asked, and so perhaps since it looked.
-#[derive(Default)]
-struct Meanwhile {
-    doubted: BTreeSet<Object>,
-    found_good: BTreeSet<Object>,
+    /// Damage that has come to light since that one was asked, and so perhaps since it looked.
+    found_meanwhile: BTreeSet<Object>,
 }
 
 impl ObjectStates {
@@ -41,17 +34,12 @@ impl ObjectStates {
         self.unverified.remove(&object);
         let is_new = !self.damaged.contains_key(&object);
         // Even if it is known, it may have been repaired since, and have gone bad again.
-        self.doubt(&object);
+        self.found_meanwhile.insert(object.clone());
         if is_new {
             self.damaged.insert(object, BTreeSet::new());
             self.asked.clear();
         }
         is_new
-    }
-
-    /// No executor that has been asked already can clear `object`.
-    fn doubt(&mut self, object: &Object) {
-        self.unanswered.values_mut().for_each(|it| _ = it.doubted.insert(object.clone()));
     }
 
     /// `executor` would like to drop its copies of `objects`.
@@ -71,30 +59,19 @@ impl ObjectStates {
     pub fn ask(&mut self, executor: Boot) -> Vec<Object> {
         self.asked.insert(executor);
         self.awaited = Some(executor);
-        self.unanswered.insert(executor, Meanwhile::default());
+        self.found_meanwhile.clear();
         self.damaged.keys().chain(&self.unverified).cloned().collect()
     }
 
     /// Returns how many objects are good again.
     pub fn handle_answer(&mut self, executor: Boot, findings: Vec<(Object, Condition)>) -> usize {
         self.awaited.take_if(|awaited| *awaited == executor);
-        let Some(meanwhile) = self.unanswered.remove(&executor) else {
-            // Others settled the matter without it, so its answer may be of any age.
-            let bad = findings.into_iter().filter(|it| it.1 == Condition::Damaged);
-            self.verify(bad.map(|(object, _)| object));
-            return 0;
-        };
         let (mut repaired, mut has_news, mut others) = (0, false, self.offered.clone());
         for (object, condition) in findings {
             match condition {
-                Condition::Sound | Condition::Restored if meanwhile.doubted.contains(&object) => {
-                    // Either reading may be the later, so it is not lost until all have looked again.
-                    self.damaged.entry(object).and_modify(BTreeSet::clear);
-                }
+                Condition::Sound | Condition::Restored
+                    if self.found_meanwhile.contains(&object) => {}
                 Condition::Sound | Condition::Restored => {
-                    for other in self.unanswered.values_mut() {
-                        other.found_good.insert(object.clone());
-                    }
                     self.unverified.remove(&object);
                     let was_damaged = self.damaged.remove(&object).is_some();
                     if was_damaged || condition == Condition::Restored {
@@ -102,12 +79,7 @@ impl ObjectStates {
                         others.remove(&object);
                     }
                 }
-                Condition::Damaged if meanwhile.found_good.contains(&object) => {
-                    self.doubt(&object);
-                    self.verify([object]);
-                }
                 Condition::Damaged => {
-                    self.doubt(&object);
                     self.unverified.remove(&object);
                     has_news |= !self.damaged.contains_key(&object);
                     self.damaged.entry(object).or_default().insert(executor);
@@ -117,7 +89,6 @@ impl ObjectStates {
         }
         // Objects tend to be lost many at once, so what was read earlier no longer justifies a drop.
         if has_news && !self.former_holders.is_empty() {
-            others.iter().for_each(|object| self.doubt(object));
             self.verify(others);
             self.asked.clear();
         }
@@ -126,14 +97,9 @@ impl ObjectStates {
 
     /// `executor` will not answer what it has been asked.
     pub fn handle_hang_up(&mut self, executor: Boot) {
-        self.awaited.take_if(|awaited| *awaited == executor);
-        if self.unanswered.remove(&executor).is_some() {
+        if self.awaited.take_if(|awaited| *awaited == executor).is_some() {
             self.asked.remove(&executor);
         }
-    }
-
-    pub fn stop_waiting(&mut self) {
-        self.awaited = None;
     }
 
     pub fn handle_eviction(&mut self, executor: Boot) {
@@ -181,8 +147,8 @@ impl ObjectStates {
         self.damaged.get(object).is_some_and(|lacking| lacking.contains(&executor))
     }
 
-    pub fn awaited(&self) -> Option<Boot> {
-        self.awaited
+    pub fn is_awaiting(&self) -> bool {
+        self.awaited.is_some()
     }
 
     pub fn is_verified(&self) -> bool {
@@ -234,54 +200,6 @@ mod tests {
     }
 
     #[test]
-    fn a_late_answer_counts_unless_another_has_contradicted_it_meanwhile() {
-        use Condition::{Damaged, Sound, Unknown};
-        let [object, _] = objects();
-        for (sooner, late, is_damaged, is_verified) in [
-            (Unknown, Sound, false, true),
-            (Unknown, Damaged, true, true),
-            (Damaged, Sound, true, true),
-            (Sound, Damaged, false, false),
-        ] {
-            let mut states = ObjectStates::default();
-            states.handle_damage(object.clone());
-            states.ask(ONE);
-            states.stop_waiting();
-            answer(&mut states, OTHER, &object, sooner);
-            states.handle_answer(ONE, vec![(object.clone(), late)]);
-            let found = (states.is_damaged(), states.is_verified());
-            assert_eq!(found, (is_damaged, is_verified), "{sooner:?}, then {late:?}");
-        }
-    }
-
-    #[test]
-    fn a_late_answer_releases_no_copy_if_there_has_been_news_of_a_repair_meanwhile() {
-        let (mut states, [first, second]) = (ObjectStates::default(), objects());
-        states.handle_former_holder(ONE, objects().into());
-        states.ask(ONE);
-        states.stop_waiting();
-        answer(&mut states, OTHER, &second, Condition::Restored);
-        states.handle_answer(ONE, vec![(first, Condition::Sound)]);
-        assert_eq!(states.poll_released(), []);
-    }
-
-    #[test]
-    fn a_late_answer_releases_no_copy_of_what_a_later_reader_has_found_damaged() {
-        let (mut states, [object, _]) = (ObjectStates::default(), objects());
-        let [first, second, third] = [2, 3, 4].map(Boot);
-        states.handle_former_holder(ONE, vec![object.clone()]);
-        for executor in [first, second, third] {
-            states.ask(executor);
-        }
-        // The first is neither the owner nor the standby.
-        states.handle_answer(first, vec![(object.clone(), Condition::Sound)]);
-        states.verify_if_offered(vec![object.clone()]);
-        states.handle_answer(third, vec![(object.clone(), Condition::Damaged)]);
-        states.handle_answer(second, vec![(object, Condition::Sound)]);
-        assert_eq!(states.poll_released(), []);
-    }
-
-    #[test]
     fn damage_that_is_reported_again_is_not_cleared_by_an_audit_that_was_under_way() {
         let (mut states, [object, _]) = (ObjectStates::default(), objects());
         states.handle_damage(object.clone());
@@ -311,9 +229,9 @@ mod tests {
         states.handle_former_holder(ONE, objects().into());
         states.ask(ONE);
         states.handle_hang_up(OTHER);
-        assert_eq!(states.awaited(), Some(ONE));
+        assert!(states.is_awaiting());
         states.handle_hang_up(ONE);
-        assert!(states.awaited().is_none() && states.asked().is_empty());
+        assert!(!states.is_awaiting() && states.asked().is_empty());
         states.handle_eviction(ONE);
         assert!(states.former_holders().is_empty());
     }

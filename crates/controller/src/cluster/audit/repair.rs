@@ -7,15 +7,13 @@ use driftwood_protocol::audit::{Condition, Object, Subject};
 use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::{Boot, History, ProgramId};
 
-use super::{AuditTask, Question};
+use super::AuditTask;
 use crate::cluster::{Cluster, TICK};
 use crate::records::Key;
 use crate::view::{NodeRole, NodeView};
 
 /// Each audit holds one object in memory, and competes with restores for the store.
 const AUDITS_PER_EXECUTOR_MAX: usize = 2;
-/// After this, an urgent task goes on to the next executor, since this one's disk may hang.
-const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const INQUIRIES_PER_TICK: usize = 256;
 const ROUND_EVERY: Duration = Duration::from_secs(2);
 /// The slower pace for objects that are lost, which an operator may yet put back.
@@ -40,8 +38,9 @@ impl Cluster {
         mut findings: Vec<(Object, Condition)>,
     ) {
         // An answer to an earlier connection's question may be of any age.
-        let question = self.audit.asked.get_mut(&executor).and_then(|it| it.remove(&subject));
-        let Some(question) = question else { return };
+        if !self.audit.asked.get_mut(&executor).is_some_and(|asked| asked.remove(&subject)) {
+            return;
+        }
         let named = self.named(&subject);
         let unnamed = findings.extract_if(.., |(object, _)| !named.contains(object));
         let has_restored_garbage = unnamed.filter(|it| it.1 == Condition::Restored).count() > 0;
@@ -51,15 +50,11 @@ impl Cluster {
 
         let is_keeper = self.keepers(&subject).contains(&executor);
         let can_be_kept = self.can_be_kept(&subject);
-        let AuditTask { states, confirmed_at, .. } = self.audit.open(subject.clone(), self.now);
-        let is_confirmed = |it: &Object| findings.contains(&(it.clone(), Condition::Damaged));
-        if states.damaged().all(is_confirmed) {
-            *confirmed_at = Some(question.asked_at).max(*confirmed_at);
-        }
+        let AuditTask { states, has_asked_keeper, .. } = self.audit.open(subject.clone(), self.now);
         let damaged_before = states.damaged().count();
         let audited = Vec::from_iter(findings.iter().map(|(object, _)| object.clone()));
         let repaired = states.handle_answer(executor, findings);
-        if can_be_kept && !(is_keeper && question.is_to_keeper) {
+        if can_be_kept && !(is_keeper && *has_asked_keeper) {
             states.verify_if_offered(audited);
         }
         if states.damaged().count() + repaired > damaged_before {
@@ -105,23 +100,10 @@ impl Cluster {
             }
         }
 
-        let states = &mut self.audit_task(subject).states;
-        // One that was passed over may have settled the matter.
-        if states.is_verified() && !states.is_damaged() {
-            states.stop_waiting();
-        }
-        if let Some(awaited) = states.awaited() {
-            let overdue_at = self.audit.asked[&awaited][subject].asked_at + ANSWER_WITHIN;
-            if !self.is_urgent(subject) {
-                return;
-            }
-            if self.now < overdue_at {
-                self.audit.open(subject.clone(), overdue_at);
-                return;
-            }
-            self.audit_task(subject).states.stop_waiting();
-        }
         let states = &self.audit.tasks[subject].states;
+        if states.is_awaiting() {
+            return;
+        }
         let (is_verified, is_damaged) = (states.is_verified(), states.is_damaged());
         if is_verified && self.awaits_parents_layers(subject) {
             self.audit.open(subject.clone(), self.now + TICK);
@@ -145,24 +127,13 @@ impl Cluster {
                 self.audit.open(subject.clone(), self.now + TICK);
             }
             Some(next) => {
-                let is_to_keeper = self.keepers(subject).contains(&next);
-                let question = Question { asked_at: self.now, is_to_keeper };
+                self.audit_task(subject).has_asked_keeper = self.keepers(subject).contains(&next);
                 let objects = self.audit_task(subject).states.ask(next);
-                self.audit.asked.entry(next).or_default().insert(subject.clone(), question);
+                self.audit.asked.entry(next).or_default().insert(subject.clone());
                 self.order(next, Order::Audit(subject.clone(), objects));
-                self.audit.open(subject.clone(), self.now + ANSWER_WITHIN);
             }
             None => self.end_round(subject),
         }
-    }
-
-    /// Whether a repair, the program or one of its forks waits for the audit.
-    fn is_urgent(&self, subject: &Subject) -> bool {
-        let task = &self.audit.tasks[subject];
-        let is_awaited = |id| self.dependants(id).any(|it| self.is_unrestorable(it.spec.id));
-        task.states.is_damaged()
-            || task.unrestorable.is_some()
-            || matches!(*subject, Subject::Program(id) if is_awaited(id))
     }
 
     fn is_being_restored(&self, subject: &Subject) -> bool {
@@ -173,15 +144,9 @@ impl Cluster {
     /// Holders go first, since they can repair what they find. But anybody can verify.
     fn next_to_ask(&self, subject: &Subject) -> Option<Boot> {
         let AuditTask { states, first, .. } = &self.audit.tasks[subject];
-        let is_urgent = self.is_urgent(subject);
         let may_ask = |boot: &Boot| {
-            let Some(unanswered) = self.audit.asked.get(boot) else { return false };
-            let overdue = unanswered.values().filter(|it| self.now >= it.asked_at + ANSWER_WITHIN);
-            let is_passed_over = unanswered.contains_key(subject)
-                || is_urgent && overdue.count() >= AUDITS_PER_EXECUTOR_MAX;
-            self.executors[boot].presence.is_responsive()
-                && !is_passed_over
-                && !states.asked().contains(boot)
+            let is_able = |boot| self.executors[boot].presence.is_responsive();
+            self.audit.asked.contains_key(boot) && is_able(boot) && !states.asked().contains(boot)
         };
         let holders = self.holders(subject);
         let holder = first.iter().chain(&holders).copied().filter(may_ask);
@@ -242,18 +207,16 @@ impl Cluster {
         let task = self.audit_task(subject);
         task.states.end_round();
         task.nowhere_since.take_if(|_| !is_lost);
-        // A round can end with no answer at all, and the store may have been put right meanwhile.
-        let is_still_lost = is_lost && task.confirmed_at.is_some();
         let is_final = match *subject {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
-                self.do_without_files(id, is_still_lost);
-                self.do_without_inheritance(id, is_still_lost);
+                self.do_without_files(id, is_lost);
+                self.do_without_inheritance(id, is_lost);
                 is_lost && self.harmed(id).all(|it| it.record.outcome.is_some())
             }
         };
         let pause = if is_final { LOST_ROUND_EVERY } else { ROUND_EVERY };
-        self.audit.open(subject.clone(), self.now + pause).confirmed_at = None;
+        self.audit.open(subject.clone(), self.now + pause);
     }
 
     /// No file has repaired the store, but the program's memory or its other lineage may.
@@ -320,11 +283,7 @@ impl Cluster {
         let (now, task) = (self.now, self.audit_task(subject));
         task.asks_everybody = !is_lost;
         task.nowhere_since = task.nowhere_since.or(Some(now)).filter(|_| is_lost);
-        let is_witnessed = task.nowhere_since.is_some_and(|since| self.has_witness_since(since));
-        let task = self.audit_task(subject);
-        task.witnessed_at = task.witnessed_at.or(Some(now)).filter(|_| is_witnessed);
-        // A slow answer may be to a question from before that.
-        is_witnessed && task.confirmed_at >= task.witnessed_at
+        task.nowhere_since.is_some_and(|since| self.has_witness_since(since))
     }
 
     fn end_as_lost(&mut self, id: ProgramId) {

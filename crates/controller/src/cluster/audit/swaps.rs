@@ -39,10 +39,7 @@ impl Cluster {
         witness.is_missing = !is_there;
         let doomed = self.audit.tasks.iter().filter(|it| is_there && it.1.nowhere_since.is_some());
         for subject in Vec::from_iter(doomed.map(|(subject, _)| subject.clone())) {
-            let task = self.audit.open(subject, self.now);
-            if task.nowhere_since <= Some(asked_at) {
-                task.witnessed_at.get_or_insert(self.now);
-            }
+            self.audit.open(subject, self.now);
         }
     }
 }
