@@ -12,7 +12,7 @@ use driftwood::node::metadata::mode;
 use driftwood_metadata::contract::{self, put, read_number};
 use driftwood_metadata::{Error, Expect, Metadata, ZooKeeper};
 use driftwood_net::Tcp;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -76,10 +76,15 @@ impl Ensemble {
         kill_process(Pid::from_child(self.nodes[node].as_ref().unwrap()), signal).unwrap();
     }
 
+    /// Copies a running node's disk, as a snapshot of its volume would.
     fn back_up(&self, node: usize) {
+        self.signal(node, Signal::STOP);
+        let pid = Pid::from_child(self.nodes[node].as_ref().unwrap());
+        waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
         let mut copy = Command::new("cp");
         copy.arg("-a").arg(self.path(node, "disk")).arg(self.path(node, "backup"));
         assert!(copy.status().unwrap().success());
+        self.signal(node, Signal::CONT);
     }
 
     fn wipe(&self, node: usize) {
