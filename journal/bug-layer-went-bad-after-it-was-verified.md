@@ -31,3 +31,4 @@ Every copy has then been destroyed, and no order of steps helps. Keeping more ol
 nothing for an owner that has no room, or that dies. Refusing to checkpoint or to sleep without a standby's copy would stop a cluster whose caches are full.
 
 `expected_failure_a_program_whose_standby_has_no_cache_outlives_bad_layers_and_then_a_trap` shows it, with a store that spoils one new layer in three. In each of the four failing seeds that we read, the standby had no cache.
+Later fixes changed what each seed does, and none of its first 24 showed the bug any more, so it now plays 48. Of the first 240, 15 fail.

@@ -121,7 +121,7 @@ fn expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_h
 #[test]
 fn expected_failure_a_program_whose_standby_has_no_cache_outlives_bad_layers_and_then_a_trap() {
     let bug = "a program is lost with its memory if its only other copy has gone bad in the store";
-    expect_failure(bug, Some(Scenario::TrapsAmidCorruption), 0..24, "no good copy");
+    expect_failure(bug, Some(Scenario::TrapsAmidCorruption), 0..48, "no good copy");
 }
 
 #[test]
