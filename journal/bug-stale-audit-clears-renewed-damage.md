@@ -6,6 +6,8 @@
 
 **Fix.** Every report voids what the audit under way says of that object.
 
-**Test.** `damage_that_is_reported_again_is_not_cleared_by_an_audit_that_was_under_way`.
+That alone could have a program given up whose layer had just been put back, since the answer that found it sound was ignored. So such an answer also has everybody look again.
+
+**Tests.** `damage_that_is_reported_again_is_not_cleared_by_an_audit_that_was_under_way` and `an_object_is_not_lost_while_an_answer_that_found_it_sound_is_in_doubt`.
 
 **Cost.** One more audit, 2 s later, if a report arrives during a repair.

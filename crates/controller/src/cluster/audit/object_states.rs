@@ -69,8 +69,12 @@ impl ObjectStates {
         let (mut repaired, mut has_news, mut others) = (0, false, self.offered.clone());
         for (object, condition) in findings {
             match condition {
+                // It may be good after all, so it is not lost until everybody has looked again.
                 Condition::Sound | Condition::Restored
-                    if self.found_meanwhile.contains(&object) => {}
+                    if self.found_meanwhile.contains(&object) =>
+                {
+                    self.damaged.entry(object).and_modify(BTreeSet::clear);
+                }
                 Condition::Sound | Condition::Restored => {
                     self.unverified.remove(&object);
                     let was_damaged = self.damaged.remove(&object).is_some();
@@ -207,6 +211,16 @@ mod tests {
         states.handle_damage(object.clone());
         states.handle_answer(ONE, vec![(object, Condition::Restored)]);
         assert!(states.is_damaged());
+    }
+
+    #[test]
+    fn an_object_is_not_lost_while_an_answer_that_found_it_sound_is_in_doubt() {
+        let (mut states, [object, _]) = (ObjectStates::default(), objects());
+        answer(&mut states, ONE, &object, Condition::Damaged);
+        states.ask(ONE);
+        states.handle_damage(object.clone());
+        states.handle_answer(ONE, vec![(object, Condition::Sound)]);
+        assert!(states.is_damaged() && !states.is_lost(&[ONE]));
     }
 
     #[test]
