@@ -21,6 +21,8 @@ const OLDEST_JAVA: u32 = 17;
 /// A JVM with BookKeeper and ZooKeeper on its class path, ready for more options and a main class.
 pub fn java() -> anyhow::Result<Command> {
     let mut java = Command::new(find_java()?);
+    // Java encodes the names of files as the locale says, and without one turns all but ASCII into `?`.
+    java.env("LC_ALL", "C.UTF-8");
     java.arg("-cp").arg(find("jars/driftwood-plugins.jar")?.with_file_name("*")).args([
         // A server that limps on without memory is worse than a dead one.
         "-XX:+ExitOnOutOfMemoryError",

@@ -152,6 +152,16 @@ fn a_dead_replicated_cluster_comes_back_one_node_at_a_time_in_the_worst_order() 
     assert!(cluster.all_are(State::Running));
 }
 
+/// As under cron, or in most containers. The cluster's folder has a name that is not ASCII.
+#[test]
+fn a_replicated_cluster_starts_in_a_locale_that_has_only_ascii() {
+    let cluster = Cluster::new();
+    let mut up = cluster.command("up --detach --replicated --executors 1 --anchors 1");
+    let Output { status, stderr, .. } = up.env("LC_ALL", "C").output().unwrap();
+    assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+    assert!(cluster.all_are(State::Running));
+}
+
 #[test]
 fn a_missing_jdk_is_explained_before_anything_starts() {
     let cluster = Cluster::new();
