@@ -35,10 +35,7 @@ impl Monitor {
             is_draining: switchboard.phase() != Phase::Serving,
             connections: switchboard.connections(),
             undelivered: switchboard.undelivered(),
-            awaited_programs: switchboard
-                .known_programs()
-                .filter(|(_, is_awaited)| *is_awaited)
-                .count(),
+            awaited_programs: switchboard.awaited_programs().len(),
         }
     }
 }

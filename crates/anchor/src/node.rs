@@ -13,7 +13,7 @@ use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
 };
 use driftwood_protocol::timeouts::LAG_MAX;
-use driftwood_protocol::{Boot, ClusterId, FormatRange, UnsupportedFormat};
+use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
 use driftwood_tls::Acceptor;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -24,7 +24,7 @@ use crate::egress::{LOCAL_PORTS_DEFAULT, Upstreams};
 use crate::handover::{Frozen, Handover, Stage};
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
-use crate::switchboard::Phase;
+use crate::switchboard::{Phase, Switchboard};
 use crate::{
     Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Trust,
     ingress, link,
@@ -311,7 +311,7 @@ impl Anchor {
                 () = &mut shutdown => break,
                 Some(event) = orders.recv() => match self.once_open(event).await {
                     UplinkEvent::Joined(cluster) => joined(cluster),
-                    UplinkEvent::Connected => self.inquire(|_is_awaited| true, &report),
+                    UplinkEvent::Connected => self.inquire(Switchboard::known_programs, &report),
                     UplinkEvent::Disconnected => self.hub.switchboard().allow_unlisted(),
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
                     UplinkEvent::Message(AnchorOrder::Access(programs)) => {
@@ -333,7 +333,7 @@ impl Anchor {
                     self.hub.switchboard().set_phase(Phase::Closed);
                 }
                 _ = ticks.tick() => {
-                    self.inquire(|is_awaited| is_awaited, &report);
+                    self.inquire(Switchboard::programs_to_ask_about, &report);
                     self.hub.upstreams.close_idle();
                     let is_missed = self.hub.switchboard().misses_all_executors();
                     missed_for = if is_missed { missed_for + INQUIRY_PERIOD } else { Duration::ZERO };
@@ -374,12 +374,9 @@ impl Anchor {
         });
     }
 
-    fn inquire(&self, should_ask: impl Fn(bool) -> bool, report: impl Fn(AnchorReport)) {
+    fn inquire(&self, select: fn(&Switchboard) -> Vec<ProgramId>, report: impl Fn(AnchorReport)) {
         let mut switchboard = self.hub.switchboard();
-        let known_programs =
-            switchboard.known_programs().filter(|(_, is_awaited)| should_ask(*is_awaited));
-        let programs: Vec<_> = known_programs.map(|(program, _)| program).collect();
-        for programs in programs.chunks(LIST_ITEMS_MAX) {
+        for programs in select(&switchboard).chunks(LIST_ITEMS_MAX) {
             report(AnchorReport::Inquire(programs.to_vec()));
             switchboard.relay_awaited(programs);
         }

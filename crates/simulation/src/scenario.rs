@@ -3,20 +3,20 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use driftwood_controller::Handle;
-use driftwood_controller::view::{NodeRole, NodeState, RefusalKind};
+use driftwood_controller::view::{Migrate, NodeRole, NodeState, RefusalKind};
+use driftwood_controller::{Command, Handle};
 use futures::future::{join, join_all};
 
 use crate::changes;
 use crate::cluster::Cluster;
 use crate::faults::{self, Fault};
 use crate::guest::BUILD;
-use crate::history::STALL_MAX;
+use crate::history::{Impairment, STALL_MAX};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
-use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
+use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -48,6 +48,8 @@ pub enum Scenario {
     RandomDuringSustained(Fault),
     /// A bookie restarts just as another rack is lost, with an executor. Stalls are not excused for that.
     RestartAtRackLoss,
+    /// An anchor is cut off from all executors but one, just as the programs are migrated off that one.
+    MovesOutOfReach,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
@@ -87,6 +89,7 @@ impl FromStr for Scenario {
             Self::Changes,
             Self::ChangesAmidDamage,
             Self::RestartAtRackLoss,
+            Self::MovesOutOfReach,
             Self::TrapsAmidCorruption,
         ];
         let mut all = of_faults.chain(plain);
@@ -108,6 +111,7 @@ pub async fn play(scenario: Option<Scenario>) {
         scenario,
         Scenario::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
             | Scenario::RandomDuringSustained(_)
+            | Scenario::MovesOutOfReach
     );
     let may_block = may_block && (scenario != Scenario::Changes || chance::one_in(3));
     let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
@@ -119,6 +123,7 @@ pub async fn play(scenario: Option<Scenario>) {
             | Scenario::Changes
             | Scenario::ChangesAmidDamage
             | Scenario::RestartAtRackLoss
+            | Scenario::MovesOutOfReach
             | Scenario::Trial(_)
     ) || !chance::one_in(10)
     {
@@ -156,6 +161,10 @@ pub async fn play(scenario: Option<Scenario>) {
             nemesis.inject(Fault::Kill, Host::Bookie(2), Duration::from_millis(100));
             nemesis.inject(Fault::RackLoss, Host::Executor(0), SUSTAINED_LASTS);
             sleep(SUSTAINED_LASTS).await;
+            false
+        }
+        Scenario::MovesOutOfReach => {
+            move_out_of_reach(&operator).await;
             false
         }
         Scenario::TrapsAmidCorruption => {
@@ -216,6 +225,34 @@ async fn sustained_fault(operator: &Operator, fault: Fault) {
         () = sustained_fault => {}
         _ = join(issue_random_commands(operator, 20_000, false), replace_one) => {}
     }
+}
+
+async fn move_out_of_reach(operator: &Operator) {
+    let migrate_all = async |to: Host| {
+        let migrate = |(name, _)| {
+            let migrate = Migrate { to: Some(to.to_string()), from_epoch: None };
+            operator.attempt(Command::Migrate(name, migrate))
+        };
+        join_all(operator.programs().into_iter().map(migrate)).await;
+    };
+    await_health(operator).await;
+    let (anchor, executors) = (Host::Anchor(0), operator.cluster.all(Host::Executor));
+    migrate_all(executors[0]).await;
+    sleep(chance::millis(1_000..3_000)).await;
+    let (nemesis, until) = (Nemesis::new(operator.cluster.clone()), now() + SUSTAINED_LASTS);
+    // If only its large packets are lost, the anchor goes on accepting links that never work.
+    let loses_all = chance::one_in(2);
+    for &executor in &executors[1..] {
+        if loses_all {
+            nemesis.block(anchor, executor, [true, true], SUSTAINED_LASTS);
+        } else {
+            net::limit_packets(anchor, executor, 600, until);
+            let impairment = Impairment::CutOffFrom(executor);
+            operator.cluster.history().impairments.add(anchor, impairment, until);
+        }
+    }
+    migrate_all(executors[1]).await;
+    sleep(until - now()).await;
 }
 
 async fn recover(operator: &Operator, has_lost_disk: bool) {

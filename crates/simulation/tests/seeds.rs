@@ -125,9 +125,9 @@ fn expected_failure_a_program_whose_standby_has_no_cache_outlives_bad_layers_and
 }
 
 #[test]
-fn expected_failure_a_program_that_has_moved_out_of_its_anchors_reach_moves_back() {
-    let bug = "an anchor does not ask for a program that has moved out of its reach";
-    expect_failure(bug, None, 43_010_248..43_010_249, "stall");
+fn a_program_that_has_moved_out_of_its_anchors_reach_moves_back() {
+    assert_eq!(simulate(43_010_248).violation, None);
+    assert_survived(Scenario::MovesOutOfReach, 0..24);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::FromAnchor;
+use driftwood_protocol::timeouts::{KEEPALIVE, LINK_STEADY_AFTER};
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
@@ -61,10 +62,31 @@ impl Link {
     }
 }
 
+/// The newest link that an executor has made, whether or not it is still open.
+#[derive(Debug)]
+struct NewestLink {
+    id: LinkId,
+    /// How many it has carried, which tells how long it has lasted.
+    pings: u32,
+    follows_short_link: bool,
+}
+
+impl NewestLink {
+    /// With a margin, so that an executor no longer reports such a link as flapping.
+    fn has_lasted(&self) -> bool {
+        KEEPALIVE * self.pings >= 2 * LINK_STEADY_AFTER
+    }
+
+    /// An executor that our packets do not reach keeps dialling, and so nearly always has a link open.
+    fn is_flapping(&self) -> bool {
+        self.follows_short_link && !self.has_lasted()
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Links {
-    /// Every boot that is not sealed, and the newest link that it has made.
-    executors: BTreeMap<Boot, Option<LinkId>>,
+    /// Every boot that is not sealed.
+    executors: BTreeMap<Boot, Option<NewestLink>>,
     open: BTreeMap<LinkId, Link>,
     /// The boots that the controller listed last, if it ever has.
     listed: Option<BTreeSet<Boot>>,
@@ -79,7 +101,7 @@ impl Links {
         let allowed = boots.iter().map(|boot| (*boot, self.executors.remove(boot).flatten()));
         let allowed = allowed.collect();
         let sealed = std::mem::replace(&mut self.executors, allowed);
-        sealed.into_values().flatten().for_each(|link| self.close(link));
+        sealed.into_values().flatten().for_each(|link| self.close(link.id));
 
         let before = self.listed.replace(boots.iter().copied().collect()).into_iter().flatten();
         self.sealed.extend(before.filter(|boot| !self.executors.contains_key(boot)));
@@ -105,14 +127,23 @@ impl Links {
             self.executors.entry(executor).or_default();
         }
         let Some(newest) = self.executors.get_mut(&executor) else { return false };
-        if *newest > Some(link) {
+        if newest.as_ref().is_some_and(|newest| newest.id > link) {
             return false;
         }
-        if let Some(abandoned) = newest.replace(link) {
-            self.close(abandoned);
+        let follows_short_link = newest.as_ref().is_some_and(|last| !last.has_lasted());
+        let opened = NewestLink { id: link, pings: 0, follows_short_link };
+        if let Some(abandoned) = newest.replace(opened) {
+            self.close(abandoned.id);
         }
         self.open.insert(link, Link::default());
         true
+    }
+
+    pub fn handle_ping(&mut self, link: LinkId) {
+        if let Some(newest) = self.executors.values_mut().flatten().find(|it| it.id == link) {
+            newest.pings = newest.pings.saturating_add(1);
+        }
+        self.notify(link, FromAnchor::Pong);
     }
 
     pub fn close(&mut self, link: LinkId) {
@@ -140,6 +171,14 @@ impl Links {
     /// Whether no executor has a link, unless the controller says that there is none.
     pub fn are_all_missing(&self) -> bool {
         self.open.is_empty() && (self.allows_unlisted || !self.executors.is_empty())
+    }
+
+    /// Whether at least half of the executors have no link, or none that lasts. With more than half,
+    /// the controller moves only the programs that we ask about, and it also counts one that it is evicting.
+    pub fn are_half_missing(&self) -> bool {
+        let links = self.executors.values().flatten();
+        let working = links.filter(|link| self.is_open(link.id) && !link.is_flapping());
+        working.count() * 2 <= self.executors.len()
     }
 
     pub fn is_open(&self, link: LinkId) -> bool {

@@ -187,15 +187,33 @@ impl Switchboard {
         self.streams.iter().filter(|(_, stream)| !stream.delivered && !stream.hung_up).count()
     }
 
-    /// The programs that have not ended or have left secrets, and whether peers wait for each to attach.
-    pub fn known_programs(&self) -> impl Iterator<Item = (ProgramId, bool)> {
+    /// The programs that have not ended or have left secrets.
+    pub fn known_programs(&self) -> Vec<ProgramId> {
         // One that has ended keeps its secrets until it is removed, since it may be retried.
-        let known_programs =
-            self.programs.iter().filter(|(_, it)| !it.retired || it.access.is_some());
-        known_programs.map(|(id, program)| {
-            let is_attached = program.link.is_some_and(|link| self.links.is_open(link));
-            (*id, !is_attached && !program.streams.is_empty())
-        })
+        self.programs_where(|it| !it.retired || it.access.is_some())
+    }
+
+    /// The programs that have peers here, and no link.
+    pub fn awaited_programs(&self) -> Vec<ProgramId> {
+        let is_attached = |it: &Program| it.link.is_some_and(|link| self.links.is_open(link));
+        self.programs_where(|it| !it.streams.is_empty() && !is_attached(it))
+    }
+
+    /// The programs that may have to be moved to an executor that reaches us.
+    ///
+    /// Nothing tells us when a program leaves an executor, so an open link does not prove that it is
+    /// still there. If few executors lack us, the controller empties them anyway. If most do, we name
+    /// every program that has peers here, and it picks out those whose owner lacks us.
+    pub fn programs_to_ask_about(&self) -> Vec<ProgramId> {
+        if self.links.are_half_missing() {
+            self.programs_where(|it| !it.streams.is_empty())
+        } else {
+            self.awaited_programs()
+        }
+    }
+
+    fn programs_where(&self, matches: impl Fn(&Program) -> bool) -> Vec<ProgramId> {
+        self.programs.iter().filter(|(_, program)| matches(program)).map(|(id, _)| *id).collect()
     }
 }
 
@@ -244,7 +262,7 @@ impl Switchboard {
                 self.attach(link, program, epoch, app, max_delay, &holdings);
             }
             ToAnchor::Retire(retirement) => self.retire(retirement),
-            ToAnchor::Ping => self.links.notify(link, FromAnchor::Pong),
+            ToAnchor::Ping => self.links.handle_ping(link),
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.links.close(link),
         }
         None

@@ -153,9 +153,56 @@ fn what_gathered_for_one_executor_goes_to_its_successor_at_once_and_gathers_ther
 fn a_program_without_streams_is_asked_after_until_it_is_known_to_have_ended() {
     let mut board = switchboard();
     attach(&mut board, A, 1, Holdings::default());
-    assert_eq!(board.known_programs().collect::<Vec<_>>(), [(PROGRAM, false)]);
+    assert_eq!((board.known_programs(), board.awaited_programs()), (vec![PROGRAM], vec![]));
     board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
-    assert_eq!(board.known_programs().count(), 0);
+    assert_eq!(board.known_programs(), []);
+}
+
+/// Like [`with_user`], with a third executor that has made no link.
+fn with_user_and_three_executors() -> (Switchboard, Slot) {
+    let (mut board, user) = with_user();
+    board.allow(&[Boot(1), Boot(2), Boot(3)]);
+    (board, user)
+}
+
+#[test]
+fn a_program_that_seems_attached_is_asked_about_only_while_half_the_executors_have_no_link() {
+    let (mut board, user) = with_user_and_three_executors();
+    assert_eq!(board.programs_to_ask_about(), []);
+    board.close_link(B);
+    assert_eq!((board.programs_to_ask_about(), board.awaited_programs()), (vec![PROGRAM], vec![]));
+
+    // If it is still there, it notices nothing.
+    board.with(user, |stream| stream.write(b"hi"));
+    assert_eq!(received(&mut board, A), [on(USER, data(0, b"hi"))]);
+    assert!(board.open_link(LinkId(3), Boot(3)));
+    assert_eq!(board.programs_to_ask_about(), []);
+    board.allow(&[Boot(1), Boot(2), Boot(3), Boot(4)]);
+    assert_eq!(board.programs_to_ask_about(), [PROGRAM]);
+}
+
+#[test]
+fn a_program_without_peers_is_not_asked_about_however_few_executors_have_a_link() {
+    let mut board = switchboard();
+    attach(&mut board, A, 1, Holdings::default());
+    board.allow(&[Boot(1), Boot(3), Boot(4)]);
+    assert_eq!(board.programs_to_ask_about(), []);
+}
+
+#[test]
+fn an_executor_whose_link_broke_early_counts_as_having_none_until_one_lasts() {
+    let (mut board, _user) = with_user_and_three_executors();
+    let ping = |board: &mut Switchboard, link, count| {
+        (0..count).for_each(|_| _ = board.handle_message(link, ToAnchor::Ping));
+    };
+    assert!(board.open_link(LinkId(3), Boot(2)));
+    // As many as a link can carry that its executor still calls short.
+    ping(&mut board, LinkId(3), 7);
+    assert_eq!(board.programs_to_ask_about(), [PROGRAM]);
+    ping(&mut board, LinkId(3), 3);
+    assert_eq!(board.programs_to_ask_about(), []);
+    assert!(board.open_link(LinkId(4), Boot(2)));
+    assert_eq!(board.programs_to_ask_about(), []);
 }
 
 #[test]
@@ -163,7 +210,7 @@ fn users_who_came_early_are_opened_in_order_once_the_program_attaches() {
     let mut board = switchboard();
     let (first, _second) = (board.admit(PROGRAM).unwrap(), board.admit(PROGRAM).unwrap());
     board.with(first, |stream| stream.write(b"hi"));
-    assert_eq!(board.known_programs().collect::<Vec<_>>(), [(PROGRAM, true)]);
+    assert_eq!(board.programs_to_ask_about(), [PROGRAM]);
 
     attach(&mut board, A, 1, Holdings::default());
     let opens = [on(USER, open()), on(Serial::Ingress(2), open())];
