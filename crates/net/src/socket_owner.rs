@@ -12,6 +12,9 @@ const NLM_F_REQUEST: u16 = 1;
 const NLMSG_ERROR: u16 = 2;
 const IPPROTO_TCP: u8 = 6;
 const TCP_LISTEN: u8 = 10;
+/// The same in every network namespace. It finds sockets that are bound to that device or to none,
+/// whereas 0 finds only the latter.
+const LOOPBACK_INTERFACE: u32 = 1;
 
 const REQUEST_BYTES: u32 = 72;
 const ANSWER_BYTES: usize = 88;
@@ -22,7 +25,7 @@ const STATE_AT: usize = 17;
 const UID_AT: usize = 80;
 const INODE_AT: usize = 84;
 
-/// The user whose socket is connected from `from` to `to`, if some process here still has it open.
+/// The user whose socket is connected over loopback from `from` to `to`, if some process still has it open.
 pub fn user_of(from: SocketAddr, to: SocketAddr) -> io::Result<Option<u32>> {
     let netlink = Some(Protocol::from(NETLINK_SOCK_DIAG));
     let mut kernel = Socket::new(Domain::from(AF_NETLINK), Type::DGRAM, netlink)?;
@@ -54,8 +57,7 @@ fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
         IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
         IpAddr::V6(ip) => ip.octets().into(),
     };
-    let (sequence_and_sender, any_state, any_interface, no_cookie) =
-        ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let (sequence_and_sender, any_state, no_cookie) = ([0; 8], [0xff; 4], [0xff; 8]);
     [
         &REQUEST_BYTES.to_ne_bytes()[..],
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -67,7 +69,7 @@ fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
         &to.port().to_be_bytes(),
         &address(from),
         &address(to),
-        &any_interface,
+        &LOOPBACK_INTERFACE.to_ne_bytes(),
         &no_cookie,
     ]
     .concat()
@@ -92,5 +94,22 @@ mod tests {
         drop(caller);
         assert_eq!(user_of(from, to).unwrap(), None);
         assert_eq!(user_of(to, "127.0.0.1:1".parse().unwrap()).unwrap(), None);
+    }
+
+    /// As `curl --interface lo` makes it.
+    #[test]
+    fn a_connection_has_a_user_though_its_socket_is_bound_to_a_device() {
+        let Ok(us) = own_user() else { return eprintln!("skipped: this kernel cannot tell") };
+        for address in ["127.0.0.1:0", "[::1]:0"] {
+            let Ok(listener) = TcpListener::bind(address) else {
+                return eprintln!("skipped: cannot listen on {address}");
+            };
+            let to = listener.local_addr().unwrap();
+            let caller = Socket::new(Domain::for_address(to), Type::STREAM, None).unwrap();
+            caller.bind_device(Some(b"lo")).unwrap();
+            caller.connect(&to.into()).unwrap();
+            let (_ours, from) = listener.accept().unwrap();
+            assert_eq!(user_of(from, to).unwrap(), Some(us));
+        }
     }
 }
