@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use driftwood_controller::view::{Migrate, NodeRole, NodeState, RefusalKind};
 use driftwood_controller::{Command, Handle};
+use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
 use futures::future::{join, join_all};
 
 use crate::changes;
@@ -240,16 +241,12 @@ async fn move_out_of_reach(operator: &Operator) {
     migrate_all(executors[0]).await;
     sleep(chance::millis(1_000..3_000)).await;
     let (nemesis, until) = (Nemesis::new(operator.cluster.clone()), now() + SUSTAINED_LASTS);
-    // If only its large packets are lost, the anchor goes on accepting links that never work.
-    let loses_all = chance::one_in(2);
+    // Once the links have timed out, small packets may pass again. It then accepts links that never work.
+    let blocked_for = chance::pick(&[SUSTAINED_LASTS, LINK_SILENCE_MAX + 2 * KEEPALIVE]);
     for &executor in &executors[1..] {
-        if loses_all {
-            nemesis.block(anchor, executor, [true, true], SUSTAINED_LASTS);
-        } else {
-            net::limit_packets(anchor, executor, 600, until);
-            let impairment = Impairment::CutOffFrom(executor);
-            operator.cluster.history().impairments.add(anchor, impairment, until);
-        }
+        nemesis.block(anchor, executor, [true, true], blocked_for);
+        net::limit_packets(anchor, executor, 600, until);
+        operator.cluster.history().impairments.add(anchor, Impairment::CutOffFrom(executor), until);
     }
     migrate_all(executors[1]).await;
     sleep(until - now()).await;
