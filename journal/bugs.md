@@ -301,7 +301,6 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
   The logs fit a race that has [since been closed](bug-layer-went-bad-after-it-was-verified.md) wherever caches have room. That is not proved.
 - Two runs of `dirty-heaps` on one machine failed. In the one whose report survived, some users waited for over 30 s. The disk that all nodes shared had about 9 GB free when
   it was looked at, and may have filled. Two later runs, on a newer build, passed. The cause is not known.
-- By reading only: if a journal node that compacts a log fails to read the new copy of a repaired entry, though the old one still reads, it may lose that entry. Two other nodes have it, and the next scrub puts it back.
 - A local cluster without TLS refuses its owner's token on a socket that is bound to a device.
 - A standby with a full cache keeps up to two programs that it has no room for, though another might have.
 - A standby checks each draft in one go, on a thread of the executor's main runtime, whose other tasks may wait meanwhile. Other threads write the journal.

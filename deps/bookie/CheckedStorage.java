@@ -25,6 +25,7 @@ final class CheckedStorage extends SingleDirectoryDbLedgerStorage {
     /** See {@code crates/bookkeeper/src/proto/entry.rs}. */
     private static final int FIELDS_BYTES = 32;
     private static final int HEADER_BYTES = FIELDS_BYTES + Integer.BYTES;
+    private static final long NOT_INDEXED = 0;
 
     private final EntryLogger logs;
 
@@ -52,37 +53,58 @@ final class CheckedStorage extends SingleDirectoryDbLedgerStorage {
         }
     }
 
-    /** A bad copy is still moved if there is no better one, so that it reads as damaged as before. */
+    /**
+     * The compacted log is deleted once this returns, and kept if it throws. So an error in reading is
+     * passed on, and never taken to mean that a copy is bad.
+     */
     @Override
     public void updateEntriesLocations(Iterable<EntryLocation> moves) throws IOException {
         List<EntryLocation> good = new ArrayList<>(), bad = new ArrayList<>();
-        moves.forEach(move -> (isSoundAt(move, move.location) ? good : bad).add(move));
-        super.updateEntriesLocations(good);
-        if (bad.isEmpty()) {
-            return;
+        for (EntryLocation move : moves) {
+            (isSoundAt(move) ? good : bad).add(move);
         }
-        // A flush could index a repaired entry between the question and the update.
-        flushMutex.lock();
-        try {
-            for (EntryLocation move : bad) {
-                if (!isSoundAt(move, getEntryLocationIndex().getLocation(move.ledger, move.entry))) {
-                    super.updateEntriesLocations(List.of(move));
-                }
+        super.updateEntriesLocations(good);
+        for (EntryLocation move : bad) {
+            // A flush could index a repaired entry between the question and the update.
+            flushMutex.lock();
+            try {
+                super.updateEntriesLocations(List.of(bestCopy(move)));
+            } finally {
+                flushMutex.unlock();
             }
-        } finally {
-            flushMutex.unlock();
         }
     }
 
-    private boolean isSoundAt(EntryLocation id, long location) {
-        try {
-            ByteBuf entry = logs.readEntry(id.ledger, id.entry, location);
-            boolean isSound = isSound(entry);
-            entry.release();
-            return isSound;
-        } catch (IOException unreadable) {
-            return false;
+    /**
+     * A sound copy in the index is written again, since it may be in the log that is about to be deleted.
+     * If there is none the bad one stays, so that the entry reads as damaged as before.
+     */
+    private EntryLocation bestCopy(EntryLocation bad) throws IOException {
+        long indexed = getEntryLocationIndex().getLocation(bad.ledger, bad.entry);
+        if (indexed == NOT_INDEXED) {
+            return bad;
         }
+        ByteBuf entry = logs.readEntry(bad.ledger, bad.entry, indexed);
+        try {
+            if (!isSound(entry)) {
+                return bad;
+            }
+            EntryLocation copy = new EntryLocation(bad.ledger, bad.entry, logs.addEntry(bad.ledger, entry));
+            logs.flush();
+            if (!isSoundAt(copy)) {
+                throw new IOException("the disk gave back other bytes than it was given");
+            }
+            return copy;
+        } finally {
+            entry.release();
+        }
+    }
+
+    private boolean isSoundAt(EntryLocation copy) throws IOException {
+        ByteBuf entry = logs.readEntry(copy.ledger, copy.entry, copy.location);
+        boolean isSound = isSound(entry);
+        entry.release();
+        return isSound;
     }
 
     private static boolean isSound(ByteBuf entry) {

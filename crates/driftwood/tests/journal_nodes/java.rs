@@ -1,4 +1,4 @@
-//! Our client and BookKeeper's own, on each other's ledgers.
+//! Our client and BookKeeper's own, on each other's ledgers, and its compactor on our storage.
 
 use std::process::Stdio;
 
@@ -61,4 +61,27 @@ async fn the_java_client_and_ours_read_and_fence_each_others_ledgers() {
     assert_eq!(java.ask("append 1").await, "BKLedgerFencedException");
     assert_eq!(client.read(theirs, 0..999).await, Ok((0..300).map(entry).collect()));
     assert_eq!(java.ask(&format!("recover {theirs}")).await, "300 entries, 30000 bytes");
+}
+
+#[tokio::test]
+async fn a_compaction_loses_no_sound_entry_when_the_disk_fails_to_read_or_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut java = Command::from(servers::java().unwrap());
+    java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off"]);
+    java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/journal_nodes/Compaction.java"));
+    let output = in_time("Java", java.arg(dir.path()).kill_on_drop(true).output()).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(String::from_utf8_lossy(&output.stdout).lines()),
+        [
+            "the moved copy is unreadable: kept, sound",
+            "then nothing fails: removed, sound",
+            "the repaired copy is unreadable: kept, sound",
+            "then nothing fails: removed, sound",
+            "every write is bad: kept, sound",
+            "then one write is bad: removed, sound",
+            "the only copy is damaged: removed, damaged",
+        ],
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
 }
