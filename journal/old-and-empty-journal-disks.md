@@ -76,7 +76,7 @@ allowed any read to fail, so it took reading the caller to see it. Now only the 
 ## Limits
 
 - **Sealing can have to wait.** If one bookie of an open ledger has restarted and another is down,
-  the end is truly unknown, and the seal waits for the one that is down. A live writer leaves such a
+  [the end is truly unknown](bug-a-seal-waits-for-a-dead-journal-node.md), and the seal waits for the one that is down. A live writer leaves such a
   ledger within about a second, so this takes a dead executor and two bookie faults together, or a
   power cut after which a bookie stays dead. Starting a node at that address with an empty disk ends
   the wait, and is safe if the other two disks are current.

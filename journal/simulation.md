@@ -111,8 +111,8 @@ would reset connections which may yet go on. So its users may wait until the par
 server that cannot be taken from it: a raw connection, an answer that has begun, or an effect that must not be repeated.
 The check for stalls excuses these. Carrying links through a third node would close the gap.
 
-**A bookie that restarts while another is down** is not believed about the ledgers that were open, so sealing one of those waits for the other
-to return. The check counts that as a time without a quorum, and [the guarantees](../docs/guarantees.md) list it as a limit.
+**A bookie that restarts while another is down** is not believed about the ledgers that were open, so sealing one of those [waits for the other
+to return](bug-a-seal-waits-for-a-dead-journal-node.md). The check counts that as a time without a quorum, and [the guarantees](../docs/guarantees.md) list it as a limit.
 `expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_has_restarted` plays it without that excuse.
 
 ## Two seeds for which the guest was to blame

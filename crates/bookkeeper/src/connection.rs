@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes, BytesMut};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
@@ -15,6 +17,12 @@ use crate::proto::wire::{Frame, Response};
 
 const PARTS_PER_WRITE: usize = 64;
 const MIN_READ_BYTES: usize = 1024;
+/// A machine that loses power closes no connection. Without probes, a writer would keep a spare
+/// ledger whose bookie has restarted, and whose seal then needs both of the others.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(5))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(12);
 
 /// A connection to a bookie.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -43,10 +51,15 @@ pub struct Tcp;
 #[async_trait]
 impl Transport for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(Box::new(stream))
+        Ok(Box::new(dial(address).await?))
     }
+}
+
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(stream)
 }
 
 /// Has no task of its own: bytes move only while it is polled, on the poller's thread.
@@ -103,5 +116,35 @@ impl Connection {
             }
         }
         Pin::new(&mut self.stream).poll_flush(cx)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::future::poll_fn;
+
+    use socket2::SockFilter;
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_idle_connection_ends_once_the_bookies_machine_has_lost_power_and_come_back() {
+        const RETURN: u16 = 6;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = dial(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let (bookie, _) = listener.accept().await.unwrap();
+
+        // The bookie's kernel forgets the connection, and its reset is dropped.
+        SockRef::from(&stream).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+        SockRef::from(&bookie).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(bookie);
+        SockRef::from(&stream).detach_filter().unwrap();
+
+        let mut connection = Connection::new(Box::new(stream));
+        let end = timeout(Duration::from_secs(60), poll_fn(|cx| connection.poll_response(cx)));
+        let error = end.await.expect("the connection has not ended").err();
+        assert_eq!(error.map(|error| error.kind()), Some(ErrorKind::ConnectionReset));
     }
 }
