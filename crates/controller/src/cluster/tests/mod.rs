@@ -21,6 +21,7 @@ mod shedding;
 mod sizes;
 mod slow_audits;
 mod stalls;
+mod standbys;
 mod status;
 mod succession;
 mod world;

@@ -1,0 +1,71 @@
+use driftwood_protocol::control::Order;
+
+use super::world::*;
+
+const WAITS: &str = "for a standby to download";
+
+fn standby(world: &World) -> String {
+    world.inspect("p0").standby.unwrap()
+}
+
+/// How often the executor has been told to get a program's layers.
+fn downloads(world: &World, name: &str) -> usize {
+    let is_download = |it: &&Order| matches!(it, Order::Warm(_, layers) if !layers.is_empty());
+    world.nodes[name].received.iter().filter(is_download).count()
+}
+
+/// `p0` has a checkpoint that no executor has room for. Also returns those that are neither its owner
+/// nor its standby.
+fn world_with_full_caches() -> (World, Vec<String>) {
+    let mut world = World::with_programs(5, 5, 1);
+    world.nodes.values_mut().for_each(|node| node.is_cache_full = true);
+    world.checkpoint("p0", &[1]);
+    let busy = [world.owner("p0"), standby(&world)];
+    let others = (0..5).map(|index| format!("e{index}")).filter(|it| !busy.contains(it)).collect();
+    (world, others)
+}
+
+#[test]
+fn a_standby_without_room_for_one_program_loses_it_to_whichever_executor_has_room() {
+    for roomy in 0..3 {
+        let (mut world, others) = world_with_full_caches();
+        world.node(&others[roomy]).is_cache_full = false;
+        world.pass(secs(70));
+        assert_eq!(standby(&world), others[roomy]);
+        assert!(!world.has_problem(WAITS));
+    }
+}
+
+#[test]
+fn a_program_that_fits_nowhere_keeps_its_standby_and_is_rarely_downloaded_until_one_has_room() {
+    let (mut world, others) = world_with_full_caches();
+    let first = standby(&world);
+    world.pass(secs(600));
+    assert!(standby(&world) == first && world.has_problem(WAITS));
+    assert!(others.iter().all(|name| downloads(&world, name) == 1));
+
+    world.node(&others[2]).is_cache_full = false;
+    world.pass(secs(70));
+    assert_eq!(standby(&world), others[2]);
+}
+
+/// A candidate without a cache would win at once, though only the standby has an older checkpoint.
+#[test]
+fn a_standby_that_lacks_one_checkpoint_stays_while_the_store_is_out() {
+    let (mut world, others) = world_with_full_caches();
+    let (owner, first) = (world.owner("p0"), standby(&world));
+    world.node(&others[0]).is_cache_full = false;
+    (world.is_store_down, world.node(&owner).vitals.store_down) = (true, true);
+    world.pass(secs(120));
+    assert_eq!(standby(&world), first);
+}
+
+#[test]
+fn a_better_placed_executor_without_room_does_not_download_the_layers_again_and_again() {
+    let mut world = World::with_programs(2, 1, 1);
+    world.checkpoint("p0", &[1]);
+    world.boot("e2", "r9");
+    world.node("e2").is_cache_full = true;
+    world.pass(secs(60));
+    assert_eq!((standby(&world).as_str(), downloads(&world, "e2")), ("e1", 1));
+}
