@@ -385,20 +385,28 @@ fn open(source: Source, trust: Trust) -> Result<image::Layer, Corrupt> {
 #[cfg(test)]
 pub mod tests {
     use driftwood_checkpoint::Store;
+    use driftwood_encryption::Keys;
     use driftwood_image::{Mode, Tracker};
+    use driftwood_protocol::control::Memory;
     use driftwood_protocol::{Epoch, Position};
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
     use tokio::sync::mpsc::unbounded_channel;
 
     use super::*;
     use crate::drafts::Label;
     use crate::mail::Outbox;
-    use crate::{Linux, Monitor};
+    use crate::platform::tests::FakePlatform;
+    use crate::{Linux, Monitor, Platform};
 
     const PROGRAM: ProgramId = ProgramId(1);
 
     pub fn executor(dir: &tempfile::TempDir, store: Store) -> Layers {
-        let (cache, scheduler) =
-            (Cache::open(dir, store, 1 << 20), Scheduler::new(Arc::new(Linux::new(None).unwrap())));
+        executor_on(Arc::new(Linux::new(None).unwrap()), Cache::open(dir, store, 1 << 20))
+    }
+
+    fn executor_on(platform: Arc<dyn Platform>, cache: Cache) -> Layers {
+        let scheduler = Scheduler::new(platform);
         let (news, reports) = (unbounded_channel().0, unbounded_channel().0);
         let outbox = Outbox { news, reports, monitor: Monitor::default() };
         let auditor = Auditor { cache: cache.clone(), scheduler: scheduler.clone(), outbox };
@@ -432,5 +440,33 @@ pub mod tests {
         assert!(!standby.cache.contains(&key));
         standby.assemble(PROGRAM, &layers, drafts.to_vec()).await;
         assert_eq!(standby.cache.get(&key).await, Ok(top));
+    }
+
+    /// The store never answers one upload, and answers every later call at once.
+    #[tokio::test(start_paused = true)]
+    async fn expected_failure_an_upload_that_hangs_holds_up_no_other_huge_layer() {
+        let hang = ThrottleConfig { wait_put_per_call: Duration::from_hours(1), ..<_>::default() };
+        let objects = Arc::new(ThrottledStore::new(InMemory::new(), hang));
+        let platform = FakePlatform::with(Memory { capacity_bytes: 512 << 20, used_bytes: 0 });
+        let store = Store::new(objects.clone(), Keys::for_tests());
+        let layers = executor_on(platform, Cache::none(store));
+        let huge = Bytes::from(vec![0; 60_000_000]);
+        let other = async {
+            sleep(Duration::from_secs(1)).await;
+            objects.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
+            let started = tokio::time::Instant::now();
+            layers.put_and_read_back("programs/2/1-1", &huge).await.unwrap();
+            started.elapsed().as_secs()
+        };
+        let (first, waited_s) =
+            tokio::join!(layers.put_and_read_back("programs/1/1-1", &huge), other);
+        first.unwrap();
+        let verdict = match waited_s {
+            ..=30 => "it may have been fixed".to_owned(),
+            _ => format!("another program's checkpoint waited {waited_s} s"),
+        };
+        // Unlike `eprintln!`, this is shown for a test that passes.
+        let line = format!("EXPECTED FAILURE, an upload of 60 MB hangs: {verdict}\n");
+        _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
     }
 }

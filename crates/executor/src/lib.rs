@@ -130,8 +130,7 @@ impl Executor {
         listener: Option<DraftListener>,
         leave: CancellationToken,
     ) -> Result<(), UnsupportedFormat> {
-        let platform = self.platform.clone();
-        let drafts = Arc::new(DraftStore::within(move || platform.memory()));
+        let drafts = Arc::new(DraftStore::new(self.platform.clone()));
         let drafts_address =
             listener.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
         let receive = listener.map(|it| drafts::receive(it.listener, self.cluster, drafts.clone()));

@@ -88,3 +88,55 @@ impl Clock {
         self.format_level.swap(level.0, Ordering::Relaxed) != level.0
     }
 }
+
+#[cfg(test)]
+pub mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// A machine whose memory is as a test says, and whose jobs wait until the test runs them.
+    #[derive(Default)]
+    pub struct FakePlatform {
+        pub memory: Mutex<Memory>,
+        pub jobs: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
+    }
+
+    impl FakePlatform {
+        pub fn with(memory: Memory) -> Arc<Self> {
+            Arc::new(Self { memory: memory.into(), ..Self::default() })
+        }
+    }
+
+    impl World for FakePlatform {
+        fn uptime(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn wall(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn entropy(&self, out: &mut [u8]) {
+            rand::fill(out);
+        }
+    }
+
+    impl Platform for FakePlatform {
+        fn cores(&self) -> usize {
+            1
+        }
+
+        fn is_short_of_memory(&self) -> bool {
+            false
+        }
+
+        fn memory(&self) -> Memory {
+            *self.memory.lock()
+        }
+
+        fn spawn_blocking(&self, _: bool, job: Box<dyn FnOnce() + Send>) {
+            self.jobs.lock().push(job);
+        }
+    }
+}

@@ -23,10 +23,12 @@ use driftwood_protocol::Layer;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::drafts::Envelope;
 pub use driftwood_protocol::drafts::Label;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 pub use self::sender::{Route, Senders};
 pub use self::store::{DraftStore, receive};
+use crate::platform::Platform;
 
 /// A larger draft is sent only if the store is late. It brings on a checkpoint, which the standby gets
 /// from there. Most whole heaps are smaller, and so reach the standby sooner than that, and for less work.
@@ -39,6 +41,8 @@ const STALE_AFTER: Duration = Duration::from_secs(120);
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// A draft is sent in pieces, so that no message is large and other tasks get their turns.
 const PIECE_BYTES: usize = 128 << 10;
+/// A larger draft is verified on another thread, for the same reason.
+const VERIFIED_IN_PLACE_BYTES_MAX: usize = 1 << 20;
 
 /// A layer that the store does not have.
 #[derive(Clone, Debug)]
@@ -76,7 +80,7 @@ impl Draft {
         inbound: &mut Inbound,
         label: Label,
         is_wanted: bool,
-    ) -> io::Result<Option<Received>> {
+    ) -> io::Result<Option<Self>> {
         let bytes = Some(label.layer.bytes).filter(|bytes| *bytes <= DRAFT_BYTES_MAX);
         let bytes = bytes.and_then(|bytes| usize::try_from(bytes).ok());
         let bytes = bytes.ok_or_else(|| io::Error::other("a draft is too large"))?;
@@ -90,13 +94,23 @@ impl Draft {
             }
             tokio::task::yield_now().await;
         }
-        if !is_wanted {
-            return Ok(None);
+        Ok(is_wanted.then(|| Self { label, object: object.finish() }))
+    }
+
+    /// Checks a draft that has arrived. A user may soon be waiting for it, so that is urgent.
+    async fn verify(self, platform: &dyn Platform) -> io::Result<Received> {
+        let is_quick = self.object.size() <= VERIFIED_IN_PLACE_BYTES_MAX;
+        let verify = move || {
+            let object = self.object.share()?;
+            let layer = driftwood_image::Layer::open(object.clone()).map_err(io::Error::other)?;
+            Ok(Received { draft: Self { label: self.label, object }, parent: layer.parent() })
+        };
+        if is_quick {
+            return verify();
         }
-        let object = object.finish().share()?;
-        let parent =
-            driftwood_image::Layer::open(object.clone()).map_err(io::Error::other)?.parent();
-        Ok(Some(Received { draft: Self { label, object }, parent }))
+        let (done, verified) = oneshot::channel();
+        platform.spawn_blocking(true, Box::new(move || _ = done.send(verify())));
+        verified.await.map_err(io::Error::other)?
     }
 }
 
@@ -107,6 +121,7 @@ mod tests {
     use driftwood_protocol::{Epoch, Position, ProgramId};
 
     use super::*;
+    use crate::platform::tests::FakePlatform;
 
     async fn arrives(object: &[u8], claimed_bytes: u64) -> bool {
         let (near, far) = tokio::io::duplex(1 << 16);
@@ -121,7 +136,8 @@ mod tests {
         drop(outbound);
         let (mut inbound, _) = channel(Socket::new(far), Encoding::Compact);
         let Envelope { label, .. } = inbound.recv().await.unwrap();
-        Draft::recv(&mut inbound, label, true).await.is_ok()
+        let Ok(Some(draft)) = Draft::recv(&mut inbound, label, true).await else { return false };
+        draft.verify(&FakePlatform::default()).await.is_ok()
     }
 
     #[tokio::test]

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_net::pre_auth::PreAuthQueue;
 use driftwood_net::{Encoding, Inbound, Listener, Socket, handshake};
-use driftwood_protocol::control::{Incarnation, Memory};
+use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{ClusterId, Epoch, FormatRange, Layer, Lineage, ProgramId};
 use driftwood_tls::Role;
 use parking_lot::Mutex;
@@ -15,12 +16,15 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::{Draft, Envelope, LARGE_DRAFT_BYTES, Label, Received, STALE_AFTER};
+use crate::platform::Platform;
 
 const BYTES_MAX: u64 = 4 << 30;
+/// An owner is made to send all its drafts again no more often than this.
+const RESEND_GAP: Duration = Duration::from_secs(30);
 
 /// Every program's drafts, oldest first.
 pub struct DraftStore {
-    memory: Box<dyn Fn() -> Memory + Send + Sync>,
+    platform: Arc<dyn Platform>,
     chains: Mutex<BTreeMap<ProgramId, Chain>>,
 }
 
@@ -30,10 +34,20 @@ struct Chain {
     mentioned_at: Instant,
 }
 
+/// What to do with a draft that has been announced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Admission {
+    Take,
+    /// It is a repeat, or a zombie's.
+    Skip,
+    /// There is no memory for it, so its chain will have a gap.
+    Refuse,
+}
+
 impl DraftStore {
-    /// Drafts get a share of the executor's `memory`, and beyond that whatever it can spare.
-    pub fn within(memory: impl Fn() -> Memory + Send + Sync + 'static) -> Self {
-        Self { memory: Box::new(memory), chains: Mutex::default() }
+    /// Drafts get a share of the executor's memory, and beyond that whatever it can spare.
+    pub fn new(platform: Arc<dyn Platform>) -> Self {
+        Self { platform, chains: Mutex::default() }
     }
 
     /// The drafts from the time that `lineage` covers. Those of any other epoch are of a life that
@@ -67,24 +81,34 @@ impl DraftStore {
     }
 
     /// Whether to take the draft with this label. Any draft shows that its chain is still needed.
-    fn wants(&self, Incarnation { program, epoch }: Incarnation, label: Label) -> bool {
-        let (mut chains, memory) = (self.chains.lock(), (self.memory)());
+    fn admit(&self, Incarnation { program, epoch }: Incarnation, label: Label) -> Admission {
+        let (mut chains, memory) = (self.chains.lock(), self.platform.memory());
         let all_bytes: u64 = chains.values().map(Chain::bytes).sum();
         let mut own_bytes = 0;
         if let Some(chain) = chains.get_mut(&program).filter(|chain| chain.sender >= epoch) {
             if chain.sender > epoch {
-                return false;
+                return Admission::Skip;
             }
             (own_bytes, chain.mentioned_at) = (chain.bytes(), Instant::now());
             if !chain.is_continued_by(label.layer) {
-                return false;
+                return Admission::Skip;
             }
         }
         // An eighth of the executor's memory is for others' drafts, if it knows how much that is.
         let share = Some(memory.capacity_bytes / 8).filter(|share| (1..BYTES_MAX).contains(share));
         let is_within_shares = all_bytes < share.unwrap_or(BYTES_MAX)
             && own_bytes.max(label.layer.bytes) <= LARGE_DRAFT_BYTES;
-        is_within_shares || memory.can_spare(label.layer.bytes)
+        match is_within_shares || memory.can_spare(label.layer.bytes) {
+            true => Admission::Take,
+            false => Admission::Refuse,
+        }
+    }
+
+    /// Drops the drafts that came after one that was refused, so that it can be taken in its turn.
+    fn rewind(&self, Incarnation { program, epoch }: Incarnation, refused: Layer) {
+        if let Some(chain) = self.chains.lock().get_mut(&program).filter(|it| it.sender == epoch) {
+            chain.drafts.retain(|it| !it.draft.is_after(&refused));
+        }
     }
 
     fn add(&self, Incarnation { program, epoch }: Incarnation, received: Received) {
@@ -140,12 +164,29 @@ pub async fn receive(
 }
 
 /// An owner that has vanished without a word is hung up on. One that was merely idle dials again.
+///
+/// So is one whose drafts were refused, once there is memory to spare: a new connection carries them all.
 async fn fill(mut inbound: Inbound, store: &DraftStore) -> io::Result<Infallible> {
+    // At most one for each of the owner's incarnations.
+    let mut first_refused = BTreeMap::new();
+    let (mut least_refused_bytes, resend_at) = (u64::MAX, Instant::now() + RESEND_GAP);
     loop {
         let Envelope { sender, label } = timeout(STALE_AFTER * 5, inbound.recv()).await??;
-        let receive = Draft::recv(&mut inbound, label, store.wants(sender, label));
-        if let Some(received) = timeout(STALE_AFTER * 5, receive).await?? {
-            store.add(sender, received);
+        if !first_refused.is_empty()
+            && Instant::now() >= resend_at
+            && store.platform.memory().can_spare(least_refused_bytes)
+        {
+            first_refused.into_iter().for_each(|(sender, layer)| store.rewind(sender, layer));
+            return Err(io::Error::other("there is memory now for drafts that were refused"));
+        }
+        let admission = store.admit(sender, label);
+        if admission == Admission::Refuse {
+            first_refused.entry(sender).or_insert(label.layer);
+            least_refused_bytes = least_refused_bytes.min(label.layer.bytes);
+        }
+        let receive = Draft::recv(&mut inbound, label, admission == Admission::Take);
+        if let Some(draft) = timeout(STALE_AFTER * 5, receive).await?? {
+            store.add(sender, draft.verify(&*store.platform).await?);
         }
     }
 }
@@ -154,10 +195,13 @@ async fn fill(mut inbound: Inbound, store: &DraftStore) -> io::Result<Infallible
 mod tests {
     use driftwood_image::{Mode, Tracker};
     use driftwood_net::{Network, Pipes};
+    use driftwood_protocol::control::Memory;
     use driftwood_protocol::{Boot, History, Position};
+    use tokio::time::sleep;
 
-    use super::super::Senders;
+    use super::super::{Route, Senders};
     use super::*;
+    use crate::platform::tests::FakePlatform;
 
     const PROGRAM: ProgramId = ProgramId(1);
 
@@ -175,7 +219,7 @@ mod tests {
         let sender = Incarnation { program: PROGRAM, epoch: Epoch(sender) };
         let draft = Draft { label, object: bytes::Bytes::from("x").into() };
         let parent = u128::from(first.epoch.0) << 64 | u128::from(first.serial);
-        if store.wants(sender, label) {
+        if store.admit(sender, label) == Admission::Take {
             store.add(sender, Received { draft, parent });
         }
     }
@@ -189,9 +233,37 @@ mod tests {
         store.after(PROGRAM, &history.latest).iter().map(|draft| draft.label.layer).collect()
     }
 
+    /// A standby, and an owner's way to it.
+    async fn connect(platform: Arc<FakePlatform>) -> (Arc<DraftStore>, Route) {
+        let (pipes, store) = (Arc::new(Pipes::default()), Arc::new(DraftStore::new(platform)));
+        let listener = pipes.listen("").await.unwrap();
+        let address = format!("127.0.0.1:{}", listener.port());
+        tokio::spawn(receive(listener, ClusterId::default(), store.clone()));
+        let sender = Incarnation { program: PROGRAM, epoch: Epoch(1) };
+        (store, Senders::new(pipes, ClusterId::default()).route(sender, address))
+    }
+
+    /// A chain of drafts that each have at least so many `bytes`.
+    fn drafts(count: u64, bytes: usize) -> Vec<Draft> {
+        // SAFETY: there is no memory, and none is reserved.
+        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
+        let drafts = (1..=count).map(|serial| {
+            let mut state = vec![0; bytes];
+            rand::fill(&mut state[..]);
+            let object = tracker.capture(&[], state).finish();
+            let layer = Layer { bytes: object.size() as u64, ..layer(1, serial) };
+            Draft { label: Label { layer, chunks: 0, from: Position(0) }, object }
+        });
+        drafts.collect()
+    }
+
+    fn serials(store: &DraftStore) -> Vec<u64> {
+        held(store, &[1]).iter().map(|layer| layer.serial).collect()
+    }
+
     #[test]
     fn a_new_connection_repeats_nothing_and_a_checkpoint_takes_what_it_holds() {
-        let store = DraftStore::within(Memory::default);
+        let store = DraftStore::new(Arc::<FakePlatform>::default());
         send(&store, 1, &[layer(1, 1), layer(1, 2)]);
         send(&store, 1, &[layer(1, 1), layer(1, 2), layer(1, 3)]);
         assert_eq!(held(&store, &[1]), [layer(1, 1), layer(1, 2), layer(1, 3)]);
@@ -205,7 +277,8 @@ mod tests {
         for (used_bytes, expected) in
             [(1 << 30, &[layer(1, 1), large][..]), (5 << 30, &[1, 2, 3].map(|it| layer(1, it)))]
         {
-            let store = DraftStore::within(move || Memory { capacity_bytes: 8 << 30, used_bytes });
+            let store =
+                DraftStore::new(FakePlatform::with(Memory { capacity_bytes: 8 << 30, used_bytes }));
             send(&store, 1, &[layer(1, 1), layer(1, 2), layer(1, 3)]);
             send_merge(&store, 1, layer(1, 2), large);
             assert_eq!(held(&store, &[1]), expected);
@@ -214,24 +287,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn drafts_are_kept_for_as_long_as_their_owner_offers_them() {
-        let (pipes, store) =
-            (Arc::new(Pipes::default()), Arc::new(DraftStore::within(Memory::default)));
-        let listener = pipes.listen("").await.unwrap();
-        let address = format!("127.0.0.1:{}", listener.port());
-        tokio::spawn(receive(listener, ClusterId::default(), store.clone()));
-        let sender = Incarnation { program: PROGRAM, epoch: Epoch(1) };
-        let route = Senders::new(pipes, ClusterId::default()).route(sender, address);
-        // SAFETY: there is no memory, and none is reserved.
-        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
-        let drafts = [1, 2].map(|serial| {
-            let object = tracker.capture(&[], vec![0]).finish();
-            let layer = Layer { bytes: object.size() as u64, ..layer(1, serial) };
-            Draft { label: Label { layer, chunks: 0, from: Position(0) }, object }
-        });
+        let (store, route) = connect(Arc::default()).await;
+        let drafts = drafts(2, 1);
         for offered in [&drafts[..], &[]] {
             route.offer(offered);
             for _ in 0..100 {
-                tokio::time::sleep(STALE_AFTER / 20).await;
+                sleep(STALE_AFTER / 20).await;
                 store.expire();
             }
             assert_eq!(held(&store, &[1]).len(), offered.len());
@@ -240,11 +301,72 @@ mod tests {
 
     #[test]
     fn a_new_owners_drafts_replace_the_old_ones_and_a_zombie_adds_none() {
-        let store = DraftStore::within(Memory::default);
+        let store = DraftStore::new(Arc::<FakePlatform>::default());
         send(&store, 1, &[layer(1, 1), layer(1, 2)]);
         send(&store, 2, &[layer(1, 1), layer(2, 1)]);
         send(&store, 1, &[layer(1, 3)]);
         assert_eq!(held(&store, &[1, 2]), [layer(1, 1), layer(2, 1)]);
         assert_eq!(held(&store, &[1]), [layer(1, 1)]);
+    }
+
+    /// Its share is full with one draft of 1,000 bytes.
+    const FULL: Memory = Memory { capacity_bytes: 8_000, used_bytes: 5_000 };
+    const ROOMY: Memory = Memory { capacity_bytes: 1 << 30, used_bytes: 0 };
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_draft_that_was_refused_is_sent_again_once_there_is_memory_for_it() {
+        // The last draft may be the one that was refused, or an idle program's.
+        for (count, expected) in [(2, &[1, 2][..]), (3, &[1, 2, 3]), (90, &Vec::from_iter(1..=90))]
+        {
+            let platform = FakePlatform::with(FULL);
+            let ((store, route), drafts) = (connect(platform.clone()).await, drafts(count, 1_000));
+            route.offer(&drafts[..2]);
+            sleep(SECOND).await;
+            assert_eq!(serials(&store), [1]);
+
+            *platform.memory.lock() = ROOMY;
+            for offered in 3..=120 {
+                route.offer(&drafts[..offered.min(drafts.len())]);
+                sleep(SECOND).await;
+            }
+            assert_eq!(serials(&store), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_standby_hangs_up_never_while_memory_is_short_and_rarely_while_it_comes_and_goes() {
+        for (other, hang_ups_max) in [(FULL, 0), (ROOMY, 4)] {
+            let platform = FakePlatform::with(FULL);
+            let ((_store, route), drafts) = (connect(platform.clone()).await, drafts(120, 1_000));
+            let mut hang_ups = 0;
+            for offered in 1..=120 {
+                *platform.memory.lock() = if offered % 2 == 0 { FULL } else { other };
+                route.offer(&drafts[..offered]);
+                sleep(SECOND / 10).await;
+                hang_ups += usize::from(!route.is_open());
+                sleep(SECOND).await;
+            }
+            assert!(hang_ups <= hang_ups_max, "it hung up {hang_ups} times");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_draft_is_verified_where_it_holds_up_no_task_and_only_then_kept() {
+        for is_damaged in [false, true] {
+            let platform = Arc::<FakePlatform>::default();
+            let ((store, route), mut drafts) =
+                (connect(platform.clone()).await, drafts(1, 2 << 20));
+            let mut object = drafts[0].object.read_all().unwrap().to_vec();
+            object[1 << 20] ^= u8::from(is_damaged);
+            drafts[0].object = bytes::Bytes::from(object).into();
+            route.offer(&drafts);
+            sleep(SECOND).await;
+            assert_eq!((serials(&store).len(), platform.jobs.lock().len()), (0, 1));
+
+            platform.jobs.lock().remove(0)();
+            sleep(SECOND).await;
+            assert_eq!(serials(&store).is_empty(), is_damaged);
+        }
     }
 }
