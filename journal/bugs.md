@@ -303,9 +303,6 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
   it was looked at, and may have filled. Two later runs, on a newer build, passed. The cause is not known.
 - By reading only: if a journal node that compacts a log fails to read the new copy of a repaired entry, though the old one still reads, it may lose that entry. Two other nodes have it, and the next scrub puts it back.
 - A local cluster without TLS refuses its owner's token on a socket that is bound to a device.
-- A standby with a full cache keeps up to two programs that it has no room for, though another might have.
-- A standby checks each draft in one go, on a thread of the executor's main runtime, whose other tasks may wait meanwhile. Other threads write the journal.
-  While the store is late and memory is to spare, a draft can be as large as a heap. Only one of over 5 GiB is refused outright, by `Draft::recv`.
 - In one of three [surges](shedding-load.md#what-was-measured) at twice the cluster's capacity, an executor was evicted and users waited for over 30 s. [Part of the cause](bug-overloaded-executor-is-evicted.md) has since been found.
 - A soak of 36 minutes, with 92 faults, broke no promise. Journal nodes' disks stayed at 107 to 114 MB, so the 62 MB an hour that a review saw did not recur, and
   ZooKeeper's node count levelled off. Store nodes' disks grew from 0.8 to 2.1 GB, [by the modules that the soak deploys](store-disks-in-a-soak.md). These had not levelled off yet: journal nodes' memory (152 to 216 MB), a controller's (5 to 31 MB), some
