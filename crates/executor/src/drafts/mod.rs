@@ -42,7 +42,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// A draft is sent in pieces, so that no message is large and other tasks get their turns.
 const PIECE_BYTES: usize = 128 << 10;
 /// A larger draft is verified on another thread, for the same reason.
-const VERIFIED_IN_PLACE_BYTES_MAX: usize = 1 << 20;
+const VERIFIED_IN_PLACE_BYTES_MAX: usize = 8 << 20;
 
 /// A layer that the store does not have.
 #[derive(Clone, Debug)]

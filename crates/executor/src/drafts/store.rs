@@ -356,7 +356,7 @@ mod tests {
         for is_damaged in [false, true] {
             let platform = Arc::<FakePlatform>::default();
             let ((store, route), mut drafts) =
-                (connect(platform.clone()).await, drafts(1, 2 << 20));
+                (connect(platform.clone()).await, drafts(1, 9 << 20));
             let mut object = drafts[0].object.read_all().unwrap().to_vec();
             object[1 << 20] ^= u8::from(is_damaged);
             drafts[0].object = bytes::Bytes::from(object).into();
