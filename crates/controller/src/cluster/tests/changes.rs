@@ -1,7 +1,8 @@
 //! Upgrades and forks.
 
-use driftwood_protocol::Epoch;
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Order, Outcome, Report};
+use driftwood_protocol::fork::Rescue;
+use driftwood_protocol::{Checkpoint, Epoch};
 
 use super::world::*;
 use crate::cluster::{Command, Job, Layers};
@@ -92,4 +93,23 @@ fn a_fork_reaches_as_far_as_its_parents_owner_says_when_it_is_asked() {
     assert!(world.nodes["e0"].received.iter().any(|order| matches!(order, Order::Locate(_))));
     let history = world.inspect("child").history;
     assert!(history.parent().unwrap().spans[0].to >= Some(durable));
+}
+
+/// It failed before its first checkpoint, so its emptied history begins as its real one did.
+#[test]
+fn a_failed_program_that_is_removed_while_it_is_being_forked_leaves_no_fork_without_a_past() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.end("p0", Outcome::Failed("trap".into()));
+    world.ask(Command::Fork("p0".into(), Fork { name: "child".into(), request: None }));
+    let question = world.nodes["e0"].received.iter().find_map(|order| match order {
+        Order::Rescue(question, _) => Some(*question),
+        _ => None,
+    });
+    world.is_metadata_down = true;
+    world.ask(Command::Remove("p0".into()));
+    let rescue = Rescue { chunks: 5, inputs_left_out: 1, effects: vec![], unlisted_effects: 0 };
+    world.report("e0", Report::Rescued(question.unwrap(), Ok((Checkpoint::default(), rescue))));
+    world.is_metadata_down = false;
+    world.pass(secs(1));
+    assert_eq!(world.cluster.inspect("child").ok().map(|child| child.history), None);
 }
