@@ -9,7 +9,7 @@ use driftwood_protocol::{Boot, History, ProgramId};
 
 use super::AuditTask;
 use crate::cluster::{Cluster, TICK};
-use crate::records::Key;
+use crate::records::{Key, ProgramRecord};
 use crate::view::{NodeRole, NodeView};
 
 /// Each audit holds one object in memory, and competes with restores for the store.
@@ -169,10 +169,13 @@ impl Cluster {
         self.parents_layers(id).iter().any(is_in_doubt) && self.is_unrestorable(id)
     }
 
-    /// Does what has waited for the store to have a good copy of all the program's own layers.
+    /// Does what has waited for the store to have a good copy of the program's latest checkpoint.
+    /// The fallback is not waited for, since it may stay neither repaired nor lost for good.
     fn resume_if_unharmed(&mut self, subject: &Subject) {
         let &Subject::Program(id) = subject else { return };
-        if self.harmed(id).any(|it| it.spec.id == id) {
+        let is_harmed =
+            |it: &ProgramRecord| self.audit.is_damaged(id, &it.history.latest.checkpoint);
+        if self.programs.get(&id).is_some_and(|it| it.records().any(is_harmed)) {
             return;
         }
         let task = self.audit_task(subject);
