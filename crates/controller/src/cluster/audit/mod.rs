@@ -42,7 +42,8 @@ pub struct Audit {
     /// Retiring executors whose modules are, or have been, being verified.
     retiring: BTreeSet<Boot>,
     schedule: Schedule,
-    scrubbing: BTreeSet<Subject>,
+    /// What the scrub is waiting for, and until when.
+    scrubbing: BTreeMap<Subject, Duration>,
     witness: Witness,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
@@ -78,7 +79,7 @@ impl Audit {
             asked: BTreeMap::new(),
             retiring: BTreeSet::new(),
             schedule: Schedule::new(now, scrubbed),
-            scrubbing: BTreeSet::new(),
+            scrubbing: BTreeMap::new(),
             witness: Witness::default(),
             repaired: None,
         }

@@ -2,6 +2,7 @@
 
 use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 
 use driftwood_protocol::audit::{Object, Subject};
 
@@ -11,6 +12,8 @@ use crate::cluster::{Cluster, Output};
 /// A module's size is not recorded. This is about that of an interpreter.
 const MODULE_BYTES: u64 = 16 << 20;
 const EXECUTORS_PER_SCRUB: usize = 16;
+/// An object may stay unreadable for good. Its audit goes on, and so does the scrub.
+const SCRUB_WAIT_MAX: Duration = Duration::from_secs(60);
 
 impl Cluster {
     /// Every subject after `cursor`, in order.
@@ -89,7 +92,9 @@ impl Cluster {
 
     pub(super) fn scrub_store(&mut self) {
         let super::Audit { schedule, scrubbing, tasks, .. } = &mut self.audit;
-        scrubbing.retain(|subject| tasks.get(subject).is_some_and(|it| !it.states.is_verified()));
+        scrubbing.retain(|subject, until| {
+            self.now < *until && tasks.get(subject).is_some_and(|it| !it.states.is_verified())
+        });
         let is_behind = scrubbing.len() > self.executors.len() / EXECUTORS_PER_SCRUB;
         if is_behind || !schedule.is_scrub_due(self.now) {
             return;
@@ -105,7 +110,7 @@ impl Cluster {
         });
         let bytes = sizes.fold(0, u64::saturating_add);
         self.audit.schedule.handle_scrub(self.now, subject.clone(), bytes, self.executors.len());
-        self.audit.scrubbing.insert(subject.clone());
+        self.audit.scrubbing.insert(subject.clone(), self.now + SCRUB_WAIT_MAX);
         // Whoever reads the store's copy reads its own too, so the holders take turns.
         let turn = self.audit.schedule.passes.checked_rem(holders.len());
         let task = self.audit.open(subject, self.now);
