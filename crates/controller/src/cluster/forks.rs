@@ -64,7 +64,7 @@ impl Cluster {
         let past = self.durable_past(program);
         let question = self.leader.rng.random();
         let (asked, order) = match (&program.record.outcome, program.record.owner()) {
-            _ if !program.needs_module() || program.removed => return Err(cannot("it has ended")),
+            _ if !program.has_past() => return Err(cannot("it has ended")),
             (Some(Outcome::Diverged(_)), _) => return Err(cannot("its past cannot be replayed")),
             (Some(_), _) if history.latest.parent.is_some() => {
                 return Err(cannot("it is a fork that failed at once").help("fork its parent"));
@@ -129,8 +129,9 @@ impl Cluster {
             let cannot =
                 |why| Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name));
             let (checkpoint, rescue) = rescued.map_err(cannot)?;
-            let is_as_it_was =
-                parent.incarnation() == pending.parent && parent.record.outcome.is_some();
+            let is_as_it_was = parent.incarnation() == pending.parent
+                && parent.record.outcome.is_some()
+                && parent.has_past();
             let is_rescued =
                 |it: &&Lineage| is_as_it_was && it.checkpoint == checkpoint && it.parent.is_none();
             let lineage = parent.record.history.lineages().find(is_rescued).cloned();

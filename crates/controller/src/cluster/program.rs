@@ -150,6 +150,11 @@ impl Program {
         Assignment { spec: self.spec.clone(), epoch: record.epoch, history: record.history.clone() }
     }
 
+    /// Whether its history is still kept. If not, that looks like a new program's.
+    pub fn has_past(&self) -> bool {
+        self.needs_module() && !self.removed
+    }
+
     /// Whether it might ever run again.
     pub fn needs_module(&self) -> bool {
         !matches!(self.record.outcome, Some(Outcome::Exited(_) | Outcome::Stopped))
