@@ -31,10 +31,12 @@ impl Auditor {
     /// that is called sound is on this disk too, as far as there is room.
     pub async fn audit_all(
         &self,
-        objects: Vec<Object>,
+        mut objects: Vec<Object>,
         keeps: bool,
         modules: &Modules,
     ) -> Vec<(Object, Condition)> {
+        // Those that it can repair go first, since one that it cannot may fail every time.
+        objects.sort_by_cached_key(|object| !self.cache.contains(&object.key()));
         let (mut findings, mut has_failed) = (Vec::new(), false);
         for object in objects {
             // Each further try would keep the controller from asking an executor that is better placed.
