@@ -404,3 +404,25 @@ fn no_fallback_is_dropped_that_the_last_to_answer_has_found_sound() {
     auditors.pass(&mut world, secs(150), |name| taking(secs(if name == owner { 14 } else { 5 })));
     assert!(world.inspect("p0").history.fallback.is_some());
 }
+
+/// As when store nodes are back with their disks, but every read of them still times out.
+#[test]
+fn no_program_is_given_up_on_old_answers_while_nobody_can_read_its_layers() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
+    let owner = world.owner("p0");
+    let down = ["e0", "e1", "e2"].into_iter().find(|it| *it != owner && *it != standby(&world));
+    world.kill(&[down.unwrap()]);
+    cannot_restore_program(&mut world, "p0");
+    world.pass(secs(60));
+    assert_eq!(world.state("p0"), ProgramState::Recovering);
+
+    let layers = std::mem::take(&mut world.damaged);
+    world.nodes.values_mut().for_each(|node| node.unreadable.clone_from(&layers));
+    world.pass(secs(60));
+    world.command(Command::Forget(down.unwrap().into())).unwrap();
+    world.pass(secs(60));
+    world.nodes.values_mut().for_each(|node| node.unreadable.clear());
+    world.pass(secs(60));
+    assert_eq!(world.state("p0"), ProgramState::Running);
+}
