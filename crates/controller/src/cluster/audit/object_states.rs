@@ -88,7 +88,10 @@ impl ObjectStates {
                     has_news |= !self.damaged.contains_key(&object);
                     self.damaged.entry(object).or_default().insert(executor);
                 }
-                Condition::Unknown => {}
+                // It may have been put back since this executor last looked.
+                Condition::Unknown => {
+                    self.damaged.entry(object).and_modify(|lacking| _ = lacking.remove(&executor));
+                }
             }
         }
         // Objects tend to be lost many at once, so what was read earlier no longer justifies a drop.
