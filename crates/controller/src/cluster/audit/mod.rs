@@ -9,6 +9,7 @@
 //! Executors do the reading and writing. Only the damage is saved, since a new leader would take
 //! hours to find corruption again. Executors tell it what they are keeping.
 
+mod hedges;
 mod object_states;
 mod problems;
 mod repair;
@@ -23,6 +24,7 @@ use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{Boot, Checkpoint, ModuleHash, Position, ProgramId};
 
+use self::hedges::Hedging;
 use self::object_states::ObjectStates;
 use self::schedule::Schedule;
 use self::swaps::Witness;
@@ -32,13 +34,16 @@ use super::program::Program;
 use crate::records::Key;
 use crate::view::Ending;
 
+/// Each audit holds one object in memory, and competes with restores for the store.
+const AUDITS_PER_EXECUTOR_MAX: usize = 2;
+
 pub struct Audit {
     tasks: BTreeMap<Subject, AuditTask>,
     /// When to look at each that awaits no answer.
     due: BTreeSet<(Duration, Subject)>,
     /// The unanswered audits of each executor. An executor appears here only once it has reported
     /// its `Leftovers`.
-    asked: BTreeMap<Boot, BTreeSet<Subject>>,
+    asked: BTreeMap<Boot, BTreeMap<Subject, Question>>,
     /// Retiring executors whose modules are, or have been, being verified.
     retiring: BTreeSet<Boot>,
     schedule: Schedule,
@@ -46,6 +51,11 @@ pub struct Audit {
     witness: Witness,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
+}
+
+struct Question {
+    asked_at: Duration,
+    is_hedge: bool,
 }
 
 /// The audit of one subject, and whatever waits for its result.
@@ -57,7 +67,7 @@ struct AuditTask {
     due_at: Option<Duration>,
     /// Whom to ask first, because its own copies are to be scrubbed.
     first: Option<Boot>,
-    /// Whether the last to be asked was then a [keeper](Cluster::keepers).
+    /// Whether the last to be asked has been a [keeper](Cluster::keepers) ever since.
     has_asked_keeper: bool,
     /// Its owner has asked to drop the fallback, which would leave only this checkpoint.
     dropping_fallback: Option<(Incarnation, Checkpoint)>,
@@ -68,6 +78,7 @@ struct AuditTask {
     asks_everybody: bool,
     /// Since when all of them have looked in vain.
     nowhere_since: Option<Duration>,
+    hedging: Hedging,
 }
 
 impl Audit {
@@ -106,7 +117,7 @@ impl Audit {
     /// `executor` has reconnected or gone, so its audits will not be answered, and it must report
     /// its `Leftovers` again.
     pub fn handle_hang_up(&mut self, executor: Boot, now: Duration) {
-        for subject in self.asked.remove(&executor).unwrap_or_default() {
+        for subject in self.asked.remove(&executor).unwrap_or_default().into_keys() {
             self.open(subject, now).states.handle_hang_up(executor);
         }
     }
@@ -115,6 +126,14 @@ impl Audit {
         self.handle_hang_up(executor, now);
         self.tasks.values_mut().for_each(|it| it.states.handle_eviction(executor));
         self.retiring.remove(&executor);
+    }
+
+    /// When the audit was ordered that `executor` must answer before it is asked about `subject`.
+    fn busy_since(&self, executor: Boot, subject: &Subject) -> Option<Duration> {
+        let asked = self.asked.get(&executor)?;
+        let newest = asked.values().map(|it| it.asked_at).max();
+        let own = asked.get(subject).map(|it| it.asked_at);
+        own.or(newest.filter(|_| asked.len() >= AUDITS_PER_EXECUTOR_MAX))
     }
 
     /// Whether a retiring executor's disk holds nothing that the store may lack.
@@ -247,7 +266,9 @@ impl Cluster {
     pub(super) fn discard_once_verified(&mut self, executor: Boot, subject: Subject) {
         if self.executors.get(&executor).is_some_and(|it| it.eviction.is_none()) {
             let named = self.named(&subject).into_iter().collect();
-            self.audit.open(subject, self.now).states.handle_former_holder(executor, named);
+            let task = self.audit.open(subject, self.now);
+            task.has_asked_keeper &= task.states.awaited() != Some(executor);
+            task.states.handle_former_holder(executor, named);
         }
     }
 

@@ -6,6 +6,7 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::audit::{Condition, Object};
 
 /// Executors are asked in rounds: each once, and one at a time, until nothing is left to ask about.
+/// [Hedges](super::hedges) are asked on the side.
 #[derive(Default)]
 pub struct ObjectStates {
     /// Objects that are to be read.
@@ -17,21 +18,32 @@ pub struct ObjectStates {
     former_holders: BTreeSet<Boot>,
     /// What they would like to drop.
     offered: BTreeSet<Object>,
+    /// Those of them that were last read by an executor which keeps no copy.
+    unkept: BTreeSet<Object>,
     /// Who has been asked in this round, and which of them has yet to answer.
     asked: BTreeSet<Boot>,
     awaited: Option<Boot>,
     /// Damage that has come to light since that one was asked, and so perhaps since it looked.
     found_meanwhile: BTreeSet<Object>,
+    /// What hedges have called good since that one was asked.
+    good_meanwhile: BTreeSet<Object>,
+    /// What each unanswered hedge is about, less what anybody has called damaged since.
+    hedges: BTreeMap<Boot, BTreeSet<Object>>,
+    /// Those of the unverified objects that a hedge has found good.
+    probably_good: BTreeSet<Object>,
 }
 
 impl ObjectStates {
     pub fn verify(&mut self, objects: impl IntoIterator<Item = Object>) {
-        self.unverified.extend(objects.into_iter().filter(|it| !self.damaged.contains_key(it)));
+        for object in objects.into_iter().filter(|it| !self.damaged.contains_key(it)) {
+            self.probably_good.remove(&object);
+            self.unverified.insert(object);
+        }
     }
 
     /// Returns whether the object was not yet known to be damaged.
     pub fn handle_damage(&mut self, object: Object) -> bool {
-        self.unverified.remove(&object);
+        self.doubt(&object);
         let is_new = !self.damaged.contains_key(&object);
         // Even if it is known, it may have been repaired since, and have gone bad again.
         self.found_meanwhile.insert(object.clone());
@@ -42,6 +54,13 @@ impl ObjectStates {
         is_new
     }
 
+    /// Somebody has called `object` damaged, perhaps after the hedges looked.
+    fn doubt(&mut self, object: &Object) {
+        self.unverified.remove(object);
+        self.probably_good.remove(object);
+        self.hedges.values_mut().for_each(|objects| _ = objects.remove(object));
+    }
+
     /// `executor` would like to drop its copies of `objects`.
     pub fn handle_former_holder(&mut self, executor: Boot, objects: Vec<Object>) {
         self.former_holders.insert(executor);
@@ -49,10 +68,19 @@ impl ObjectStates {
         self.verify(objects);
     }
 
-    /// Has those of `objects` read again that a former holder is waiting to drop.
-    pub fn verify_if_offered(&mut self, mut objects: Vec<Object>) {
-        objects.retain(|object| !self.former_holders.is_empty() && self.offered.contains(object));
-        self.verify(objects);
+    /// `objects` have been read by an executor that either `keeps` a copy of each, or does not.
+    pub fn note_reader(&mut self, objects: Vec<Object>, keeps: bool) {
+        for object in objects.into_iter().filter(|it| self.offered.contains(it)) {
+            _ = if keeps { self.unkept.remove(&object) } else { self.unkept.insert(object) };
+        }
+    }
+
+    /// Has that read again which a former holder is waiting to drop, and its last reader did not keep.
+    pub fn verify_unkept(&mut self) {
+        let unkept = std::mem::take(&mut self.unkept);
+        if !self.former_holders.is_empty() {
+            self.verify(unkept);
+        }
     }
 
     /// Returns what to ask `executor` about.
@@ -60,6 +88,7 @@ impl ObjectStates {
         self.asked.insert(executor);
         self.awaited = Some(executor);
         self.found_meanwhile.clear();
+        self.good_meanwhile.clear();
         self.damaged.keys().chain(&self.unverified).cloned().collect()
     }
 
@@ -77,14 +106,19 @@ impl ObjectStates {
                 }
                 Condition::Sound | Condition::Restored => {
                     self.unverified.remove(&object);
+                    self.probably_good.remove(&object);
                     let was_damaged = self.damaged.remove(&object).is_some();
                     if was_damaged || condition == Condition::Restored {
                         (repaired, has_news) = (repaired + 1, true);
                         others.remove(&object);
                     }
                 }
+                // The hedge may have looked later, so this is no evidence of loss.
+                Condition::Damaged if self.good_meanwhile.contains(&object) => {
+                    has_news |= self.handle_damage(object);
+                }
                 Condition::Damaged => {
-                    self.unverified.remove(&object);
+                    self.doubt(&object);
                     has_news |= !self.damaged.contains_key(&object);
                     self.damaged.entry(object).or_default().insert(executor);
                 }
@@ -99,8 +133,52 @@ impl ObjectStates {
         repaired
     }
 
+    /// Returns what to ask `executor` about, outside the round.
+    pub fn hedge(&mut self, executor: Boot) -> Vec<Object> {
+        let unread = self.unverified.difference(&self.probably_good);
+        let objects = Vec::from_iter(self.damaged.keys().chain(unread).cloned());
+        self.hedges.insert(executor, objects.iter().cloned().collect());
+        objects
+    }
+
+    /// Verifies nothing, and takes nobody to lack a copy. Returns how many objects are good again.
+    pub fn handle_hedge_answer(
+        &mut self,
+        executor: Boot,
+        findings: Vec<(Object, Condition)>,
+    ) -> usize {
+        let undoubted = self.hedges.remove(&executor).unwrap_or_default();
+        let (mut repaired, mut has_news, mut good) = (0, false, Vec::new());
+        for (object, condition) in findings {
+            match condition {
+                Condition::Sound | Condition::Restored => {
+                    self.good_meanwhile.insert(object.clone());
+                    self.damaged.entry(object.clone()).and_modify(BTreeSet::clear);
+                    has_news |= condition == Condition::Restored;
+                    if undoubted.contains(&object) {
+                        let was_damaged = self.damaged.remove(&object).is_some();
+                        self.unverified.extend(was_damaged.then(|| object.clone()));
+                        repaired += usize::from(was_damaged || condition == Condition::Restored);
+                        good.push(object);
+                    }
+                }
+                Condition::Damaged => has_news |= self.handle_damage(object),
+                Condition::Unknown => {}
+            }
+        }
+        // As after any other answer, but the audit that the round waits for is an earlier reading too.
+        if (has_news || repaired > 0) && !self.former_holders.is_empty() {
+            self.found_meanwhile.extend(self.offered.iter().cloned());
+            self.verify(self.offered.clone());
+            self.asked.clear();
+        }
+        self.probably_good.extend(good.into_iter().filter(|it| self.unverified.contains(it)));
+        repaired
+    }
+
     /// `executor` will not answer what it has been asked.
     pub fn handle_hang_up(&mut self, executor: Boot) {
+        self.hedges.remove(&executor);
         if self.awaited.take_if(|awaited| *awaited == executor).is_some() {
             self.asked.remove(&executor);
         }
@@ -113,6 +191,8 @@ impl ObjectStates {
     /// Forgets all objects but `named`. Returns how many damaged ones have thus been replaced.
     pub fn retain(&mut self, named: &BTreeSet<Object>) -> usize {
         self.unverified.retain(|object| named.contains(object));
+        self.probably_good.retain(|object| named.contains(object));
+        self.unkept.retain(|object| named.contains(object));
         self.offered.retain(|object| named.contains(object));
         self.damaged.extract_if(.., |object, _| !named.contains(object)).count()
     }
@@ -141,9 +221,15 @@ impl ObjectStates {
         self.damaged.keys()
     }
 
-    /// Whether the store's copy is damaged, or has yet to be read.
+    /// Whether the store's copy is damaged, or has yet to be read, even by a hedge.
     pub fn is_in_doubt(&self, object: &Object) -> bool {
-        self.unverified.contains(object) || self.damaged.contains_key(object)
+        let is_unread = self.unverified.contains(object) && !self.probably_good.contains(object);
+        is_unread || self.damaged.contains_key(object)
+    }
+
+    /// Whether every object has been read, if only by a hedge.
+    pub fn is_read(&self) -> bool {
+        self.unverified.is_subset(&self.probably_good)
     }
 
     /// Whether neither the store nor `executor` has a good copy.
@@ -151,8 +237,8 @@ impl ObjectStates {
         self.damaged.get(object).is_some_and(|lacking| lacking.contains(&executor))
     }
 
-    pub fn is_awaiting(&self) -> bool {
-        self.awaited.is_some()
+    pub fn awaited(&self) -> Option<Boot> {
+        self.awaited
     }
 
     pub fn is_verified(&self) -> bool {
@@ -223,6 +309,60 @@ mod tests {
         assert!(states.is_damaged() && !states.is_lost(&[ONE]));
     }
 
+    fn hedge(states: &mut ObjectStates, executor: Boot, object: &Object, condition: Condition) {
+        states.hedge(executor);
+        states.handle_hedge_answer(executor, vec![(object.clone(), condition)]);
+    }
+
+    #[test]
+    fn a_hedge_neither_verifies_an_object_nor_shows_that_it_is_lost() {
+        for condition in [Condition::Sound, Condition::Restored, Condition::Damaged] {
+            let (mut states, [object, _]) = (ObjectStates::default(), objects());
+            states.handle_former_holder(ONE, vec![object.clone()]);
+            states.handle_damage(object.clone());
+            hedge(&mut states, ONE, &object, condition);
+            assert_eq!(states.is_in_doubt(&object), condition == Condition::Damaged);
+            assert!(states.poll_released().is_empty() && !states.is_lost(&[ONE]));
+        }
+    }
+
+    #[test]
+    fn a_hedge_voids_what_the_awaited_answer_says_to_the_contrary() {
+        use Condition::{Damaged, Sound};
+        for (hedged, awaited) in [(Sound, Damaged), (Damaged, Sound)] {
+            let (mut states, [object, _]) = (ObjectStates::default(), objects());
+            states.verify([object.clone()]);
+            states.ask(ONE);
+            hedge(&mut states, OTHER, &object, hedged);
+            states.handle_answer(ONE, vec![(object, awaited)]);
+            assert!(states.is_damaged() && !states.is_lost(&[ONE]), "{hedged:?}, {awaited:?}");
+        }
+    }
+
+    #[test]
+    fn a_hedge_that_is_in_doubt_clears_no_damage_but_has_everybody_look_again() {
+        let (mut states, [object, _]) = (ObjectStates::default(), objects());
+        states.handle_damage(object.clone());
+        states.hedge(OTHER);
+        answer(&mut states, ONE, &object, Condition::Damaged);
+        states.handle_hedge_answer(OTHER, vec![(object, Condition::Sound)]);
+        assert!(states.is_damaged() && !states.is_lost(&[ONE]));
+    }
+
+    #[test]
+    fn news_from_a_hedge_voids_the_awaited_readings_that_would_release_a_copy() {
+        for (news, awaited) in
+            [(Condition::Damaged, Condition::Damaged), (Condition::Restored, Condition::Sound)]
+        {
+            let (mut states, [first, second]) = (ObjectStates::default(), objects());
+            states.handle_former_holder(ONE, objects().into());
+            states.ask(ONE);
+            hedge(&mut states, OTHER, &second, news);
+            states.handle_answer(ONE, vec![(first, Condition::Sound), (second, awaited)]);
+            assert_eq!(states.poll_released(), [], "after {news:?}");
+        }
+    }
+
     #[test]
     fn an_object_is_lost_only_once_every_holder_has_looked_and_nothing_is_unread() {
         let (mut states, [damaged, unread]) = (ObjectStates::default(), objects());
@@ -243,9 +383,9 @@ mod tests {
         states.handle_former_holder(ONE, objects().into());
         states.ask(ONE);
         states.handle_hang_up(OTHER);
-        assert!(states.is_awaiting());
+        assert_eq!(states.awaited(), Some(ONE));
         states.handle_hang_up(ONE);
-        assert!(!states.is_awaiting() && states.asked().is_empty());
+        assert!(states.awaited().is_none() && states.asked().is_empty());
         states.handle_eviction(ONE);
         assert!(states.former_holders().is_empty());
     }

@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use driftwood_protocol::audit::{Condition, Object, Subject};
 use driftwood_protocol::control::{Order, Outcome};
-use driftwood_protocol::{Boot, History, ProgramId};
+use driftwood_protocol::{Boot, History, Layer, ProgramId};
 
-use super::AuditTask;
+use super::{AuditTask, Question};
 use crate::cluster::{Cluster, TICK};
 use crate::records::Key;
 use crate::view::{NodeRole, NodeView};
 
-/// Each audit holds one object in memory, and competes with restores for the store.
-const AUDITS_PER_EXECUTOR_MAX: usize = 2;
 const INQUIRIES_PER_TICK: usize = 256;
 const ROUND_EVERY: Duration = Duration::from_secs(2);
 /// The slower pace for objects that are lost, which an operator may yet put back.
@@ -38,9 +36,8 @@ impl Cluster {
         mut findings: Vec<(Object, Condition)>,
     ) {
         // An answer to an earlier connection's question may be of any age.
-        if !self.audit.asked.get_mut(&executor).is_some_and(|asked| asked.remove(&subject)) {
-            return;
-        }
+        let question = self.audit.asked.get_mut(&executor).and_then(|it| it.remove(&subject));
+        let Some(Question { is_hedge, .. }) = question else { return };
         let named = self.named(&subject);
         let unnamed = findings.extract_if(.., |(object, _)| !named.contains(object));
         let has_restored_garbage = unnamed.filter(|it| it.1 == Condition::Restored).count() > 0;
@@ -49,13 +46,17 @@ impl Cluster {
         }
 
         let is_keeper = self.keepers(&subject).contains(&executor);
-        let can_be_kept = self.can_be_kept(&subject);
-        let AuditTask { states, has_asked_keeper, .. } = self.audit.open(subject.clone(), self.now);
+        let AuditTask { states, has_asked_keeper, hedging, .. } =
+            self.audit.open(subject.clone(), self.now);
         let damaged_before = states.damaged().count();
         let audited = Vec::from_iter(findings.iter().map(|(object, _)| object.clone()));
-        let repaired = states.handle_answer(executor, findings);
-        if can_be_kept && !(is_keeper && *has_asked_keeper) {
-            states.verify_if_offered(audited);
+        let repaired = match is_hedge {
+            true => states.handle_hedge_answer(executor, findings),
+            false => states.handle_answer(executor, findings),
+        };
+        hedging.handle_answer(executor, repaired > 0);
+        if !is_hedge {
+            states.note_reader(audited, is_keeper && *has_asked_keeper);
         }
         if states.damaged().count() + repaired > damaged_before {
             self.notice_damage();
@@ -73,11 +74,17 @@ impl Cluster {
         })
     }
 
+    /// A former holder may have become the owner or the standby again.
+    fn has_duty(&self, executor: Boot, subject: &Subject) -> bool {
+        let record = self.program_of(subject).map(|program| &program.record);
+        record.is_some_and(|it| [it.owner(), it.standby].contains(&Some(executor)))
+    }
+
     fn needs_keeping(&self, subject: &Subject) -> bool {
         self.program_of(subject).is_some_and(|it| it.is_live() || it.wants_standby())
     }
 
-    fn audit_task(&mut self, subject: &Subject) -> &mut AuditTask {
+    pub(super) fn audit_task(&mut self, subject: &Subject) -> &mut AuditTask {
         self.audit.tasks.get_mut(subject).expect("only an open audit task is advanced")
     }
 
@@ -89,11 +96,15 @@ impl Cluster {
         let replaced = self.audit_task(subject).states.retain(&named);
         self.count_repairs(replaced);
         self.save_damage(subject);
+        if self.can_be_kept(subject) {
+            self.audit_task(subject).states.verify_unkept();
+        }
         for former_holder in self.audit_task(subject).states.poll_released() {
             self.progressed = true;
             // Otherwise it keeps them, and reports them as leftovers again.
             if let &Subject::Program(id) = subject
                 && self.dependants(id).all(|it| it.is_live() || it.record.outcome.is_some())
+                && !self.has_duty(former_holder, subject)
                 && (self.can_be_kept(subject) || !self.needs_keeping(subject))
             {
                 self.order(former_holder, Order::Discard(id));
@@ -101,8 +112,8 @@ impl Cluster {
         }
 
         let states = &self.audit.tasks[subject].states;
-        if states.is_awaiting() {
-            return;
+        if let Some(awaited) = states.awaited() {
+            return self.hedge_against(awaited, subject);
         }
         let (is_verified, is_damaged) = (states.is_verified(), states.is_damaged());
         if is_verified && self.awaits_parents_layers(subject) {
@@ -121,19 +132,33 @@ impl Cluster {
         }
         // Mere verifying must not compete with the program's restore.
         let must_yield = !is_damaged && self.is_being_restored(subject);
-        let is_busy = |it: &Boot| self.audit.asked[it].len() >= AUDITS_PER_EXECUTOR_MAX;
         match self.next_to_ask(subject) {
-            Some(next) if must_yield || is_busy(&next) => {
+            Some(next) if must_yield || self.audit.busy_since(next, subject).is_some() => {
                 self.audit.open(subject.clone(), self.now + TICK);
+                self.hedge_against(next, subject);
             }
             Some(next) => {
                 self.audit_task(subject).has_asked_keeper = self.keepers(subject).contains(&next);
                 let objects = self.audit_task(subject).states.ask(next);
-                self.audit.asked.entry(next).or_default().insert(subject.clone());
-                self.order(next, Order::Audit(subject.clone(), objects));
+                self.order_audit(next, subject, objects, false);
+                self.hedge_against(next, subject);
             }
             None => self.end_round(subject),
         }
+    }
+
+    pub(super) fn order_audit(
+        &mut self,
+        executor: Boot,
+        subject: &Subject,
+        objects: Vec<Object>,
+        is_hedge: bool,
+    ) {
+        let question = Question { asked_at: self.now, is_hedge };
+        let asked = self.audit.asked.entry(executor).or_default();
+        let earlier = asked.insert(subject.clone(), question);
+        assert!(earlier.is_none(), "an answer could be taken for that to another question");
+        self.order(executor, Order::Audit(subject.clone(), objects));
     }
 
     fn is_being_restored(&self, subject: &Subject) -> bool {
@@ -161,7 +186,7 @@ impl Cluster {
     }
 
     /// Whether this is a fork that could not be restored, and what it inherits is still in doubt.
-    fn awaits_parents_layers(&self, subject: &Subject) -> bool {
+    pub(super) fn awaits_parents_layers(&self, subject: &Subject) -> bool {
         let &Subject::Program(id) = subject else { return false };
         let is_in_doubt = |layer: &Object| {
             self.audit.tasks.get(&layer.subject()).is_some_and(|it| it.states.is_in_doubt(layer))
@@ -190,7 +215,7 @@ impl Cluster {
         }
     }
 
-    fn is_unrestorable(&self, id: ProgramId) -> bool {
+    pub(super) fn is_unrestorable(&self, id: ProgramId) -> bool {
         let task = self.audit.tasks.get(&Subject::Program(id));
         task.is_some_and(|it| it.unrestorable.is_some()) && self.awaits_repair(id)
     }
@@ -223,18 +248,14 @@ impl Cluster {
     fn do_without_files(&mut self, id: ProgramId, is_lost: bool) {
         let Some(program) = self.programs.get(&id) else { return };
         let subject = Subject::Program(id);
-        let History { latest, fallback } = &program.record.history;
+        let History { fallback, .. } = &program.record.history;
         let has_good_fallback =
             fallback.as_ref().is_some_and(|it| !self.audit.is_damaged(id, &it.checkpoint));
         let AuditTask { states, unrestorable, has_retried_fallback, .. } =
             &self.audit.tasks[&subject];
-        let newest_damaged = states.damaged().rev().find_map(|object| match object {
-            Object::Layer(_, layer) => latest.checkpoint.layers.contains(layer).then_some(*layer),
-            Object::Module(_) => None,
-        });
         let is_waiting = unrestorable.is_some() && states.is_verified() && self.awaits_repair(id);
 
-        match (newest_damaged, program.record.owner()) {
+        match (self.newest_damaged(id), program.record.owner()) {
             (None, _) if is_lost && fallback.is_some() && !has_good_fallback => {
                 self.program(id).record.history.fallback = None;
                 self.unsaved.routinely(Key::Program(id));
@@ -253,6 +274,16 @@ impl Cluster {
             }
             _ => {}
         }
+    }
+
+    /// The last of the damaged layers of the program's latest checkpoint.
+    pub(super) fn newest_damaged(&self, id: ProgramId) -> Option<Layer> {
+        let latest = &self.programs.get(&id)?.record.history.latest;
+        let mut damaged = self.audit.tasks[&Subject::Program(id)].states.damaged().rev();
+        damaged.find_map(|object| match object {
+            Object::Layer(_, layer) => latest.checkpoint.layers.contains(layer).then_some(*layer),
+            Object::Module(_) => None,
+        })
     }
 
     /// No file has repaired the store, and a fork that has not run yet has nothing else.

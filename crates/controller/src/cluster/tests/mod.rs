@@ -10,6 +10,7 @@ mod failover;
 mod format_level;
 mod give_ups;
 mod heartbeats;
+mod hedges;
 mod housekeeping;
 mod keys;
 mod leadership;

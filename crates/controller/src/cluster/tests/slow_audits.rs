@@ -14,26 +14,36 @@ use super::world::*;
 use crate::cluster::{Command, TICK};
 use crate::view::{Fork, ProgramState};
 
-const NEVER: Duration = Duration::from_secs(1 << 30);
+pub const NEVER: Duration = Duration::from_secs(1 << 30);
 
-struct SlowAudit {
-    executor: String,
-    subject: Subject,
+pub struct SlowAudit {
+    pub executor: String,
+    pub subject: Subject,
     objects: Vec<Object>,
     findings: Vec<(Object, Condition)>,
-    look_at: Duration,
-    answer_at: Duration,
+    pub look_at: Duration,
+    pub answer_at: Duration,
+    asked_after: usize,
+}
+
+/// What the leader has been told of one object.
+pub struct Word {
+    pub object: Object,
+    pub condition: Condition,
+    /// Who said so in an answer, and how many words the leader had heard when it asked.
+    pub answer: Option<(String, usize)>,
 }
 
 /// Does the executors' audits for them, and takes its time.
 #[derive(Default)]
-struct Auditors {
-    under_way: Vec<SlowAudit>,
+pub struct Auditors {
+    pub under_way: Vec<SlowAudit>,
+    pub heard: Vec<Word>,
     begun: usize,
 }
 
 impl Auditors {
-    fn new(world: &mut World) -> Self {
+    pub fn new(world: &mut World) -> Self {
         for node in world.nodes.values_mut() {
             node.ignores_audits = true;
             node.received.clear();
@@ -42,7 +52,7 @@ impl Auditors {
     }
 
     /// `delays` says how long an executor takes to look, and how long from then on to answer.
-    fn pass(
+    pub fn pass(
         &mut self,
         world: &mut World,
         duration: Duration,
@@ -56,8 +66,16 @@ impl Auditors {
                     let (to_look, to_answer) = delays(name);
                     let (executor, look_at) = (name.clone(), world.now + to_look);
                     let (findings, answer_at) = (Vec::new(), look_at + to_answer);
-                    let audit =
-                        SlowAudit { executor, subject, objects, findings, look_at, answer_at };
+                    let asked_after = self.heard.len();
+                    let audit = SlowAudit {
+                        executor,
+                        subject,
+                        objects,
+                        findings,
+                        look_at,
+                        answer_at,
+                        asked_after,
+                    };
                     self.under_way.push(audit);
                     self.begun += 1;
                 }
@@ -70,6 +88,10 @@ impl Auditors {
                 }
             }
             for audit in Vec::from_iter(self.under_way.extract_if(.., |it| it.answer_at <= now)) {
+                for (object, condition) in audit.findings.iter().cloned() {
+                    let answer = Some((audit.executor.clone(), audit.asked_after));
+                    self.heard.push(Word { object, condition, answer });
+                }
                 world.report(&audit.executor, Report::Audited(audit.subject, audit.findings));
             }
             world.pass(TICK);
@@ -95,7 +117,7 @@ fn look(world: &mut World, executor: &str, object: &Object) -> Condition {
     Condition::Sound
 }
 
-fn taking(time: Duration) -> (Duration, Duration) {
+pub fn taking(time: Duration) -> (Duration, Duration) {
     (Duration::ZERO, time)
 }
 
@@ -165,7 +187,7 @@ fn a_late_repair_leaves_nothing_waiting_for_the_executor_that_was_asked_next() {
 }
 
 #[test]
-fn expected_failure_a_fork_does_not_wait_for_a_hung_disk_to_verify_its_parents_layers() {
+fn a_fork_does_not_wait_for_a_hung_disk_to_verify_its_parents_layers() {
     let mut world = World::with_programs(3, 3, 1);
     checkpoint(&mut world, "p0", &[1]);
     let fork = Fork { name: "child".into(), request: None };
@@ -175,13 +197,7 @@ fn expected_failure_a_fork_does_not_wait_for_a_hung_disk_to_verify_its_parents_l
     world.node(&hung).ignores_audits = true;
     cannot_restore_program(&mut world, "child");
     world.pass(secs(60));
-    let verdict = match world.state("child") {
-        ProgramState::Running => "it may have been fixed",
-        _ => "a minute later, the fork does not run",
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = format!("EXPECTED FAILURE, a fork waits for a disk that hangs: {verdict}\n");
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    assert_eq!(world.state("child"), ProgramState::Running);
 }
 
 /// Audits take up to a minute, and in every other run one executor answers none.
@@ -252,10 +268,17 @@ fn run_with_slow_audits(seed: u64) {
         world.report("e0", Report::Damaged(layer));
     }
     auditors.pass(&mut world, secs(200), calm);
-    // That a hung disk holds up repairs is a known issue.
     for (name, layers) in layers.iter().filter(|_| hung.is_none()) {
         assert!(layers.iter().all(|it| !world.damaged.contains(it)), "seed {seed}: {name}");
         assert_eq!(world.state(name), ProgramState::Running, "seed {seed}");
+    }
+    for (name, layers) in &layers {
+        let keepers = [world.inspect(name).program.executor, world.inspect(name).standby];
+        for keeper in keepers.iter().flatten().filter(|it| Some(it.as_str()) != hung) {
+            let is_unused =
+                |it| world.damaged.contains(it) && world.nodes[keeper].copies.contains(it);
+            assert!(!layers.iter().any(is_unused), "seed {seed}: {keeper} could repair {name}");
+        }
     }
     assert!(auditors.begun < 5_000, "seed {seed}: {} audits", auditors.begun);
 }
