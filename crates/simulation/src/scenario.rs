@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftwood_controller::view::{Migrate, NodeRole, NodeState, RefusalKind};
 use driftwood_controller::{Command, Handle};
-use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
+use driftwood_protocol::timeouts::{EVICT_IN_DOUBT_AFTER, KEEPALIVE, LAG_MAX, LINK_SILENCE_MAX};
 use futures::future::{join, join_all};
 
 use crate::changes;
@@ -51,6 +51,10 @@ pub enum Scenario {
     RestartAtRackLoss,
     /// An anchor is cut off from all executors but one, just as the programs are migrated off that one.
     MovesOutOfReach,
+    /// An anchor hears a leader that does not hear it, and its links to all executors but one open and never work.
+    UnheardWithBadLinks,
+    /// An anchor has lost the leader, and the programs are migrated to a new executor that does not reach it.
+    MovesToUnknownExecutor,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
@@ -91,6 +95,8 @@ impl FromStr for Scenario {
             Self::ChangesAmidDamage,
             Self::RestartAtRackLoss,
             Self::MovesOutOfReach,
+            Self::UnheardWithBadLinks,
+            Self::MovesToUnknownExecutor,
             Self::TrapsAmidCorruption,
         ];
         let mut all = of_faults.chain(plain);
@@ -113,6 +119,8 @@ pub async fn play(scenario: Option<Scenario>) {
         Scenario::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
             | Scenario::RandomDuringSustained(_)
             | Scenario::MovesOutOfReach
+            | Scenario::UnheardWithBadLinks
+            | Scenario::MovesToUnknownExecutor
     );
     let may_block = may_block && (scenario != Scenario::Changes || chance::one_in(3));
     let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
@@ -125,6 +133,8 @@ pub async fn play(scenario: Option<Scenario>) {
             | Scenario::ChangesAmidDamage
             | Scenario::RestartAtRackLoss
             | Scenario::MovesOutOfReach
+            | Scenario::UnheardWithBadLinks
+            | Scenario::MovesToUnknownExecutor
             | Scenario::Trial(_)
     ) || !chance::one_in(10)
     {
@@ -166,6 +176,14 @@ pub async fn play(scenario: Option<Scenario>) {
         }
         Scenario::MovesOutOfReach => {
             move_out_of_reach(&operator).await;
+            false
+        }
+        Scenario::UnheardWithBadLinks => {
+            go_unheard_with_bad_links(&operator).await;
+            false
+        }
+        Scenario::MovesToUnknownExecutor => {
+            move_to_unknown_executor(&operator).await;
             false
         }
         Scenario::TrapsAmidCorruption => {
@@ -228,17 +246,18 @@ async fn sustained_fault(operator: &Operator, fault: Fault) {
     }
 }
 
-async fn move_out_of_reach(operator: &Operator) {
-    let migrate_all = async |to: Host| {
-        let migrate = |(name, _)| {
-            let migrate = Migrate { to: Some(to.to_string()), from_epoch: None };
-            operator.attempt(Command::Migrate(name, migrate))
-        };
-        join_all(operator.programs().into_iter().map(migrate)).await;
+async fn migrate_all(operator: &Operator, to: Host) {
+    let migrate = |(name, _)| {
+        let migrate = Migrate { to: Some(to.to_string()), from_epoch: None };
+        operator.attempt(Command::Migrate(name, migrate))
     };
+    join_all(operator.programs().into_iter().map(migrate)).await;
+}
+
+async fn move_out_of_reach(operator: &Operator) {
     await_health(operator).await;
     let (anchor, executors) = (Host::Anchor(0), operator.cluster.all(Host::Executor));
-    migrate_all(executors[0]).await;
+    migrate_all(operator, executors[0]).await;
     sleep(chance::millis(1_000..3_000)).await;
     let (nemesis, until) = (Nemesis::new(operator.cluster.clone()), now() + SUSTAINED_LASTS);
     // Once the links have timed out, small packets may pass again. It then accepts links that never work.
@@ -248,7 +267,42 @@ async fn move_out_of_reach(operator: &Operator) {
         net::limit_packets(anchor, executor, 600, until);
         operator.cluster.history().impairments.add(anchor, Impairment::CutOffFrom(executor), until);
     }
-    migrate_all(executors[1]).await;
+    migrate_all(operator, executors[1]).await;
+    sleep(until - now()).await;
+}
+
+async fn go_unheard_with_bad_links(operator: &Operator) {
+    await_health(operator).await;
+    let (anchor, executors) = (Host::Anchor(0), operator.cluster.all(Host::Executor));
+    migrate_all(operator, executors[1]).await;
+    sleep(chance::millis(1_000..3_000)).await;
+    let (nemesis, until) = (Nemesis::new(operator.cluster.clone()), now() + SUSTAINED_LASTS);
+    for controller in operator.cluster.all(Host::Controller) {
+        nemesis.block(anchor, controller, [true, false], SUSTAINED_LASTS);
+    }
+    for &executor in &executors[1..] {
+        nemesis.block(anchor, executor, [true, true], LINK_SILENCE_MAX + 2 * KEEPALIVE);
+        net::limit_packets(anchor, executor, 600, until);
+        operator.cluster.history().impairments.add(anchor, Impairment::CutOffFrom(executor), until);
+    }
+    sleep(until - now()).await;
+}
+
+async fn move_to_unknown_executor(operator: &Operator) {
+    // Longer than an eviction takes, even in doubt.
+    let down_for = EVICT_IN_DOUBT_AFTER + LAG_MAX;
+    await_health(operator).await;
+    let (anchor, executors) = (Host::Anchor(0), operator.cluster.all(Host::Executor));
+    migrate_all(operator, executors[0]).await;
+    let mut nemesis = Nemesis::new(operator.cluster.clone());
+    executors[1..].iter().for_each(|&executor| nemesis.inject(Fault::Kill, executor, down_for));
+    sleep(down_for - KEEPALIVE).await;
+    let until = now() + SUSTAINED_LASTS;
+    for &host in operator.cluster.all(Host::Controller).iter().chain(&executors[1..]) {
+        nemesis.block(anchor, host, [true, true], SUSTAINED_LASTS);
+    }
+    sleep(chance::millis(2_000..4_000)).await;
+    migrate_all(operator, executors[1]).await;
     sleep(until - now()).await;
 }
 

@@ -131,6 +131,17 @@ fn a_program_that_has_moved_out_of_its_anchors_reach_moves_back() {
 }
 
 #[test]
+fn an_unheard_anchor_asks_through_its_good_link_though_its_bad_ones_look_open() {
+    assert_survived(Scenario::UnheardWithBadLinks, 0..12);
+}
+
+#[test]
+fn expected_failure_a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of() {
+    let bug = "an anchor that has lost the leader does not count new executors that lack it";
+    expect_failure(bug, Some(Scenario::MovesToUnknownExecutor), 0..12, "stall");
+}
+
+#[test]
 fn programs_go_on_though_no_controller_reaches_their_executor_or_their_anchor() {
     assert_survived(Scenario::Sustained(Fault::CutFromControllers), 0..60);
 }

@@ -206,6 +206,22 @@ fn an_executor_whose_link_broke_early_counts_as_having_none_until_one_lasts() {
 }
 
 #[test]
+fn a_question_is_relayed_on_the_links_that_work_while_another_does_not() {
+    let (mut board, _user) = with_user();
+    let relays = |board: &mut Switchboard, link| {
+        board.relay_awaited(&[PROGRAM]);
+        received(board, link).contains(&FromAnchor::Awaited(vec![PROGRAM]))
+    };
+    assert!(!relays(&mut board, A));
+    assert!(board.open_link(LinkId(3), Boot(2)));
+    assert!(relays(&mut board, A));
+
+    // Or after two brief outages, every executor would name every program to the leader.
+    board.allow(&[Boot(1), Boot(2), Boot(3)]);
+    assert!(!relays(&mut board, LinkId(3)));
+}
+
+#[test]
 fn users_who_came_early_are_opened_in_order_once_the_program_attaches() {
     let mut board = switchboard();
     let (first, _second) = (board.admit(PROGRAM).unwrap(), board.admit(PROGRAM).unwrap());
