@@ -176,9 +176,13 @@ impl Links {
     /// Whether at least half of the executors have no link, or none that lasts. With more than half,
     /// the controller moves only the programs that we ask about, and it also counts one that it is evicting.
     pub fn are_half_missing(&self) -> bool {
-        let links = self.executors.values().flatten();
-        let working = links.filter(|link| self.is_open(link.id) && !link.is_flapping());
-        working.count() * 2 <= self.executors.len()
+        self.working().len() * 2 <= self.executors.len()
+    }
+
+    /// The open links that are not flapping.
+    fn working(&self) -> BTreeSet<LinkId> {
+        let links = self.executors.values().flatten().filter(|link| !link.is_flapping());
+        links.map(|link| link.id).filter(|link| self.is_open(*link)).collect()
     }
 
     pub fn is_open(&self, link: LinkId) -> bool {
@@ -189,13 +193,12 @@ impl Links {
         self.open.get_mut(&link)
     }
 
-    /// Has every executor pass a notice on to the controller, if that has been lost, or if some executor
-    /// has no link: we may then hear a controller that does not hear us.
+    /// Has every executor with a working link pass a notice on to the controller, if that has been lost, or
+    /// if some executor has none: we may then hear a controller that does not hear us.
     pub fn relay(&mut self, notice: &FromAnchor) {
-        if self.allows_unlisted || self.open.len() < self.executors.len() {
-            Vec::from_iter(self.open.keys().copied())
-                .into_iter()
-                .for_each(|link| self.notify(link, notice.clone()));
+        let working = self.working();
+        if self.allows_unlisted || working.len() < self.executors.len() {
+            working.into_iter().for_each(|link| self.notify(link, notice.clone()));
         }
     }
 
