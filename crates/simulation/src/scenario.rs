@@ -66,6 +66,19 @@ pub enum Scenario {
 }
 
 impl Scenario {
+    /// These can keep a living anchor out of reach for longer than a stall may last. A guest that
+    /// blocked on a user there would stall its others, as it would without us.
+    fn strands_users(self) -> bool {
+        matches!(
+            self,
+            Self::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
+                | Self::RandomDuringSustained(_)
+                | Self::MovesOutOfReach
+                | Self::UnheardWithBadLinks
+                | Self::MovesToUnknownExecutor
+        )
+    }
+
     fn draw() -> Self {
         match chance::within(0..40) {
             0..4 => Self::RandomOf(chance::pick(&faults::ALL)),
@@ -112,17 +125,8 @@ pub async fn play(scenario: Option<Scenario>) {
         Scenario::Changes | Scenario::ChangesAmidDamage => chance::pick(&[20, 50, 100]),
         _ => chance::pick(&[50, 100, 150, 150]),
     };
-    // These can keep a living anchor out of reach for longer than a stall may last. A guest that
-    // blocked on a user there would stall its others, as it would without us.
-    let may_block = !matches!(
-        scenario,
-        Scenario::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
-            | Scenario::RandomDuringSustained(_)
-            | Scenario::MovesOutOfReach
-            | Scenario::UnheardWithBadLinks
-            | Scenario::MovesToUnknownExecutor
-    );
-    let may_block = may_block && (scenario != Scenario::Changes || chance::one_in(3));
+    let may_block =
+        !scenario.strands_users() && (scenario != Scenario::Changes || chance::one_in(3));
     let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
