@@ -307,15 +307,15 @@ impl Cluster {
     }
 
     pub(super) fn why_no_room(&self) -> Refusal {
-        let mut staying = self.executors.values().filter(|it| !it.is_retiring());
         if self.executors.values().any(Executor::is_eligible) {
             Overloaded
                 .because("every executor is overloaded, so no program can be started")
                 .help("add executors, stop some programs, or try again later")
-        } else if staying.any(|it| it.eviction.is_none()) {
-            Unavailable.because("no executor is in working order").help("see `driftwood status`")
         } else {
-            Conflict.because("there is no executor to run it on").help("start or undrain one")
+            // One that was evicted has been forgotten, and may be about to join again.
+            Unavailable
+                .because("no executor can take it")
+                .help("see `driftwood status`, and start or undrain one")
         }
     }
 

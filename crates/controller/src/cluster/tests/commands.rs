@@ -33,6 +33,19 @@ fn a_start_avoids_an_overloaded_executor_and_is_refused_when_all_are() {
     assert_eq!(world.load("e0"), 1, "a failover is not refused");
 }
 
+/// Clients repeat what is `Unavailable`. An executor that was evicted is forgotten before it joins again.
+#[test]
+fn a_start_is_to_be_repeated_while_the_last_executor_is_away() {
+    let mut world = World::new(1, 1);
+    world.kill(&["e0"]);
+    for _ in 0..100 {
+        assert_eq!(world.start("p0").unwrap_err().kind, RefusalKind::Unavailable);
+        world.pass(ms(100));
+    }
+    world.boot("e0", "r0");
+    world.start("p0").unwrap();
+}
+
 #[test]
 fn a_start_may_be_repeated_by_its_own_caller_only() {
     let mut world = World::new(1, 1);
