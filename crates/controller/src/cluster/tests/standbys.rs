@@ -1,3 +1,4 @@
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Order;
 
 use super::world::*;
@@ -68,4 +69,18 @@ fn a_better_placed_executor_without_room_does_not_download_the_layers_again_and_
     world.node("e2").is_cache_full = true;
     world.pass(secs(60));
     assert_eq!((standby(&world).as_str(), downloads(&world, "e2")), ("e1", 1));
+}
+
+/// An executor without a cache says at once that it has all that it should, as the others do here.
+#[test]
+fn a_standby_that_lacks_one_checkpoint_does_not_lose_its_older_copies_to_one_without_a_cache() {
+    let (mut world, others) = world_with_full_caches();
+    let (first, id) = (standby(&world), world.incarnation("p0").program);
+    let base = Object::Layer(id, world.nodes[&first].warm[&id][0]);
+    world.node(&first).copies.insert(base.clone());
+    world.checkpoint("p0", &[1, 2]);
+    world.node(&others[0]).is_cache_full = false;
+    world.pass(secs(120));
+    let has_copy = world.nodes.values().any(|node| node.copies.contains(&base));
+    assert_eq!((has_copy, world.has_problem(WAITS)), (true, true));
 }
