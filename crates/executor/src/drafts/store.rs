@@ -235,12 +235,18 @@ mod tests {
 
     /// A standby, and an owner's way to it.
     async fn connect(platform: Arc<FakePlatform>) -> (Arc<DraftStore>, Route) {
-        let (pipes, store) = (Arc::new(Pipes::default()), Arc::new(DraftStore::new(platform)));
+        let store = Arc::new(DraftStore::new(platform));
+        let route = dial(&store).await;
+        (store, route)
+    }
+
+    async fn dial(store: &Arc<DraftStore>) -> Route {
+        let pipes = Arc::new(Pipes::default());
         let listener = pipes.listen("").await.unwrap();
         let address = format!("127.0.0.1:{}", listener.port());
         tokio::spawn(receive(listener, ClusterId::default(), store.clone()));
         let sender = Incarnation { program: PROGRAM, epoch: Epoch(1) };
-        (store, Senders::new(pipes, ClusterId::default()).route(sender, address))
+        Senders::new(pipes, ClusterId::default()).route(sender, address)
     }
 
     /// A chain of drafts that each have at least so many `bytes`.
@@ -332,6 +338,64 @@ mod tests {
             }
             assert_eq!(serials(&store), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_draft_is_not_forgotten_with_its_connection() {
+        let platform = FakePlatform::with(FULL);
+        let ((store, route), drafts) = (connect(platform.clone()).await, drafts(60, 1_000));
+        route.offer(&drafts[..2]);
+        sleep(SECOND).await;
+        *platform.memory.lock() = ROOMY;
+        route.offer(&drafts[..3]);
+        sleep(SECOND).await;
+        assert_eq!(serials(&store), [1, 3]);
+
+        drop(route);
+        let route = dial(&store).await;
+        for offered in 3..=60 {
+            route.offer(&drafts[..offered]);
+            sleep(SECOND).await;
+        }
+        assert_eq!(serials(&store), Vec::from_iter(1..=60));
+    }
+
+    /// Drafts that were dropped would be missed if the owner died before it had sent them again.
+    #[tokio::test(start_paused = true)]
+    async fn no_draft_is_dropped_for_a_gap_that_a_checkpoint_has_closed() {
+        let platform = FakePlatform::with(FULL);
+        let ((store, route), drafts) = (connect(platform.clone()).await, drafts(60, 1_000));
+        route.offer(&drafts[..2]);
+        sleep(SECOND).await;
+        store.handle_checkpoint(PROGRAM, &[layer(1, 2)]);
+        *platform.memory.lock() = ROOMY;
+        for offered in 3..=60 {
+            route.offer(&drafts[2..offered]);
+            sleep(SECOND / 10).await;
+            assert_eq!(serials(&store), Vec::from_iter(3..=offered as u64));
+            sleep(SECOND).await;
+        }
+    }
+
+    /// What was sent before a partition can arrive long after the owner has dialled again.
+    #[tokio::test(start_paused = true)]
+    async fn a_late_draft_on_an_old_connection_makes_no_gap() {
+        let platform = FakePlatform::with(FULL);
+        let ((store, old), drafts) = (connect(platform.clone()).await, drafts(90, 1_000));
+        old.offer(&drafts[..2]);
+        sleep(SECOND).await;
+        *platform.memory.lock() = ROOMY;
+        let new = dial(&store).await;
+        new.offer(&drafts[..4]);
+        sleep(RESEND_GAP).await;
+        old.offer(&drafts[..3]);
+        sleep(SECOND / 10).await;
+        drop(old);
+        for offered in 5..=90 {
+            new.offer(&drafts[..offered]);
+            sleep(SECOND).await;
+        }
+        assert_eq!(serials(&store), Vec::from_iter(1..=90));
     }
 
     #[tokio::test(start_paused = true)]
