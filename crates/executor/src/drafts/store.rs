@@ -1,6 +1,6 @@
 //! The standby's end: the drafts that it has been sent, in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -31,17 +31,9 @@ pub struct DraftStore {
 struct Chain {
     sender: Epoch,
     drafts: Vec<Received>,
+    /// Drafts that there was no memory for, and that no checkpoint or merge holds, and who sent them.
+    gaps: BTreeSet<(Epoch, Layer)>,
     mentioned_at: Instant,
-}
-
-/// What to do with a draft that has been announced.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Admission {
-    Take,
-    /// It is a repeat, or a zombie's.
-    Skip,
-    /// There is no memory for it, so its chain will have a gap.
-    Refuse,
 }
 
 impl DraftStore {
@@ -69,6 +61,7 @@ impl DraftStore {
             chains.remove(&program);
             return Vec::new();
         };
+        chain.gaps.retain(|(_, gap)| (gap.epoch, gap.serial) > (last.epoch, last.serial));
         chain.drafts.extract_if(.., |it| !it.draft.is_after(last)).map(|it| it.draft).collect()
     }
 
@@ -81,47 +74,60 @@ impl DraftStore {
     }
 
     /// Whether to take the draft with this label. Any draft shows that its chain is still needed.
-    fn admit(&self, Incarnation { program, epoch }: Incarnation, label: Label) -> Admission {
+    fn admit(&self, Incarnation { program, epoch }: Incarnation, label: Label) -> bool {
         let (mut chains, memory) = (self.chains.lock(), self.platform.memory());
         let all_bytes: u64 = chains.values().map(Chain::bytes).sum();
         let mut own_bytes = 0;
         if let Some(chain) = chains.get_mut(&program).filter(|chain| chain.sender >= epoch) {
             if chain.sender > epoch {
-                return Admission::Skip;
+                return false;
             }
             (own_bytes, chain.mentioned_at) = (chain.bytes(), Instant::now());
             if !chain.is_continued_by(label.layer) {
-                return Admission::Skip;
+                return false;
             }
         }
         // An eighth of the executor's memory is for others' drafts, if it knows how much that is.
         let share = Some(memory.capacity_bytes / 8).filter(|share| (1..BYTES_MAX).contains(share));
         let is_within_shares = all_bytes < share.unwrap_or(BYTES_MAX)
             && own_bytes.max(label.layer.bytes) <= LARGE_DRAFT_BYTES;
-        match is_within_shares || memory.can_spare(label.layer.bytes) {
-            true => Admission::Take,
-            false => Admission::Refuse,
+        let has_memory = is_within_shares || memory.can_spare(label.layer.bytes);
+        if !has_memory {
+            let chain = chains.entry(program).or_insert_with(|| Chain::new(epoch));
+            chain.gaps.insert((epoch, label.layer));
         }
+        has_memory
     }
 
-    /// Drops the drafts that came after one that was refused, so that it can be taken in its turn.
-    fn rewind(&self, Incarnation { program, epoch }: Incarnation, refused: Layer) {
-        if let Some(chain) = self.chains.lock().get_mut(&program).filter(|it| it.sender == epoch) {
-            chain.drafts.retain(|it| !it.draft.is_after(&refused));
+    /// Whether there is memory to spare for the first of this sender's drafts that is missing.
+    fn can_fill_gap(&self, Incarnation { program, epoch }: Incarnation) -> bool {
+        let gap = self.chains.lock().get(&program).and_then(|chain| chain.first_gap(epoch));
+        gap.is_some_and(|gap| self.platform.memory().can_spare(gap.bytes))
+    }
+
+    /// Drops the drafts that came after a gap, as their sender is about to send them all again.
+    fn rewind(&self, Incarnation { program, epoch }: Incarnation) {
+        let mut chains = self.chains.lock();
+        let Some(chain) = chains.get_mut(&program) else { return };
+        if let Some(gap) = chain.first_gap(epoch).filter(|_| chain.sender == epoch) {
+            chain.drafts.retain(|it| !it.draft.is_after(&gap));
         }
+        chain.gaps.retain(|(sender, _)| *sender != epoch);
     }
 
     fn add(&self, Incarnation { program, epoch }: Incarnation, received: Received) {
         let mut chains = self.chains.lock();
-        let empty = || Chain { sender: epoch, drafts: Vec::new(), mentioned_at: Instant::now() };
-        let chain = chains.entry(program).or_insert_with(empty);
+        let chain = chains.entry(program).or_insert_with(|| Chain::new(epoch));
         // A new owner sends afresh whatever it has inherited.
         if chain.sender < epoch {
-            *chain = empty();
+            *chain = Chain { gaps: std::mem::take(&mut chain.gaps), ..Chain::new(epoch) };
         }
         if chain.sender == epoch && chain.is_continued_by(received.draft.label.layer) {
             // A merge takes the place of its parts.
             let kept = chain.drafts.iter().take_while(|it| it.parent != received.parent).count();
+            let first_part = chain.drafts.get(kept).unwrap_or(&received).draft.label.layer;
+            let parts = first_part..=received.draft.label.layer;
+            chain.gaps.retain(|(_, gap)| !parts.contains(gap));
             chain.drafts.truncate(kept);
             chain.drafts.push(received);
         }
@@ -129,6 +135,14 @@ impl DraftStore {
 }
 
 impl Chain {
+    fn new(sender: Epoch) -> Self {
+        Self { sender, drafts: Vec::new(), gaps: BTreeSet::new(), mentioned_at: Instant::now() }
+    }
+
+    fn first_gap(&self, sender: Epoch) -> Option<Layer> {
+        self.gaps.iter().find(|(it, _)| *it == sender).map(|(_, gap)| *gap)
+    }
+
     fn bytes(&self) -> u64 {
         self.drafts.iter().map(|it| it.draft.label.layer.bytes).sum()
     }
@@ -167,24 +181,18 @@ pub async fn receive(
 ///
 /// So is one whose drafts were refused, once there is memory to spare: a new connection carries them all.
 async fn fill(mut inbound: Inbound, store: &DraftStore) -> io::Result<Infallible> {
-    // At most one for each of the owner's incarnations.
-    let mut first_refused = BTreeMap::new();
-    let (mut least_refused_bytes, resend_at) = (u64::MAX, Instant::now() + RESEND_GAP);
+    let (mut senders, resend_at) = (BTreeSet::new(), Instant::now() + RESEND_GAP);
     loop {
         let Envelope { sender, label } = timeout(STALE_AFTER * 5, inbound.recv()).await??;
-        if !first_refused.is_empty()
-            && Instant::now() >= resend_at
-            && store.platform.memory().can_spare(least_refused_bytes)
-        {
-            first_refused.into_iter().for_each(|(sender, layer)| store.rewind(sender, layer));
-            return Err(io::Error::other("there is memory now for drafts that were refused"));
+        let is_first = senders.insert(sender);
+        if store.can_fill_gap(sender) {
+            if is_first {
+                store.rewind(sender);
+            } else if Instant::now() >= resend_at {
+                return Err(io::Error::other("there is memory now for drafts that were refused"));
+            }
         }
-        let admission = store.admit(sender, label);
-        if admission == Admission::Refuse {
-            first_refused.entry(sender).or_insert(label.layer);
-            least_refused_bytes = least_refused_bytes.min(label.layer.bytes);
-        }
-        let receive = Draft::recv(&mut inbound, label, admission == Admission::Take);
+        let receive = Draft::recv(&mut inbound, label, store.admit(sender, label));
         if let Some(draft) = timeout(STALE_AFTER * 5, receive).await?? {
             store.add(sender, draft.verify(&*store.platform).await?);
         }
@@ -219,7 +227,7 @@ mod tests {
         let sender = Incarnation { program: PROGRAM, epoch: Epoch(sender) };
         let draft = Draft { label, object: bytes::Bytes::from("x").into() };
         let parent = u128::from(first.epoch.0) << 64 | u128::from(first.serial);
-        if store.admit(sender, label) == Admission::Take {
+        if store.admit(sender, label) {
             store.add(sender, Received { draft, parent });
         }
     }
@@ -313,6 +321,23 @@ mod tests {
         send(&store, 1, &[layer(1, 3)]);
         assert_eq!(held(&store, &[1, 2]), [layer(1, 1), layer(2, 1)]);
         assert_eq!(held(&store, &[1]), [layer(1, 1)]);
+    }
+
+    #[test]
+    fn a_gap_is_its_senders_alone_and_a_merge_closes_it() {
+        let platform = FakePlatform::with(FULL);
+        let store = DraftStore::new(platform.clone());
+        let owner = |epoch| Incarnation { program: PROGRAM, epoch: Epoch(epoch) };
+        let large = |layer| Layer { bytes: LARGE_DRAFT_BYTES + 1, ..layer };
+        send(&store, 1, &[layer(1, 1), large(layer(1, 2))]);
+        send(&store, 2, &[layer(1, 1), layer(2, 1), large(layer(2, 2)), layer(2, 3)]);
+        *platform.memory.lock() = ROOMY;
+        store.rewind(owner(1));
+        assert_eq!(held(&store, &[1, 2]), [layer(1, 1), layer(2, 1), layer(2, 3)]);
+        assert!(store.can_fill_gap(owner(2)));
+
+        send_merge(&store, 2, layer(2, 1), layer(2, 4));
+        assert!(!store.can_fill_gap(owner(2)));
     }
 
     /// Its share is full with one draft of 1,000 bytes.
