@@ -16,7 +16,8 @@ A sound chain was dropped for a gap that a checkpoint had closed long before. An
 
 **Tests.** `a_draft_that_was_refused_is_sent_again_once_there_is_memory_for_it`. `a_standby_hangs_up_never_while_memory_is_short_and_rarely_while_it_comes_and_goes` guards the cost.
 The review added `a_refused_draft_is_not_forgotten_with_its_connection`, `no_draft_is_dropped_for_a_gap_that_a_checkpoint_has_closed`, `a_late_draft_on_an_old_connection_makes_no_gap`
-and `a_gap_is_its_senders_alone_and_a_merge_closes_it`. The simulation's executors are never short of memory, and no real processes were tried.
+and `a_gap_is_its_senders_alone_and_a_merge_closes_it`. The simulation's executors are never short of memory.
+On real processes, with the store out and drafts of tens of megabytes, a standby hung up once when its memory came free, and a failover then replayed 0.1 s. But so did one without the fix, probably since a merge had closed the gap.
 
 **Cost.** All of that owner's drafts cross the network again, at most every 30 s. For half a second its programs have no standby in sync, so many make a checkpoint early.
 The drafts that are dropped were of no use, unless a checkpoint was about to close the gap. No format changed.
