@@ -158,3 +158,56 @@ pub fn is_disk_error(error: &io::Error) -> bool {
     let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
     matches!(refusal, Some(Refusal(Status::Refused(IO_ERROR))))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::Pin;
+    use std::task::{Context, Poll};
+
+    use async_trait::async_trait;
+    use tokio::io::{AsyncRead, ReadBuf, duplex, join, sink};
+
+    use super::*;
+    use crate::Stream;
+
+    struct Refusing;
+
+    #[async_trait]
+    impl Transport for Refusing {
+        async fn connect(&self, _: &str) -> io::Result<Box<dyn Stream>> {
+            Err(ErrorKind::ConnectionRefused.into())
+        }
+    }
+
+    /// A socket whose keepalive probes went unanswered.
+    struct Expired;
+
+    impl AsyncRead for Expired {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            _: &mut Context,
+            _: &mut ReadBuf,
+        ) -> Poll<io::Result<()>> {
+            Poll::Ready(Err(ErrorKind::TimedOut.into()))
+        }
+    }
+
+    /// Whether a request that fails on this idle connection dials another.
+    async fn dials_after(idle: impl Stream) -> bool {
+        let bookies = Bookies::new(Arc::new(Refusing));
+        bookies.idle.lock().insert("bookie".into(), vec![Connection::new(Box::new(idle))]);
+        let outcome = bookies.fence("bookie", LedgerId::new(1)).await;
+        outcome.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_connection_that_expired_in_an_earlier_partition_is_replaced() {
+        assert!(dials_after(join(Expired, sink())).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_bookie_costs_one_time_limit_and_not_two() {
+        let (ours, _theirs) = duplex(1024);
+        assert!(!dials_after(ours).await);
+    }
+}
