@@ -102,8 +102,8 @@ impl Bookies {
         let idle = self.idle.lock().get_mut(bookie).and_then(Vec::pop);
         if let Some(connection) = idle {
             match self.call_on(connection, bookie, requests).await {
-                // The bookie may have restarted while the connection lay idle.
-                Err(error) if error.kind() != ErrorKind::TimedOut => {}
+                // The bookie may have restarted, or been cut off, while the connection lay idle.
+                Err(error) if !is_unanswered(&error) => {}
                 outcome => return outcome,
             }
         }
@@ -138,11 +138,20 @@ async fn exchange(connection: &mut Connection, requests: &[Frame]) -> io::Result
     requests.iter().for_each(|request| connection.queue(request.clone()));
     let mut verdict: Option<Response> = None;
     for _ in requests {
-        let response =
-            timeout(REQUEST_TIMEOUT, poll_fn(|cx| connection.poll_response(cx))).await??;
+        let response = timeout(REQUEST_TIMEOUT, poll_fn(|cx| connection.poll_response(cx))).await;
+        let response = response.map_err(|_| io::Error::new(ErrorKind::TimedOut, Unanswered))??;
         verdict = verdict.filter(|earlier| earlier.status != Status::Ok).or(Some(response));
     }
     Ok(verdict.expect("there was a request"))
+}
+
+/// The request's own time limit has passed. A socket that keepalive has ended is `TimedOut` too.
+#[derive(Debug, thiserror::Error)]
+#[error("timed out")]
+struct Unanswered;
+
+fn is_unanswered(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Unanswered>())
 }
 
 #[derive(Debug, thiserror::Error)]
