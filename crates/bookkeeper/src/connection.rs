@@ -122,25 +122,34 @@ impl Connection {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::future::poll_fn;
+    use std::os::fd::AsRawFd;
 
-    use socket2::SockFilter;
     use tokio::net::TcpListener;
     use tokio::time::timeout;
 
     use super::*;
 
+    /// Unlike a socket filter, this needs no privilege.
+    fn drop_packets_below_ttl(stream: &TcpStream, ttl: libc::c_int) {
+        let (value, bytes) = ((&raw const ttl).cast(), size_of_val(&ttl).try_into().unwrap());
+        // SAFETY: the socket is open, and `value` points at `bytes` bytes.
+        let status = unsafe {
+            libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_IP, libc::IP_MINTTL, value, bytes)
+        };
+        assert_eq!(status, 0, "{}", io::Error::last_os_error());
+    }
+
     #[tokio::test]
     async fn an_idle_connection_ends_once_the_bookies_machine_has_lost_power_and_come_back() {
-        const RETURN: u16 = 6;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = dial(&listener.local_addr().unwrap().to_string()).await.unwrap();
         let (bookie, _) = listener.accept().await.unwrap();
 
         // The bookie's kernel forgets the connection, and its reset is dropped.
-        SockRef::from(&stream).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+        drop_packets_below_ttl(&stream, 255);
         SockRef::from(&bookie).set_linger(Some(Duration::ZERO)).unwrap();
         drop(bookie);
-        SockRef::from(&stream).detach_filter().unwrap();
+        drop_packets_below_ttl(&stream, 0);
 
         let mut connection = Connection::new(Box::new(stream));
         let end = timeout(Duration::from_secs(60), poll_fn(|cx| connection.poll_response(cx)));
