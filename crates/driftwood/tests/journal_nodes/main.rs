@@ -249,6 +249,42 @@ async fn a_bad_entry_that_repair_has_replaced_comes_back_from_neither_a_cache_no
 }
 
 #[tokio::test]
+async fn a_bookie_outlives_an_entry_whose_damaged_size_exceeds_its_memory_and_is_repaired() {
+    /// The size, and then the entry's header.
+    const PREFIX_BYTES: usize = 4 + 36;
+    let mut cluster = Cluster::new().await;
+    let client = cluster.client(&[]);
+    confirm(&mut full_ledger(&cluster).await, 0..100).await;
+    let repair = async || {
+        eventually("three copies", || async {
+            client.repair(&[LEDGER]).await == Ok(Default::default())
+        })
+        .await;
+    };
+    repair().await;
+    // A restart flushes everything.
+    cluster.kill(&[A]);
+    cluster.start(&[A]).await;
+    cluster.kill(&[A]);
+    cluster.drop_write_ahead_log(A);
+    let (mut damaged, victim) = (0, entry(50));
+    for log in cluster.entry_logs(A) {
+        let mut bytes = fs::read(&log).unwrap();
+        while let Some(at) = bytes.windows(victim.len()).position(|it| it == victim) {
+            bytes[at - PREFIX_BYTES] = 0x7f;
+            bytes[at] ^= 1;
+            damaged += 1;
+        }
+        fs::write(log, bytes).unwrap();
+    }
+    assert!(damaged > 0);
+    cluster.start(&[A]).await;
+    repair().await;
+    let all = Ok(Vec::from_iter((0..100).map(entry)));
+    assert_eq!(cluster.client(&[B, C]).read(LEDGER, 0..100).await, all);
+}
+
+#[tokio::test]
 async fn a_writer_records_a_lost_bookie_and_its_log_is_sealed_without_it_though_another_restarts() {
     let mut cluster = Cluster::new().await;
     let mut writer = full_ledger(&cluster).await;
