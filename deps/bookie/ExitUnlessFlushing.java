@@ -3,6 +3,7 @@ package driftwood;
 import java.io.File;
 import java.io.IOException;
 import org.apache.bookkeeper.bookie.CheckpointSource;
+import org.apache.bookkeeper.bookie.DefaultEntryLogger;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.EntryLogger;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
@@ -26,6 +27,9 @@ public final class ExitUnlessFlushing extends DbLedgerStorage {
             LedgerManager ledgers, LedgerDirsManager dirs, LedgerDirsManager indexDirs, EntryLogger logs,
             StatsLogger stats, long writeCacheBytes, long readCacheBytes, int readAheadEntries, long readAheadBytes)
             throws IOException {
+        if (logs instanceof DefaultEntryLogger files) {
+            BoundedReads.install(files);
+        }
         return new CheckedStorage(settings, ledgers, dirs, indexDirs, logs, stats, allocator,
                 writeCacheBytes, readCacheBytes, readAheadEntries, readAheadBytes);
     }
