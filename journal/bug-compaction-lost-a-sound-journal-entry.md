@@ -20,5 +20,4 @@ and the compaction ends if that fails too.
 **Cost.** One more write and sync for each bad copy that a compaction finds beside a sound one. While an entry stays unreadable, every attempt copies the file's live entries again, and that space is freed only with their
 ledgers. Repair or the ledger's deletion ends that.
 
-**What it does not cover.** By its source, BookKeeper stops reading a file at an entry whose size is damaged, and compacts only what came before. So that damage can take the rest of the file, on that one node.
-The index keeps those entries, so a read gives an error, which no seal takes for a reliable "I lack it".
+**What it does not cover.** [A damaged size can take the rest of the file](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md), on that one node.

@@ -63,15 +63,22 @@ async fn the_java_client_and_ours_read_and_fence_each_others_ledgers() {
     assert_eq!(java.ask(&format!("recover {theirs}")).await, "300 entries, 30000 bytes");
 }
 
-#[tokio::test]
-async fn a_compaction_loses_no_sound_entry_when_the_disk_fails_to_read_or_write() {
+/// What `Compaction.java` prints for these faults.
+async fn compact(faults: &str) -> String {
     let dir = tempfile::tempdir().unwrap();
     let mut java = Command::from(servers::java().unwrap());
     java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off"]);
     java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/journal_nodes/Compaction.java"));
-    let output = in_time("Java", java.arg(dir.path()).kill_on_drop(true).output()).await.unwrap();
+    java.arg(dir.path()).arg(faults).kill_on_drop(true);
+    let output = in_time("Java", java.output()).await.unwrap();
+    eprint!("{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn a_compaction_loses_no_sound_entry_when_the_disk_fails_to_read_or_write() {
     assert_eq!(
-        Vec::from_iter(String::from_utf8_lossy(&output.stdout).lines()),
+        Vec::from_iter(compact("errors").await.lines()),
         [
             "the moved copy is unreadable: kept, sound",
             "then nothing fails: removed, sound",
@@ -80,8 +87,18 @@ async fn a_compaction_loses_no_sound_entry_when_the_disk_fails_to_read_or_write(
             "every write is bad: kept, sound",
             "then one write is bad: removed, sound",
             "the only copy is damaged: removed, damaged",
-        ],
-        "{}",
-        String::from_utf8_lossy(&output.stderr)
+        ]
     );
+}
+
+#[tokio::test]
+async fn expected_failure_a_damaged_size_in_an_entry_log_costs_no_other_entry() {
+    assert_eq!(
+        compact("size").await,
+        "an earlier entry's size is damaged: removed, lost\n",
+        "if it is fixed, make this an ordinary test"
+    );
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    let line = "EXPECTED FAILURE, a compaction drops the sound entries behind a damaged size\n";
+    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
 }
