@@ -174,6 +174,7 @@ impl Node {
                 unreached_ms,
                 store_down: meters.is_store_down(),
                 metadata_down: journal.is_metadata_down(),
+                has_cache: cache.keeps_copies(),
                 disk_hangs: cache.hangs(),
                 orders_stalled_ms: micros(orders.lock().idle_for()) / 1000,
                 keys: keys.progress(),

@@ -401,6 +401,9 @@ pub struct Vitals {
     pub store_down: bool,
     /// Whether the metadata store has stopped answering it. It can then read no log.
     pub metadata_down: bool,
+    /// Whether it keeps copies of layers. One that does not says at once that it is `Warmed`.
+    #[serde(default)]
+    pub has_cache: bool,
     /// Whether its own disk has stopped answering.
     pub disk_hangs: bool,
     /// How long the task that follows the leader's orders has neither done so nor found that there were none.

@@ -56,8 +56,8 @@ pub struct Executor {
     pub replicas: BTreeSet<ProgramId>,
     /// Others' programs that it is the standby of.
     pub standing_by: BTreeSet<ProgramId>,
-    /// Those of them whose checkpoints it has yet to download, is late with, or has failed to get.
-    pub backlog: BTreeSet<ProgramId>,
+    /// Those of them whose checkpoints it has yet to download, is late with, or has failed to get, and since when.
+    pub backlog: BTreeMap<ProgramId, Duration>,
     /// Programs whose checkpoints it failed to get as a candidate, and when it may be asked again.
     pub failed_candidacies: BTreeMap<ProgramId, Duration>,
     /// When one of its backlog was last given to another standby.
@@ -100,7 +100,7 @@ impl Executor {
             departed: BTreeSet::new(),
             replicas: BTreeSet::new(),
             standing_by: BTreeSet::new(),
-            backlog: BTreeSet::new(),
+            backlog: BTreeMap::new(),
             failed_candidacies: BTreeMap::new(),
             relieved_at: None,
             standbys: BTreeMap::new(),

@@ -6,7 +6,7 @@
 //!
 //! A download can take minutes when there are many. So a standby that has its layers is replaced by a
 //! better placed one only once that *candidate* has them too. A standby with a backlog of
-//! downloads is raced by candidates that have none. Executors do not say
+//! downloads that is long, or that lasts, is raced by candidates that have none. Executors do not say
 //! how much room they have, so a candidate that fails makes way for the next.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,8 +27,10 @@ const STANDBYS_PER_EXECUTOR_MAX: usize = 12;
 const REQUESTED_PER_TICK: usize = 32;
 const UNREQUESTED_PER_TICK: usize = 4;
 const CANDIDACIES_PER_EXECUTOR_MAX: usize = 2;
-/// A backlog of no more than this is left alone.
+/// A backlog of no more than this is left alone...
 const BACKLOG_SLACK: usize = 2;
+/// ...for this long. A standby that has no room would never catch up.
+const BACKLOG_AGE_MAX: Duration = Duration::from_secs(60);
 /// A candidate finds out that it has no room only by downloading, so it is rarely asked again.
 const CANDIDACY_RETRY: Duration = Duration::from_secs(600);
 /// For this long, an executor that has fallen behind is not given its fair share back.
@@ -72,7 +74,7 @@ impl Cluster {
             // Downloads are made in order, so the last has furthest to go.
             let Reviews { requested, candidates, .. } = &mut self.reviews;
             let is_unraced = |id: &&ProgramId| !candidates.contains_key(id);
-            requested.extend(behind.filter_map(|it| it.backlog.iter().rfind(is_unraced)));
+            requested.extend(behind.filter_map(|it| it.backlog.keys().rfind(is_unraced)));
         }
         for _ in 0..REQUESTED_PER_TICK {
             let Some(id) = self.reviews.requested.pop_first() else { break };
@@ -96,12 +98,17 @@ impl Cluster {
         let was_relieved =
             |it: &Executor| it.relieved_at.is_some_and(|at| self.now < at + RELIEVED_FOR);
         let wait = |it: &Executor| it.backlog.len() + usize::from(was_relieved(it));
-        // Any standby is better than none.
-        let has_failed = |it: &Executor| {
-            current.is_some() && it.failed_candidacies.get(&id).is_some_and(|at| self.now < *at)
+        // Any standby is better than none. But one without a cache would have the copies on disk deleted.
+        let may_succeed = |it: &Executor, incumbent: &Executor| {
+            let keeps_copies = incumbent.vitals.has_cache || incumbent.backlog.contains_key(&id);
+            (it.vitals.has_cache || !keeps_copies)
+                && it.failed_candidacies.get(&id).is_none_or(|at| self.now >= *at)
         };
-        let candidates = (self.executors.iter())
-            .filter(|(other, it)| Some(**other) != boot && it.may_stand_by() && !has_failed(it));
+        let candidates = self.executors.iter().filter(|(other, it)| {
+            Some(**other) != boot
+                && it.may_stand_by()
+                && current.is_none_or(|current| may_succeed(it, &self.executors[&current]))
+        });
         let best = candidates.min_by_key(|(other, it)| {
             (
                 is_near(it),
@@ -115,11 +122,13 @@ impl Cluster {
         let Some(current) = current else { return self.set_standby(id, Some(best)) };
 
         let incumbent = &self.executors[&current];
-        let is_cold = incumbent.backlog.contains(&id);
+        let cold_since = incumbent.backlog.get(&id);
+        let is_cold = cold_since.is_some();
         let is_farther = is_near(incumbent) && !is_near(executor);
         let is_as_well_placed =
             is_near(incumbent) == is_near(executor) && !(is_full && share(&best) == 0);
-        let is_behind = is_cold && incumbent.backlog.len() > BACKLOG_SLACK;
+        let is_overdue = cold_since.is_some_and(|since| self.now >= *since + BACKLOG_AGE_MAX);
+        let is_behind = is_overdue || (is_cold && incumbent.backlog.len() > BACKLOG_SLACK);
         let is_fairer = share(&best) + 1 < share(&current) && !was_relieved(executor);
         let has_layers = !program.record.history.latest.checkpoint.layers.is_empty();
         if is_farther || (is_as_well_placed && is_fairer) {
@@ -182,14 +191,15 @@ impl Cluster {
             }
             self.reviews.candidates.remove(&id);
             let incumbent = self.programs[&id].record.standby;
-            if let Some(loser) = incumbent.filter(|it| self.executors[it].backlog.contains(&id)) {
+            if let Some(loser) = incumbent.filter(|it| self.executors[it].backlog.contains_key(&id))
+            {
                 self.executor(loser).relieved_at = Some(now);
             }
             self.set_standby(id, Some(standby));
             self.executor(standby).backlog.remove(&id);
         } else if !is_warm && self.executors[&standby].standing_by.contains(&id) {
-            self.executor(standby).backlog.insert(id);
-        } else if is_warm && self.executor(standby).backlog.remove(&id) {
+            self.executor(standby).backlog.entry(id).or_insert(now);
+        } else if is_warm && self.executor(standby).backlog.remove(&id).is_some() {
             self.dismiss_candidate(id);
         }
     }
@@ -230,7 +240,8 @@ impl Cluster {
             *self.executor(owner).standbys.entry(standby).or_default() += 1;
         }
         self.executor(standby).standing_by.insert(id);
-        self.executor(standby).backlog.extend(has_layers.then_some(id));
+        let now = self.now;
+        self.executor(standby).backlog.extend(has_layers.then_some((id, now)));
     }
 
     fn unlink_standby(&mut self, id: ProgramId) -> Option<Boot> {

@@ -82,6 +82,14 @@ async fn an_executor_that_stops_following_orders_says_so_while_its_log_goes_on()
     rig.until(|it| matches!(it, Report::Vitals(it) if it.orders_stalled_ms == 0)).await;
 }
 
+/// Otherwise it could take over from no standby that lacks room.
+#[tokio::test(start_paused = true)]
+async fn an_executor_with_a_cache_says_so() {
+    let (mut rig, _user) = Rig::with_user().await;
+    let says_so = |it: &Report| matches!(it, Report::Vitals(it) if it.has_cache);
+    timeout(MINUTE, rig.until(says_so)).await.expect("it does not say so");
+}
+
 #[tokio::test]
 async fn a_zygote_that_is_stopped_as_it_starts_is_not_waited_for() {
     let (engine, dir) = (Engine::new(), tempfile::tempdir().unwrap());

@@ -15,6 +15,12 @@ fn downloads(world: &World, name: &str) -> usize {
     world.nodes[name].received.iter().filter(is_download).count()
 }
 
+/// Such an executor says at once that it has all that it should.
+fn take_cache(world: &mut World, name: &str) {
+    let node = world.node(name);
+    (node.vitals.has_cache, node.is_cache_full) = (false, false);
+}
+
 /// `p0` has a checkpoint that no executor has room for. Also returns those that are neither its owner
 /// nor its standby.
 fn world_with_full_caches() -> (World, Vec<String>) {
@@ -27,17 +33,27 @@ fn world_with_full_caches() -> (World, Vec<String>) {
 }
 
 #[test]
-fn expected_failure_a_standby_without_room_for_one_program_loses_it_to_one_that_has_room() {
+fn a_standby_without_room_for_one_program_loses_it_to_whichever_executor_has_room() {
+    for roomy in 0..3 {
+        let (mut world, others) = world_with_full_caches();
+        world.node(&others[roomy]).is_cache_full = false;
+        world.pass(secs(70));
+        assert_eq!(standby(&world), others[roomy]);
+        assert!(!world.has_problem(WAITS));
+    }
+}
+
+#[test]
+fn a_program_that_fits_nowhere_keeps_its_standby_and_is_rarely_downloaded_until_one_has_room() {
     let (mut world, others) = world_with_full_caches();
-    others.iter().for_each(|name| world.node(name).is_cache_full = false);
+    let first = standby(&world);
     world.pass(secs(600));
-    let verdict = match world.has_problem(WAITS) {
-        true => "ten minutes later, the program still has no copy on a standby",
-        false => "it may have been fixed",
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = format!("EXPECTED FAILURE, a standby keeps what it has no room for: {verdict}\n");
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    assert!(standby(&world) == first && world.has_problem(WAITS));
+    assert!(others.iter().all(|name| downloads(&world, name) == 1));
+
+    world.node(&others[2]).is_cache_full = false;
+    world.pass(secs(70));
+    assert_eq!(standby(&world), others[2]);
 }
 
 #[test]
@@ -61,10 +77,23 @@ fn candidates_without_room_take_turns_and_are_asked_again_after_ten_minutes() {
 fn a_standby_that_lacks_one_checkpoint_stays_while_the_store_is_out() {
     let (mut world, others) = world_with_full_caches();
     let (owner, first) = (world.owner("p0"), standby(&world));
-    world.node(&others[0]).is_cache_full = false;
+    take_cache(&mut world, &others[0]);
     (world.is_store_down, world.node(&owner).vitals.store_down) = (true, true);
     world.pass(secs(120));
     assert_eq!(standby(&world), first);
+}
+
+#[test]
+fn a_better_placed_executor_without_a_cache_takes_over_only_from_another_without_one() {
+    for (has_cache, expected) in [(true, "e1"), (false, "e2")] {
+        let mut world = World::with_programs(2, 1, 1);
+        world.node("e1").vitals.has_cache = has_cache;
+        world.checkpoint("p0", &[1]);
+        world.boot("e2", "r9");
+        take_cache(&mut world, "e2");
+        world.pass(secs(60));
+        assert_eq!(standby(&world), expected);
+    }
 }
 
 #[test]
@@ -77,7 +106,6 @@ fn a_better_placed_executor_without_room_does_not_download_the_layers_again_and_
     assert_eq!((standby(&world).as_str(), downloads(&world, "e2")), ("e1", 1));
 }
 
-/// An executor without a cache says at once that it has all that it should, as the others do here.
 #[test]
 fn a_standby_that_lacks_one_checkpoint_does_not_lose_its_older_copies_to_one_without_a_cache() {
     let (mut world, others) = world_with_full_caches();
@@ -85,7 +113,7 @@ fn a_standby_that_lacks_one_checkpoint_does_not_lose_its_older_copies_to_one_wit
     let base = Object::Layer(id, world.nodes[&first].warm[&id][0]);
     world.node(&first).copies.insert(base.clone());
     world.checkpoint("p0", &[1, 2]);
-    world.node(&others[0]).is_cache_full = false;
+    take_cache(&mut world, &others[0]);
     world.pass(secs(120));
     let has_copy = world.nodes.values().any(|node| node.copies.contains(&base));
     assert_eq!((has_copy, world.has_problem(WAITS)), (true, true));
