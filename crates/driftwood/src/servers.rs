@@ -23,7 +23,11 @@ pub fn java() -> anyhow::Result<Command> {
     let mut java = Command::new(find_java()?);
     // Java encodes the names of files as the locale says, and without one turns all but ASCII into `?`.
     java.env("LC_ALL", "C.UTF-8");
-    java.arg("-cp").arg(find("jars/driftwood-plugins.jar")?.with_file_name("*")).args([
+    // Our jar replaces a class of ZooKeeper's, and `*` lists jars in no particular order.
+    let plugins = find("jars/driftwood-plugins.jar")?;
+    let class_path = env::join_paths([&plugins, &plugins.with_file_name("*")])
+        .with_context(|| format!("{} cannot be on Java's class path", plugins.display()))?;
+    java.arg("-cp").arg(class_path).args([
         // A server that limps on without memory is worse than a dead one.
         "-XX:+ExitOnOutOfMemoryError",
         // These counters live in a mapped file, and a busy disk would stall every collection.

@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 use std::{fs, thread};
 
 use driftwood::cluster_file::{ClusterFile, Node, Role};
 use driftwood::local::{State, state};
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -25,8 +28,7 @@ impl Cluster {
     }
 
     fn run(&self, words: &str) {
-        let Output { status, stderr, .. } = self.command(words).output().unwrap();
-        assert!(status.success(), "{words}: {}", String::from_utf8_lossy(&stderr));
+        succeed(&mut self.command(words));
     }
 
     fn nodes(&self) -> Vec<Node> {
@@ -46,6 +48,29 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.command("down").output().unwrap();
     }
+}
+
+/// A file in which Java looks up all names and addresses, in place of asking the system.
+struct Hosts(TempDir);
+
+impl Hosts {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self) -> PathBuf {
+        self.0.path().join("hosts")
+    }
+
+    fn run(&self, cluster: &Cluster, words: &str) {
+        let option = format!("-Djdk.net.hosts.file='{}'", self.path().display());
+        succeed(cluster.command(words).env("JAVA_TOOL_OPTIONS", option));
+    }
+}
+
+fn succeed(command: &mut Command) {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    assert!(status.success(), "{command:?}: {}", String::from_utf8_lossy(&stderr));
 }
 
 fn complaint(command: &mut Command) -> String {
@@ -159,6 +184,33 @@ fn a_replicated_cluster_starts_in_a_locale_that_has_only_ascii() {
     let mut up = cluster.command("up --detach --replicated --executors 1 --anchors 1");
     let Output { status, stderr, .. } = up.env("LC_ALL", "C").output().unwrap();
     assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+    assert!(cluster.all_are(State::Running));
+}
+
+/// Java reads its hosts file anew for each lookup, so a pipe that nobody writes to never answers one.
+#[test]
+fn replicated_nodes_start_and_rejoin_without_looking_up_any_name() {
+    for flags in ["", " --insecure"] {
+        let (cluster, hosts) = (Cluster::new(), Hosts::new());
+        mkfifoat(CWD, hosts.path(), Mode::RWXU).unwrap();
+        hosts.run(&cluster, &format!("up --detach --replicated --executors 1 --anchors 1{flags}"));
+
+        signal(cluster.node("metadata-0").pid, Signal::KILL);
+        fs::remove_file(cluster.0.path().join("run/metadata-0.fingerprint")).unwrap();
+        hosts.run(&cluster, "up --detach --only metadata-0");
+        assert!(cluster.all_are(State::Running));
+
+        let writer = open(hosts.path(), OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
+        assert_eq!(writer.err(), Some(Errno::NXIO), "a thread is waiting for a lookup");
+    }
+}
+
+/// The certificates name `localhost` and `127.0.0.1`, and the nodes dial the latter.
+#[test]
+fn a_replicated_cluster_starts_where_its_address_has_a_name_that_no_certificate_has() {
+    let (cluster, hosts) = (Cluster::new(), Hosts::new());
+    fs::write(hosts.path(), "127.0.0.1 localhost.localdomain localhost\n").unwrap();
+    hosts.run(&cluster, "up --detach --replicated --executors 1 --anchors 1");
     assert!(cluster.all_are(State::Running));
 }
 

@@ -70,6 +70,9 @@ const JAVA_OPTIONS: &[&str] = &[
     "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
     "-Dio.netty.tryReflectionSetAccessible=true",
     "-Dio.netty.leakDetection.level=disabled",
+    // We use no SASL. For its sake ZooKeeper's client would look up each address in reverse, and then
+    // expect that name in the certificate, in place of the address that it was given.
+    "-Dzookeeper.sasl.client=false",
     "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
     // A client hangs up on the slower of two bookies that it asked, which this logs as an error.
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.proto.BookieRequestHandler=off",
@@ -96,6 +99,8 @@ pub(super) fn apply(
         format!("metadataServiceUri={}", catalog.service_uri()),
         format!("advertisedAddress={host}"),
         format!("bookiePort={}", args.server.listen.port()),
+        // This is also the default. Left unsaid, it looks up the machine's name to try other ids.
+        format!("bookieId={host}:{}", args.server.listen.port()),
         format!("driftwoodOrphanGraceMs={}", args.orphan_grace_ms),
         // Relative, so that the cookie stays true when the directory moves.
         format!("journalDirectories={JOURNAL}"),
