@@ -145,6 +145,30 @@ fn no_program_is_given_up_while_a_store_that_is_mounted_again_is_still_being_rea
     }
 }
 
+/// The store is mounted again at each moment of a round, and another program's audit has that noticed.
+#[test]
+fn no_program_is_given_up_on_answers_from_before_the_store_was_mounted_again() {
+    let mut given_up = Vec::new();
+    for moment in (0..40).map(|step| secs(30) + ms(250 * step)) {
+        let (mut world, names) = (World::with_programs(2, 2, 2), ["p0", "p1"]);
+        let layers = names.map(|name| [1, 2].map(|serial| checkpoint(&mut world, name, &[serial])));
+        (world.damaged, world.is_store_swapped) = (layers.into_iter().flatten().collect(), true);
+        let mut auditors = Auditors::new(&mut world);
+        for name in names {
+            cannot_restore_program(&mut world, name);
+            auditors.pass(&mut world, ms(700), |_| taking(ms(1500)));
+        }
+        auditors.pass(&mut world, moment, |_| taking(ms(1500)));
+
+        world.damaged.clear();
+        world.is_store_swapped = false;
+        auditors.pass(&mut world, secs(30), |_| taking(ms(1500)));
+        let has_stopped = names.iter().any(|name| world.state(name) != ProgramState::Running);
+        given_up.extend(has_stopped.then_some(moment));
+    }
+    assert!(given_up.is_empty(), "if it is mounted after {given_up:?}");
+}
+
 #[test]
 fn a_program_of_which_no_copy_is_left_ends_though_every_audit_is_slow() {
     let mut world = World::with_programs(3, 3, 1);
