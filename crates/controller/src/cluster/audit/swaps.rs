@@ -35,11 +35,16 @@ impl Cluster {
         // The next listing of everything asks again.
         let Some(is_there) = is_there else { return self.audit.schedule.handle_damage() };
         let witness = &mut self.audit.witness;
+        let seen_before = witness.seen_at;
         witness.seen_at = witness.seen_at.max(Some(asked_at)).filter(|_| is_there);
         witness.is_missing = !is_there;
         let doomed = self.audit.tasks.iter().filter(|it| is_there && it.1.nowhere_since.is_some());
         for subject in Vec::from_iter(doomed.map(|(subject, _)| subject.clone())) {
-            self.audit.open(subject, self.now);
+            let task = self.audit.open(subject, self.now);
+            // Those who have been asked so far may have looked in the other store.
+            if task.nowhere_since > seen_before {
+                task.states.end_round();
+            }
         }
     }
 }
