@@ -5,10 +5,8 @@ It was not written back. Store nodes answer so for good about a layer that they 
 
 **Cause.** An audit ends at its first failure, so that an executor which is cut off does not hold the next one up. It always went in the same order.
 
-**Fix.** It begins with the objects that are on its disk.
+**Fix.** It begins with the objects that are on its disk. That was not enough if the store could not read one of those, so the leader also names another object first in each round.
 
-**What is left.** It still reads nothing after its first failure. So a layer that it has and the store cannot read, without having given it up, holds up the repair of those after it.
-
-**Test.** `a_layer_that_stays_unavailable_keeps_no_later_one_from_being_repaired`.
+**Tests.** `a_layer_that_stays_unavailable_keeps_no_later_one_from_being_repaired` and `a_layer_that_nobody_can_read_keeps_no_later_one_from_being_repaired`.
 
 **Cost.** None.

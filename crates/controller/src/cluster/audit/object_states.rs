@@ -23,6 +23,7 @@ pub struct ObjectStates {
     /// Who has been asked in this round, and which of them has yet to answer.
     asked: BTreeSet<Boot>,
     awaited: Option<Boot>,
+    rounds: usize,
     /// Damage that has come to light since that one was asked, and so perhaps since it looked.
     found_meanwhile: BTreeSet<Object>,
     /// What hedges have called good since that one was asked.
@@ -89,7 +90,11 @@ impl ObjectStates {
         self.awaited = Some(executor);
         self.found_meanwhile.clear();
         self.good_meanwhile.clear();
-        self.damaged.keys().chain(&self.unverified).cloned().collect()
+        let mut objects = Vec::from_iter(self.damaged.keys().chain(&self.unverified).cloned());
+        // An audit ends at its first failure, so each object has its turn to be first.
+        let turn = self.rounds.checked_rem(objects.len()).unwrap_or_default();
+        objects.rotate_left(turn);
+        objects
     }
 
     /// Returns how many objects are good again.
@@ -209,6 +214,7 @@ impl ObjectStates {
     }
 
     pub fn end_round(&mut self) {
+        self.rounds += 1;
         self.asked.clear();
     }
 
