@@ -236,6 +236,11 @@ impl ObjectStates {
         is_unread || self.damaged.contains_key(object)
     }
 
+    /// Whether the store's copy is damaged, or has yet to be verified.
+    pub fn is_pending(&self, object: &Object) -> bool {
+        self.unverified.contains(object) || self.damaged.contains_key(object)
+    }
+
     /// Whether every object has been read, if only by a hedge.
     pub fn is_read(&self) -> bool {
         self.unverified.is_subset(&self.probably_good)

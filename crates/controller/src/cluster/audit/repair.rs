@@ -116,12 +116,11 @@ impl Cluster {
             return self.hedge_against(awaited, subject);
         }
         let (is_verified, is_damaged) = (states.is_verified(), states.is_damaged());
-        if is_verified && self.awaits_parents_layers(subject) {
+        if !self.awaits_parents_layers(subject) {
+            self.resume_if_unharmed(subject);
+        } else if is_verified {
             self.audit.open(subject.clone(), self.now + TICK);
             return;
-        }
-        if is_verified {
-            self.resume_if_unharmed(subject);
         }
         if is_verified && !is_damaged {
             // Resuming may have given it more to do.
@@ -195,11 +194,14 @@ impl Cluster {
     }
 
     /// Does what has waited for the store to have a good copy of the program's latest checkpoint.
-    /// The fallback is not waited for, since it may stay neither repaired nor lost for good.
+    /// The fallback is not waited for, since it may stay unread, or neither repaired nor lost, for good.
     fn resume_if_unharmed(&mut self, subject: &Subject) {
         let &Subject::Program(id) = subject else { return };
-        let is_harmed =
-            |it: &ProgramRecord| self.audit.is_damaged(id, &it.history.latest.checkpoint);
+        let states = &self.audit.tasks[subject].states;
+        let is_harmed = |it: &ProgramRecord| {
+            let mut layers = it.history.latest.checkpoint.layers.iter();
+            layers.any(|layer| states.is_pending(&Object::Layer(id, *layer)))
+        };
         if self.programs.get(&id).is_some_and(|it| it.records().any(is_harmed)) {
             return;
         }
