@@ -262,8 +262,11 @@ impl Cluster {
 
         match (self.newest_damaged(id), program.record.owner()) {
             (None, _) if is_lost && fallback.is_some() && !has_good_fallback => {
-                self.program(id).record.history.fallback = None;
-                self.unsaved.routinely(Key::Program(id));
+                // Until it is live, the fallback may be the only lineage that can be replayed.
+                if program.is_live() || self.is_on_no_disk(&subject) {
+                    self.program(id).record.history.fallback = None;
+                    self.unsaved.routinely(Key::Program(id));
+                }
             }
             (Some(layer), Some(owner)) if program.is_live() => {
                 self.order(owner, Order::Rebase(id, layer));
