@@ -272,6 +272,7 @@ impl Pins {
 #[cfg(test)]
 mod tests {
     use driftwood_checkpoint::{Store, Trust};
+    use driftwood_image::{Mode, Tracker};
     use driftwood_protocol::Epoch;
 
     use super::*;
@@ -315,6 +316,31 @@ mod tests {
             pins.download(Subject::Program(PROGRAM)).await;
             assert_eq!(on_disk(&pins), left);
         }
+    }
+
+    #[tokio::test]
+    async fn a_base_that_is_named_twice_is_fetched_as_soon_as_there_is_room_for_it_once() {
+        // SAFETY: there is no memory, and none is reserved.
+        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
+        let object = tracker.capture(&[], vec![7; 1000]).finish();
+        let base = Layer { bytes: object.size() as u64, ..layer(5) };
+        let dir = tempfile::tempdir().unwrap();
+        let pins = pins(&dir).await;
+        let (cache, key) = (&pins.layers.cache, base.key(PROGRAM));
+        cache.store().put(&key, object.read_all().unwrap()).await.unwrap();
+        let filler = |free_bytes| vec![0; (cache.free_bytes() - free_bytes) as usize].into();
+        cache.insert("stays", filler(base.bytes * 3 / 2), Trust::Verified).await;
+        cache.insert("goes", filler(base.bytes / 2), Trust::Verified).await;
+
+        pins.fetch(PROGRAM, vec![layer(1), base, base], Vec::new());
+        pins.wanted.lock().changed.clear();
+        pins.download(Subject::Program(PROGRAM)).await;
+        assert!(!cache.contains(&key));
+        cache.retain("goes", |_| false);
+        pins.sweep();
+        assert!(pins.wanted.lock().changed.contains(&Subject::Program(PROGRAM)));
+        pins.download(Subject::Program(PROGRAM)).await;
+        assert!(cache.contains(&key));
     }
 
     #[tokio::test]
