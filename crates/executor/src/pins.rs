@@ -73,7 +73,10 @@ impl Wanted {
         match subject {
             Subject::Program(id) => {
                 let layers = self.fetched.get(id).into_iter().flat_map(|it| &it.layers);
-                layers.map(|layer| Object::Layer(*id, *layer)).collect()
+                let mut objects = Vec::from_iter(layers.map(|layer| Object::Layer(*id, *layer)));
+                // A new base is named twice.
+                objects.dedup();
+                objects
             }
             Subject::Module(hash) => {
                 self.modules.iter().filter(|it| *it == hash).cloned().map(Object::Module).collect()
