@@ -181,3 +181,57 @@ fn is_sound(object: &Object, bytes: Bytes) -> bool {
         Object::Module(hash) => module_hash(&bytes) == *hash,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+    use std::{fs, io};
+
+    use driftwood_checkpoint::Store;
+    use driftwood_encryption::Keys;
+    use driftwood_image::{Mode, Tracker};
+    use driftwood_protocol::{Epoch, Layer, ProgramId};
+    use driftwood_runtime::Engine;
+    use driftwood_worker::InProcess;
+
+    use super::*;
+    use crate::layers::tests::executor;
+    use crate::linux::Linux;
+    use crate::modules::Templates;
+
+    /// A link to itself fails every read, as a bad sector does, and can be replaced.
+    #[tokio::test]
+    async fn expected_failure_a_layer_that_the_store_can_never_read_is_written_again() {
+        let [disk, root] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let url = format!("file://{}", root.path().display());
+        let layers = executor(&disk, Store::open(&url, None, Keys::for_tests()).unwrap());
+        let engine = Engine::new();
+        let (world, delay) = (Arc::new(Linux::new(None).unwrap()), Arc::new(Duration::default));
+        let workers = Arc::new(InProcess { engine: engine.clone(), world, delay });
+        let templates = Templates::new(engine.clone(), Arc::new(engine), workers, None);
+        let modules = Modules::new(templates.into(), layers.auditor.clone(), Arc::default());
+
+        // SAFETY: there is no memory, and none is reserved.
+        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
+        let good = tracker.capture(&[], vec![0]).finish().read_all().unwrap();
+        let layer = Layer { epoch: Epoch(1), serial: 1, bytes: good.len() as u64 };
+        let (object, store) = (Object::Layer(ProgramId(1), layer), layers.cache.store());
+        store.put(&object.key(), good.clone()).await.unwrap();
+        layers.cache.insert(&object.key(), good, Trust::Verified).await;
+        let path = root.path().join(object.key());
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+
+        for _ in 0..10 {
+            layers.auditor.audit_all(vec![object.clone()], true, &modules).await;
+        }
+        let verdict = match store.get(&object.key()).await {
+            Ok(_) => "it may have been fixed".to_owned(),
+            Err(error) => format!("after ten audits by an executor that has it, {error}"),
+        };
+        // Unlike `eprintln!`, this is shown for a test that passes.
+        let line = format!("EXPECTED FAILURE, the store cannot read a layer: {verdict}\n");
+        _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
+    }
+}
