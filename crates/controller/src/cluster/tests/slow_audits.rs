@@ -170,6 +170,25 @@ fn no_program_is_given_up_on_answers_from_before_the_store_was_mounted_again() {
 }
 
 #[test]
+fn no_program_is_given_up_whose_store_is_mounted_again_while_every_executor_is_paused() {
+    let mut given_up = Vec::new();
+    for moment in (0..8).map(|step| secs(30) + ms(250 * step)) {
+        let mut world = World::with_programs(2, 2, 1);
+        world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
+        world.is_store_swapped = true;
+        cannot_restore_program(&mut world, "p0");
+        world.pass(moment);
+
+        world.nodes.values_mut().for_each(|node| node.is_paused = true);
+        world.damaged.clear();
+        world.is_store_swapped = false;
+        world.pass(secs(6));
+        given_up.extend(world.inspect("p0").program.outcome.map(|_| moment));
+    }
+    assert!(given_up.is_empty(), "if they are paused after {given_up:?}");
+}
+
+#[test]
 fn a_program_of_which_no_copy_is_left_ends_though_every_audit_is_slow() {
     let mut world = World::with_programs(3, 3, 1);
     world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
