@@ -233,7 +233,9 @@ impl Cluster {
 
     /// Everybody who could help has been asked, and something is still in doubt.
     fn end_round(&mut self, subject: &Subject) {
-        let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
+        let states = &self.audit.tasks[subject].states;
+        // If nobody could be asked, all the answers are old.
+        let is_lost = !states.asked().is_empty() && states.is_lost(&self.holders(subject));
         let task = self.audit_task(subject);
         task.states.end_round();
         task.nowhere_since.take_if(|_| !is_lost);
