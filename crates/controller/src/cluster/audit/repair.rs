@@ -261,16 +261,16 @@ impl Cluster {
         let AuditTask { states, unrestorable, has_retried_fallback, .. } =
             &self.audit.tasks[&subject];
         let is_waiting = unrestorable.is_some() && states.is_verified() && self.awaits_repair(id);
+        let is_fallback_lost = is_lost && fallback.is_some() && !has_good_fallback;
+        let (is_live, has_retried_fallback) = (program.is_live(), *has_retried_fallback);
 
         match (self.newest_damaged(id), program.record.owner()) {
-            (None, _) if is_lost && fallback.is_some() && !has_good_fallback => {
-                // Until it is live, the fallback may be the only lineage that can be replayed.
-                if program.is_live() || self.is_on_no_disk(&subject) {
-                    self.program(id).record.history.fallback = None;
-                    self.unsaved.routinely(Key::Program(id));
-                }
+            // Until it is live, the fallback may be the only lineage that can be replayed.
+            (None, _) if is_fallback_lost && (is_live || self.is_on_no_disk(&subject)) => {
+                self.program(id).record.history.fallback = None;
+                self.unsaved.routinely(Key::Program(id));
             }
-            (Some(layer), Some(owner)) if program.is_live() => {
+            (Some(layer), Some(owner)) if is_live => {
                 self.order(owner, Order::Rebase(id, layer));
             }
             // The fallback may have been repaired only after it was tried.
