@@ -331,7 +331,7 @@ mod tests {
         let pins = pins(&dir).await;
         let (cache, key) = (&pins.layers.cache, base.key(PROGRAM));
         cache.store().put(&key, object.read_all().unwrap()).await.unwrap();
-        let filler = |free_bytes| vec![0; (cache.free_bytes() - free_bytes) as usize].into();
+        let filler = |left: u64| (left..cache.free_bytes()).map(|_| 0).collect();
         cache.insert("stays", filler(base.bytes * 3 / 2), Trust::Verified).await;
         cache.insert("goes", filler(base.bytes / 2), Trust::Verified).await;
 
