@@ -73,7 +73,10 @@ impl Wanted {
         match subject {
             Subject::Program(id) => {
                 let layers = self.fetched.get(id).into_iter().flat_map(|it| &it.layers);
-                layers.map(|layer| Object::Layer(*id, *layer)).collect()
+                let mut objects = Vec::from_iter(layers.map(|layer| Object::Layer(*id, *layer)));
+                // A new base is named twice.
+                objects.dedup();
+                objects
             }
             Subject::Module(hash) => {
                 self.modules.iter().filter(|it| *it == hash).cloned().map(Object::Module).collect()
@@ -272,6 +275,7 @@ impl Pins {
 #[cfg(test)]
 mod tests {
     use driftwood_checkpoint::{Store, Trust};
+    use driftwood_image::{Mode, Tracker};
     use driftwood_protocol::Epoch;
 
     use super::*;
@@ -315,6 +319,31 @@ mod tests {
             pins.download(Subject::Program(PROGRAM)).await;
             assert_eq!(on_disk(&pins), left);
         }
+    }
+
+    #[tokio::test]
+    async fn a_base_that_is_named_twice_is_fetched_as_soon_as_there_is_room_for_it_once() {
+        // SAFETY: there is no memory, and none is reserved.
+        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
+        let object = tracker.capture(&[], vec![7; 1000]).finish();
+        let base = Layer { bytes: object.size() as u64, ..layer(5) };
+        let dir = tempfile::tempdir().unwrap();
+        let pins = pins(&dir).await;
+        let (cache, key) = (&pins.layers.cache, base.key(PROGRAM));
+        cache.store().put(&key, object.read_all().unwrap()).await.unwrap();
+        let filler = |left: u64| (left..cache.free_bytes()).map(|_| 0).collect();
+        cache.insert("stays", filler(base.bytes * 3 / 2), Trust::Verified).await;
+        cache.insert("goes", filler(base.bytes / 2), Trust::Verified).await;
+
+        pins.fetch(PROGRAM, vec![layer(1), base, base], Vec::new());
+        pins.wanted.lock().changed.clear();
+        pins.download(Subject::Program(PROGRAM)).await;
+        assert!(!cache.contains(&key));
+        cache.retain("goes", |_| false);
+        pins.sweep();
+        assert!(pins.wanted.lock().changed.contains(&Subject::Program(PROGRAM)));
+        pins.download(Subject::Program(PROGRAM)).await;
+        assert!(cache.contains(&key));
     }
 
     #[tokio::test]

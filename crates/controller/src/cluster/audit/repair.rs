@@ -116,12 +116,11 @@ impl Cluster {
             return self.hedge_against(awaited, subject);
         }
         let (is_verified, is_damaged) = (states.is_verified(), states.is_damaged());
-        if is_verified && self.awaits_parents_layers(subject) {
+        if !self.awaits_parents_layers(subject) {
+            self.resume_if_unharmed(subject);
+        } else if is_verified {
             self.audit.open(subject.clone(), self.now + TICK);
             return;
-        }
-        if is_verified {
-            self.resume_if_unharmed(subject);
         }
         if is_verified && !is_damaged {
             // Resuming may have given it more to do.
@@ -195,11 +194,14 @@ impl Cluster {
     }
 
     /// Does what has waited for the store to have a good copy of the program's latest checkpoint.
-    /// The fallback is not waited for, since it may stay neither repaired nor lost for good.
+    /// The fallback is not waited for, since it may stay unread, or neither repaired nor lost, for good.
     fn resume_if_unharmed(&mut self, subject: &Subject) {
         let &Subject::Program(id) = subject else { return };
-        let is_harmed =
-            |it: &ProgramRecord| self.audit.is_damaged(id, &it.history.latest.checkpoint);
+        let states = &self.audit.tasks[subject].states;
+        let is_harmed = |it: &ProgramRecord| {
+            let mut layers = it.history.latest.checkpoint.layers.iter();
+            layers.any(|layer| states.is_pending(&Object::Layer(id, *layer)))
+        };
         if self.programs.get(&id).is_some_and(|it| it.records().any(is_harmed)) {
             return;
         }
@@ -231,7 +233,9 @@ impl Cluster {
 
     /// Everybody who could help has been asked, and something is still in doubt.
     fn end_round(&mut self, subject: &Subject) {
-        let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
+        let states = &self.audit.tasks[subject].states;
+        // If nobody could be asked, all the answers are old.
+        let is_lost = !states.asked().is_empty() && states.is_lost(&self.holders(subject));
         let task = self.audit_task(subject);
         task.states.end_round();
         task.nowhere_since.take_if(|_| !is_lost);
@@ -257,13 +261,16 @@ impl Cluster {
         let AuditTask { states, unrestorable, has_retried_fallback, .. } =
             &self.audit.tasks[&subject];
         let is_waiting = unrestorable.is_some() && states.is_verified() && self.awaits_repair(id);
+        let is_fallback_lost = is_lost && fallback.is_some() && !has_good_fallback;
+        let (is_live, has_retried_fallback) = (program.is_live(), *has_retried_fallback);
 
         match (self.newest_damaged(id), program.record.owner()) {
-            (None, _) if is_lost && fallback.is_some() && !has_good_fallback => {
+            // Until it is live, the fallback may be the only lineage that can be replayed.
+            (None, _) if is_fallback_lost && (is_live || self.is_on_no_disk(&subject)) => {
                 self.program(id).record.history.fallback = None;
                 self.unsaved.routinely(Key::Program(id));
             }
-            (Some(layer), Some(owner)) if program.is_live() => {
+            (Some(layer), Some(owner)) if is_live => {
                 self.order(owner, Order::Rebase(id, layer));
             }
             // The fallback may have been repaired only after it was tried.
