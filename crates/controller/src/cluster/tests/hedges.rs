@@ -14,7 +14,7 @@ use super::audit::{cannot_restore_program, checkpoint, standby};
 use super::slow_audits::{Auditors, NEVER, Word, taking};
 use super::world::*;
 use crate::cluster::{Command, TICK};
-use crate::view::ProgramState;
+use crate::view::{Drain, ProgramState};
 
 #[test]
 fn executors_that_have_all_the_audits_they_may_have_and_answer_none_hold_up_no_repair() {
@@ -41,6 +41,71 @@ fn a_layer_that_only_a_hung_disk_may_have_is_replaced_from_memory() {
     world.pass(secs(60));
     let received = &world.nodes[&world.owner("p0")].received;
     assert!(received.iter().any(|it| matches!(it, Order::Rebase(..))));
+}
+
+/// That would wake every sleeper at once, and have it write all its memory to a store that is slow already.
+#[test]
+fn no_program_replaces_a_layer_from_memory_before_its_owner_has_looked_for_the_file() {
+    let mut world = World::with_programs(2, 2, 40);
+    for name in (0..40).map(|index| format!("p{index}")) {
+        let layer = checkpoint(&mut world, &name, &[1]);
+        world.node(&world.owner(&name)).copies.insert(layer);
+    }
+    world.damaged = world.nodes.values().flat_map(|node| node.copies.clone()).collect();
+    let (mut auditors, until) = (Auditors::new(&mut world), world.now + secs(3_600));
+    while !world.damaged.is_empty() {
+        assert!(world.now < until);
+        auditors.pass(&mut world, TICK, |_| (secs(20), Duration::ZERO));
+        let orders = world.nodes.values().flat_map(|node| &node.received);
+        assert_eq!(orders.filter(|it| matches!(it, Order::Rebase(..))).count(), 0);
+    }
+}
+
+/// Only the standby has the fallback, and nobody the latest checkpoint.
+#[test]
+fn a_fallback_that_is_being_repaired_does_not_give_way_to_a_lost_checkpoint() {
+    let mut displaced = Vec::new();
+    let times = [11, 15, 25, 40].into_iter().flat_map(|it| [1, 4, 8, 15].map(|other| (it, other)));
+    for (is_silent, (time, owners_time)) in times.flat_map(|it| [(true, it), (false, it)]) {
+        let mut world = World::with_programs(2, 2, 1);
+        let layers = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial]));
+        world.pass(secs(15));
+        let (owner, holder) = (world.owner("p0"), standby(&world));
+        world.node(&holder).copies.insert(layers[0].clone());
+        let (mut auditors, until) = (Auditors::new(&mut world), world.now + secs(600));
+        (world.damaged, world.is_damage_silent) = (layers.clone().into(), is_silent);
+        layers.into_iter().for_each(|layer| world.report(&owner, Report::Damaged(layer)));
+        let delays = |name: &str| match name == holder {
+            true => (secs(time), Duration::ZERO),
+            false => taking(secs(owners_time)),
+        };
+        while !world.nodes[&owner].received.iter().any(|it| matches!(it, Order::Rebase(..))) {
+            assert!(world.now < until);
+            auditors.pass(&mut world, TICK, delays);
+        }
+        auditors.pass(&mut world, secs(2), delays);
+        checkpoint(&mut world, "p0", &[3]);
+        let fallback = world.inspect("p0").history.fallback.unwrap();
+        if fallback.checkpoint.layers[0].serial != 1 {
+            displaced.push((is_silent, time, owners_time));
+        }
+    }
+    assert_eq!(displaced, []);
+}
+
+/// The standby lacked the layer, and then fetched it while the store had it back for a moment.
+#[test]
+fn no_file_is_discarded_on_an_answer_from_before_its_executor_got_it() {
+    let mut world = World::with_programs(3, 3, 1);
+    let (layer, holder) = (checkpoint(&mut world, "p0", &[1]), standby(&world));
+    world.damaged.insert(layer.clone());
+    world.pass(secs(10));
+    world.node(&holder).copies.insert(layer);
+    let mut auditors = Auditors::new(&mut world);
+    world.ask(Command::Drain(holder.clone(), Drain { deadline_ms: None }));
+    auditors.pass(&mut world, secs(60), |_| (secs(5), Duration::ZERO));
+    assert_ne!(standby(&world), holder);
+    assert!(world.damaged.is_empty());
 }
 
 #[test]
