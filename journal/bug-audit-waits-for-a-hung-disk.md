@@ -20,10 +20,10 @@ The round still waits, and passes nobody over. Once it has waited for 10 s, and 
 
 **The invariant:** only the round's answers verify an object, or show that an executor lacks a copy, and only the end of a round gives anything up as lost. A hedge can only take evidence away.
 
-- If it finds damage, that counts as a report, which anybody could always send at any time.
+- If it finds damage, that counts as a report, which anybody could always send at any time. But what the round has found good since is only read again.
 - If it finds an object good, nobody is known to lack it any more, whatever the awaited answer says. Unless the object was called damaged meanwhile, it goes from damaged to unverified, so the round must still read it.
 
-That is enough to start a program or a fork, since a restore checks all that it reads. If no hedge repairs the store, a running program replaces the layer from its memory, and one that waits
+That is enough to start a program or a fork, since a restore checks all that it reads. If no hedge repairs the store, a running program whose owner has looked in vain replaces the layer from its memory, and one that waits
 tries whichever of its two checkpoints is sound. It does so ever more rarely, since a round gives up no program that is being restored. An executor gets one hedge at a time, within its limit of two audits.
 
 **Three gaps in the release of old copies** were closed too, since a program can now be started in the middle of a round. Random delays showed each as a discarded last file of a layer that was sound in the store.
@@ -38,6 +38,14 @@ and judges each drop, discard and verdict by what the leader had been told. The 
 
 **Cost.** Each hung disk delays a repair by up to 10 s. When an urgent audit takes longer than that, other executors read the same objects too, and the round may have to wait for a hedge before it asks that executor itself.
 So with slow audits a lost program is given up later, and a running one may write a new base layer that a slow repair would have spared it. None of this was measured. No format or message changes.
+
+## What an independent review found
+
+- **Every sleeper was woken at once.** With an emptied store and audits that took over 10 s, the leader told all of 40,000 programs within 20 s to write their memory anew, though their owners had the files and had not been asked.
+  Now a hedge has that done only once for each answer in which the owner found no good copy. (`no_program_replaces_a_layer_from_memory_before_its_owner_has_looked_for_the_file`)
+- **A repaired fallback gave way to a lost checkpoint.** Both were damaged, and a slow standby had the fallback. The new checkpoint came before its answer, or a hedge had put that answer in doubt, so the lost one became the fallback.
+  A listing did the same before there were hedges. Now, while the fallback and a layer that only the latest checkpoint has are both damaged, only the end of a round asks for a new checkpoint, and not one in which
+  something still damaged was called good. (`a_fallback_that_is_being_repaired_does_not_give_way_to_a_lost_checkpoint`) **The cost:** such a program waits for a hung disk, as it did before there were hedges, with its memory as its only sound state.
 
 ## What is left
 

@@ -6,7 +6,8 @@
 //! evidence away:
 //!
 //! ```text
-//!   it finds damage    ─▶ as if that had been reported
+//!   it finds damage    ─▶ as if that had been reported, but what the round has since found good is only
+//!                         read again
 //!   it finds it good   ─▶ nobody is known to lack it, whatever the awaited answer says, and unless
 //!                         it was called damaged meanwhile, it is only unverified
 //! ```
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
-use driftwood_protocol::{Boot, ProgramId};
+use driftwood_protocol::{Boot, History, ProgramId};
 use rand::Rng;
 
 use crate::cluster::{Cluster, TICK};
@@ -36,16 +37,21 @@ pub struct Hedging {
     asked: BTreeSet<Boot>,
     last: Option<Boot>,
     next_at: Duration,
+    /// Who has found no good copy of something. An owner's word is good for one `Rebase`.
+    in_vain: BTreeSet<Boot>,
     /// When the program may next be restored in spite of its damage, and how long after the last time.
     restore_at: Duration,
     restore_pause: Duration,
 }
 
 impl Hedging {
-    pub fn handle_answer(&mut self, executor: Boot, has_repaired: bool) {
+    pub fn handle_answer(&mut self, executor: Boot, has_repaired: bool, is_in_vain: bool) {
         if has_repaired {
             *self = Self::default();
-        } else if self.last.take_if(|last| *last == executor).is_some() {
+            return;
+        }
+        self.in_vain.extend(is_in_vain.then_some(executor));
+        if self.last.take_if(|last| *last == executor).is_some() {
             self.next_at = Duration::ZERO;
         }
     }
@@ -132,7 +138,12 @@ impl Cluster {
         if let (Some(layer), Some(owner)) = (self.newest_damaged(id), program.record.owner())
             && program.is_live()
         {
-            self.order(owner, Order::Rebase(id, layer));
+            // Until it has looked it may have the file, and a slow store would wake all its sleepers.
+            if !self.may_lose_better_fallback(id)
+                && self.audit_task(&subject).hedging.in_vain.remove(&owner)
+            {
+                self.order(owner, Order::Rebase(id, layer));
+            }
         } else if has_good_lineage
             && self.may_restore_again(id)
             && self.now >= self.audit.tasks[&subject].hedging.restore_at
@@ -143,6 +154,17 @@ impl Cluster {
             hedging.restore_at = now + hedging.restore_pause;
             self.restore_again(id);
         }
+    }
+
+    /// Whether a new checkpoint would displace a damaged fallback in favour of a checkpoint that
+    /// would still be damaged if the fallback were repaired.
+    pub(super) fn may_lose_better_fallback(&self, id: ProgramId) -> bool {
+        let History { latest, fallback } = &self.programs[&id].record.history;
+        fallback.as_ref().is_some_and(|fallback| {
+            let mut own = latest.checkpoint.clone();
+            own.layers.retain(|it| !fallback.checkpoint.layers.contains(it));
+            self.audit.is_damaged(id, &fallback.checkpoint) && self.audit.is_damaged(id, &own)
+        })
     }
 
     /// Whether the program waits for an audit, and all its layers have been read since.

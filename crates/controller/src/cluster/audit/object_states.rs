@@ -25,6 +25,8 @@ pub struct ObjectStates {
     awaited: Option<Boot>,
     /// Damage that has come to light since that one was asked, and so perhaps since it looked.
     found_meanwhile: BTreeSet<Object>,
+    /// What has been called good in this round, even if that was in doubt.
+    called_good: BTreeSet<Object>,
     /// What hedges have called good since that one was asked.
     good_meanwhile: BTreeSet<Object>,
     /// What each unanswered hedge is about, less what anybody has called damaged since.
@@ -95,6 +97,7 @@ impl ObjectStates {
     /// Returns how many objects are good again.
     pub fn handle_answer(&mut self, executor: Boot, findings: Vec<(Object, Condition)>) -> usize {
         self.awaited.take_if(|awaited| *awaited == executor);
+        self.note_good(&findings);
         let (mut repaired, mut has_news, mut others) = (0, false, self.offered.clone());
         for (object, condition) in findings {
             match condition {
@@ -151,6 +154,7 @@ impl ObjectStates {
         findings: Vec<(Object, Condition)>,
     ) -> usize {
         let undoubted = self.hedges.remove(&executor).unwrap_or_default();
+        self.note_good(&findings);
         let (mut repaired, mut has_news, mut good) = (0, false, Vec::new());
         for (object, condition) in findings {
             match condition {
@@ -165,6 +169,16 @@ impl ObjectStates {
                         good.push(object);
                     }
                 }
+                // The round has found it good, perhaps later. A good fallback must not pass for damaged.
+                Condition::Damaged
+                    if !self.unverified.contains(&object)
+                        && !self.damaged.contains_key(&object) =>
+                {
+                    self.doubt(&object);
+                    self.found_meanwhile.insert(object.clone());
+                    self.verify([object]);
+                    has_news = true;
+                }
                 Condition::Damaged => has_news |= self.handle_damage(object),
                 Condition::Unknown => {}
             }
@@ -177,6 +191,12 @@ impl ObjectStates {
         }
         self.probably_good.extend(good.into_iter().filter(|it| self.unverified.contains(it)));
         repaired
+    }
+
+    fn note_good(&mut self, findings: &[(Object, Condition)]) {
+        let good =
+            findings.iter().filter(|it| matches!(it.1, Condition::Sound | Condition::Restored));
+        self.called_good.extend(good.map(|(object, _)| object.clone()));
     }
 
     /// `executor` will not answer what it has been asked.
@@ -195,6 +215,7 @@ impl ObjectStates {
     pub fn retain(&mut self, named: &BTreeSet<Object>) -> usize {
         self.unverified.retain(|object| named.contains(object));
         self.probably_good.retain(|object| named.contains(object));
+        self.called_good.retain(|object| named.contains(object));
         self.unkept.retain(|object| named.contains(object));
         self.offered.retain(|object| named.contains(object));
         self.damaged.extract_if(.., |object, _| !named.contains(object)).count()
@@ -208,8 +229,10 @@ impl ObjectStates {
         self.former_holders.extract_if(.., is_needless).collect()
     }
 
-    pub fn end_round(&mut self) {
+    /// Returns whether something that counts as damaged was called good in it.
+    pub fn end_round(&mut self) -> bool {
         self.asked.clear();
+        std::mem::take(&mut self.called_good).iter().any(|it| self.damaged.contains_key(it))
     }
 
     pub fn asked(&self) -> &BTreeSet<Boot> {
@@ -350,6 +373,17 @@ mod tests {
         answer(&mut states, ONE, &object, Condition::Damaged);
         states.handle_hedge_answer(OTHER, vec![(object, Condition::Sound)]);
         assert!(states.is_damaged() && !states.is_lost(&[ONE]));
+    }
+
+    #[test]
+    fn what_the_round_has_repaired_since_a_hedge_was_asked_is_read_again_and_not_taken_for_damaged()
+    {
+        let (mut states, [object, _]) = (ObjectStates::default(), objects());
+        states.handle_damage(object.clone());
+        states.hedge(OTHER);
+        answer(&mut states, ONE, &object, Condition::Restored);
+        states.handle_hedge_answer(OTHER, vec![(object, Condition::Damaged)]);
+        assert!(!states.is_damaged() && !states.is_read());
     }
 
     #[test]

@@ -50,11 +50,13 @@ impl Cluster {
             self.audit.open(subject.clone(), self.now);
         let damaged_before = states.damaged().count();
         let audited = Vec::from_iter(findings.iter().map(|(object, _)| object.clone()));
+        let is_in_vain =
+            findings.iter().any(|it| matches!(it.1, Condition::Damaged | Condition::Unknown));
         let repaired = match is_hedge {
             true => states.handle_hedge_answer(executor, findings),
             false => states.handle_answer(executor, findings),
         };
-        hedging.handle_answer(executor, repaired > 0);
+        hedging.handle_answer(executor, repaired > 0, is_in_vain);
         if !is_hedge {
             states.note_reader(audited, is_keeper && *has_asked_keeper);
         }
@@ -233,12 +235,12 @@ impl Cluster {
     fn end_round(&mut self, subject: &Subject) {
         let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
         let task = self.audit_task(subject);
-        task.states.end_round();
+        let is_disputed = task.states.end_round();
         task.nowhere_since.take_if(|_| !is_lost);
         let is_final = match *subject {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
-                self.do_without_files(id, is_lost);
+                self.do_without_files(id, is_lost, is_disputed);
                 self.do_without_inheritance(id, is_lost);
                 is_lost && self.harmed(id).all(|it| it.record.outcome.is_some())
             }
@@ -248,7 +250,7 @@ impl Cluster {
     }
 
     /// No file has repaired the store, but the program's memory or its other lineage may.
-    fn do_without_files(&mut self, id: ProgramId, is_lost: bool) {
+    fn do_without_files(&mut self, id: ProgramId, is_lost: bool, is_disputed: bool) {
         let Some(program) = self.programs.get(&id) else { return };
         let subject = Subject::Program(id);
         let History { fallback, .. } = &program.record.history;
@@ -263,6 +265,8 @@ impl Cluster {
                 self.program(id).record.history.fallback = None;
                 self.unsaved.routinely(Key::Program(id));
             }
+            // The next round will show whether the fallback is good again.
+            (Some(_), Some(_)) if is_disputed && self.may_lose_better_fallback(id) => {}
             (Some(layer), Some(owner)) if program.is_live() => {
                 self.order(owner, Order::Rebase(id, layer));
             }
