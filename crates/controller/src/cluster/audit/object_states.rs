@@ -16,6 +16,8 @@ pub struct ObjectStates {
     /// Executors that no longer own or stand by for the subject, and keep their copies only until
     /// the store's are known to be good.
     former_holders: BTreeSet<Boot>,
+    /// Those of them that have not been asked since, and may have fetched what they once lacked.
+    unasked: BTreeSet<Boot>,
     /// What they would like to drop.
     offered: BTreeSet<Object>,
     /// Those of them that were last read by an executor which keeps no copy.
@@ -66,6 +68,7 @@ impl ObjectStates {
     /// `executor` would like to drop its copies of `objects`.
     pub fn handle_former_holder(&mut self, executor: Boot, objects: Vec<Object>) {
         self.former_holders.insert(executor);
+        self.unasked.insert(executor);
         self.offered.extend(objects.iter().cloned());
         self.verify(objects);
     }
@@ -88,6 +91,7 @@ impl ObjectStates {
     /// Returns what to ask `executor` about.
     pub fn ask(&mut self, executor: Boot) -> Vec<Object> {
         self.asked.insert(executor);
+        self.unasked.remove(&executor);
         self.awaited = Some(executor);
         self.found_meanwhile.clear();
         self.good_meanwhile.clear();
@@ -204,6 +208,7 @@ impl ObjectStates {
         self.hedges.remove(&executor);
         if self.awaited.take_if(|awaited| *awaited == executor).is_some() {
             self.asked.remove(&executor);
+            self.unasked.insert(executor);
         }
     }
 
@@ -224,7 +229,10 @@ impl ObjectStates {
     /// Removes and returns the former holders that have no copy which the store may lack.
     pub fn poll_released(&mut self) -> Vec<Boot> {
         let is_needless = |former_holder: &Boot| {
-            self.unverified.is_empty() && self.damaged.values().all(|it| it.contains(former_holder))
+            let has_answered =
+                !self.unasked.contains(former_holder) && self.awaited != Some(*former_holder);
+            let lacks = |lacking: &BTreeSet<_>| has_answered && lacking.contains(former_holder);
+            self.unverified.is_empty() && self.damaged.values().all(lacks)
         };
         self.former_holders.extract_if(.., is_needless).collect()
     }
