@@ -16,6 +16,8 @@ pub struct ObjectStates {
     /// Executors that no longer own or stand by for the subject, and keep their copies only until
     /// the store's are known to be good.
     former_holders: BTreeSet<Boot>,
+    /// Those of them that have not been asked since, and may have fetched what they once lacked.
+    unasked: BTreeSet<Boot>,
     /// What they would like to drop.
     offered: BTreeSet<Object>,
     /// Those of them that were last read by an executor which keeps no copy.
@@ -26,6 +28,8 @@ pub struct ObjectStates {
     rounds: usize,
     /// Damage that has come to light since that one was asked, and so perhaps since it looked.
     found_meanwhile: BTreeSet<Object>,
+    /// What has been called good in this round, even if that was in doubt.
+    called_good: BTreeSet<Object>,
     /// What hedges have called good since that one was asked.
     good_meanwhile: BTreeSet<Object>,
     /// What each unanswered hedge is about, less what anybody has called damaged since.
@@ -65,6 +69,7 @@ impl ObjectStates {
     /// `executor` would like to drop its copies of `objects`.
     pub fn handle_former_holder(&mut self, executor: Boot, objects: Vec<Object>) {
         self.former_holders.insert(executor);
+        self.unasked.insert(executor);
         self.offered.extend(objects.iter().cloned());
         self.verify(objects);
     }
@@ -87,6 +92,7 @@ impl ObjectStates {
     /// Returns what to ask `executor` about.
     pub fn ask(&mut self, executor: Boot) -> Vec<Object> {
         self.asked.insert(executor);
+        self.unasked.remove(&executor);
         self.awaited = Some(executor);
         self.found_meanwhile.clear();
         self.good_meanwhile.clear();
@@ -100,6 +106,7 @@ impl ObjectStates {
     /// Returns how many objects are good again.
     pub fn handle_answer(&mut self, executor: Boot, findings: Vec<(Object, Condition)>) -> usize {
         self.awaited.take_if(|awaited| *awaited == executor);
+        self.note_good(&findings);
         let (mut repaired, mut has_news, mut others) = (0, false, self.offered.clone());
         for (object, condition) in findings {
             match condition {
@@ -156,6 +163,7 @@ impl ObjectStates {
         findings: Vec<(Object, Condition)>,
     ) -> usize {
         let undoubted = self.hedges.remove(&executor).unwrap_or_default();
+        self.note_good(&findings);
         let (mut repaired, mut has_news, mut good) = (0, false, Vec::new());
         for (object, condition) in findings {
             match condition {
@@ -169,6 +177,16 @@ impl ObjectStates {
                         repaired += usize::from(was_damaged || condition == Condition::Restored);
                         good.push(object);
                     }
+                }
+                // The round has found it good, perhaps later. A good fallback must not pass for damaged.
+                Condition::Damaged
+                    if !self.unverified.contains(&object)
+                        && !self.damaged.contains_key(&object) =>
+                {
+                    self.doubt(&object);
+                    self.found_meanwhile.insert(object.clone());
+                    self.verify([object]);
+                    has_news = true;
                 }
                 Condition::Damaged => has_news |= self.handle_damage(object),
                 Condition::Unknown => {}
@@ -184,11 +202,18 @@ impl ObjectStates {
         repaired
     }
 
+    fn note_good(&mut self, findings: &[(Object, Condition)]) {
+        let good =
+            findings.iter().filter(|it| matches!(it.1, Condition::Sound | Condition::Restored));
+        self.called_good.extend(good.map(|(object, _)| object.clone()));
+    }
+
     /// `executor` will not answer what it has been asked.
     pub fn handle_hang_up(&mut self, executor: Boot) {
         self.hedges.remove(&executor);
         if self.awaited.take_if(|awaited| *awaited == executor).is_some() {
             self.asked.remove(&executor);
+            self.unasked.insert(executor);
         }
     }
 
@@ -200,6 +225,7 @@ impl ObjectStates {
     pub fn retain(&mut self, named: &BTreeSet<Object>) -> usize {
         self.unverified.retain(|object| named.contains(object));
         self.probably_good.retain(|object| named.contains(object));
+        self.called_good.retain(|object| named.contains(object));
         self.unkept.retain(|object| named.contains(object));
         self.offered.retain(|object| named.contains(object));
         self.damaged.extract_if(.., |object, _| !named.contains(object)).count()
@@ -208,14 +234,19 @@ impl ObjectStates {
     /// Removes and returns the former holders that have no copy which the store may lack.
     pub fn poll_released(&mut self) -> Vec<Boot> {
         let is_needless = |former_holder: &Boot| {
-            self.unverified.is_empty() && self.damaged.values().all(|it| it.contains(former_holder))
+            let has_answered =
+                !self.unasked.contains(former_holder) && self.awaited != Some(*former_holder);
+            let lacks = |lacking: &BTreeSet<_>| has_answered && lacking.contains(former_holder);
+            self.unverified.is_empty() && self.damaged.values().all(lacks)
         };
         self.former_holders.extract_if(.., is_needless).collect()
     }
 
-    pub fn end_round(&mut self) {
+    /// Returns whether something that counts as damaged was called good in it.
+    pub fn end_round(&mut self) -> bool {
         self.rounds += 1;
         self.asked.clear();
+        std::mem::take(&mut self.called_good).iter().any(|it| self.damaged.contains_key(it))
     }
 
     pub fn asked(&self) -> &BTreeSet<Boot> {
@@ -361,6 +392,17 @@ mod tests {
         answer(&mut states, ONE, &object, Condition::Damaged);
         states.handle_hedge_answer(OTHER, vec![(object, Condition::Sound)]);
         assert!(states.is_damaged() && !states.is_lost(&[ONE]));
+    }
+
+    #[test]
+    fn what_the_round_has_repaired_since_a_hedge_was_asked_is_read_again_and_not_taken_for_damaged()
+    {
+        let (mut states, [object, _]) = (ObjectStates::default(), objects());
+        states.handle_damage(object.clone());
+        states.hedge(OTHER);
+        answer(&mut states, ONE, &object, Condition::Restored);
+        states.handle_hedge_answer(OTHER, vec![(object, Condition::Damaged)]);
+        assert!(!states.is_damaged() && !states.is_read());
     }
 
     #[test]
