@@ -129,7 +129,12 @@ impl Cluster {
             is_near(incumbent) == is_near(executor) && !(is_full && share(&best) == 0);
         let is_overdue = cold_since.is_some_and(|since| self.now >= *since + BACKLOG_AGE_MAX);
         let is_behind = is_overdue || (is_cold && incumbent.backlog.len() > BACKLOG_SLACK);
-        let is_fairer = share(&best) + 1 < share(&current) && !was_relieved(executor);
+        // Shares do not count the moves that are under way, so two at once could overshoot.
+        let is_moving =
+            |it: &Executor| self.reviews.candidates.keys().any(|id| it.owned.contains(id));
+        let is_fairer = share(&best) + 1 < share(&current)
+            && !was_relieved(executor)
+            && !owner.is_some_and(is_moving);
         let has_layers = !program.record.history.latest.checkpoint.layers.is_empty();
         if is_farther || (is_as_well_placed && is_fairer) {
             match has_layers && !is_cold {

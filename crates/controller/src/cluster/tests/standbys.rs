@@ -118,3 +118,26 @@ fn a_standby_that_lacks_one_checkpoint_does_not_lose_its_older_copies_to_one_wit
     let has_copy = world.nodes.values().any(|node| node.copies.contains(&base));
     assert_eq!((has_copy, world.has_problem(WAITS)), (true, true));
 }
+
+/// Each of the two moves looks fairer by itself.
+#[test]
+fn two_programs_do_not_change_standbys_together_and_back_again() {
+    let mut world = World::new(1, 1);
+    let programs = ["p0", "p1"];
+    programs.iter().for_each(|name| _ = world.start(name).unwrap());
+    world.boot("e1", "r1");
+    world.pass(secs(1));
+    programs.iter().for_each(|name| _ = world.checkpoint(name, &[1]));
+    world.boot("e2", "r2");
+    for _ in 0..10 {
+        for name in ["e1", "e2"] {
+            world.node(name).defers_orders = true;
+            world.pass(ms(200));
+            world.handle_deferred_orders(name);
+        }
+    }
+    let mut standbys = programs.map(|name| world.inspect(name).standby.unwrap());
+    standbys.sort();
+    // It is told once as the candidate, and once as the standby.
+    assert_eq!((standbys, downloads(&world, "e2")), (["e1".into(), "e2".into()], 2));
+}
