@@ -305,6 +305,12 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 - A soak of 36 minutes, with 92 faults, broke no promise. Journal nodes' disks stayed at 107 to 114 MB, so the 62 MB an hour that a review saw did not recur, and
   ZooKeeper's node count levelled off. Store nodes' disks grew from 0.8 to 2.1 GB, [by the modules that the soak deploys](store-disks-in-a-soak.md). These had not levelled off yet: journal nodes' memory (152 to 216 MB), a controller's (5 to 31 MB), some
   executors' memory and disks, and metadata nodes' disks, which are purged once an hour. Only a longer soak can tell which of them leak.
+- A second soak, of 40 minutes at fc73ed3, deployed nothing. Failovers took 59 to 242 ms throughout, and the disks of journal nodes, store nodes and executors stayed about level. These still rose: journal nodes' memory
+  (180 to 232 MB, under a heap limit of 512), executors' (61 to 100 MB, ever more slowly, and mostly freed), metadata nodes' disks (1 to 11 MB, before their first purge) and ZooKeeper's node count (4,723 to 7,042, mostly tombstones, which are capped).
+  After a burst, two executors kept about 72 threads in place of 32.
+- One effect in 9,843 reached the model twice, 50 ms apart, though no anchor died and its program did not move. It had the same key and body, so guarantee 7 held. It is not known which end broke the first connection.
+- A controller that refuses the embedded metadata of 0.2.0 changes no byte of it, but adds an empty file under `acknowledged/`. Version 0.2.0 then went on with every program.
+- By reading only: a store's disk that is mounted and unmounted again within one round of an audit might get a program given up. And an executor that has given up on a missing checkpoint might ask for an unavailable fallback for ever.
 
 ## A reset that the lab made itself
 
