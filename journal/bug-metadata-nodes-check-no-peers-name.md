@@ -1,16 +1,17 @@
-# Metadata nodes do not check the name in a peer's certificate
-
-This bug is open.
+# Metadata nodes did not check the name in a peer's certificate
 
 **How it showed.** An independent review gave a metadata node a certificate for another machine. It was elected, and the other two followed it.
-A listener that showed an anchor's certificate on a metadata node's election port was greeted as that node. So it was at fc73ed3.
+A listener that showed an anchor's certificate on a metadata node's election port was greeted as that node.
 
-**Why it matters.** An anchor's key is meant to open no store. The metadata nodes refuse it from a caller, but not from a listener. Whoever has it, and can also take a metadata
-node's address, can presumably get elected and rewrite the metadata. That last step was not tried.
+An anchor's key is meant to open no store. The metadata nodes refused it from a caller, but not from a listener. Whoever had it, and could also take a metadata
+node's address, could presumably have got elected and rewritten the metadata. That last step was not tried.
 
-**Cause.** On the ports for elections and for followers, the caller checks only the authority. It seems that ZooKeeper leaves out its check of names there in its FIPS mode, which is the default.
+**Cause.** On the ports for elections and for followers, ZooKeeper's caller checked only the authority.
 
-**A fix to try.** `ClusterCheck.authenticate` is given each dialled socket and its host, and could compare that with the certificate. It must look up no names, as
-[ZooKeeper's own check would](bug-silent-name-server-stalled-the-metadata-nodes.md). A cluster whose certificates lack the names in `--peers` would then lose its quorum in an upgrade.
+**Fix.** Before it greets a peer, the caller compares the certificate with the host in `--peers`. It [looks up no names](bug-silent-name-server-stalled-the-metadata-nodes.md) for that.
 
-**Test.** [An expected failure](../known-issues/metadata_node_believes_an_anchor_at_its_peers_address.py).
+**Test.** [A script](../known-issues/fixed/metadata_node_believes_no_anchor_at_its_peers_address.py). At first it took any byte from the caller for a breach. But ZooKeeper sends
+its own number and address before anything can be checked, so it now looks for the greeting, without which no vote is exchanged. It also checks that the peer's own certificate is accepted.
+
+**Cost.** A metadata node's certificate must have its name as `--peers` writes it. The nodes' probes of each other needed that already.
+The role is still not checked, as [SECURITY.md](../SECURITY.md#what-is-not) says: an anchor's certificate must not name a metadata node's machine.

@@ -4,6 +4,8 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import javax.net.ssl.SSLSocket;
+import org.apache.zookeeper.common.PeerNames;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
@@ -12,7 +14,8 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
  * Keeps servers of different clusters from voting with, leading or following one another.
  *
  * <p>On a connection to an election port or a leader, the caller and then the listener name their
- * cluster. This guards against mistakes: the id is no secret.
+ * cluster. This guards against mistakes: the id is no secret. Under TLS, the caller first checks that the
+ * listener's certificate names the host that it dialled.
  *
  * <p>The greeting is larger than any packet. Votes are small, so a server whose link loses large
  * packets would otherwise be elected again and again, though it can commit nothing.
@@ -38,6 +41,9 @@ final class ClusterCheck implements QuorumAuthServer, QuorumAuthLearner {
 
     @Override
     public void authenticate(Socket dialled, String host) throws IOException {
+        if (dialled instanceof SSLSocket secure) {
+            PeerNames.check(secure, host);
+        }
         greet(dialled);
         check(dialled, hear(new DataInputStream(dialled.getInputStream())));
     }
