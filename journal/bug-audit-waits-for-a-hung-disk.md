@@ -45,7 +45,8 @@ So with slow audits a lost program is given up later, and a running one may writ
   Now a hedge has that done only once for each answer in which the owner found no good copy. (`no_program_replaces_a_layer_from_memory_before_its_owner_has_looked_for_the_file`)
 - **A repaired fallback gave way to a lost checkpoint.** Both were damaged, and a slow standby had the fallback. The new checkpoint came before its answer, or a hedge had put that answer in doubt, so the lost one became the fallback.
   A listing did the same before there were hedges. Now, while the fallback and a layer that only the latest checkpoint has are both damaged, only the end of a round asks for a new checkpoint, and not one in which
-  something still damaged was called good. (`a_fallback_that_is_being_repaired_does_not_give_way_to_a_lost_checkpoint`) **The cost:** such a program waits for a hung disk, as it did before there were hedges, with its memory as its only sound state.
+  something still damaged was called good. (`a_fallback_that_is_being_repaired_does_not_give_way_to_a_lost_checkpoint`) **The cost:** such a program waits for a hung disk, as it did before there were hedges, with its memory as its only sound state
+  (`expected_failure_a_program_with_two_damaged_checkpoints_writes_a_new_one_while_a_disk_hangs`).
 
 ## What is left
 

@@ -172,6 +172,32 @@ fn expected_failure_the_scrub_goes_on_while_a_disk_hangs() {
     _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
 }
 
+/// Its memory is then its only sound state. With a sound fallback it does not wait.
+#[test]
+fn expected_failure_a_program_with_two_damaged_checkpoints_writes_a_new_one_while_a_disk_hangs() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
+    let (owner, hung) = (world.owner("p0"), standby(&world));
+    let is_asked = |world: &World| {
+        world.nodes[&owner].received.iter().any(|it| matches!(it, Order::Rebase(..)))
+    };
+    world.node(&hung).ignores_audits = true;
+    world.pass(secs(600));
+    let verdict = match is_asked(&world) {
+        true => "it may have been fixed",
+        false => "ten minutes later, its owner has not been asked for a new checkpoint",
+    };
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    let line = format!("EXPECTED FAILURE, a running program waits for a hung disk: {verdict}\n");
+    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+
+    // The wait ends with the hang.
+    world.node(&hung).ignores_audits = false;
+    world.connect(&hung);
+    world.pass(secs(60));
+    assert!(is_asked(&world));
+}
+
 const EXECUTORS: [&str; 3] = ["e0", "e1", "e2"];
 const PROGRAMS: [&str; 3] = ["p0", "p1", "p2"];
 
