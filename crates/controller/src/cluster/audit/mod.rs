@@ -77,7 +77,7 @@ struct AuditTask {
     has_retried_fallback: bool,
     /// A program is about to be given up, so every executor is asked, and not only the known holders.
     asks_everybody: bool,
-    /// Since when all of them have looked in vain.
+    /// Since when all of them have looked in vain for the objects that are `recorded`.
     nowhere_since: Option<Duration>,
     hedging: Hedging,
 }
@@ -185,11 +185,11 @@ impl Cluster {
     }
 
     fn save_damage(&mut self, subject: &Subject) {
-        let Some(AuditTask { states, recorded, .. }) = self.audit.tasks.get_mut(subject) else {
-            return;
-        };
-        if !states.damaged().eq(recorded.iter()) {
-            *recorded = states.damaged().cloned().collect();
+        let Some(task) = self.audit.tasks.get_mut(subject) else { return };
+        if !task.states.damaged().eq(&task.recorded) {
+            task.recorded = task.states.damaged().cloned().collect();
+            // The store may have been swapped since its witness was seen for other objects.
+            task.nowhere_since = None;
             self.unsaved.routinely(Key::Damage(subject.clone()));
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::audit::{Condition, Object, Subject};
-use driftwood_protocol::control::{Order, Report};
+use driftwood_protocol::control::{Order, Report, Status};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -186,6 +186,31 @@ fn no_program_is_given_up_whose_store_is_mounted_again_while_every_executor_is_p
         given_up.extend(world.inspect("p0").program.outcome.map(|_| moment));
     }
     assert!(given_up.is_empty(), "if they are paused after {given_up:?}");
+}
+
+/// The store is swapped at each moment of the search for a fallback that really is lost.
+#[test]
+fn no_program_is_given_up_on_a_witness_that_was_seen_before_its_latest_checkpoint_went_missing() {
+    let mut given_up = Vec::new();
+    for time in [0, 500, 1_500, 4_000].map(ms) {
+        for moment in (0..60).map(|step| ms(500 * step)) {
+            let mut world = World::with_programs(2, 2, 1);
+            let [older, newer] = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial]));
+            let mut auditors = Auditors::new(&mut world);
+            let (incarnation, owner) = (world.incarnation("p0"), world.owner("p0"));
+            world.report(&owner, Report::Status(incarnation, Status::Restoring));
+            world.damaged.insert(older);
+            auditors.pass(&mut world, moment, |_| taking(time));
+
+            world.nodes.values_mut().for_each(|node| node.copies.clear());
+            world.damaged.insert(newer);
+            world.is_store_swapped = true;
+            cannot_restore_program(&mut world, "p0");
+            auditors.pass(&mut world, secs(60), |_| taking(time));
+            given_up.extend(world.inspect("p0").program.outcome.map(|_| (time, moment)));
+        }
+    }
+    assert_eq!(given_up, []);
 }
 
 #[test]
