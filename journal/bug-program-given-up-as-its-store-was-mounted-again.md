@@ -7,7 +7,8 @@ and the other's audit had the witness looked for. The first became `diverged`, w
 
 **Fix.** The round begins again when the witness is first seen, and a round in which nobody could be asked finds nothing lost. So the last answers are to questions that were asked after that.
 
-**What is left.** By reasoning, a disk that is mounted, and unmounted again before the next executor looks, can still have a program given up. It keeps its history, and `retry` starts it.
+**What is left.** A disk that is mounted, and unmounted again before the next executor looks, can still have a program given up. It keeps its history, and `retry` starts it.
+(`expected_failure_no_program_is_given_up_whose_store_is_mounted_for_only_a_second`)
 
 **Tests.** `no_program_is_given_up_on_answers_from_before_the_store_was_mounted_again` and
 `no_program_is_given_up_whose_store_is_mounted_again_while_every_executor_is_paused`.

@@ -213,6 +213,31 @@ fn no_program_is_given_up_on_a_witness_that_was_seen_before_its_latest_checkpoin
     assert_eq!(given_up, []);
 }
 
+/// The witness is seen in that second, but no executor looks.
+#[test]
+fn expected_failure_no_program_is_given_up_whose_store_is_mounted_for_only_a_second() {
+    let moments = (0..20).map(|step| secs(30) + ms(500 * step));
+    let given_up = moments.filter(|&moment| {
+        let mut world = World::with_programs(2, 2, 1);
+        let layers = BTreeSet::from([1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])));
+        let mut auditors = Auditors::new(&mut world);
+        cannot_restore_program(&mut world, "p0");
+        for (is_swapped, time) in [(true, moment), (false, secs(1)), (true, secs(60))] {
+            world.is_store_swapped = is_swapped;
+            world.damaged = if is_swapped { layers.clone() } else { BTreeSet::new() };
+            auditors.pass(&mut world, time, |_| (secs(2), secs(1)));
+        }
+        world.state("p0") == ProgramState::Diverged
+    });
+    let verdict = match given_up.count() {
+        0 => "it may have been fixed".to_owned(),
+        count => format!("the program was given up at {count} of 20 moments"),
+    };
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    let line = format!("EXPECTED FAILURE, a store is mounted and unmounted again: {verdict}\n");
+    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+}
+
 #[test]
 fn a_program_of_which_no_copy_is_left_ends_though_every_audit_is_slow() {
     let mut world = World::with_programs(3, 3, 1);
