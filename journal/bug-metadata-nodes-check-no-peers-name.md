@@ -13,5 +13,7 @@ node's address, could presumably have got elected and rewritten the metadata. Th
 **Test.** [A script](../known-issues/fixed/metadata_node_believes_no_anchor_at_its_peers_address.py). At first it took any byte from the caller for a breach. But ZooKeeper sends
 its own number and address before anything can be checked, so it now looks for the greeting, without which no vote is exchanged. It also checks that the peer's own certificate is accepted.
 
-**Cost.** A metadata node's certificate must have its name as `--peers` writes it. The nodes' probes of each other needed that already.
+**Cost.** A metadata node's certificate must have its name as `--peers` writes it. An ensemble could not be founded without that before either.
+But it could go on, and restart with `--disk-fingerprint`, after a renewal that left the names out. Now two such certificates cost the quorum.
+With one, that node still calls the others and can win an election, but is not followed: an independent review saw six such starts reach a quorum in 3 to 12 s, against 3 to 5 s.
 The role is still not checked, as [SECURITY.md](../SECURITY.md#what-is-not) says: an anchor's certificate must not name a metadata node's machine.
