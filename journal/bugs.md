@@ -310,7 +310,7 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
   After a burst, two executors kept about 72 threads in place of 32.
 - One effect in 9,843 reached the model twice, 50 ms apart, though no anchor died and its program did not move. It had the same key and body, so guarantee 7 held. It is not known which end broke the first connection.
 - A controller that refuses the embedded metadata of 0.2.0 changes no byte of it, but adds an empty file under `acknowledged/`. Version 0.2.0 then went on with every program.
-- By reading only: a store's disk that is mounted and unmounted again within one round of an audit might get a program given up. And an executor that has given up on a missing checkpoint might ask for an unavailable fallback for ever.
+- By reading only: an executor that has given up on a missing checkpoint might ask for an unavailable fallback for ever.
 
 ## A reset that the lab made itself
 

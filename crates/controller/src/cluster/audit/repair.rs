@@ -328,7 +328,12 @@ impl Cluster {
         let (now, task) = (self.now, self.audit_task(subject));
         task.asks_everybody = !is_lost;
         task.nowhere_since = task.nowhere_since.or(Some(now)).filter(|_| is_lost);
-        task.nowhere_since.is_some_and(|since| self.has_witness_since(since))
+        if !task.nowhere_since.is_some_and(|since| self.has_witness_since(since)) {
+            return false;
+        }
+        // The store could have been swapped again just after that, so it must show its witness once more.
+        let again_at = *self.audit_task(subject).nowhere_again_at.get_or_insert(now);
+        self.has_witness_since(again_at)
     }
 
     fn end_as_lost(&mut self, id: ProgramId) {

@@ -44,6 +44,8 @@ impl Cluster {
             // Those who have been asked so far may have looked in the other store.
             if task.nowhere_since > seen_before {
                 task.states.end_round();
+                task.nowhere_again_at = None;
+                self.audit.witness.next_question_at = self.now;
             }
         }
     }

@@ -215,7 +215,7 @@ fn no_program_is_given_up_on_a_witness_that_was_seen_before_its_latest_checkpoin
 
 /// The witness is seen in that second, but no executor looks.
 #[test]
-fn expected_failure_no_program_is_given_up_whose_store_is_mounted_for_only_a_second() {
+fn no_program_is_given_up_whose_store_is_mounted_for_only_a_second() {
     let moments = (0..20).map(|step| secs(30) + ms(500 * step));
     let given_up = moments.filter(|&moment| {
         let mut world = World::with_programs(2, 2, 1);
@@ -229,13 +229,7 @@ fn expected_failure_no_program_is_given_up_whose_store_is_mounted_for_only_a_sec
         }
         world.state("p0") == ProgramState::Diverged
     });
-    let verdict = match given_up.count() {
-        0 => "it may have been fixed".to_owned(),
-        count => format!("the program was given up at {count} of 20 moments"),
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = format!("EXPECTED FAILURE, a store is mounted and unmounted again: {verdict}\n");
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    assert_eq!(given_up.count(), 0);
 }
 
 #[test]
@@ -488,7 +482,10 @@ fn no_program_is_given_up_whose_layers_the_last_to_answer_has_found_sound() {
         world.damaged.clear();
         let (until, mut is_found_sound) = (world.now + secs(60), false);
         while world.now < until && world.state("p0") == ProgramState::Recovering {
-            let answers = auditors.under_way.iter().filter(|it| it.answer_at <= world.now);
+            // The scrub finds the module sound meanwhile, which says nothing of the layers.
+            let answers = (auditors.under_way.iter()).filter(|it| {
+                it.answer_at <= world.now && matches!(it.subject, Subject::Program(_))
+            });
             is_found_sound |=
                 answers.flat_map(|it| &it.findings).any(|it| it.1 == Condition::Sound);
             auditors.pass(&mut world, TICK, |_| taking(secs(5)));
