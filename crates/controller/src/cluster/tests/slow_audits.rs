@@ -232,6 +232,30 @@ fn no_program_is_given_up_whose_store_is_mounted_for_only_a_second() {
     assert_eq!(given_up.count(), 0);
 }
 
+/// The disk is mounted but for the moments at which an executor looks.
+#[test]
+fn expected_failure_no_program_is_given_up_whose_store_keeps_coming_and_going() {
+    let mut world = World::with_programs(2, 2, 1);
+    let layers = BTreeSet::from([1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])));
+    let mut auditors = Auditors::new(&mut world);
+    world.damaged = layers.clone();
+    cannot_restore_program(&mut world, "p0");
+    let until = world.now + secs(120);
+    while world.now < until {
+        let is_looked_at = |it: &SlowAudit| it.look_at <= world.now && !it.objects.is_empty();
+        world.is_store_swapped = auditors.under_way.iter().any(is_looked_at);
+        world.damaged = if world.is_store_swapped { layers.clone() } else { BTreeSet::new() };
+        auditors.pass(&mut world, TICK, |_| (secs(2), secs(1)));
+    }
+    let verdict = match world.state("p0") {
+        ProgramState::Diverged => "the program was given up, with all its layers on that disk",
+        _ => "it may have been fixed",
+    };
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    let line = format!("EXPECTED FAILURE, a store keeps coming and going: {verdict}\n");
+    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+}
+
 #[test]
 fn a_program_of_which_no_copy_is_left_ends_though_every_audit_is_slow() {
     let mut world = World::with_programs(3, 3, 1);
