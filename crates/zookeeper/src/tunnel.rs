@@ -45,6 +45,8 @@ async fn admit(listener: TcpListener) -> io::Result<TcpStream> {
     loop {
         let (stream, peer) = listener.accept().await?;
         if has_socket(peer, listener.local_addr()?)? {
+            // A clean close would keep the port for a minute, and clients redial fast in an election.
+            SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
             return Ok(stream);
         }
     }
@@ -66,6 +68,8 @@ fn has_socket(from: SocketAddr, to: SocketAddr) -> io::Result<bool> {
 mod tests {
     use std::process::Command;
 
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
 
     #[tokio::test]
@@ -76,5 +80,18 @@ mod tests {
         assert!(Command::new("bash").args(["-c", &connect]).status().unwrap().success());
         let own = TcpStream::connect(address).await.unwrap();
         assert_eq!(admit(listener).await.unwrap().peer_addr().unwrap(), own.local_addr().unwrap());
+    }
+
+    /// A port is free at once after a reset, and only a minute after a clean close.
+    #[tokio::test]
+    async fn a_tunnel_ends_with_a_reset_after_its_last_bytes() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let mut library = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut near = admit(listener).await.unwrap();
+        near.write_all(b"last").await.unwrap();
+        drop(near);
+        let mut heard = Vec::new();
+        let end = library.read_to_end(&mut heard).await.map_err(|error| error.kind());
+        assert_eq!((&heard[..], end), (&b"last"[..], Err(io::ErrorKind::ConnectionReset)));
     }
 }
