@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use driftwood::node::membership::marks;
 use driftwood::node::metadata::mode;
+use driftwood_lab::Loopback;
 use driftwood_metadata::contract::{self, put, read_number};
 use driftwood_metadata::{Error, Expect, Metadata, ZooKeeper};
 use driftwood_net::Tcp;
@@ -24,6 +25,7 @@ const ALL: [usize; 3] = [0, 1, 2];
 
 struct Ensemble {
     dir: TempDir,
+    _network: Loopback,
     addresses: [String; 3],
     nodes: [Option<Child>; 3],
     client: ZooKeeper,
@@ -33,13 +35,13 @@ struct Ensemble {
 
 impl Ensemble {
     async fn new() -> Self {
-        // A loopback network of its own spares each test the hunt for free ports.
-        let [b, c] = [(); 2].map(|()| rand::random_range(1..=254));
-        let addresses = ALL.map(|node| format!("127.{b}.{c}.{}:2281", node + 1));
+        let network = Loopback::claim().unwrap();
+        let addresses = ALL.map(|node| format!("{network}.{}:2281", node + 1));
         let client = ZooKeeper::new(&addresses).unwrap();
         let dir = tempfile::tempdir().unwrap();
+        let nodes = [None, None, None];
         let mut ensemble =
-            Self { dir, addresses, nodes: [None, None, None], client, acknowledged: 0 };
+            Self { dir, _network: network, addresses, nodes, client, acknowledged: 0 };
         ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
         ensemble.roles().await;
         ensemble
@@ -603,12 +605,11 @@ async fn empty_disks_neither_make_a_cluster_where_one_has_run_nor_outvote_the_re
 
 #[tokio::test]
 async fn a_write_that_was_numbered_in_one_epoch_is_not_proposed_in_the_next() {
-    let (dir, [b, c]) =
-        (tempfile::tempdir().unwrap(), [(); 2].map(|()| rand::random_range(1..=254)));
+    let (dir, network) = (tempfile::tempdir().unwrap(), Loopback::claim().unwrap());
     let mut java = tokio::process::Command::from(driftwood::servers::java().unwrap());
     java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"]);
     java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/LateProposal.java"));
-    java.arg(dir.path()).arg(format!("127.{b}.{c}")).kill_on_drop(true);
+    java.arg(dir.path()).arg(network.to_string()).kill_on_drop(true);
     let output = tokio::time::timeout(TIMEOUT * 4, java.output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

@@ -59,8 +59,8 @@ fn a_providers_s3_keeps_the_contract_and_a_whole_cluster_runs_on_it() -> Result<
         // SAFETY: this is the only test in its process, and it has started no thread yet.
         unsafe { env::set_var(name, value) };
     }
-    let [b, c] = [(); 2].map(|()| rand::random_range(1..=254));
-    let host = format!("127.{b}.{c}.1");
+    let network = driftwood_lab::Loopback::claim()?;
+    let host = format!("{network}.1");
     let (address, runtime) = (format!("{host}:9100"), Runtime::new()?);
     let url = format!("s3://driftwood?endpoint=http://{address}");
     runtime.block_on(check_contract(&address, &Store::open(&url, None, Keys::for_tests())?));

@@ -16,6 +16,7 @@ use driftwood_bookkeeper::{
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_journal::contract::eventually;
+use driftwood_lab::Loopback;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use zookeeper_client::{Acls, CreateMode};
@@ -34,8 +35,7 @@ pub const D: Node = Node::Bookie(4);
 
 pub struct Cluster {
     dir: TempDir,
-    /// A loopback network of its own spares each test the hunt for free ports.
-    network: String,
+    network: Loopback,
     running: Vec<(Node, Child)>,
     pub bookie_flags: &'static [&'static str],
 }
@@ -47,10 +47,8 @@ impl Cluster {
     }
 
     pub async fn with_bookie_flags(bookie_flags: &'static [&'static str]) -> Self {
-        let [b, c] = [(); 2].map(|()| rand::random_range(1..=254));
-        let dir = tempfile::tempdir().unwrap();
-        let mut cluster =
-            Self { dir, network: format!("127.{b}.{c}"), running: Vec::new(), bookie_flags };
+        let (dir, network) = (tempfile::tempdir().unwrap(), Loopback::claim().unwrap());
+        let mut cluster = Self { dir, network, running: Vec::new(), bookie_flags };
         cluster.start(&[&METADATA[..], &[A, B, C]].concat()).await;
         cluster
     }
