@@ -456,6 +456,29 @@ async fn snapshots_that_never_reached_the_disk_are_not_missed() {
     ensemble.assert_all_have_everything().await;
 }
 
+/// A follower writes its leader's snapshot under another name, renames it, and then notes the epoch.
+#[tokio::test]
+async fn a_node_that_was_killed_before_it_renamed_its_leaders_snapshot_votes_again() {
+    let mut ensemble = Ensemble::new().await;
+    ensemble.kill(0);
+    // Each new leader begins with a snapshot, so the second is of an epoch that node 0 never saw.
+    for _ in 0..2 {
+        ensemble.write(1).await;
+        [1, 2].into_iter().for_each(|node| ensemble.kill(node));
+        [1, 2].into_iter().for_each(|node| ensemble.start(node, &[]));
+    }
+    ensemble.write(1).await;
+    let snapshots = [1, 2].into_iter().flat_map(|node| ensemble.files(node, "snapshot."));
+    let newest = snapshots.max_by_key(|file| file.file_name().map(ToOwned::to_owned)).unwrap();
+    let copy = ensemble.path(0, "disk/version-2").join(newest.file_name().unwrap());
+    fs::copy(newest, copy.with_added_extension("tmp")).unwrap();
+
+    ensemble.start(0, &[]);
+    ensemble.assert_all_have_everything().await;
+    ensemble.kill(1);
+    ensemble.write(1).await;
+}
+
 #[tokio::test]
 async fn a_node_with_a_bad_block_in_an_older_log_sets_its_disk_aside_and_is_refilled() {
     let mut ensemble = Ensemble::new().await;

@@ -60,7 +60,7 @@ pub(super) fn check(
 fn check_files(disk: &Disk, written: Option<Written>) -> anyhow::Result<Sound> {
     let mut zxid = 0;
     // Each file with the number of bytes to keep. None is touched unless all pass.
-    let mut torn: Vec<(PathBuf, usize)> = Vec::new();
+    let mut torn: Vec<(PathBuf, usize)> = disk.strays()?.into_iter().map(|it| (it, 0)).collect();
     for (as_of, path) in disk.files("snapshot.")? {
         match Snapshot::parse(&read(&path)?) {
             Snapshot::Sound => zxid = as_of,
@@ -257,6 +257,16 @@ mod tests {
         }
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(check_files(&Disk::new(dir.path()), POWER_CUT).unwrap(), Sound::default());
+    }
+
+    #[test]
+    fn a_file_that_only_zookeeper_would_take_for_a_snapshot_or_a_log_is_set_aside() {
+        for name in ["snapshot.300000001.tmp", "log.300000001.bak"] {
+            let disk = disk_with(name, |file| *file = snapshot());
+            assert_eq!(verdict(&disk, KILLED), Ok(SECOND + 3));
+            assert!(!disk.1.dir().join(name).exists());
+            assert!(disk.0.path().join("set-aside/1").join(name).exists());
+        }
     }
 
     #[test]

@@ -72,6 +72,19 @@ impl Disk {
 
     /// The files named `prefix` and a zxid, oldest first.
     pub fn files(&self, prefix: &str) -> io::Result<Vec<(u64, PathBuf)>> {
+        let files = self.starting_with(prefix)?.into_iter();
+        Ok(files.filter_map(|(zxid, path)| Some((zxid?, path))).collect())
+    }
+
+    /// The files that are neither snapshots nor logs, but that ZooKeeper would load as such, since it
+    /// ignores what follows the zxid. A crash while it syncs a snapshot leaves `snapshot.ZXID.tmp`.
+    pub fn strays(&self) -> io::Result<Vec<PathBuf>> {
+        let files = self.starting_with("snapshot.")?.into_iter().chain(self.starting_with("log.")?);
+        Ok(files.filter(|(zxid, _)| zxid.is_none()).map(|(_, path)| path).collect())
+    }
+
+    /// Each file comes with the rest of its name, if that is a zxid, and they are sorted by it.
+    fn starting_with(&self, prefix: &str) -> io::Result<Vec<(Option<u64>, PathBuf)>> {
         let entries = match fs::read_dir(&self.dir) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
@@ -79,10 +92,8 @@ impl Disk {
         let mut files = Vec::new();
         for entry in entries {
             let entry = entry?;
-            let name = entry.file_name();
-            let zxid = name.to_str().and_then(|name| name.strip_prefix(prefix));
-            if let Some(Ok(zxid)) = zxid.map(|zxid| u64::from_str_radix(zxid, 16)) {
-                files.push((zxid, entry.path()));
+            if let Some(rest) = entry.file_name().to_string_lossy().strip_prefix(prefix) {
+                files.push((u64::from_str_radix(rest, 16).ok(), entry.path()));
             }
         }
         files.sort();
