@@ -312,6 +312,21 @@ async fn a_leader_answers_no_client() {
 }
 
 #[tokio::test]
+async fn a_node_in_an_election_is_not_taken_for_a_leader_on_another_address_of_its_machine() {
+    let mut ensemble = Ensemble::new().await;
+    ALL.into_iter().for_each(|node| ensemble.kill(node));
+    ensemble.start(0, &["--trust-disk"]);
+    let alone = &ensemble.addresses[0];
+    eventually("ZooKeeper runs", async || {
+        driftwood::probe::ask(&Tcp, alone, "envi").await?.contains("java.version").then_some(())
+    })
+    .await;
+    let followers_port = ensemble.addresses[1].replace(":2281", ":2282");
+    let _leader = TcpListener::bind(followers_port).await.unwrap();
+    assert_eq!(mode(&Tcp, alone).await, None);
+}
+
+#[tokio::test]
 async fn two_nodes_that_were_only_killed_serve_without_the_third() {
     let mut ensemble = Ensemble::new().await;
     let Copies { good, lagging, .. } = ensemble.leave_one_copy(|_, _| ()).await;
