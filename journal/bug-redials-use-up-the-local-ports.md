@@ -10,3 +10,5 @@ so one `up --replicated` took about 1,700 ports. With none left, no tunnel can b
 **Test.** `a_tunnel_ends_with_a_reset_after_its_last_bytes`. No other test was changed.
 
 **Cost.** Bytes that the client library had no room for yet are dropped when a server hangs up. It then sees a lost connection, as it would have a moment later.
+So a large last answer can be lost, and its request is then retried. An independent review found two more effects. The library reports the loss as another kind of error, which callers treat alike.
+And an abandoned session may dial its freed port for about 17 s, and so reach whatever has that port by then.
