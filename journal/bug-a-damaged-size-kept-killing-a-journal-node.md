@@ -9,4 +9,4 @@ Repair reads every entry of a node that has restarted, so it could never replace
 
 **Test.** `a_bookie_outlives_an_entry_whose_damaged_size_exceeds_its_memory_and_is_repaired`.
 
-**Cost.** One reflective call for each entry that is read from a file. [What such damage does to a compaction](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md) is still open.
+**Cost.** One reflective call for each entry that is read from a file. [What such damage did to a compaction](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md) was fixed later.

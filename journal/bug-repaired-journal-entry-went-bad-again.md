@@ -9,6 +9,6 @@ compaction moves every entry of a live ledger, and points the index at it, even 
 **The fix.** `deps/bookie/CheckedStorage.java` caches no entry that fails its checksum, and compaction does not put such an entry in the place of a sound one.
 At first it [took an error in reading for a bad copy](bug-compaction-lost-a-sound-journal-entry.md).
 
-**Test.** `a_bad_entry_that_repair_has_replaced_comes_back_from_neither_a_cache_nor_a_compaction`, which fails without either half.
+**Test.** `a_bad_entry_that_repair_has_replaced_comes_back_from_neither_a_cache_nor_a_compaction`, which failed without either half. A log with a bad copy is now [compacted by the index](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md), which avoids the second as well.
 
 **Cost.** A checksum for each entry that is read from the disk, and compaction reads back what it has moved. Neither was measured. The cache is one of BookKeeper's private fields, and a node does not start if that is gone.

@@ -46,7 +46,7 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | A copy that repair has moved elsewhere | nowhere | It stays until its ledger is deleted, and may [yet save the object](bug-good-copy-is-never-read.md). |
 | A journal node's disk with a damaged index | nowhere | It is [set aside](bug-journal-node-with-a-damaged-index-stayed-down.md), for an operator to delete. |
 | A journal node's write-ahead log | BookKeeper | Its entries are flushed. A node whose flush fails [exits](bug-journal-node-that-could-not-flush-stayed-green.md). |
-| Its entry logs | BookKeeper's compaction | The entries of live ledgers are synced in another. A bad copy [does not take a good one's place](bug-repaired-journal-entry-went-bad-again.md). |
+| Its entry logs | BookKeeper's compaction | The entries of live ledgers are synced in another. A bad copy [does not take a good one's place](bug-repaired-journal-entry-went-bad-again.md), and a damaged log [is emptied by the index](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md). |
 | A store node's write-ahead log | `driftwood/src/node/bookie/disk.rs` | It holds no entries, and the disk is not a journal node's. |
 | Tombstones | `bookkeeper/src/zookeeper.rs`, `named/garbage.rs` | Many newer ones. A node that has missed one waits its six hours. |
 

@@ -3,7 +3,9 @@ package driftwood;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.bookkeeper.bookie.EntryLocation;
@@ -14,6 +16,9 @@ import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.StatsLogger;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /**
  * Keeps a bad copy of an entry from taking the place of the good one that repair has written.
@@ -23,20 +28,24 @@ import org.apache.bookkeeper.stats.StatsLogger;
  */
 final class CheckedStorage extends SingleDirectoryDbLedgerStorage {
     /** See {@code crates/bookkeeper/src/proto/entry.rs}. */
-    private static final int FIELDS_BYTES = 32;
-    private static final int HEADER_BYTES = FIELDS_BYTES + Integer.BYTES;
+    static final int FIELDS_BYTES = 32;
+    static final int HEADER_BYTES = FIELDS_BYTES + Integer.BYTES;
     private static final long NOT_INDEXED = 0;
 
     private final EntryLogger logs;
+    /** From ledger and entry to location, each a big-endian i64. A location's upper half is its log. */
+    private final RocksDB locations;
 
     CheckedStorage(ServerConfiguration settings, LedgerManager ledgers, LedgerDirsManager dirs,
-            LedgerDirsManager indexDirs, EntryLogger logs, StatsLogger stats, ByteBufAllocator allocator,
+            LedgerDirsManager indexDirs, CheckedLogs logs, StatsLogger stats, ByteBufAllocator allocator,
             long writeCacheBytes, long readCacheBytes, int readAheadEntries, long readAheadBytes)
             throws IOException {
         super(settings, ledgers, dirs, indexDirs, logs, stats, allocator,
                 writeCacheBytes, readCacheBytes, readAheadEntries, readAheadBytes);
         this.logs = logs;
+        logs.setIndex(this::entriesIn);
         try {
+            locations = (RocksDB) field(field(getEntryLocationIndex(), "locationsDb"), "db");
             var cache = SingleDirectoryDbLedgerStorage.class.getDeclaredField("readCache");
             cache.setAccessible(true);
             ((ReadCache) cache.get(this)).close();
@@ -98,6 +107,37 @@ final class CheckedStorage extends SingleDirectoryDbLedgerStorage {
         } finally {
             entry.release();
         }
+    }
+
+    /** BookKeeper's own iterator is not used, since it takes an error in reading for the end of the index. */
+    private List<EntryLocation> entriesIn(long log) throws IOException {
+        // A flush that has closed this log may not have indexed its entries yet.
+        flushMutex.lock();
+        flushMutex.unlock();
+        List<EntryLocation> entries = new ArrayList<>();
+        try (var options = new ReadOptions().setFillCache(false); var rows = locations.newIterator(options)) {
+            for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+                long location = ByteBuffer.wrap(rows.value()).getLong();
+                if (location >> Integer.SIZE == log) {
+                    ByteBuffer key = ByteBuffer.wrap(rows.key());
+                    long ledger = key.getLong(), entry = key.getLong();
+                    if (ledgerExists(ledger)) {
+                        entries.add(new EntryLocation(ledger, entry, location));
+                    }
+                }
+            }
+            rows.status();
+        } catch (RocksDBException error) {
+            throw new IOException(error);
+        }
+        entries.sort(Comparator.comparingLong(EntryLocation::getLocation));
+        return entries;
+    }
+
+    private static Object field(Object owner, String name) throws ReflectiveOperationException {
+        var field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     private boolean isSoundAt(EntryLocation copy) throws IOException {

@@ -30,7 +30,8 @@ public final class ExitUnlessFlushing extends DbLedgerStorage {
         if (logs instanceof DefaultEntryLogger files) {
             BoundedReads.install(files);
         }
-        return new CheckedStorage(settings, ledgers, dirs, indexDirs, logs, stats, allocator,
+        var checked = new CheckedLogs(logs, dirs.getAllLedgerDirs().get(0));
+        return new CheckedStorage(settings, ledgers, dirs, indexDirs, checked, stats, allocator,
                 writeCacheBytes, readCacheBytes, readAheadEntries, readAheadBytes);
     }
 

@@ -82,7 +82,7 @@ async fn a_compaction_loses_no_sound_entry_when_the_disk_fails_to_read_or_write(
         [
             "the moved copy is unreadable: kept, sound",
             "then nothing fails: removed, sound",
-            "the repaired copy is unreadable: kept, sound",
+            "the repaired copy is unreadable: removed, sound",
             "then nothing fails: removed, sound",
             "every write is bad: kept, sound",
             "then one write is bad: removed, sound",
@@ -92,13 +92,30 @@ async fn a_compaction_loses_no_sound_entry_when_the_disk_fails_to_read_or_write(
 }
 
 #[tokio::test]
-async fn expected_failure_a_damaged_size_in_an_entry_log_costs_no_other_entry() {
+async fn a_damaged_size_in_an_entry_log_costs_no_other_entry() {
+    let damages = [
+        "nothing",
+        "a size past the end",
+        "a size past the memory",
+        "a size that skips an entry",
+        "a negative size",
+        "zeros",
+    ];
+    let in_deleted_ledger = damages.into_iter().flat_map(|damage| {
+        ["", ", after a crash"].map(|when| format!("{damage}{when}: 2 moved: removed, sound"))
+    });
+    let others = [
+        "wrong ledgers in the list: 3 moved: removed, sound",
+        "a torn tail: 3 moved: removed, sound",
+        "a live entry's size: 0 moved: kept, sound",
+        "then it is repaired: 2 moved: removed, sound",
+        "a size, and reads fail: 0 moved: kept, sound",
+        "then nothing fails: 2 moved: removed, sound",
+        "a removal while the index points there: kept, sound",
+        "then its ledgers are deleted: 0 moved: removed, lost",
+    ];
     assert_eq!(
-        compact("size").await,
-        "an earlier entry's size is damaged: removed, lost\n",
-        "if it is fixed, make this an ordinary test"
+        Vec::from_iter(compact("damage").await.lines()),
+        Vec::from_iter(in_deleted_ledger.chain(others.map(String::from)))
     );
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = "EXPECTED FAILURE, a compaction drops the sound entries behind a damaged size\n";
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
 }

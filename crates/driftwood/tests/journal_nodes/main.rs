@@ -8,11 +8,12 @@ use std::future::poll_fn;
 use std::io::Write;
 use std::net::TcpStream;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BufMut;
-use driftwood_bookkeeper::{BookieState, Catalog, Event, LedgerId, Writer};
+use driftwood_bookkeeper::{BookieState, Catalog, Client, Event, LedgerId, Writer};
 use driftwood_journal::contract::{
     self, append, assert_holds, commit, entry, eventually, in_time, positions,
 };
@@ -194,51 +195,84 @@ async fn one_damaged_entry_log_does_not_keep_a_ledger_open_after_all_three_booki
     assert_eq!(read, Ok((0..100).map(entry).collect()));
 }
 
-#[tokio::test]
-async fn a_bad_entry_that_repair_has_replaced_comes_back_from_neither_a_cache_nor_a_compaction() {
+/// Its deletion leaves an entry log so empty that it is compacted.
+const FILLER: LedgerId = LedgerId::new(7);
+/// What precedes a payload in an entry log: the size, and then the entry's header.
+const PREFIX_BYTES: usize = 4 + 36;
+
+async fn repair_fully(client: &Client, ledgers: &[LedgerId]) {
+    eventually("three copies", || async { client.repair(ledgers).await == Ok(Default::default()) })
+        .await;
+}
+
+fn find_payload(log: &[u8], id: u64) -> Option<usize> {
+    let payload = entry(id);
+    log.windows(payload.len()).position(|it| it == payload)
+}
+
+/// Writes 100 entries and `FILLER`, and damages the 50th on A. `damage` is given its record, and
+/// the payload is changed too. Returns the entry logs that held it.
+async fn cluster_with_damaged_log(damage: fn(&mut [u8])) -> (Cluster, Vec<PathBuf>) {
     const OFTEN: &[&str] = &["--set=gcWaitTime=1000", "--set=minorCompactionInterval=1"];
     let mut cluster = Cluster::with_bookie_flags(OFTEN).await;
-    let (client, filler) = (cluster.client(&[]), LedgerId::new(7));
+    let client = cluster.client(&[]);
     confirm(&mut full_ledger(&cluster).await, 0..100).await;
-    let ids = [LEDGER, filler];
-    let repair = async || {
-        eventually("three copies", || async {
-            client.repair(&ids).await == Ok(Default::default())
-        })
-        .await;
-    };
-    repair().await;
-    // Its deletion leaves the entry log so empty that it is compacted.
-    let mut writer = client.create(filler, "filler").await.unwrap();
+    repair_fully(&client, &[LEDGER, FILLER]).await;
+    let mut writer = client.create(FILLER, "filler").await.unwrap();
     for entries in 1..=3 {
         writer.append(vec![7; 1 << 20].into());
         assert_eq!(outcome(&mut writer).await, Event::Confirmed(entries));
     }
-    repair().await;
+    repair_fully(&client, &[LEDGER, FILLER]).await;
     eventually("a flush", || async { cluster.stored_bytes(A) > 2 << 20 }).await;
     // A restart flushes everything, and begins another entry log.
     cluster.kill(&[A]);
     cluster.start(&[A]).await;
     cluster.kill(&[A]);
     cluster.drop_write_ahead_log(A);
-    let (mut damaged, victim) = (Vec::new(), entry(50));
-    let find_victim = |bytes: &[u8]| bytes.windows(victim.len()).position(|it| it == victim);
+    let mut damaged = Vec::new();
     for log in cluster.entry_logs(A) {
         let mut bytes = fs::read(&log).unwrap();
-        while let Some(at) = find_victim(&bytes) {
+        while let Some(at) = find_payload(&bytes, 50) {
             bytes[at] ^= 1;
+            damage(&mut bytes[at - PREFIX_BYTES..]);
             damaged.push(log.clone());
         }
         fs::write(log, bytes).unwrap();
     }
     assert!(!damaged.is_empty());
     cluster.start(&[A]).await;
-    repair().await;
+    (cluster, damaged)
+}
 
-    let has_it = |log| fs::read(log).is_ok_and(|it| find_victim(&it).is_some());
-    eventually("a flush", || async { cluster.entry_logs(A).into_iter().any(has_it) }).await;
-    client.delete(filler).await.unwrap();
-    eventually("a compaction", || async { damaged.iter().any(|log| !log.exists()) }).await;
+#[tokio::test]
+async fn a_bookie_keeps_the_entries_behind_a_damaged_size_through_a_compaction() {
+    let (cluster, damaged) = cluster_with_damaged_log(|record| record[3] -= 8).await;
+    cluster.client(&[]).delete(FILLER).await.unwrap();
+    eventually("a compaction", || async { damaged.iter().all(|log| !log.exists()) }).await;
+    let read = cluster.client(&[B, C]).read(LEDGER, 51..100).await;
+    assert_eq!(read, Ok((51..100).map(entry).collect()));
+}
+
+#[tokio::test]
+async fn a_bad_entry_that_repair_has_replaced_comes_back_from_neither_a_cache_nor_a_compaction() {
+    let (mut cluster, damaged) = cluster_with_damaged_log(|_| {}).await;
+    let (client, later) = (cluster.client(&[]), LedgerId::new(8));
+    repair_fully(&client, &[LEDGER, FILLER]).await;
+    let is_flushed = |id| {
+        let has_it = |log| fs::read(log).is_ok_and(|it| find_payload(&it, id).is_some());
+        cluster.entry_logs(A).into_iter().any(has_it)
+    };
+    eventually("a flush", || async { is_flushed(50) }).await;
+    // That flush has indexed the entry once the next one begins.
+    let mut writer = client.create(later, "later").await.unwrap();
+    writer.append(entry(100));
+    assert_eq!(outcome(&mut writer).await, Event::Confirmed(1));
+    repair_fully(&client, &[later]).await;
+    eventually("another flush", || async { is_flushed(100) }).await;
+
+    client.delete(FILLER).await.unwrap();
+    eventually("a compaction", || async { damaged.iter().all(|log| !log.exists()) }).await;
     let read = async |cluster: &Cluster| cluster.client(&[B, C]).read(LEDGER, 0..100).await;
     let all = Ok(Vec::from_iter((0..100).map(entry)));
     assert_eq!(read(&cluster).await, all);
@@ -250,8 +284,6 @@ async fn a_bad_entry_that_repair_has_replaced_comes_back_from_neither_a_cache_no
 
 #[tokio::test]
 async fn a_bookie_outlives_an_entry_whose_damaged_size_exceeds_its_memory_and_is_repaired() {
-    /// The size, and then the entry's header.
-    const PREFIX_BYTES: usize = 4 + 36;
     let mut cluster = Cluster::new().await;
     let client = cluster.client(&[]);
     confirm(&mut full_ledger(&cluster).await, 0..100).await;
