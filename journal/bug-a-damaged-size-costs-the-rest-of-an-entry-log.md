@@ -17,8 +17,13 @@ If one of those entries cannot be read, nothing is moved, so the attempts take n
 
 **Tests.** `a_damaged_size_in_an_entry_log_costs_no_other_entry` runs BookKeeper's compactor on each kind of damage, and `a_bookie_keeps_the_entries_behind_a_damaged_size_through_a_compaction` runs a whole node. Both fail without the fix.
 
+**What a review found.** BookKeeper frees the index at a shutdown without waiting for its collector, so at first a node that was stopped while it checked its logs could crash in RocksDB. A shutdown now waits for a pass
+over the index, and no other begins (`a_collector_that_outlives_a_shutdown_keeps_away_from_the_closed_index`). One node was then killed or stopped 87 times under writes, deletions and compaction, with torn tails added
+to its logs. After each start it alone served every entry of a live ledger that it had acknowledged.
+
 **Cost.** No format changes. Each log is read once more after it is closed, once after each start, and once before a compaction, on the collector's thread and with no throttle. From the page cache, 32 MiB
 took 35 ms with payloads of 100 bytes, and 6 ms with 4 KiB. The effect on a node under load was not measured. An unsound log takes a pass over the index for its ledgers, one for each attempt to compact it, and one to delete it.
+A pass over 2 million entries of 40,000 ledgers took about a second, and holds no lock that writes need.
 The index is reached through two of BookKeeper's private fields, and a node does not start without them.
 
 **What it does not cover.** The damaged entry itself is found only by a scrub, as any other is.

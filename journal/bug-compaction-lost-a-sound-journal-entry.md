@@ -20,4 +20,4 @@ and the compaction ends if that fails too.
 **Cost.** One more write and sync for each bad copy that a compaction finds beside a sound one. While an entry stays unreadable, every attempt copies the file's live entries again, and that space is freed only with their
 ledgers. Repair or the ledger's deletion ends that.
 
-**Later.** [A damaged size could take the rest of the file](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md). Since that fix, a log with a bad copy is compacted by the index, so in the third row it is removed and the good copy is left alone.
+**Later.** [A damaged size could take the rest of the file](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md). Since that fix, a log with a bad copy is compacted by the index, so a copy that was repaired earlier is left alone. The third row now needs a repair during the compaction, and the test has one.

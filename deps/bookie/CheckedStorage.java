@@ -35,6 +35,9 @@ final class CheckedStorage extends SingleDirectoryDbLedgerStorage {
     private final EntryLogger logs;
     /** From ledger and entry to location, each a big-endian i64. A location's upper half is its log. */
     private final RocksDB locations;
+    /** Held during a pass over {@code locations}, and guards {@code isShutDown}. */
+    private final Object passLock = new Object();
+    private boolean isShutDown;
 
     CheckedStorage(ServerConfiguration settings, LedgerManager ledgers, LedgerDirsManager dirs,
             LedgerDirsManager indexDirs, CheckedLogs logs, StatsLogger stats, ByteBufAllocator allocator,
@@ -109,11 +112,29 @@ final class CheckedStorage extends SingleDirectoryDbLedgerStorage {
         }
     }
 
-    /** BookKeeper's own iterator is not used, since it takes an error in reading for the end of the index. */
+    /** BookKeeper frees the index without waiting for its collector, which may be in a pass over it. */
+    @Override
+    public void shutdown() throws InterruptedException {
+        synchronized (passLock) {
+            isShutDown = true;
+        }
+        super.shutdown();
+    }
+
     private List<EntryLocation> entriesIn(long log) throws IOException {
         // A flush that has closed this log may not have indexed its entries yet.
         flushMutex.lock();
         flushMutex.unlock();
+        synchronized (passLock) {
+            if (isShutDown) {
+                throw new IOException("the node is stopping");
+            }
+            return searchIndex(log);
+        }
+    }
+
+    /** BookKeeper's own iterator is not used, since it takes an error in reading for the end of the index. */
+    private List<EntryLocation> searchIndex(long log) throws IOException {
         List<EntryLocation> entries = new ArrayList<>();
         try (var options = new ReadOptions().setFillCache(false); var rows = locations.newIterator(options)) {
             for (rows.seekToFirst(); rows.isValid(); rows.next()) {

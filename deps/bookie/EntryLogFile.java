@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.zip.CRC32C;
 import org.apache.bookkeeper.bookie.EntryLogMetadata;
 
@@ -35,9 +36,8 @@ final class EntryLogFile {
         byte[] buffer = new byte[BUFFER_BYTES];
         ByteBuffer fields = ByteBuffer.wrap(buffer);
         CRC32C checksum = new CRC32C();
-        try (var source = new FileInputStream(file)) {
-            long end = source.getChannel().size();
-            var in = new DataInputStream(new BufferedInputStream(source, BUFFER_BYTES));
+        long end = Files.size(file.toPath());
+        try (var in = new DataInputStream(new BufferedInputStream(new FileInputStream(file), BUFFER_BYTES))) {
             in.readNBytes(FILE_HEADER_BYTES);
             for (long at = FILE_HEADER_BYTES; at < end; ) {
                 long size = in.readInt();

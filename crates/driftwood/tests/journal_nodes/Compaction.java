@@ -45,6 +45,11 @@ public final class Compaction {
     /** How many of the next entries are written wrongly. */
     private int badWrites;
     private int writes;
+    private Step beforeNextWrite;
+
+    private interface Step {
+        void run(Compaction node) throws Exception;
+    }
 
     /** The storage has threads that would keep the process alive. */
     public static void main(String[] args) {
@@ -52,6 +57,7 @@ public final class Compaction {
             switch (args[1]) {
                 case "errors" -> playErrors(Path.of(args[0]));
                 case "damage" -> playDamagedLogs(Path.of(args[0]));
+                case "shutdown" -> playShutdown(Path.of(args[0]));
                 default -> throw new IllegalArgumentException(args[1]);
             }
         } catch (Throwable error) {
@@ -70,8 +76,21 @@ public final class Compaction {
         node = new Compaction(dir, LOG_PER_ENTRY);
         long old = node.store(damaged()), repaired = node.store(sound());
         node.unreadable = log -> log == repaired;
+        node.compact("an earlier repair's copy is unreadable", old);
+
+        node = new Compaction(dir, LOG_PER_ENTRY);
+        old = node.store(damaged());
+        node.beforeNextWrite = it -> {
+            long copy = it.store(sound());
+            it.unreadable = log -> log == copy;
+        };
         node.compact("the repaired copy is unreadable", old);
         node.compact("then nothing fails", old);
+
+        node = new Compaction(dir, LOG_PER_ENTRY);
+        old = node.store(damaged());
+        node.beforeNextWrite = it -> it.store(sound());
+        node.compact("a repair overtakes the move", old);
 
         node = new Compaction(dir, LOG_PER_ENTRY);
         long log = node.store(sound());
@@ -139,6 +158,20 @@ public final class Compaction {
         node.collect("then its ledgers are deleted");
     }
 
+    /** BookKeeper interrupts its collector, and does not wait for it. */
+    private static void playShutdown(Path dir) throws Exception {
+        Compaction node = withDamagedLog(dir, false, file -> file.writeInt(0));
+        node.close();
+        Thread.currentThread().interrupt();
+        try {
+            System.out.println(node.checked.getEntryLogMetadata(FIRST_LOG));
+        } catch (IOException error) {
+            System.out.println(error.getMessage());
+        }
+        node.checked.removeEntryLog(FIRST_LOG);
+        System.out.println(node.logs.logExists(FIRST_LOG) ? "kept" : "removed");
+    }
+
     /** The first log has one entry of each ledger, and a crash leaves it without the list of those ledgers. */
     private static Compaction withDamagedLog(Path dir, boolean hasList, Damage damage) throws Exception {
         Compaction node = new Compaction(dir, 1 << 20);
@@ -187,6 +220,11 @@ public final class Compaction {
         InvocationHandler handler = (proxy, method, args) -> {
             if (method.getName().equals("readEntry") && unreadable.test((long) args[args.length - 1] >> 32)) {
                 throw new IOException("Input/output error");
+            }
+            if (method.getName().equals("addEntry") && beforeNextWrite != null) {
+                Step step = beforeNextWrite;
+                beforeNextWrite = null;
+                step.run(this);
             }
             writes += method.getName().equals("addEntry") ? 1 : 0;
             if (method.getName().equals("addEntry") && badWrites > 0) {

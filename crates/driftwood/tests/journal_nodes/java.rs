@@ -82,8 +82,10 @@ async fn a_compaction_loses_no_sound_entry_when_the_disk_fails_to_read_or_write(
         [
             "the moved copy is unreadable: kept, sound",
             "then nothing fails: removed, sound",
-            "the repaired copy is unreadable: removed, sound",
+            "an earlier repair's copy is unreadable: removed, sound",
+            "the repaired copy is unreadable: kept, sound",
             "then nothing fails: removed, sound",
+            "a repair overtakes the move: removed, sound",
             "every write is bad: kept, sound",
             "then one write is bad: removed, sound",
             "the only copy is damaged: removed, damaged",
@@ -118,4 +120,9 @@ async fn a_damaged_size_in_an_entry_log_costs_no_other_entry() {
         Vec::from_iter(compact("damage").await.lines()),
         Vec::from_iter(in_deleted_ledger.chain(others.map(String::from)))
     );
+}
+
+#[tokio::test]
+async fn a_collector_that_outlives_a_shutdown_keeps_away_from_the_closed_index() {
+    assert_eq!(compact("shutdown").await, "the node is stopping\nkept\n");
 }
