@@ -17,7 +17,7 @@ An executor that gets none of the anchor's large packets keeps dialling, and the
 | The old owner says on its link that the program has left | Format level 1 is frozen, and 0.3.0 hangs up on a message that it does not know. It would help only after `raise-format`. |
 | Ask about all programs with peers whenever any executor has no link | Each executor's death would send all those names through every other. |
 
-An anchor that has lost the leader does not learn of new executors that cannot reach it, [and may then not ask](bug-program-moves-to-an-executor-unknown-to-its-anchor.md).
+An anchor that has lost the leader does not learn of new executors that cannot reach it, [so it asks in another way](bug-program-moves-to-an-executor-unknown-to-its-anchor.md).
 
 **Tests.** `a_program_that_has_moved_out_of_its_anchors_reach_moves_back` plays that seed, and 24 of a scenario that aims at this. Without the fix, that seed and 16 of the 24 stall; 10 do if every open link counts as working.
 `a_program_that_seems_attached_is_asked_about_only_while_half_the_executors_have_no_link`, `a_program_without_peers_is_not_asked_about_however_few_executors_have_a_link` and

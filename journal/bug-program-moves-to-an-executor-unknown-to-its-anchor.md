@@ -1,14 +1,25 @@
-# A program that has moved to an executor which its anchor has never heard of is not brought back
-
-This bug is open.
+# A program that had moved to an executor which its anchor had never heard of was not brought back
 
 **How it showed.** An independent review aimed a scenario at it. An anchor lost the controllers while there was one executor. More joined, which could not reach it, and the programs were
 migrated to one of those. In 13 seeds of 24, a user waited for over 30 s.
 
-**Cause.** An anchor [asks about programs that seem attached](bug-program-moves-out-of-its-anchors-reach.md) only while half of the executors that it knows of lack it. Only the leader can tell it of those that do not reach it.
+**Cause.** An anchor [asked about programs that seem attached](bug-program-moves-out-of-its-anchors-reach.md) only while half of the executors that it knew of lacked it. Only the leader can tell it of those that do not reach it.
 
-**Fix.** None yet. All 24 seeds pass if an anchor also asks whenever it has lost the leader, which confirms the cause. But at every change of leader, each anchor would then name all its programs
-through every executor, twice a second: up to 12 million names a time at full size, just when the leader is busiest. The old owner could say that the program has left, which takes a new message.
-Meanwhile, `driftwood migrate` to an executor that reaches the anchor should end the wait.
+**Fix.** An anchor that lost the leader 5 s ago, and has had no list of executors since, names those programs too. It does so through at most three executors at a time, and takes the next three every 3 s,
+since some may not reach the leader either. As before, the leader moves only the programs whose owner lacks the anchor.
 
-**Test.** `expected_failure_a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of`.
+| Rejected | Why |
+|---|---|
+| Ask through every executor whenever the leader is lost | At every election, each anchor would send up to 12 million names twice a second, just when the new leader is busiest. |
+| Name each program only to the executor that it seems to be on | That one may have lost the program because it is cut off from the leader. |
+| Name only programs with unacknowledged input | A user who only listens would still wait. |
+
+**Tests.** `a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of` plays the 24 seeds. `programs_that_seem_attached_are_named_only_once_the_leader_has_been_lost_for_long` and
+`an_anchor_without_a_leader_names_no_program_twice_on_one_link` hold the rule. `in_a_long_outage_of_the_controllers_few_links_at_a_time_carry_names_and_each_has_its_turn` counts the names for
+40,000 programs and 300 executors, over five minutes.
+
+**Cost.** An election of under 5 s costs nothing. After that, an anchor sends each program that has peers there to three executors twice a second: at most 120,000 names a time. Executors drop them while
+no controller leads. No format changes.
+
+**What is left.** By reading only: each turn in which none of the three reaches the leader costs 3 s. So the wait can still pass 30 s if, on top of all this, nearly all of the dozens of executors
+that do reach the anchor are cut off from the leader.

@@ -12,7 +12,7 @@ use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
 };
-use driftwood_protocol::timeouts::LAG_MAX;
+use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
 use driftwood_tls::Acceptor;
 use tokio::sync::{mpsc, watch};
@@ -30,8 +30,6 @@ use crate::{
     ingress, link,
 };
 
-/// How often to ask the controller whether programs that peers are waiting for have ended.
-const INQUIRY_PERIOD: Duration = Duration::from_millis(500);
 /// How long connections may last once the process was told to end.
 const SHUTDOWN_DEADLINE: Duration = Duration::from_secs(2);
 const SHUTDOWN_POLL: Duration = Duration::from_millis(10);
@@ -334,6 +332,7 @@ impl Anchor {
                 }
                 _ = ticks.tick() => {
                     self.inquire(Switchboard::programs_to_ask_about, &report);
+                    self.hub.switchboard().relay_attached();
                     self.hub.upstreams.close_idle();
                     let is_missed = self.hub.switchboard().misses_all_executors();
                     missed_for = if is_missed { missed_for + INQUIRY_PERIOD } else { Duration::ZERO };

@@ -101,6 +101,16 @@ pub const LINK_SILENCE_MAX: Duration = ms(3_000);
 pub const LINK_STEADY_AFTER: Duration = ms(5_000);
 /// An executor that has then had no lasting link for this long takes repeatable effects to another anchor.
 pub const AWAY_AFTER: Duration = ms(17_000);
+/// How often an anchor asks the leader about the programs that its peers wait for.
+pub const INQUIRY_PERIOD: Duration = ms(500);
+/// It also asks about all that it knows when it connects. So before one is moved to an executor that
+/// reaches it, it must have asked for this long, with no longer gap.
+pub const INQUIRIES_SPAN: Duration = ms(1_200);
+/// An anchor that has had no list of executors for this long since it lost the leader also asks about
+/// the programs that seem attached, through a few executors.
+pub const LIST_STALE_AFTER: Duration = ms(5_000);
+/// How long it keeps to those few, which may not reach the leader either.
+pub const RELAY_TURN: Duration = ms(3_000);
 /// How often an anchor sends its vitals, having no heartbeats.
 pub const ANCHOR_VITALS_EVERY: Duration = ms(100);
 /// The reports of an anchor that has been silent for longer are not relied on.
@@ -212,6 +222,22 @@ const _: () = {
         &[ANCHOR_VITALS_EVERY; 3],
         ANCHOR_SUSPECT_AFTER,
         "one late report must not make a suspect",
+    );
+    fits(&[INQUIRY_PERIOD; 2], INQUIRIES_SPAN, "one lost inquiry must not begin a new count");
+    fits(
+        &[INQUIRIES_SPAN, INQUIRY_PERIOD, INQUIRY_PERIOD],
+        RELAY_TURN,
+        "one executor's turn must be enough to begin a move",
+    );
+    fits(
+        &[LEASE_EXPIRES_AFTER, DOUBT_LASTS],
+        LIST_STALE_AFTER,
+        "an election must add no inquiries",
+    );
+    fits(
+        &[LEADER_SILENCE_MAX, LIST_STALE_AFTER, LAG_MAX, RELAY_TURN.saturating_mul(4)],
+        STALL_MAX,
+        "a program must come back in time though some turns are wasted",
     );
     fits(&[HANDOVER_MAX, KEEPALIVE], LAG_MAX, "a failed handover must move no program");
     fits(&[HANDOVER_MAX, HANDOVER_COPYING_MAX, KEEPALIVE], AWAY_AFTER, "effects must outwait it");

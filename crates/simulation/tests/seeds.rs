@@ -136,9 +136,8 @@ fn an_unheard_anchor_asks_through_its_good_link_though_its_bad_ones_look_open() 
 }
 
 #[test]
-fn expected_failure_a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of() {
-    let bug = "an anchor that has lost the leader does not count new executors that lack it";
-    expect_failure(bug, Some(Scenario::MovesToUnknownExecutor), 0..12, "stall");
+fn a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of() {
+    assert_survived(Scenario::MovesToUnknownExecutor, 0..24);
 }
 
 #[test]

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::FromAnchor;
-use driftwood_protocol::timeouts::{KEEPALIVE, LINK_STEADY_AFTER};
+use driftwood_protocol::timeouts::{
+    INQUIRY_PERIOD, KEEPALIVE, LINK_STEADY_AFTER, LIST_STALE_AFTER, RELAY_TURN,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
@@ -14,6 +16,8 @@ use super::Slot;
 /// A zombie learns of its seal within a second of running, so only recently sealed boots can still
 /// dial in.
 const SEALED_MAX: usize = 1_024;
+/// Through how many executors at a time an anchor names the programs that seem attached.
+pub const RELAYS_MAX: usize = 3;
 
 /// Numbers links in the order in which they were accepted. Never reused, so a stale id is harmless
 /// and need not be cleared.
@@ -93,6 +97,8 @@ pub struct Links {
     /// Those that it listed before and no longer does, oldest first.
     sealed: VecDeque<Boot>,
     allows_unlisted: bool,
+    /// For how long it has, as a sum of inquiry periods.
+    unlisted_for: Duration,
 }
 
 impl Links {
@@ -106,7 +112,7 @@ impl Links {
         let before = self.listed.replace(boots.iter().copied().collect()).into_iter().flatten();
         self.sealed.extend(before.filter(|boot| !self.executors.contains_key(boot)));
         self.sealed.drain(..self.sealed.len().saturating_sub(SEALED_MAX));
-        self.allows_unlisted = false;
+        (self.allows_unlisted, self.unlisted_for) = (false, Duration::ZERO);
     }
 
     /// An anchor that has lost the controller is told of no new boots, and its programs may fail
@@ -200,6 +206,24 @@ impl Links {
         if self.allows_unlisted || working.len() < self.executors.len() {
             working.into_iter().for_each(|link| self.notify(link, notice.clone()));
         }
+    }
+
+    pub fn handle_inquiry_period(&mut self) {
+        if self.allows_unlisted {
+            self.unlisted_for += INQUIRY_PERIOD;
+        }
+    }
+
+    /// The few working links whose turn it is, once the list of executors is stale. They are spread over
+    /// all, since executors that dialled together tend to be cut off from the controller together.
+    pub fn relays_in_turn(&self) -> Vec<LinkId> {
+        let Some(stale_for) = self.unlisted_for.checked_sub(LIST_STALE_AFTER) else {
+            return Vec::new();
+        };
+        let working = self.working();
+        let turns = working.len().div_ceil(RELAYS_MAX).max(1);
+        let turn = (stale_for.as_millis() / RELAY_TURN.as_millis() % turns as u128) as usize;
+        working.into_iter().skip(turn).step_by(turns).collect()
     }
 
     pub fn notify(&mut self, link: LinkId, notice: FromAnchor) {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Access, UrlId};
+use driftwood_protocol::control::{Access, LIST_ITEMS_MAX, UrlId};
 use driftwood_protocol::link::{FromAnchor, Retirement, Serials, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
 use driftwood_protocol::{Boot, Epoch, Frame, ProgramId, Serial};
@@ -195,8 +195,7 @@ impl Switchboard {
 
     /// The programs that have peers here, and no link.
     pub fn awaited_programs(&self) -> Vec<ProgramId> {
-        let is_attached = |it: &Program| it.link.is_some_and(|link| self.links.is_open(link));
-        self.programs_where(|it| !it.streams.is_empty() && !is_attached(it))
+        self.programs_where(|it| !it.streams.is_empty() && !self.seems_attached(it))
     }
 
     /// The programs that may have to be moved to an executor that reaches us.
@@ -210,6 +209,10 @@ impl Switchboard {
         } else {
             self.awaited_programs()
         }
+    }
+
+    fn seems_attached(&self, program: &Program) -> bool {
+        program.link.is_some_and(|link| self.links.is_open(link))
     }
 
     fn programs_where(&self, matches: impl Fn(&Program) -> bool) -> Vec<ProgramId> {
@@ -231,6 +234,25 @@ impl Switchboard {
     /// While the controller may not hear us, names these programs to it through the executors.
     pub fn relay_awaited(&mut self, programs: &[ProgramId]) {
         self.links.relay(&FromAnchor::Awaited(programs.to_vec()));
+    }
+
+    /// Names what [`Self::programs_to_ask_about`] leaves out, if the controller has been lost for long: most
+    /// executors may by now be ones that we have never heard of, and that lack us. Call it once in each
+    /// inquiry period.
+    ///
+    /// That is nearly every program, and while no controller leads every anchor does it, so few links carry it.
+    pub fn relay_attached(&mut self) {
+        self.links.handle_inquiry_period();
+        let relays = self.links.relays_in_turn();
+        if relays.is_empty() || self.links.are_half_missing() {
+            return;
+        }
+        let attached = self.programs_where(|it| !it.streams.is_empty() && self.seems_attached(it));
+        for programs in attached.chunks(LIST_ITEMS_MAX) {
+            for &link in &relays {
+                self.links.notify(link, FromAnchor::Awaited(programs.to_vec()));
+            }
+        }
     }
 
     pub fn misses_all_executors(&self) -> bool {

@@ -2,8 +2,10 @@ use bytes::Bytes;
 use driftwood_protocol::Offset;
 use driftwood_protocol::link::{Holdings, Seen};
 use driftwood_protocol::stream::{Ending, FRAME_BYTES, Receiver, Sender, WINDOW_BYTES_MIN};
+use driftwood_protocol::timeouts::{INQUIRIES_SPAN, INQUIRY_PERIOD, LIST_STALE_AFTER, RELAY_TURN};
 use proptest::prelude::*;
 
+use super::links::RELAYS_MAX;
 use super::*;
 use crate::budget::PROGRAM_BYTES_MAX;
 
@@ -219,6 +221,97 @@ fn a_question_is_relayed_on_the_links_that_work_while_another_does_not() {
     // Or after two brief outages, every executor would name every program to the leader.
     board.allow(&[Boot(1), Boot(2), Boot(3)]);
     assert!(!relays(&mut board, LinkId(3)));
+}
+
+/// Each executor has a link of its own number, and each program is attached and has a user.
+fn with_attached_users(executors: u64, programs: u64) -> Switchboard {
+    let mut board = Switchboard::new(REQUEST_BYTES_DEFAULT, 1 << 20);
+    board.allow(&Vec::from_iter((1..=executors).map(Boot)));
+    (1..=executors).for_each(|it| assert!(board.open_link(LinkId(it), Boot(it))));
+    for number in 0..programs {
+        let (link, program) = (LinkId(1 + number % executors), ProgramId(number));
+        let (epoch, app, holdings) = (Epoch(1), String::new(), Holdings::default());
+        let attach = ToAnchor::Attach { program, epoch, app, max_delay_ms: 15, holdings };
+        board.handle_message(link, attach);
+        board.admit(program).unwrap();
+        received(&mut board, link);
+    }
+    board
+}
+
+/// Plays one inquiry period, and returns how many names each link has carried, if any.
+fn count_relayed_names(board: &mut Switchboard, executors: u64) -> BTreeMap<LinkId, usize> {
+    for programs in board.programs_to_ask_about().chunks(LIST_ITEMS_MAX) {
+        board.relay_awaited(programs);
+    }
+    board.relay_attached();
+    let mut counts = BTreeMap::new();
+    for link in (1..=executors).map(LinkId) {
+        for message in received(board, link) {
+            let FromAnchor::Awaited(programs) = message else { panic!("{message:?}") };
+            assert!(programs.len() <= LIST_ITEMS_MAX);
+            *counts.entry(link).or_default() += programs.len();
+        }
+    }
+    counts
+}
+
+fn periods_in(time: Duration) -> u128 {
+    time.as_millis() / INQUIRY_PERIOD.as_millis()
+}
+
+#[test]
+fn programs_that_seem_attached_are_named_only_once_the_leader_has_been_lost_for_long() {
+    let mut board = with_attached_users(2, 5);
+    for _ in 0..2 {
+        for _ in 0..periods_in(2 * LIST_STALE_AFTER) {
+            assert_eq!(count_relayed_names(&mut board, 2), [].into());
+        }
+        for _ in 1..periods_in(LIST_STALE_AFTER) {
+            // A connection that breaks before it has brought a list does not begin a new count.
+            board.allow_unlisted();
+            assert_eq!(count_relayed_names(&mut board, 2), [].into());
+        }
+        assert_eq!(count_relayed_names(&mut board, 2), [(A, 5), (B, 5)].into());
+        board.allow(&[Boot(1), Boot(2)]);
+    }
+}
+
+#[test]
+fn an_anchor_without_a_leader_names_no_program_twice_on_one_link() {
+    let mut board = with_attached_users(3, 6);
+    board.allow_unlisted();
+    (0..periods_in(LIST_STALE_AFTER)).for_each(|_| board.relay_attached());
+    (1..=3).for_each(|link| _ = received(&mut board, LinkId(link)));
+    board.close_link(LinkId(3));
+    assert_eq!(count_relayed_names(&mut board, 3), [(A, 6), (B, 6)].into());
+    board.close_link(B);
+    assert_eq!(count_relayed_names(&mut board, 3), [(A, 6)].into());
+    board.close_link(A);
+    assert_eq!(count_relayed_names(&mut board, 3), [].into());
+}
+
+#[test]
+fn in_a_long_outage_of_the_controllers_few_links_at_a_time_carry_names_and_each_has_its_turn() {
+    const EXECUTORS: u64 = 300;
+    const PROGRAMS: usize = 40_000;
+    let mut board = with_attached_users(EXECUTORS, PROGRAMS as u64);
+    board.allow_unlisted();
+    let mut periods_carried = BTreeMap::<_, Vec<_>>::new();
+    for period in 1..periods_in(LIST_STALE_AFTER + RELAY_TURN * 100) {
+        let counts = count_relayed_names(&mut board, EXECUTORS);
+        assert!(counts.len() <= RELAYS_MAX, "{counts:?}");
+        for (link, names) in counts {
+            assert_eq!(names, PROGRAMS);
+            periods_carried.entry(link).or_default().push(period);
+        }
+    }
+    // Any one of them may be the only one that the leader hears.
+    assert_eq!(periods_carried.len() as u64, EXECUTORS);
+    for periods in periods_carried.values() {
+        assert!(periods.windows(2).all(|pair| pair[1] == pair[0] + 1), "{periods:?}");
+        assert!(periods.len() as u128 - 1 > periods_in(INQUIRIES_SPAN), "{periods:?}");
+    }
 }
 
 #[test]

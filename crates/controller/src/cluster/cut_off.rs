@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::control::Vitals;
-use driftwood_protocol::timeouts::{LAG_MAX, TICK};
+use driftwood_protocol::timeouts::{INQUIRIES_SPAN, LAG_MAX, TICK};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::evacuation::MOVES_PER_DESTINATION_MAX;
@@ -21,9 +21,6 @@ use crate::view::Ending;
 
 /// Executors hear of a store's outage up to this long apart.
 const OUTAGE_SKEW: Duration = Duration::from_secs(1);
-/// An anchor asks twice a second about the programs that it waits for, but about all that it knows
-/// when it connects. So it must have asked for this long, with no longer gap.
-const INQUIRIES_SPAN: Duration = Duration::from_millis(1_200);
 
 /// When an anchor first and last asked about a program whose owner does not reach it.
 pub type Inquiries = Range<Duration>;
