@@ -309,7 +309,6 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
   (180 to 232 MB, under a heap limit of 512), executors' (61 to 100 MB, ever more slowly, and mostly freed), metadata nodes' disks (1 to 11 MB, before their first purge) and ZooKeeper's node count (4,723 to 7,042, mostly tombstones, which are capped).
   After a burst, two executors kept about 72 threads in place of 32.
 - One effect in 9,843 reached the model twice, 50 ms apart, though no anchor died and its program did not move. It had the same key and body, so guarantee 7 held. It is not known which end broke the first connection.
-- A controller that refuses the embedded metadata of 0.2.0 changes no byte of it, but adds an empty file under `acknowledged/`. Version 0.2.0 then went on with every program.
 - A test's store node once found its port in use, while another user was starting clusters on the same machine. Clusters keep clear only of their own user's ports, which would explain it. Who had the port was not recorded.
 - One run in three of `crash-at-peak` at 698a91b [stalled bystanders for 5.7 s](../docs/benchmarks.md#what-the-fixes-of-030-cost). The cause is not known.
 - By reading only: an anchor that has lost the leader [may take long to find an executor that has not](bug-program-moves-to-an-executor-unknown-to-its-anchor.md), if nearly all of dozens have.

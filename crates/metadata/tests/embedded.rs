@@ -117,6 +117,27 @@ async fn the_newest_commit_is_missed_even_if_its_writer_died_before_it_could_say
     assert!(error.to_string().contains("commits/3 is missing"), "{error}");
 }
 
+/// A controller reads such a store, and refuses it.
+#[tokio::test]
+async fn a_store_as_0_2_wrote_it_is_left_as_it_was_until_somebody_commits() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", dir.path().display());
+    increment(&Files::open(dir.path()).unwrap()).await.unwrap();
+    let acknowledged = dir.path().join("acknowledged");
+    fs::remove_dir_all(&acknowledged).unwrap();
+
+    let reader = driftwood_metadata::open(&url, None).unwrap();
+    assert_eq!(read_number(&*reader, "count").await.unwrap().0, 1);
+    assert_eq!(reader.commit(vec![put("count", "0", Expect::Absent)]).await, Err(Error::Conflict));
+    assert!(!acknowledged.exists());
+
+    // From then on, that reader too stands in for a writer that has died.
+    increment(&Files::open(dir.path()).unwrap()).await.unwrap();
+    fs::remove_file(acknowledged.join("2")).unwrap();
+    assert_eq!(read_number(&*reader, "count").await.unwrap().0, 2);
+    assert!(acknowledged.join("2").exists());
+}
+
 struct Writer(Child);
 
 impl Drop for Writer {
