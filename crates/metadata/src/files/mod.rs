@@ -18,12 +18,10 @@
 //!
 //! A file that has been lost would look like the end of the sequence too. So a reader first notes how
 //! many commits there are sure to be, and reports the one that keeps it from getting that far.
-//!
-//! The first commit makes `acknowledged/`. Driftwood 0.2 had none, and reading its store changes nothing.
 
 mod numbered_dir;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -104,9 +102,7 @@ impl Metadata for Files {
 struct Replica {
     commits: NumberedDir,
     snapshots: NumberedDir,
-    /// Unless it was missing when we last looked.
-    acknowledged: Option<NumberedDir>,
-    dir: PathBuf,
+    acknowledged: NumberedDir,
     table: Table,
 }
 
@@ -116,22 +112,10 @@ impl Replica {
         fs::create_dir_all(&scratch)?;
         Ok(Self {
             commits: NumberedDir::open(dir.join("commits"), scratch.clone())?,
-            snapshots: NumberedDir::open(dir.join("snapshots"), scratch)?,
-            acknowledged: None,
-            dir: dir.to_owned(),
+            snapshots: NumberedDir::open(dir.join("snapshots"), scratch.clone())?,
+            acknowledged: NumberedDir::open(dir.join("acknowledged"), scratch)?,
             table: Table::default(),
         })
-    }
-
-    /// Opens that directory, if it exists or `may_create`.
-    fn acknowledged(&mut self, may_create: bool) -> io::Result<Option<&NumberedDir>> {
-        if self.acknowledged.is_none() {
-            let path = self.dir.join("acknowledged");
-            if may_create || path.try_exists()? {
-                self.acknowledged = Some(NumberedDir::open(path, self.dir.join("scratch"))?);
-            }
-        }
-        Ok(self.acknowledged.as_ref())
     }
 
     /// The last commit that may have been deleted.
@@ -145,8 +129,7 @@ impl Replica {
         let mut table = std::mem::take(&mut self.table);
         let known = table.commits();
         let listed = if known == 0 { self.commits.newest()? } else { None };
-        let acknowledged = self.acknowledged(false)?.map_or(Ok(None), NumberedDir::newest)?;
-        let at_least = acknowledged.max(listed).unwrap_or(0);
+        let at_least = self.acknowledged.newest()?.max(listed).unwrap_or(0);
         loop {
             let from = table.commits();
             while let Some(change) = self.commits.read(table.commits() + 1)? {
@@ -171,15 +154,14 @@ impl Replica {
 
     /// Makes commit `number` durable, and then the fact that it is, so that its loss would be noticed.
     /// Unlike a number in a file, the newest name cannot be set back by a process that was paused.
-    fn acknowledge(&mut self, number: u64) -> io::Result<()> {
+    fn acknowledge(&self, number: u64) -> io::Result<()> {
         self.commits.sync()?;
-        let Some(acknowledged) = self.acknowledged(false)? else { return Ok(()) };
-        if acknowledged.newest()? >= Some(number) {
-            return acknowledged.sync();
+        if self.acknowledged.newest()? >= Some(number) {
+            return self.acknowledged.sync();
         }
-        acknowledged.touch(number)?;
-        acknowledged.sync()?;
-        acknowledged.delete_through(number - 1)
+        self.acknowledged.touch(number)?;
+        self.acknowledged.sync()?;
+        self.acknowledged.delete_through(number - 1)
     }
 
     fn missing(&self, number: u64, newest: u64) -> io::Error {
@@ -203,8 +185,6 @@ impl Replica {
                 Ok(plan) => plan,
                 Err(conflict) => return Ok(Err(conflict)),
             };
-            // Before the commit can be read, so that its readers acknowledge it if we die.
-            self.acknowledged(true)?;
             // The change is the same whatever its number, so a lost race costs no second sync.
             let staged = match &written {
                 Some(staged) => staged,
