@@ -21,5 +21,12 @@ since some may not reach the leader either. As before, the leader moves only the
 **Cost.** An election of under 5 s costs nothing. After that, an anchor sends each program that has peers there to three executors twice a second: at most 120,000 names a time. Executors drop them while
 no controller leads. No format changes.
 
-**What is left.** By reading only: each turn in which none of the three reaches the leader costs 3 s. So the wait can still pass 30 s if, on top of all this, nearly all of the dozens of executors
-that do reach the anchor are cut off from the leader.
+## What is left
+
+Each turn in which none of the three reaches the leader costs 3 s. An independent review left 39 executors with the anchor, and cut 38 of them off from the controllers and the stores. Users waited for over 30 s.
+The journal must be out of their reach too: otherwise they learn within seconds that they were evicted, and close their links.
+
+A shorter search takes more names at a time, and those all reach the leader when only the anchor has lost it. A cure is for an executor to tell its anchors whether it has a leader, which takes a new message.
+Meanwhile, `driftwood migrate` to an executor that reaches the anchor should end the wait.
+
+**Test.** `expected_failure_an_anchor_soon_finds_the_one_executor_among_dozens_that_reaches_the_leader`.

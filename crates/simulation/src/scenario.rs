@@ -31,6 +31,8 @@ const SCRUBBED_WITHIN: Duration = Duration::from_secs(90);
 const RECLAIMED_WITHIN: Duration = Duration::from_secs(400);
 /// The one being written, a spare, and those that are too recent for the watermarks to have passed.
 const LEDGERS_PER_LOG_MAX: usize = 8;
+/// So many that an anchor takes longer than a stall may last to ask through each in turn.
+const MANY_RELAYS: u8 = 39;
 
 /// Which faults a run injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,8 @@ pub enum Scenario {
     UnheardWithBadLinks,
     /// An anchor has lost the leader, and the programs are migrated to a new executor that does not reach it.
     MovesToUnknownExecutor,
+    /// The same, where dozens of executors reach the anchor, and all but one of them reach no controller or store.
+    OneGoodRelayAmongMany,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
@@ -76,6 +80,23 @@ impl Scenario {
                 | Self::MovesOutOfReach
                 | Self::UnheardWithBadLinks
                 | Self::MovesToUnknownExecutor
+                | Self::OneGoodRelayAmongMany
+        )
+    }
+
+    /// Whether its faults always wait until the programs have started.
+    fn awaits_programs(self) -> bool {
+        matches!(
+            self,
+            Self::Sustained(_)
+                | Self::Changes
+                | Self::ChangesAmidDamage
+                | Self::RestartAtRackLoss
+                | Self::MovesOutOfReach
+                | Self::UnheardWithBadLinks
+                | Self::MovesToUnknownExecutor
+                | Self::OneGoodRelayAmongMany
+                | Self::Trial(_)
         )
     }
 
@@ -110,6 +131,7 @@ impl FromStr for Scenario {
             Self::MovesOutOfReach,
             Self::UnheardWithBadLinks,
             Self::MovesToUnknownExecutor,
+            Self::OneGoodRelayAmongMany,
             Self::TrapsAmidCorruption,
         ];
         let mut all = of_faults.chain(plain);
@@ -127,21 +149,12 @@ pub async fn play(scenario: Option<Scenario>) {
     };
     let may_block =
         !scenario.strands_users() && (scenario != Scenario::Changes || chance::one_in(3));
-    let operator = Operator::new(Cluster::start(tempo_ms, scenario == Scenario::Random), may_block);
+    let executors = (scenario == Scenario::OneGoodRelayAmongMany).then_some(2 * MANY_RELAYS + 1);
+    let cluster = Cluster::start(tempo_ms, scenario == Scenario::Random, executors);
+    let operator = Operator::new(cluster, may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
-    if matches!(
-        scenario,
-        Scenario::Sustained(_)
-            | Scenario::Changes
-            | Scenario::ChangesAmidDamage
-            | Scenario::RestartAtRackLoss
-            | Scenario::MovesOutOfReach
-            | Scenario::UnheardWithBadLinks
-            | Scenario::MovesToUnknownExecutor
-            | Scenario::Trial(_)
-    ) || !chance::one_in(10)
-    {
+    if scenario.awaits_programs() || !chance::one_in(10) {
         opening.await.expect("it does not panic");
     }
     let has_lost_disk = match scenario {
@@ -188,6 +201,10 @@ pub async fn play(scenario: Option<Scenario>) {
         }
         Scenario::MovesToUnknownExecutor => {
             move_to_unknown_executor(&operator).await;
+            false
+        }
+        Scenario::OneGoodRelayAmongMany => {
+            leave_one_good_relay(&operator).await;
             false
         }
         Scenario::TrapsAmidCorruption => {
@@ -308,6 +325,35 @@ async fn move_to_unknown_executor(operator: &Operator) {
     sleep(chance::millis(2_000..4_000)).await;
     migrate_all(operator, executors[1]).await;
     sleep(until - now()).await;
+}
+
+async fn leave_one_good_relay(operator: &Operator) {
+    await_health(operator).await;
+    let (cluster, anchor) = (&operator.cluster, Host::Anchor(0));
+    let (executors, controllers) = (cluster.all(Host::Executor), cluster.all(Host::Controller));
+    let (known, unknown) = executors.split_at(MANY_RELAYS.into());
+    let mut nemesis = Nemesis::new(cluster.clone());
+    let (down_for, settling) = (EVICT_IN_DOUBT_AFTER + LAG_MAX, 2 * LAG_MAX);
+    let back_at = now() + down_for + settling;
+    unknown.iter().for_each(|&it| nemesis.inject(Fault::Kill, it, down_for + settling));
+    sleep(down_for).await;
+    // The good one dials again, since the newest link has the last turn.
+    nemesis.block(anchor, known[0], [true, true], LINK_SILENCE_MAX + 2 * KEEPALIVE);
+    sleep(settling - 4 * KEEPALIVE).await;
+    migrate_all(operator, known[0]).await;
+    sleep((back_at - KEEPALIVE).saturating_sub(now())).await;
+    let until = now() + SUSTAINED_WITH_RANDOM_LASTS;
+    for &host in controllers.iter().chain(unknown) {
+        nemesis.block(anchor, host, [true, true], until - now());
+    }
+    sleep(chance::millis(3_000..5_000)).await;
+    // Without the journal, they cannot learn that they have been evicted, and so keep their links.
+    let lost = [controllers, cluster.all(Host::Bookie), vec![Host::Metadata, Host::Store]].concat();
+    for &executor in &known[1..] {
+        lost.iter().for_each(|&host| nemesis.block(executor, host, [true, true], until - now()));
+    }
+    migrate_all(operator, unknown[0]).await;
+    sleep(until.saturating_sub(now())).await;
 }
 
 async fn recover(operator: &Operator, has_lost_disk: bool) {

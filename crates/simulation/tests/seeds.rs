@@ -141,6 +141,12 @@ fn a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of() {
 }
 
 #[test]
+fn expected_failure_an_anchor_soon_finds_the_one_executor_among_dozens_that_reaches_the_leader() {
+    let bug = "an anchor that has lost the leader asks through only three executors at a time";
+    expect_failure(bug, Some(Scenario::OneGoodRelayAmongMany), 0..4, "stall");
+}
+
+#[test]
 fn programs_go_on_though_no_controller_reaches_their_executor_or_their_anchor() {
     assert_survived(Scenario::Sustained(Fault::CutFromControllers), 0..60);
 }

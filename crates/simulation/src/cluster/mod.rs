@@ -69,10 +69,11 @@ struct Computer {
 impl Cluster {
     /// Draws a cluster's size and settings, and starts it. Every period is far shorter than in
     /// production, so that a few seconds hold many checkpoints, sleeps and ledgers.
-    pub fn start(tempo_ms: u64, may_be_flawed: bool) -> Arc<Self> {
+    pub fn start(tempo_ms: u64, may_be_flawed: bool, executors: Option<u8>) -> Arc<Self> {
         let hosts = (0..chance::pick(&[3, 3, 4])).map(Host::Bookie);
         let hosts = hosts.chain((0..chance::pick(&[2, 2, 3])).map(Host::Controller));
-        let hosts = hosts.chain((0..chance::pick(&[2, 3, 3, 4])).map(Host::Executor));
+        let executors = executors.unwrap_or_else(|| chance::pick(&[2, 3, 3, 4]));
+        let hosts = hosts.chain((0..executors).map(Host::Executor));
         let hosts: Vec<_> =
             hosts.chain((0..chance::pick(&[1, 2, 2, 2, 3])).map(Host::Anchor)).collect();
         let (metadata_service, store_service) =
