@@ -2,11 +2,17 @@ package driftwood;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 
@@ -25,7 +31,10 @@ import org.apache.zookeeper.txn.TxnHeader;
 public class CheckedFiles extends FileTxnSnapLog {
     static final int DAMAGED = 65;
 
-    CheckedFiles(File dir) throws IOException {
+    /** Where the files were cut off, until a snapshot has been taken of what was left. */
+    private volatile Long truncatedTo;
+
+    public CheckedFiles(File dir) throws IOException {
         super(dir, dir);
     }
 
@@ -50,7 +59,86 @@ public class CheckedFiles extends FileTxnSnapLog {
             long before = replay.jumpedTo == null ? last : replay.jumpedTo;
             throw new IOException(String.format("its logs and snapshots lack writes from before zxid %#x", before));
         }
+        Long end = truncatedTo;
+        if (end != null && (awaited != null || (isWrite(end) && last < end))) {
+            throw new IOException(String.format("its logs and snapshots cannot go back to zxid %#x", end));
+        }
         return last;
+    }
+
+    /**
+     * Removes every write after {@code zxid}, newest first, so that a crash leaves no hole.
+     *
+     * <p>ZooKeeper would keep them in a snapshot, such as the one that a server takes as it tries to lead.
+     * It would also keep the first of them in a log that lacks {@code zxid} itself.
+     */
+    @Override
+    public boolean truncateLog(long zxid) {
+        truncatedTo = zxid;
+        try {
+            rollLog();
+            for (File snapshot : newestFirst("snapshot")) {
+                long asOf = Util.getZxidFromName(snapshot.getName(), "snapshot");
+                if (asOf > zxid && isWrite(asOf)) {
+                    delete(snapshot);
+                }
+            }
+            for (File log : newestFirst("log")) {
+                if (Util.getZxidFromName(log.getName(), "log") <= zxid) {
+                    boolean isCut = super.truncateLog(lastLoggedUpTo(zxid));
+                    sync(log);
+                    return isCut;
+                }
+                delete(log);
+            }
+            return true;
+        } catch (IOException error) {
+            // The tree has been emptied by now, so the server must exit, which this makes it do.
+            error.printStackTrace();
+            return false;
+        }
+    }
+
+    /**
+     * ZooKeeper writes over a snapshot in place unless it is to sync it, and the old one may be the only
+     * copy of what a leader sent. So may the one that follows a truncation.
+     */
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
+        boolean replaces = new File(getSnapDir(), Util.makeSnapshotName(tree.lastProcessedZxid)).exists();
+        File snapshot = super.save(tree, sessions, sync || replaces || truncatedTo != null);
+        truncatedTo = null;
+        return snapshot;
+    }
+
+    /** An epoch's zxid 0 is no write. It stands for the history that the epoch began with, which is committed. */
+    static boolean isWrite(long zxid) {
+        return ZxidUtils.getCounterFromZxid(zxid) != 0;
+    }
+
+    private List<File> newestFirst(String kind) {
+        return Util.sortDataDir(getSnapDir().listFiles((dir, name) -> name.startsWith(kind + ".")), kind, false);
+    }
+
+    private long lastLoggedUpTo(long zxid) throws IOException {
+        long last = zxid;
+        try (TxnIterator log = readTxnLog(zxid, false)) {
+            for (; log.getHeader() != null && log.getHeader().getZxid() <= zxid; log.next()) {
+                last = log.getHeader().getZxid();
+            }
+        }
+        return last;
+    }
+
+    private static void delete(File file) throws IOException {
+        Files.delete(file.toPath());
+        sync(file.getParentFile());
+    }
+
+    private static void sync(File file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file.toPath())) {
+            channel.force(true);
+        }
     }
 
     private final class Replay implements PlayBackListener {

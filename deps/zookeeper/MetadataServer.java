@@ -149,7 +149,7 @@ public final class MetadataServer extends QuorumPeerMain {
         public boolean truncateLog(long zxid) {
             unsynced = 0;
             try {
-                note(ZXID_AT, 0);
+                note(ZXID_AT, isWrite(zxid) ? zxid : 0);
             } catch (IOException error) {
                 throw new UncheckedIOException(error);
             }

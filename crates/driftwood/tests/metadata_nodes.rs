@@ -651,3 +651,22 @@ async fn a_write_that_was_numbered_in_one_epoch_is_not_proposed_in_the_next() {
     let output = tokio::time::timeout(TIMEOUT * 4, java.output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+fn check_files(case: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut java = driftwood::servers::java().unwrap();
+    java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"]);
+    java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/MetadataFiles.java"));
+    let output = java.arg(case).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn a_write_that_the_leader_has_a_node_drop_is_left_in_no_snapshot_or_log() {
+    check_files("truncate");
+}
+
+#[test]
+fn a_snapshot_can_be_loaded_while_it_is_being_taken_again() {
+    check_files("snapshot");
+}

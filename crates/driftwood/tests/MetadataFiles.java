@@ -1,0 +1,133 @@
+import driftwood.CheckedFiles;
+import java.io.File;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.TreeSet;
+import org.apache.jute.OutputArchive;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.txn.CreateTxn;
+import org.apache.zookeeper.txn.TxnHeader;
+
+/** Takes a server's files through the steps that ZooKeeper does. Usage: MetadataFiles truncate|snapshot EMPTY_DIR */
+public class MetadataFiles {
+    static final long FIRST = 1L << 32;
+    static final long SECOND = 2L << 32;
+
+    final File dir;
+    final CheckedFiles files;
+    final ZKDatabase database;
+
+    MetadataFiles(File dir) throws IOException {
+        this.dir = dir;
+        files = new CheckedFiles(dir);
+        database = new ZKDatabase(files);
+        database.loadDataBase();
+    }
+
+    public static void main(String[] args) throws IOException {
+        if (args[0].equals("truncate")) {
+            truncate(args[1]);
+        } else {
+            snapshotAgain(args[1]);
+        }
+        System.exit(0);
+    }
+
+    /** A follower that was sent a snapshot becomes the leader, and so takes one of the same zxid. */
+    static void snapshotAgain(String dir) throws IOException {
+        MetadataFiles wasSent = new MetadataFiles(new File(dir, "was-sent"));
+        wasSent.apply(FIRST + 1).snapshot(true);
+        DataTree tree = new DataTree() {
+            @Override
+            public void serialize(OutputArchive archive, String tag) throws IOException {
+                new MetadataFiles(wasSent.dir).assertHolds(FIRST + 1);
+                super.serialize(archive, tag);
+            }
+        };
+        tree.lastProcessedZxid = FIRST + 1;
+        wasSent.files.save(tree, wasSent.database.getSessionWithTimeOuts(), false);
+    }
+
+    static void truncate(String dir) throws IOException {
+        MetadataFiles triedToLead = new MetadataFiles(new File(dir, "tried-to-lead"));
+        triedToLead.log(FIRST + 1, FIRST + 2, FIRST + 3).snapshot(false);
+        triedToLead.assertTruncates(FIRST + 2, FIRST + 1, FIRST + 2);
+
+        MetadataFiles rolled = new MetadataFiles(new File(dir, "rolled"));
+        rolled.log(FIRST + 1).log(FIRST + 2, FIRST + 3).log(FIRST + 4).log(FIRST + 5);
+        rolled.assertTruncates(FIRST + 2, FIRST + 1, FIRST + 2);
+
+        MetadataFiles newEpoch = new MetadataFiles(new File(dir, "new-epoch"));
+        newEpoch.log(FIRST + 1, SECOND + 1).assertTruncates(SECOND, FIRST + 1);
+
+        for (long asOf : new long[] {FIRST + 1, SECOND}) {
+            MetadataFiles wasSent = new MetadataFiles(new File(dir, "was-sent-" + asOf));
+            wasSent.apply(FIRST + 1).database.setlastProcessedZxid(asOf);
+            wasSent.snapshot(true).log(SECOND + 1).assertTruncates(FIRST + 1, FIRST + 1);
+        }
+
+        MetadataFiles noLog = new MetadataFiles(new File(dir, "no-log"));
+        noLog.log(FIRST + 1).apply(FIRST + 2).apply(FIRST + 3).snapshot(true).assertRefuses(FIRST + 2);
+
+        MetadataFiles fuzzy = new MetadataFiles(new File(dir, "fuzzy"));
+        fuzzy.log(FIRST + 1, FIRST + 2).database.setlastProcessedZxid(FIRST + 1);
+        fuzzy.snapshot(false).assertRefuses(FIRST + 1);
+    }
+
+    MetadataFiles apply(long zxid) {
+        Request write = write(zxid);
+        database.processTxn(write.getHdr(), write.getTxn(), null);
+        return this;
+    }
+
+    /** Writes one log. */
+    MetadataFiles log(long... zxids) throws IOException {
+        for (long zxid : zxids) {
+            apply(zxid).database.append(write(zxid));
+        }
+        database.commit();
+        database.rollLog();
+        return this;
+    }
+
+    MetadataFiles snapshot(boolean sync) throws IOException {
+        files.save(database.getDataTree(), database.getSessionWithTimeOuts(), sync);
+        return this;
+    }
+
+    static Request write(long zxid) {
+        TxnHeader header = new TxnHeader(1, 1, zxid, 0, ZooDefs.OpCode.create);
+        CreateTxn create = new CreateTxn("/" + zxid, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, -1);
+        return new Request(1, 1, ZooDefs.OpCode.create, header, create, zxid);
+    }
+
+    void assertTruncates(long zxid, long... left) throws IOException {
+        require(database.truncateLog(zxid), "it gave up");
+        assertHolds(left);
+        new MetadataFiles(dir).assertHolds(left);
+    }
+
+    void assertHolds(long... zxids) {
+        TreeSet<String> names = new TreeSet<>(database.getNode("/").getChildren());
+        names.remove("zookeeper");
+        require(names.toString().equals(Arrays.toString(zxids)), "it holds " + names);
+    }
+
+    void assertRefuses(long zxid) {
+        try {
+            database.truncateLog(zxid);
+            require(false, "it went on with another tree than its leader's");
+        } catch (IOException refusal) {
+            require(refusal.getMessage().contains("cannot go back"), refusal.toString());
+        }
+    }
+
+    void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new AssertionError(dir.getName() + ": " + otherwise);
+        }
+    }
+}
