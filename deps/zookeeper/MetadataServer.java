@@ -16,6 +16,7 @@ import org.apache.zookeeper.server.quorum.PeerPorts;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * A ZooKeeper server that loads only {@link CheckedFiles}, and notes elsewhere what they must hold.
@@ -26,7 +27,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
  * <pre>
  *   driftwood.MetadataServer SETTINGS_FILE [NOTE_FILE]
  *
- *   the note:   a zxid that is synced: i64 | the highest epoch that may have been accepted: i64
+ *   the note:   a zxid that is synced, as is its epoch: i64 | the highest epoch that may have been accepted: i64
  * </pre>
  */
 public final class MetadataServer extends QuorumPeerMain {
@@ -53,6 +54,8 @@ public final class MetadataServer extends QuorumPeerMain {
     @Override
     protected QuorumPeer getQuorumPeer() throws SaslException {
         return new QuorumPeer() {
+            private NotedFiles files;
+
             @Override
             public void initialize() throws SaslException {
                 super.initialize();
@@ -63,7 +66,8 @@ public final class MetadataServer extends QuorumPeerMain {
             @Override
             public void setTxnFactory(FileTxnSnapLog plain) {
                 try {
-                    super.setTxnFactory(new NotedFiles(plain.getSnapDir().getParentFile()));
+                    files = new NotedFiles(plain.getSnapDir().getParentFile(), this);
+                    super.setTxnFactory(files);
                 } catch (IOException error) {
                     throw new UncheckedIOException(error);
                 }
@@ -73,6 +77,12 @@ public final class MetadataServer extends QuorumPeerMain {
             public void setAcceptedEpoch(long epoch) throws IOException {
                 note(EPOCH_AT, epoch);
                 super.setAcceptedEpoch(epoch);
+            }
+
+            @Override
+            public void setCurrentEpoch(long epoch) throws IOException {
+                super.setCurrentEpoch(epoch);
+                files.noteDeferred();
             }
 
             @Override
@@ -98,9 +108,28 @@ public final class MetadataServer extends QuorumPeerMain {
     private final class NotedFiles extends CheckedFiles {
         /** The last zxid that was appended since the last sync, or 0. */
         private volatile long unsynced;
+        /** A zxid that is synced, but whose epoch is not yet the current one, or 0. */
+        private long deferred;
 
-        NotedFiles(File dir) throws IOException {
+        private final QuorumPeer peer;
+
+        NotedFiles(File dir, QuorumPeer peer) throws IOException {
             super(dir);
+            this.peer = peer;
+        }
+
+        /** A follower that catches up stores the writes first and their epoch last, and acknowledges them after both. */
+        private synchronized void noteSynced(long zxid) throws IOException {
+            deferred = ZxidUtils.getEpochFromZxid(zxid) > peer.getCurrentEpoch() ? zxid : 0;
+            if (deferred == 0) {
+                note(ZXID_AT, zxid);
+            }
+        }
+
+        synchronized void noteDeferred() throws IOException {
+            if (deferred != 0) {
+                noteSynced(deferred);
+            }
         }
 
         /** The launcher has checked the files, but ZooKeeper loads them again after a truncation. */
@@ -131,7 +160,7 @@ public final class MetadataServer extends QuorumPeerMain {
             super.commit();
             if (zxid != 0) {
                 unsynced = 0;
-                note(ZXID_AT, zxid);
+                noteSynced(zxid);
             }
         }
 
@@ -140,7 +169,7 @@ public final class MetadataServer extends QuorumPeerMain {
             long zxid = tree.lastProcessedZxid;
             File snapshot = super.save(tree, sessions, sync);
             if (sync) {
-                note(ZXID_AT, zxid);
+                noteSynced(zxid);
             }
             return snapshot;
         }
@@ -149,7 +178,7 @@ public final class MetadataServer extends QuorumPeerMain {
         public boolean truncateLog(long zxid) {
             unsynced = 0;
             try {
-                note(ZXID_AT, isWrite(zxid) ? zxid : 0);
+                noteSynced(isWrite(zxid) ? zxid : 0);
             } catch (IOException error) {
                 throw new UncheckedIOException(error);
             }

@@ -495,6 +495,29 @@ async fn a_node_that_was_killed_before_it_renamed_its_leaders_snapshot_votes_aga
 }
 
 #[tokio::test]
+async fn a_node_that_was_killed_before_it_stored_its_leaders_epoch_serves_without_the_third() {
+    let mut ensemble = Ensemble::new().await;
+    ALL.into_iter().for_each(|node| ensemble.kill(node));
+    [1, 2].into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.write(1).await;
+    // It gets as far as this file each time that it catches up, and no further.
+    let obstacle = ensemble.path(0, "disk/version-2/currentEpoch.tmp");
+    _ = fs::remove_file(&obstacle);
+    fs::create_dir(&obstacle).unwrap();
+    ensemble.start(0, &[]);
+    eventually("it has stored the writes", async || {
+        let log = fs::read_to_string(ensemble.path(0, "log")).unwrap();
+        log.contains("currentEpoch.tmp (Is a directory)").then_some(())
+    })
+    .await;
+    [0, 1].into_iter().for_each(|node| ensemble.kill(node));
+    fs::remove_dir(obstacle).unwrap();
+
+    ensemble.start(0, &[]);
+    ensemble.write(1).await;
+}
+
+#[tokio::test]
 async fn a_node_with_a_bad_block_in_an_older_log_sets_its_disk_aside_and_is_refilled() {
     let mut ensemble = Ensemble::new().await;
     let node = ensemble.leave_keys_in_an_older_log().await;

@@ -30,6 +30,7 @@ pub(super) struct Damage(pub String);
 /// What a disk must hold if it has not been without power since ZooKeeper last ran on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Written {
+    /// Its `currentEpoch` is at least this zxid's.
     pub synced_zxid: u64,
     /// Its `acceptedEpoch` is at most this.
     pub accepted_epoch: u64,
@@ -87,7 +88,8 @@ fn check_files(disk: &Disk, written: Option<Written>) -> anyhow::Result<Sound> {
     }
     zxid = zxid.max(newest.unwrap_or(0));
 
-    let (epoch, accepted_epoch) = epochs(disk, zxid)?;
+    let Epochs { stored: stored_epoch, current: epoch, accepted: accepted_epoch } =
+        epochs(disk, zxid)?;
     // The blocks of one write may reach the disk in any order, so records beyond a gap may never
     // have been synced. But an election goes by the epoch, which must not vouch for them.
     if let Some(damage) = skipped.filter(|_| written.is_some() || epoch > zxid >> 32) {
@@ -97,6 +99,8 @@ fn check_files(disk: &Disk, written: Option<Written>) -> anyhow::Result<Sound> {
         if zxid < synced_zxid {
             let what = format!("ends at zxid {zxid:#x}, though {synced_zxid:#x} was synced");
             bail!(damage(disk.dir(), &what));
+        } else if stored_epoch < synced_zxid >> 32 {
+            bail!(damage(&disk.dir().join("currentEpoch"), "has changed"));
         } else if accepted_epoch > at_most.max(epoch) {
             bail!(damage(&disk.dir().join("acceptedEpoch"), "has changed"));
         }
@@ -106,11 +110,20 @@ fn check_files(disk: &Disk, written: Option<Written>) -> anyhow::Result<Sound> {
         let (path, aside) = (path.display(), aside.display());
         warn!("{path} is torn or damaged from byte {keep_bytes}; that part is now in {aside}");
     }
+    if epoch > stored_epoch {
+        disk.set_current_epoch(epoch)?;
+    }
     Ok(Sound { progress: Progress { epoch, zxid }, accepted_epoch })
 }
 
-/// The current epoch and the accepted one, as ZooKeeper would take them.
-fn epochs(disk: &Disk, zxid: u64) -> anyhow::Result<(u64, u64)> {
+struct Epochs {
+    /// What `currentEpoch` holds, which a crash may have left behind `current`.
+    stored: u64,
+    current: u64,
+    accepted: u64,
+}
+
+fn epochs(disk: &Disk, zxid: u64) -> anyhow::Result<Epochs> {
     let epoch = |name: &str| {
         let path = disk.dir().join(name);
         if !path.try_exists()? {
@@ -119,16 +132,20 @@ fn epochs(disk: &Disk, zxid: u64) -> anyhow::Result<(u64, u64)> {
         let number = String::from_utf8_lossy(&read(&path)?).trim_end().parse::<u64>();
         anyhow::Ok(number.map_err(|_| damage(&path, "holds no number"))?)
     };
-    let (mut current, accepted) = (epoch("currentEpoch")?, epoch("acceptedEpoch")?);
-    // Its renaming is not synced.
-    if current < zxid >> 32 && disk.dir().join("currentEpoch.tmp").try_exists()? {
-        current = epoch("currentEpoch.tmp")?;
+    let (stored, accepted) = (epoch("currentEpoch")?, epoch("acceptedEpoch")?);
+    // A follower that catches up stores the writes first and their epoch last. If it died in between,
+    // it has a leader's history up to `zxid`, like any follower of that epoch that lags.
+    let mut current = stored.max(zxid >> 32);
+    // Its renaming is not synced, and a crash may have left it empty.
+    let unrenamed = fs::metadata(disk.dir().join("currentEpoch.tmp"));
+    if stored < current && unrenamed.is_ok_and(|file| file.len() > 0) {
+        current = current.max(epoch("currentEpoch.tmp")?);
     }
-    if !(zxid >> 32..=accepted).contains(&current) {
-        let what = format!("is {current}, with {accepted} accepted and a last zxid of {zxid:#x}");
+    if current > accepted {
+        let what = format!("is {stored}, with {accepted} accepted and a last zxid of {zxid:#x}");
         bail!(damage(&disk.dir().join("currentEpoch"), &what));
     }
-    Ok((current, accepted))
+    Ok(Epochs { stored, current, accepted })
 }
 
 /// Has ZooKeeper's own code load the files. Only that finds a file, or a log's end, that is missing.
@@ -266,6 +283,21 @@ mod tests {
             assert_eq!(verdict(&disk, KILLED), Ok(SECOND + 3));
             assert!(!disk.1.dir().join(name).exists());
             assert!(disk.0.path().join("set-aside/1").join(name).exists());
+        }
+    }
+
+    #[test]
+    fn a_crash_before_the_epoch_of_a_leaders_writes_was_stored_is_no_damage() {
+        let killed = Some(Written { synced_zxid: FIRST + 3, accepted_epoch: 2 });
+        for (written, has_begun) in
+            [killed, POWER_CUT].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let disk = disk_with("currentEpoch", |epoch| *epoch = "1".into());
+            if has_begun {
+                fs::write(disk.1.dir().join("currentEpoch.tmp"), "").unwrap();
+            }
+            assert_eq!(verdict(&disk, written), Ok(SECOND + 3));
+            assert_eq!(fs::read_to_string(disk.1.dir().join("currentEpoch")).unwrap(), "2");
         }
     }
 

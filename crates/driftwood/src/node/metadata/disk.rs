@@ -70,6 +70,14 @@ impl Disk {
         Ok(aside)
     }
 
+    pub fn set_current_epoch(&self, epoch: u64) -> io::Result<()> {
+        let new = self.dir.join("currentEpoch.new");
+        fs::write(&new, epoch.to_string())?;
+        File::open(&new)?.sync_all()?;
+        fs::rename(new, self.dir.join("currentEpoch"))?;
+        File::open(&self.dir)?.sync_all()
+    }
+
     /// The files named `prefix` and a zxid, oldest first.
     pub fn files(&self, prefix: &str) -> io::Result<Vec<(u64, PathBuf)>> {
         let files = self.starting_with(prefix)?.into_iter();
