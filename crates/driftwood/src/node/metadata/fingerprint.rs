@@ -2,15 +2,16 @@
 //!
 //! Nothing on a disk can show that, because an old copy shows it too. But a disk cannot be swapped
 //! or rolled back without a reboot or a new mount, and files cannot be put back without the kernel
-//! stamping their inodes. So each start leaves a new marker among ZooKeeper's files, and notes
-//! elsewhere the boot, the mount and the marker's inode. A false mismatch is harmless: the node
+//! stamping their inodes. So a start on any other disk leaves a new marker among ZooKeeper's files,
+//! and notes elsewhere the boot, the mount and the marker's inode. A false mismatch is safe: the node
 //! merely waits for its peers.
 //!
 //! Beside that file, the running server notes what it has synced (`deps/zookeeper/MetadataServer.java`).
 
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
@@ -36,10 +37,14 @@ impl DiskFingerprint {
     }
 
     pub fn record(&self, disk: &Disk, sound: Sound) -> io::Result<()> {
+        let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
+        if self.recognise(disk).is_some() {
+            // One write in place, so that the disk is recognised wherever this process is killed.
+            return File::options().write(true).open(self.note())?.write_all(note.as_flattened());
+        }
         fs::create_dir_all(disk.dir())?;
         fs::write(marker(disk), rand::random::<u64>().to_string())?;
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
         fs::write(self.note(), note.as_flattened())?;
         fs::write(&self.path, describe(disk)?)
     }
@@ -115,6 +120,18 @@ mod tests {
         assert!(!matches_after("rm -r disk"));
         assert!(!matches_after("cp -a disk copy; echo b >>$log; rm -r disk; mv copy disk"));
         assert!(!matches_after("echo b >>$log; echo a >$log; touch -d '1 minute ago' $log"));
+    }
+
+    #[test]
+    fn a_restart_does_not_pass_through_a_state_that_does_not_match() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(dir.path());
+        let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
+        fingerprint.record(&disk, Sound::default()).unwrap();
+        let before = describe(&disk).unwrap();
+        fingerprint.record(&disk, Sound { accepted_epoch: 7, ..Sound::default() }).unwrap();
+        assert_eq!(describe(&disk).unwrap(), before);
+        assert_eq!(fingerprint.recognise(&disk).unwrap().accepted_epoch, 7);
     }
 
     #[test]
