@@ -7,8 +7,9 @@ The other two went on without the write. Once it was back, a client saw the key 
 It tells a node so only until its own first write, and sends a whole tree after that. The same code keeps one write too many if the log lacks the zxid to cut at, and removes later logs oldest first, so that a kill leaves a hole.
 
 **Fix.** `CheckedFiles.truncateLog` removes the later snapshots too, goes from the newest file to the oldest, cuts after the last write that is to stay, and syncs each step and the snapshot that follows.
-If what is left is not the tree of that zxid, the node exits, and is refilled like any damaged one.
+A snapshot that began before that zxid can hold later writes too, since a node that loses its leader applies the rest of its log. So it waits for one that is being written, and removes the newest if that saw such a write.
+If what is left ends before that zxid, the node exits, and is refilled like any damaged one.
 
 **Test.** `a_write_that_the_leader_has_a_node_drop_is_left_in_no_snapshot_or_log`.
 
-**Cost.** A few syncs when a node drops writes. A node that holds such a write already keeps it until it is next sent a whole tree.
+**Cost.** A few syncs, and one more reading of a snapshot, when a node drops writes. A node that holds such a write already keeps it until it is next sent a whole tree.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
 import org.apache.zookeeper.server.persistence.Util;
@@ -33,6 +34,8 @@ public class CheckedFiles extends FileTxnSnapLog {
 
     /** Where the files were cut off, until a snapshot has been taken of what was left. */
     private volatile Long truncatedTo;
+    /** Held while a snapshot is written, which goes on in the background even after the leader has gone. */
+    private final Object snapshots = new Object();
 
     public CheckedFiles(File dir) throws IOException {
         super(dir, dir);
@@ -74,15 +77,12 @@ public class CheckedFiles extends FileTxnSnapLog {
      */
     @Override
     public boolean truncateLog(long zxid) {
-        truncatedTo = zxid;
         try {
-            rollLog();
-            for (File snapshot : newestFirst("snapshot")) {
-                long asOf = Util.getZxidFromName(snapshot.getName(), "snapshot");
-                if (asOf > zxid && isWrite(asOf)) {
-                    delete(snapshot);
-                }
+            synchronized (snapshots) {
+                truncatedTo = zxid;
+                deleteSnapshotsAfter(zxid);
             }
+            rollLog();
             for (File log : newestFirst("log")) {
                 if (Util.getZxidFromName(log.getName(), "log") <= zxid) {
                     boolean isCut = super.truncateLog(lastLoggedUpTo(zxid));
@@ -105,15 +105,40 @@ public class CheckedFiles extends FileTxnSnapLog {
      */
     @Override
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
-        boolean replaces = new File(getSnapDir(), Util.makeSnapshotName(tree.lastProcessedZxid)).exists();
-        File snapshot = super.save(tree, sessions, sync || replaces || truncatedTo != null);
-        truncatedTo = null;
-        return snapshot;
+        synchronized (snapshots) {
+            boolean replaces = snapshot(tree.lastProcessedZxid).exists();
+            File snapshot = super.save(tree, sessions, sync || replaces || truncatedTo != null);
+            truncatedTo = null;
+            return snapshot;
+        }
     }
 
     /** An epoch's zxid 0 is no write. It stands for the history that the epoch began with, which is committed. */
     static boolean isWrite(long zxid) {
         return ZxidUtils.getCounterFromZxid(zxid) != 0;
+    }
+
+    private void deleteSnapshotsAfter(long zxid) throws IOException {
+        for (File snapshot : newestFirst("snapshot")) {
+            long asOf = Util.getZxidFromName(snapshot.getName(), "snapshot");
+            if (asOf > zxid && isWrite(asOf)) {
+                delete(snapshot);
+            }
+        }
+        // The name says only where a snapshot began. A server that loses its leader applies the rest of its log.
+        while (true) {
+            DataTree tree = new DataTree();
+            long asOf = new FileSnap(getSnapDir()).deserialize(tree, new ConcurrentHashMap<>());
+            DataTree.ZxidDigest lastSeen = tree.getDigestFromLoadedSnapshot();
+            if (lastSeen == null || lastSeen.getZxid() <= zxid) {
+                return;
+            }
+            delete(snapshot(asOf));
+        }
+    }
+
+    private File snapshot(long zxid) {
+        return new File(getSnapDir(), Util.makeSnapshotName(zxid));
     }
 
     private List<File> newestFirst(String kind) {

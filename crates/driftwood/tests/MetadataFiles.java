@@ -3,6 +3,8 @@ import java.io.File;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
@@ -27,9 +29,10 @@ public class MetadataFiles {
         database.loadDataBase();
     }
 
-    public static void main(String[] args) throws IOException {
+    public static void main(String[] args) throws Exception {
         if (args[0].equals("truncate")) {
             truncate(args[1]);
+            truncateDuringSnapshot(args[1]);
         } else {
             snapshotAgain(args[1]);
         }
@@ -74,7 +77,37 @@ public class MetadataFiles {
 
         MetadataFiles fuzzy = new MetadataFiles(new File(dir, "fuzzy"));
         fuzzy.log(FIRST + 1, FIRST + 2).database.setlastProcessedZxid(FIRST + 1);
-        fuzzy.snapshot(false).assertRefuses(FIRST + 1);
+        fuzzy.snapshot(false).assertTruncates(FIRST + 1, FIRST + 1);
+    }
+
+    /** A server loses its leader and applies the rest of its log, all while it takes a snapshot. */
+    static void truncateDuringSnapshot(String dir) throws Exception {
+        MetadataFiles busy = new MetadataFiles(new File(dir, "busy"));
+        busy.log(FIRST + 1);
+        FutureTask<Void> truncation = new FutureTask<>(() -> {
+            busy.assertTruncates(FIRST + 1, FIRST + 1);
+            return null;
+        });
+        Thread truncating = new Thread(truncation);
+        busy.database.append(write(FIRST + 2));
+        busy.database.commit();
+        // A snapshot begins by copying the sessions.
+        ConcurrentHashMap<Long, Integer> sessions = new ConcurrentHashMap<>() {
+            @Override
+            public int size() {
+                if (truncating.getState() == Thread.State.NEW) {
+                    busy.apply(FIRST + 2);
+                    truncating.start();
+                    while (truncating.isAlive() && truncating.getState() != Thread.State.BLOCKED) {
+                        Thread.yield();
+                    }
+                }
+                return 0;
+            }
+        };
+        busy.files.save(busy.database.getDataTree(), sessions, false);
+        busy.require(truncating.getState() != Thread.State.NEW, "it did not read the sessions");
+        truncation.get();
     }
 
     MetadataFiles apply(long zxid) {
