@@ -4,8 +4,10 @@
 
 **Cause.** Every start wrote a new marker, and then a new `--disk-fingerprint` to match it.
 
-**Fix.** A start on a disk that is recognised keeps both, and changes the note beside them with one write.
+**Fix.** A start on a disk that is recognised first cuts the fingerprint down to the boot, the mount and the marker's inode. It then writes the marker, and completes the fingerprint. The fingerprint and its note are replaced by renaming.
 
-**Test.** `a_restart_does_not_pass_through_a_state_that_does_not_match`.
+A first fix kept the old marker. But then a copy from before a restart was recognised, if only the files that differed were put back and nothing had been written since. The node voted with epochs that it had gone past.
 
-**Cost.** A tool that restores only the files that differ now leaves the marker alone even if its copy is from before a restart. That is noticed as within one run: by the logs' times, and by the zxid in the note.
+**Tests.** `a_restart_does_not_pass_through_a_state_that_does_not_match` and `a_copy_from_before_a_restart_does_not_match_if_only_what_differs_is_put_back`.
+
+**Cost.** If a node is killed within those few writes, and a copy is put back in place before its next start, only the logs' times and the zxid in the note can show it.

@@ -2,16 +2,15 @@
 //!
 //! Nothing on a disk can show that, because an old copy shows it too. But a disk cannot be swapped
 //! or rolled back without a reboot or a new mount, and files cannot be put back without the kernel
-//! stamping their inodes. So a start on any other disk leaves a new marker among ZooKeeper's files,
-//! and notes elsewhere the boot, the mount and the marker's inode. A false mismatch is safe: the node
+//! stamping their inodes. So each start leaves a new marker among ZooKeeper's files, and notes
+//! elsewhere the boot, the mount and the marker's inode. A false mismatch is safe: the node
 //! merely waits for its peers.
 //!
 //! Beside that file, the running server notes what it has synced (`deps/zookeeper/MetadataServer.java`).
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
@@ -37,21 +36,39 @@ impl DiskFingerprint {
     }
 
     pub fn record(&self, disk: &Disk, sound: Sound) -> io::Result<()> {
-        let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
-        if self.recognise(disk).is_some() {
-            // One write in place, so that the disk is recognised wherever this process is killed.
-            return File::options().write(true).open(self.note())?.write_all(note.as_flattened());
-        }
+        self.record_with(disk, sound, |path, bytes| fs::write(path, bytes))
+    }
+
+    /// A disk that is recognised stays so, whichever `write` this process is killed in.
+    fn record_with(
+        &self,
+        disk: &Disk,
+        sound: Sound,
+        mut write: impl FnMut(&Path, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         fs::create_dir_all(disk.dir())?;
-        fs::write(marker(disk), rand::random::<u64>().to_string())?;
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::write(self.note(), note.as_flattened())?;
-        fs::write(&self.path, describe(disk)?)
+        let new = self.path.with_added_extension("new");
+        if self.recognise(disk).is_some() {
+            // Until the marker has changed, it is known by its inode alone.
+            write(&new, describe(disk)?.inode.as_bytes())?;
+            fs::rename(&new, &self.path)?;
+        } else if self.path.try_exists()? {
+            // An earlier start may have left it so, and it must not come to match a new marker.
+            write(&self.path, b"")?;
+        }
+        write(&marker(disk), rand::random::<u64>().to_string().as_bytes())?;
+        let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
+        write(&new, note.as_flattened())?;
+        fs::rename(&new, self.note())?;
+        write(&new, describe(disk)?.whole.as_bytes())?;
+        fs::rename(&new, &self.path)
     }
 
     /// What the disk must hold, if it is the one that was recorded.
     pub fn recognise(&self, disk: &Disk) -> Option<Written> {
-        let is_same = fs::read_to_string(&self.path).ok()? == describe(disk).ok()?;
+        let Description { inode, whole } = describe(disk).ok()?;
+        let is_same = [inode, whole].contains(&fs::read_to_string(&self.path).ok()?);
         let note = fs::read(self.note()).ok()?;
         let (&[zxid, epoch], []) = note.as_chunks() else { return None };
         let [synced_zxid, accepted_epoch] = [zxid, epoch].map(u64::from_be_bytes);
@@ -64,18 +81,25 @@ fn marker(disk: &Disk) -> PathBuf {
     disk.dir().join("started")
 }
 
-fn describe(disk: &Disk) -> io::Result<String> {
+struct Description {
+    /// Which file the marker is.
+    inode: String,
+    /// That, and which start wrote it.
+    whole: String,
+}
+
+fn describe(disk: &Disk) -> io::Result<Description> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let wanted = StatxFlags::BASIC_STATS | UNIQUE_MOUNT_ID;
-    let inode = statx(CWD, marker(disk), AtFlags::empty(), wanted)?;
-    Ok(format!(
-        "boot {boot}mount {}\ninode {}\nchanged {}.{:09}\nstart {}\n",
-        inode.stx_mnt_id,
-        inode.stx_ino,
-        inode.stx_ctime.tv_sec,
-        inode.stx_ctime.tv_nsec,
+    let file = statx(CWD, marker(disk), AtFlags::empty(), wanted)?;
+    let inode = format!("boot {boot}mount {}\ninode {}\n", file.stx_mnt_id, file.stx_ino);
+    let whole = format!(
+        "{inode}changed {}.{:09}\nstart {}\n",
+        file.stx_ctime.tv_sec,
+        file.stx_ctime.tv_nsec,
         fs::read_to_string(marker(disk))?,
-    ))
+    );
+    Ok(Description { inode, whole })
 }
 
 /// A tool that restores only the files that differ leaves the marker alone. It is detected by a log
@@ -128,10 +152,30 @@ mod tests {
         let disk = Disk::new(dir.path());
         let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
         fingerprint.record(&disk, Sound::default()).unwrap();
-        let before = describe(&disk).unwrap();
-        fingerprint.record(&disk, Sound { accepted_epoch: 7, ..Sound::default() }).unwrap();
-        assert_eq!(describe(&disk).unwrap(), before);
+        let write = |path: &Path, bytes: &[u8]| {
+            for so_far in [b"", bytes] {
+                fs::write(path, so_far)?;
+                assert!(fingerprint.recognise(&disk).is_some(), "{}", path.display());
+            }
+            Ok(())
+        };
+        let sound = Sound { accepted_epoch: 7, ..Sound::default() };
+        fingerprint.record_with(&disk, sound, write).unwrap();
         assert_eq!(fingerprint.recognise(&disk).unwrap().accepted_epoch, 7);
+    }
+
+    #[test]
+    fn a_copy_from_before_a_restart_does_not_match_if_only_what_differs_is_put_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(dir.path());
+        let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
+        fingerprint.record(&disk, Sound::default()).unwrap();
+        let copy = fs::read(marker(&disk)).unwrap();
+        fingerprint.record(&disk, Sound::default()).unwrap();
+        if fs::read(marker(&disk)).unwrap() != copy {
+            fs::write(marker(&disk), copy).unwrap();
+        }
+        assert_eq!(fingerprint.recognise(&disk), None);
     }
 
     #[test]
