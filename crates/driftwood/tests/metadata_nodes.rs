@@ -495,6 +495,29 @@ async fn a_node_that_was_killed_before_it_renamed_its_leaders_snapshot_votes_aga
 }
 
 #[tokio::test]
+async fn a_node_that_was_killed_before_it_stored_its_leaders_epoch_serves_without_the_third() {
+    let mut ensemble = Ensemble::new().await;
+    ALL.into_iter().for_each(|node| ensemble.kill(node));
+    [1, 2].into_iter().for_each(|node| ensemble.start(node, &[]));
+    ensemble.write(1).await;
+    // It gets as far as this file each time that it catches up, and no further.
+    let obstacle = ensemble.path(0, "disk/version-2/currentEpoch.tmp");
+    _ = fs::remove_file(&obstacle);
+    fs::create_dir(&obstacle).unwrap();
+    ensemble.start(0, &[]);
+    eventually("it has stored the writes", async || {
+        let log = fs::read_to_string(ensemble.path(0, "log")).unwrap();
+        log.contains("currentEpoch.tmp (Is a directory)").then_some(())
+    })
+    .await;
+    [0, 1].into_iter().for_each(|node| ensemble.kill(node));
+    fs::remove_dir(obstacle).unwrap();
+
+    ensemble.start(0, &[]);
+    ensemble.write(1).await;
+}
+
+#[tokio::test]
 async fn a_node_with_a_bad_block_in_an_older_log_sets_its_disk_aside_and_is_refilled() {
     let mut ensemble = Ensemble::new().await;
     let node = ensemble.leave_keys_in_an_older_log().await;
@@ -650,4 +673,23 @@ async fn a_write_that_was_numbered_in_one_epoch_is_not_proposed_in_the_next() {
     java.arg(dir.path()).arg(network.to_string()).kill_on_drop(true);
     let output = tokio::time::timeout(TIMEOUT * 4, java.output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn check_files(case: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut java = driftwood::servers::java().unwrap();
+    java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"]);
+    java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/MetadataFiles.java"));
+    let output = java.arg(case).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn a_write_that_the_leader_has_a_node_drop_is_left_in_no_snapshot_or_log() {
+    check_files("truncate");
+}
+
+#[test]
+fn a_snapshot_can_be_loaded_while_it_is_being_taken_again() {
+    check_files("snapshot");
 }
