@@ -8,7 +8,7 @@ It tells a node so only until its own first write, and sends a whole tree after 
 
 **Fix.** `CheckedFiles.truncateLog` removes the later snapshots too, goes from the newest file to the oldest, cuts after the last write that is to stay, and syncs each step and the snapshot that follows.
 A snapshot that began before that zxid can hold later writes too, since a node that loses its leader applies the rest of its log. So it waits for one that is being written, and removes the newest if that saw such a write.
-If what is left ends before that zxid, the node exits, and is refilled like any damaged one.
+One that begins too late, of the tree from before the cut, is not written. If what is left ends before that zxid, the node exits, and is refilled like any damaged one.
 
 **Test.** `a_write_that_the_leader_has_a_node_drop_is_left_in_no_snapshot_or_log`.
 

@@ -4,10 +4,11 @@
 
 **Cause.** Every start wrote a new marker, and then a new `--disk-fingerprint` to match it.
 
-**Fix.** A start on a disk that is recognised first cuts the fingerprint down to the boot, the mount and the marker's inode. It then writes the marker, and completes the fingerprint. The fingerprint and its note are replaced by renaming.
+**Fix.** There are two markers. A start on a disk that is recognised writes the one that the fingerprint does not describe, and then replaces the note and the fingerprint by renaming.
 
 A first fix kept the old marker. But then a copy from before a restart was recognised, if only the files that differed were put back and nothing had been written since. The node voted with epochs that it had gone past.
+A second knew the marker by its inode alone while it was being written, which left the same hole after a kill at that moment.
 
 **Tests.** `a_restart_does_not_pass_through_a_state_that_does_not_match` and `a_copy_from_before_a_restart_does_not_match_if_only_what_differs_is_put_back`.
 
-**Cost.** If a node is killed within those few writes, and a copy is put back in place before its next start, only the logs' times and the zxid in the note can show it.
+**Cost.** One more small file on the disk.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
@@ -37,8 +38,15 @@ public class CheckedFiles extends FileTxnSnapLog {
     /** Held while a snapshot is written, which goes on in the background even after the leader has gone. */
     private final Object snapshots = new Object();
 
+    private volatile ZKDatabase database;
+
     public CheckedFiles(File dir) throws IOException {
         super(dir, dir);
+    }
+
+    /** From now on, a tree that {@code database} has discarded is not saved, since it may hold dropped writes. */
+    public void saveOnly(ZKDatabase database) {
+        this.database = database;
     }
 
     public static void main(String[] args) throws IOException {
@@ -106,6 +114,9 @@ public class CheckedFiles extends FileTxnSnapLog {
     @Override
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
         synchronized (snapshots) {
+            if (database != null && database.getDataTree() != tree) {
+                return null;
+            }
             boolean replaces = snapshot(tree.lastProcessedZxid).exists();
             File snapshot = super.save(tree, sessions, sync || replaces || truncatedTo != null);
             truncatedTo = null;

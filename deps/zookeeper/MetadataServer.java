@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.PeerPorts;
@@ -71,6 +72,12 @@ public final class MetadataServer extends QuorumPeerMain {
                 } catch (IOException error) {
                     throw new UncheckedIOException(error);
                 }
+            }
+
+            @Override
+            public void setZKDatabase(ZKDatabase database) {
+                super.setZKDatabase(database);
+                files.saveOnly(database);
             }
 
             @Override
@@ -168,7 +175,7 @@ public final class MetadataServer extends QuorumPeerMain {
         public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
             long zxid = tree.lastProcessedZxid;
             File snapshot = super.save(tree, sessions, sync);
-            if (sync) {
+            if (sync && snapshot != null) {
                 noteSynced(zxid);
             }
             return snapshot;

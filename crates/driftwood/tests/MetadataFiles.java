@@ -78,6 +78,14 @@ public class MetadataFiles {
         MetadataFiles fuzzy = new MetadataFiles(new File(dir, "fuzzy"));
         fuzzy.log(FIRST + 1, FIRST + 2).database.setlastProcessedZxid(FIRST + 1);
         fuzzy.snapshot(false).assertTruncates(FIRST + 1, FIRST + 1);
+
+        // The thread that takes a snapshot has fetched the tree, and then stalls for a whole election.
+        MetadataFiles late = new MetadataFiles(new File(dir, "late"));
+        late.files.saveOnly(late.database);
+        DataTree fetched = late.log(FIRST + 1, FIRST + 2).database.getDataTree();
+        late.assertTruncates(FIRST + 1, FIRST + 1);
+        late.files.save(fetched, late.database.getSessionWithTimeOuts(), false);
+        new MetadataFiles(late.dir).assertHolds(FIRST + 1);
     }
 
     /** A server loses its leader and applies the rest of its log, all while it takes a snapshot. */

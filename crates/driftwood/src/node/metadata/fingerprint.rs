@@ -48,65 +48,59 @@ impl DiskFingerprint {
     ) -> io::Result<()> {
         fs::create_dir_all(disk.dir())?;
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let new = self.path.with_added_extension("new");
+        let mut new_markers = markers(disk).to_vec();
         if self.recognise(disk).is_some() {
-            // Until the marker has changed, it is known by its inode alone.
-            write(&new, describe(disk)?.inode.as_bytes())?;
-            fs::rename(&new, &self.path)?;
-        } else if self.path.try_exists()? {
-            // An earlier start may have left it so, and it must not come to match a new marker.
-            write(&self.path, b"")?;
+            new_markers.retain(|marker| !self.describes(marker));
         }
-        write(&marker(disk), rand::random::<u64>().to_string().as_bytes())?;
+        for marker in &new_markers {
+            write(marker, rand::random::<u64>().to_string().as_bytes())?;
+        }
         let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
+        let new = self.path.with_added_extension("new");
         write(&new, note.as_flattened())?;
         fs::rename(&new, self.note())?;
-        write(&new, describe(disk)?.whole.as_bytes())?;
+        write(&new, describe(&new_markers[0])?.as_bytes())?;
         fs::rename(&new, &self.path)
     }
 
     /// What the disk must hold, if it is the one that was recorded.
     pub fn recognise(&self, disk: &Disk) -> Option<Written> {
-        let Description { inode, whole } = describe(disk).ok()?;
-        let is_same = [inode, whole].contains(&fs::read_to_string(&self.path).ok()?);
+        let marker = markers(disk).into_iter().find(|marker| self.describes(marker))?;
         let note = fs::read(self.note()).ok()?;
         let (&[zxid, epoch], []) = note.as_chunks() else { return None };
         let [synced_zxid, accepted_epoch] = [zxid, epoch].map(u64::from_be_bytes);
-        (is_same && logs_are_untouched(disk).ok()?)
-            .then_some(Written { synced_zxid, accepted_epoch })
+        logs_are_untouched(disk, &marker).ok()?.then_some(Written { synced_zxid, accepted_epoch })
+    }
+
+    fn describes(&self, marker: &Path) -> bool {
+        describe(marker).is_ok_and(|now| fs::read_to_string(&self.path).is_ok_and(|it| it == now))
     }
 }
 
-fn marker(disk: &Disk) -> PathBuf {
-    disk.dir().join("started")
+/// Starts take turns at them, so that the last one's still matches while the next is being recorded.
+fn markers(disk: &Disk) -> [PathBuf; 2] {
+    ["started", "restarted"].map(|name| disk.dir().join(name))
 }
 
-struct Description {
-    /// Which file the marker is.
-    inode: String,
-    /// That, and which start wrote it.
-    whole: String,
-}
-
-fn describe(disk: &Disk) -> io::Result<Description> {
+fn describe(marker: &Path) -> io::Result<String> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let wanted = StatxFlags::BASIC_STATS | UNIQUE_MOUNT_ID;
-    let file = statx(CWD, marker(disk), AtFlags::empty(), wanted)?;
-    let inode = format!("boot {boot}mount {}\ninode {}\n", file.stx_mnt_id, file.stx_ino);
-    let whole = format!(
-        "{inode}changed {}.{:09}\nstart {}\n",
-        file.stx_ctime.tv_sec,
-        file.stx_ctime.tv_nsec,
-        fs::read_to_string(marker(disk))?,
-    );
-    Ok(Description { inode, whole })
+    let inode = statx(CWD, marker, AtFlags::empty(), wanted)?;
+    Ok(format!(
+        "boot {boot}mount {}\ninode {}\nchanged {}.{:09}\nstart {}\n",
+        inode.stx_mnt_id,
+        inode.stx_ino,
+        inode.stx_ctime.tv_sec,
+        inode.stx_ctime.tv_nsec,
+        fs::read_to_string(marker)?,
+    ))
 }
 
 /// A tool that restores only the files that differ leaves the marker alone. It is detected by a log
 /// whose mtime differs from its ctime, which no append causes.
-fn logs_are_untouched(disk: &Disk) -> io::Result<bool> {
+fn logs_are_untouched(disk: &Disk, marker: &Path) -> io::Result<bool> {
     let changed = |file: &fs::Metadata| (file.ctime(), file.ctime_nsec());
-    let started = changed(&fs::metadata(marker(disk))?);
+    let started = changed(&fs::metadata(marker)?);
     for (_, log) in disk.files("log.")? {
         let log = fs::metadata(log)?;
         if changed(&log) >= started && changed(&log) != (log.mtime(), log.mtime_nsec()) {
@@ -166,16 +160,26 @@ mod tests {
 
     #[test]
     fn a_copy_from_before_a_restart_does_not_match_if_only_what_differs_is_put_back() {
-        let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::new(dir.path());
-        let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
-        fingerprint.record(&disk, Sound::default()).unwrap();
-        let copy = fs::read(marker(&disk)).unwrap();
-        fingerprint.record(&disk, Sound::default()).unwrap();
-        if fs::read(marker(&disk)).unwrap() != copy {
-            fs::write(marker(&disk), copy).unwrap();
+        // A further start is killed in one of its three writes, or in none.
+        for (restarts, writes) in (1..4).flat_map(|it| (0..4).map(move |writes| (it, writes))) {
+            let dir = tempfile::tempdir().unwrap();
+            let disk = Disk::new(dir.path());
+            let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
+            fingerprint.record(&disk, Sound::default()).unwrap();
+            let files = fs::read_dir(disk.dir()).unwrap().map(|file| file.unwrap().path());
+            let copy: Vec<_> = files.map(|file| (fs::read(&file).unwrap(), file)).collect();
+            (0..restarts).for_each(|_| fingerprint.record(&disk, Sound::default()).unwrap());
+            let mut left = 0..writes;
+            _ = fingerprint.record_with(&disk, Sound::default(), |path, bytes| {
+                left.next().map_or(Err(io::Error::other("killed")), |_| fs::write(path, bytes))
+            });
+            for (bytes, file) in copy {
+                if fs::read(&file).unwrap() != bytes {
+                    fs::write(file, bytes).unwrap();
+                }
+            }
+            assert_eq!(fingerprint.recognise(&disk), None, "{restarts} restarts, {writes} writes");
         }
-        assert_eq!(fingerprint.recognise(&disk), None);
     }
 
     #[test]
