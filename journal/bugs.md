@@ -311,6 +311,8 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 - One effect in 9,843 reached the model twice, 50 ms apart, though no anchor died and its program did not move. It had the same key and body, so guarantee 7 held. It is not known which end broke the first connection.
 - A test's store node once found its port in use, while another user was starting clusters on the same machine. Clusters keep clear only of their own user's ports, which would explain it. Who had the port was not recorded.
 - One run in three of `crash-at-peak` at 698a91b [stalled bystanders for 5.7 s](../docs/benchmarks.md#what-the-fixes-of-030-cost). The cause is not known.
+- In one run of `after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for`, at a load average of over 200, a journal node logged "starting BookKeeper" and nothing more, and never opened its port.
+  Whether its process had hung or been killed was not recorded, and other clusters were being killed on that machine. About 500 further starts of journal and store nodes, and 1,300 checks of an index, did not show it again.
 - By reading only: an executor that has given up on a missing checkpoint might ask for an unavailable fallback for ever.
 
 ## A reset that the lab made itself
