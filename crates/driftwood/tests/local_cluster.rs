@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use driftwood::cluster_file::{ClusterFile, Node, Role};
@@ -83,6 +84,14 @@ fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
 }
 
+fn until(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
 fn ports(nodes: Vec<Node>) -> Vec<u16> {
     nodes.into_iter().flat_map(|node| node.ports).collect()
 }
@@ -149,6 +158,37 @@ fn a_cluster_in_the_foreground_ends_with_ctrl_c() {
     signal(up.id(), Signal::INT);
     assert!(up.wait().unwrap().success());
     assert!(cluster.all_are(State::Gone));
+}
+
+#[test]
+fn an_up_that_is_killed_halfway_leaves_no_node_that_down_cannot_find() {
+    let cluster = Cluster::new();
+    let dir = cluster.0.path();
+    let log = dir.join("logs/executor-0.log");
+    fs::create_dir(dir.join("logs")).unwrap();
+    let has_processes = || {
+        let lines = fs::read_dir("/proc").unwrap().flatten();
+        let mut lines = lines.filter_map(|it| fs::read_to_string(it.path().join("cmdline")).ok());
+        lines.any(|line| line.contains(dir.to_str().unwrap()))
+    };
+    for run in ["first", "later"] {
+        // Opening this blocks `up`, once it has started the other nodes and made this one's disk.
+        mkfifoat(CWD, &log, Mode::RWXU).unwrap();
+        let mut up = cluster.command("up --detach --executors 1").spawn().unwrap();
+        until("up gets that far", || dir.join("executor-0").exists());
+        up.kill().unwrap();
+        up.wait().unwrap();
+        fs::remove_file(&log).unwrap();
+
+        cluster.run("down");
+        until(&format!("the nodes of a {run} up have ended"), || !has_processes());
+        cluster.run("up --detach --executors 1");
+        assert!(cluster.all_are(State::Running));
+        cluster.run("down");
+        until("the workers have ended", || !has_processes());
+        fs::remove_file(&log).unwrap();
+        fs::remove_dir_all(dir.join("executor-0")).unwrap();
+    }
 }
 
 #[test]

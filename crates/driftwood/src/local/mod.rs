@@ -170,13 +170,18 @@ impl Locked {
         if due.iter().any(|i| is_store(cluster.nodes[*i].role)) {
             servers::java()?;
         }
-        let mut started = Vec::new();
+        let (mut started, mut gate) = (Vec::new(), process::Gate::new()?);
         for index in due {
             layout::place(&mut cluster.nodes[index], &self.dir);
             let command = layout::command(cluster, &cluster.nodes[index], &self.dir)?;
-            started.push(process::spawn(command, &mut cluster.nodes[index], lifetime)?);
+            started.push(process::spawn(
+                gate.hold(&command)?,
+                &mut cluster.nodes[index],
+                lifetime,
+            )?);
         }
         cluster.write(&self.dir)?;
+        gate.open()?;
         Ok(started)
     }
 

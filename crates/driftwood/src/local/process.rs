@@ -2,7 +2,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::process::CommandExt;
@@ -86,6 +86,40 @@ impl Drop for Started {
         if !self.released && self.child.kill().is_ok() {
             let _ = self.child.wait();
         }
+    }
+}
+
+/// Holds new processes back until their pids are in cluster.json, since no command could find them
+/// otherwise. They end if this is dropped first, as when the command is killed.
+pub(super) struct Gate {
+    reader: PipeReader,
+    writer: PipeWriter,
+    held: usize,
+}
+
+impl Gate {
+    pub fn new() -> io::Result<Self> {
+        io::pipe().map(|(reader, writer)| Self { reader, writer, held: 0 })
+    }
+
+    /// A command that waits for the gate to open, and then turns into `command`.
+    pub fn hold(&mut self, command: &Command) -> io::Result<Command> {
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", r#"read -r line && exec "$0" "$@" </dev/null"#]);
+        shell.arg(command.get_program()).args(command.get_args()).stdin(self.reader.try_clone()?);
+        for (name, value) in command.get_envs() {
+            match value {
+                Some(value) => shell.env(name, value),
+                None => shell.env_remove(name),
+            };
+        }
+        self.held += 1;
+        Ok(shell)
+    }
+
+    /// Writes a line for each process. A shell reads no further than its own.
+    pub fn open(mut self) -> io::Result<()> {
+        self.writer.write_all(&vec![b'\n'; self.held])
     }
 }
 
