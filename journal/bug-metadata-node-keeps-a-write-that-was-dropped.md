@@ -8,8 +8,9 @@ It tells a node so only until its own first write, and sends a whole tree after 
 
 **Fix.** `CheckedFiles.truncateLog` removes the later snapshots too, goes from the newest file to the oldest, cuts after the last write that is to stay, and syncs each step and the snapshot that follows.
 A snapshot that began before that zxid can hold later writes too, since a node that loses its leader applies the rest of its log. So it waits for one that is being written, and removes the newest if that saw such a write.
-One that begins too late, of the tree from before the cut, is not written. If what is left ends before that zxid, the node exits, and is refilled like any damaged one.
+A snapshot ends with the zxid of the last write that it saw, and now first waits for one that is half applied. One that begins too late, of the tree from before the cut, is not written.
+If what is left ends before that zxid, or nothing is left, the node exits, and is refilled like any damaged one.
 
 **Test.** `a_write_that_the_leader_has_a_node_drop_is_left_in_no_snapshot_or_log`.
 
-**Cost.** A few syncs, and one more reading of a snapshot, when a node drops writes. A node that holds such a write already keeps it until it is next sent a whole tree.
+**Cost.** A few syncs, and one more reading of a snapshot, when a node drops writes. Each write takes one more lock as it is applied. A node that holds such a write already keeps it until it is next sent a whole tree.

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
+import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileSnap;
@@ -44,6 +46,16 @@ public class CheckedFiles extends FileTxnSnapLog {
         super(dir, dir);
     }
 
+    /** A database whose snapshots end with the zxid of the last write that they may hold any part of. */
+    public ZKDatabase newDatabase() {
+        return new ZKDatabase(this) {
+            @Override
+            public DataTree createDataTree() {
+                return new Tree();
+            }
+        };
+    }
+
     /** From now on, a tree that {@code database} has discarded is not saved, since it may hold dropped writes. */
     public void saveOnly(ZKDatabase database) {
         this.database = database;
@@ -62,6 +74,8 @@ public class CheckedFiles extends FileTxnSnapLog {
 
     @Override
     public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) throws IOException {
+        // If no file is left, ZooKeeper saves the empty tree, which clears it.
+        Long end = truncatedTo;
         Replay replay = new Replay(tree, listener);
         long last = super.restore(tree, sessions, replay);
         // A snapshot is taken while writes go on, and digests match only from the last that it saw.
@@ -70,11 +84,19 @@ public class CheckedFiles extends FileTxnSnapLog {
             long before = replay.jumpedTo == null ? last : replay.jumpedTo;
             throw new IOException(String.format("its logs and snapshots lack writes from before zxid %#x", before));
         }
-        Long end = truncatedTo;
         if (end != null && (awaited != null || (isWrite(end) && last < end))) {
             throw new IOException(String.format("its logs and snapshots cannot go back to zxid %#x", end));
         }
         return last;
+    }
+
+    /** A write may change the sessions before it reaches the {@link Tree}. */
+    @Override
+    public void processTransaction(TxnHeader header, DataTree tree, Map<Long, Integer> sessions, Record txn)
+            throws NoNodeException {
+        synchronized (tree) {
+            super.processTransaction(header, tree, sessions, txn);
+        }
     }
 
     /**
@@ -174,6 +196,22 @@ public class CheckedFiles extends FileTxnSnapLog {
     private static void sync(File file) throws IOException {
         try (FileChannel channel = FileChannel.open(file.toPath())) {
             channel.force(true);
+        }
+    }
+
+    /** ZooKeeper's own would end a snapshot that saw half of a write with the zxid of the write before. */
+    private static final class Tree extends DataTree {
+        @Override
+        public synchronized ProcessTxnResult processTxn(TxnHeader header, Record txn, boolean isPart) {
+            return super.processTxn(header, txn, isPart);
+        }
+
+        @Override
+        public boolean serializeZxidDigest(OutputArchive archive) throws IOException {
+            synchronized (this) {
+                // Waits for the write that is being applied, and holds up no other while the disk is busy.
+            }
+            return super.serializeZxidDigest(archive);
         }
     }
 

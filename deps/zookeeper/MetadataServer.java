@@ -75,7 +75,8 @@ public final class MetadataServer extends QuorumPeerMain {
             }
 
             @Override
-            public void setZKDatabase(ZKDatabase database) {
+            public void setZKDatabase(ZKDatabase plain) {
+                ZKDatabase database = files.newDatabase();
                 super.setZKDatabase(database);
                 files.saveOnly(database);
             }

@@ -1,6 +1,8 @@
 import driftwood.CheckedFiles;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.util.Arrays;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +27,7 @@ public class MetadataFiles {
     MetadataFiles(File dir) throws IOException {
         this.dir = dir;
         files = new CheckedFiles(dir);
-        database = new ZKDatabase(files);
+        database = files.newDatabase();
         database.loadDataBase();
     }
 
@@ -33,6 +35,7 @@ public class MetadataFiles {
         if (args[0].equals("truncate")) {
             truncate(args[1]);
             truncateDuringSnapshot(args[1]);
+            truncateHalfAppliedWrite(args[1]);
         } else {
             snapshotAgain(args[1]);
         }
@@ -75,6 +78,10 @@ public class MetadataFiles {
         MetadataFiles noLog = new MetadataFiles(new File(dir, "no-log"));
         noLog.log(FIRST + 1).apply(FIRST + 2).apply(FIRST + 3).snapshot(true).assertRefuses(FIRST + 2);
 
+        MetadataFiles noFile = new MetadataFiles(new File(dir, "no-file"));
+        noFile.require(new File(noFile.files.getSnapDir(), "snapshot.0").delete(), "it has no first snapshot");
+        noFile.apply(FIRST + 1).apply(FIRST + 2).snapshot(true).assertRefuses(FIRST + 1);
+
         MetadataFiles fuzzy = new MetadataFiles(new File(dir, "fuzzy"));
         fuzzy.log(FIRST + 1, FIRST + 2).database.setlastProcessedZxid(FIRST + 1);
         fuzzy.snapshot(false).assertTruncates(FIRST + 1, FIRST + 1);
@@ -116,6 +123,27 @@ public class MetadataFiles {
         busy.files.save(busy.database.getDataTree(), sessions, false);
         busy.require(truncating.getState() != Thread.State.NEW, "it did not read the sessions");
         truncation.get();
+    }
+
+    /** A whole snapshot is taken while a write is in the tree, but its zxid is not. */
+    static void truncateHalfAppliedWrite(String dir) throws Exception {
+        MetadataFiles half = new MetadataFiles(new File(dir, "half"));
+        half.log(FIRST + 1);
+        FutureTask<MetadataFiles> snapshot = new FutureTask<>(() -> half.snapshot(false));
+        Thread saving = new Thread(snapshot);
+        long applying = Thread.currentThread().getId();
+        half.database.getChildren("/", null, event -> {
+            saving.start();
+            for (ThreadInfo it; (it = ManagementFactory.getThreadMXBean().getThreadInfo(saving.getId())) != null; ) {
+                if (it.getLockOwnerId() == applying) {
+                    break;
+                }
+                Thread.yield();
+            }
+        });
+        half.log(FIRST + 2);
+        half.require(saving.getState() != Thread.State.NEW, "it did not call the watcher");
+        snapshot.get().assertTruncates(FIRST + 1, FIRST + 1);
     }
 
     MetadataFiles apply(long zxid) {

@@ -20,6 +20,9 @@ use super::disk::Disk;
 /// `STATX_MNT_ID_UNIQUE`. Kernels before 6.8 ignore it, and give an id that a new mount may reuse.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
+/// Separates the next marker from the last in a fingerprint, while one replaces the other.
+const OR: &str = "or\n";
+
 #[derive(Debug)]
 pub(super) struct DiskFingerprint {
     path: PathBuf,
@@ -48,59 +51,65 @@ impl DiskFingerprint {
     ) -> io::Result<()> {
         fs::create_dir_all(disk.dir())?;
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let mut new_markers = markers(disk).to_vec();
+        let next = marker(disk).with_added_extension("new");
+        write(&next, rand::random::<u64>().to_string().as_bytes())?;
+        // Renaming stamps the next marker, so until then its ctime is not known.
+        let mut either = vec![describe(&next)?.without_ctime];
         if self.recognise(disk).is_some() {
-            new_markers.retain(|marker| !self.describes(marker));
+            either.push(describe(&marker(disk))?.whole);
         }
-        for marker in &new_markers {
-            write(marker, rand::random::<u64>().to_string().as_bytes())?;
-        }
-        let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
         let new = self.path.with_added_extension("new");
-        write(&new, note.as_flattened())?;
-        fs::rename(&new, self.note())?;
-        write(&new, describe(&new_markers[0])?.as_bytes())?;
-        fs::rename(&new, &self.path)
+        let mut replace = |path: &Path, bytes: &[u8]| {
+            write(&new, bytes)?;
+            fs::rename(&new, path)
+        };
+        replace(&self.path, either.join(OR).as_bytes())?;
+        let note = [sound.progress.zxid, sound.accepted_epoch].map(u64::to_be_bytes);
+        replace(&self.note(), note.as_flattened())?;
+        fs::rename(&next, marker(disk))?;
+        replace(&self.path, describe(&marker(disk))?.whole.as_bytes())
     }
 
     /// What the disk must hold, if it is the one that was recorded.
     pub fn recognise(&self, disk: &Disk) -> Option<Written> {
-        let marker = markers(disk).into_iter().find(|marker| self.describes(marker))?;
+        let Description { without_ctime, whole } = describe(&marker(disk)).ok()?;
+        let recorded = fs::read_to_string(&self.path).ok()?;
+        let is_same = recorded.split(OR).any(|it| it == whole || it == without_ctime);
         let note = fs::read(self.note()).ok()?;
         let (&[zxid, epoch], []) = note.as_chunks() else { return None };
         let [synced_zxid, accepted_epoch] = [zxid, epoch].map(u64::from_be_bytes);
-        logs_are_untouched(disk, &marker).ok()?.then_some(Written { synced_zxid, accepted_epoch })
-    }
-
-    fn describes(&self, marker: &Path) -> bool {
-        describe(marker).is_ok_and(|now| fs::read_to_string(&self.path).is_ok_and(|it| it == now))
+        (is_same && logs_are_untouched(disk).ok()?)
+            .then_some(Written { synced_zxid, accepted_epoch })
     }
 }
 
-/// Starts take turns at them, so that the last one's still matches while the next is being recorded.
-fn markers(disk: &Disk) -> [PathBuf; 2] {
-    ["started", "restarted"].map(|name| disk.dir().join(name))
+fn marker(disk: &Disk) -> PathBuf {
+    disk.dir().join("started")
 }
 
-fn describe(marker: &Path) -> io::Result<String> {
+struct Description {
+    without_ctime: String,
+    whole: String,
+}
+
+fn describe(marker: &Path) -> io::Result<Description> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let wanted = StatxFlags::BASIC_STATS | UNIQUE_MOUNT_ID;
-    let inode = statx(CWD, marker, AtFlags::empty(), wanted)?;
-    Ok(format!(
-        "boot {boot}mount {}\ninode {}\nchanged {}.{:09}\nstart {}\n",
-        inode.stx_mnt_id,
-        inode.stx_ino,
-        inode.stx_ctime.tv_sec,
-        inode.stx_ctime.tv_nsec,
-        fs::read_to_string(marker)?,
-    ))
+    let file = statx(CWD, marker, AtFlags::empty(), wanted)?;
+    let inode = format!("boot {boot}mount {}\ninode {}\n", file.stx_mnt_id, file.stx_ino);
+    let changed = format!("changed {}.{:09}\n", file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec);
+    let start = format!("start {}\n", fs::read_to_string(marker)?);
+    Ok(Description {
+        without_ctime: format!("{inode}{start}"),
+        whole: format!("{inode}{changed}{start}"),
+    })
 }
 
 /// A tool that restores only the files that differ leaves the marker alone. It is detected by a log
 /// whose mtime differs from its ctime, which no append causes.
-fn logs_are_untouched(disk: &Disk, marker: &Path) -> io::Result<bool> {
+fn logs_are_untouched(disk: &Disk) -> io::Result<bool> {
     let changed = |file: &fs::Metadata| (file.ctime(), file.ctime_nsec());
-    let started = changed(&fs::metadata(marker)?);
+    let started = changed(&fs::metadata(marker(disk))?);
     for (_, log) in disk.files("log.")? {
         let log = fs::metadata(log)?;
         if changed(&log) >= started && changed(&log) != (log.mtime(), log.mtime_nsec()) {
@@ -160,8 +169,8 @@ mod tests {
 
     #[test]
     fn a_copy_from_before_a_restart_does_not_match_if_only_what_differs_is_put_back() {
-        // A further start is killed in one of its three writes, or in none.
-        for (restarts, writes) in (1..4).flat_map(|it| (0..4).map(move |writes| (it, writes))) {
+        // A further start is killed in one of its four writes, or in none.
+        for (restarts, writes) in (1..4).flat_map(|it| (0..5).map(move |writes| (it, writes))) {
             let dir = tempfile::tempdir().unwrap();
             let disk = Disk::new(dir.path());
             let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
@@ -179,6 +188,21 @@ mod tests {
                 }
             }
             assert_eq!(fingerprint.recognise(&disk), None, "{restarts} restarts, {writes} writes");
+        }
+    }
+
+    #[test]
+    fn a_copy_from_a_version_with_one_marker_does_not_match_if_it_is_laid_over_the_disk() {
+        for restarts in 1..4 {
+            let dir = tempfile::tempdir().unwrap();
+            let disk = Disk::new(dir.path());
+            let fingerprint = DiskFingerprint::new(&dir.path().join("fingerprint"));
+            fingerprint.record(&disk, Sound::default()).unwrap();
+            let marker = disk.dir().join("started");
+            let copy = fs::read(&marker).unwrap();
+            (0..restarts).for_each(|_| fingerprint.record(&disk, Sound::default()).unwrap());
+            fs::write(marker, copy).unwrap();
+            assert_eq!(fingerprint.recognise(&disk), None, "{restarts} restarts");
         }
     }
 
