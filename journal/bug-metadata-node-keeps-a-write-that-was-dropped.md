@@ -14,3 +14,6 @@ If what is left ends before that zxid, or nothing is left, the node exits, and i
 **Test.** `a_write_that_the_leader_has_a_node_drop_is_left_in_no_snapshot_or_log`.
 
 **Cost.** A few syncs, and one more reading of a snapshot, when a node drops writes. Each write takes one more lock as it is applied. A node that holds such a write already keeps it until it is next sent a whole tree.
+
+**By reading only.** Two races of ZooKeeper's own may be left. Neither was reproduced, and each needs its snapshot thread to stall for a whole election. That thread could fetch the new tree while it is being loaded,
+and write a partial `snapshot.0`, which matters only if every newer snapshot is lost. And a whole snapshot could fit between a follower's noting of a session and its applying of that write.
