@@ -1,7 +1,10 @@
 //! Turns a URL into an object store.
 
 use std::error::Error;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +13,7 @@ use driftwood_tls::Credentials;
 use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use object_store::prefix::PrefixStore;
 use object_store::{
     ClientConfigKey, ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3ConfigKey,
@@ -36,7 +40,9 @@ pub(crate) fn open(
     tls: Option<&Credentials>,
 ) -> Result<(Arc<dyn ObjectStore>, Kind), Box<dyn Error>> {
     match url.split_once("://") {
-        Some(("file", dir)) if !dir.is_empty() => Ok((files(dir)?, Kind::Files(dir.into()))),
+        Some(("file", dir)) if !dir.is_empty() => {
+            Ok((files(dir)?, Kind::Files(std::fs::canonicalize(dir)?)))
+        }
         Some(("s3", _)) => Ok((s3(&Url::parse(url)?, tls)?, Kind::S3)),
         Some(("bk", _)) => {
             let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
@@ -61,11 +67,28 @@ fn files(dir: &str) -> Opened {
     std::fs::create_dir_all(dir)?;
     // An object is only as durable as the entries of the directories above it.
     for ancestor in std::fs::canonicalize(dir)?.ancestors() {
-        if let Ok(directory) = std::fs::File::open(ancestor) {
+        if let Ok(directory) = File::open(ancestor) {
             directory.sync_all().ok();
         }
     }
     Ok(Arc::new(LocalFileSystem::new_with_prefix(dir)?.with_fsync(true)))
+}
+
+/// The files under the directory that is at `root` now, for as long as that is kept open.
+pub(crate) fn pin(root: &Path) -> io::Result<(Arc<dyn ObjectStore>, Option<File>)> {
+    let directory = match File::open(root) {
+        // As with any other handle, no directory is an empty store.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            return Ok((Arc::new(InMemory::new()), None));
+        }
+        opened => opened?,
+    };
+    let link = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    // Without `/proc`, every object would seem to be missing.
+    std::fs::metadata(&link).map_err(|error| io::Error::other(format!("{link}: {error}")))?;
+    // `new_with_prefix` would resolve the link, once and for all, to the directory's name.
+    let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), link);
+    Ok((Arc::new(files), Some(directory)))
 }
 
 fn s3(url: &Url, tls: Option<&Credentials>) -> Opened {

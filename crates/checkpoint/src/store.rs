@@ -1,6 +1,7 @@
 //! Durable objects by key.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,6 +93,8 @@ pub struct Store {
     barred: Arc<Mutex<Option<String>>>,
     parts: Arc<Semaphore>,
     kind: Kind,
+    /// The open directory through which a [pinned](Self::pin) store reaches its files.
+    pin: Option<Arc<File>>,
 }
 
 impl Store {
@@ -116,7 +119,7 @@ impl Store {
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
         let parts = Arc::new(Semaphore::new(PARTS_IN_FLIGHT));
-        Self { objects, keys, barred: Arc::default(), parts, kind: Kind::Other }
+        Self { objects, keys, barred: Arc::default(), parts, kind: Kind::Other, pin: None }
     }
 
     /// The clusters that have claimed the store. There should be one.
@@ -140,12 +143,28 @@ impl Store {
         matches!(self.kind, Kind::Files(_) | Kind::S3)
     }
 
+    /// The directory that stands at the URL now, whatever is later mounted or moved there. So what one
+    /// call finds is in the same store as what another does. Other backends are returned as they are.
+    ///
+    /// The disk is busy until this is dropped. It must be given no object but a witness: an abandoned
+    /// write could outlive it, and land in the next directory that is opened.
+    pub async fn pin(&self) -> Result<Self, Error> {
+        let pinned = self.with_files(OWNERS, |root| backend::pin(root).map(Some)).await?;
+        let Some((objects, pin)) = pinned else { return Ok(self.clone()) };
+        Ok(Self { objects, pin: pin.map(Arc::new), ..self.clone() })
+    }
+
     /// Leaves an empty object by which this store can be told from any other.
     pub async fn put_witness(&self, number: u64) -> Result<(), Error> {
         let key = &witness_key(number);
-        within(TIMEOUT, key, self.objects(key)?.put(&path(key)?, Bytes::new().into()))
-            .await
-            .map(drop)
+        self.objects(key)?;
+        let (objects, path, pin) = (self.objects.clone(), path(key)?, self.pin.clone());
+        // The directory stays open until the write has ended, even if nobody waits for that.
+        let put = tokio::spawn(async move {
+            let _pin = pin;
+            objects.put(&path, Bytes::new().into()).await
+        });
+        within(TIMEOUT, key, async { put.await? }).await.map(drop)
     }
 
     /// Whether it has that object.

@@ -9,7 +9,8 @@
 //!
 //! Any number of controllers may run, and one leads. None is on the path of an event, so programs
 //! run on without them. Everything below [`Handle`] reaches the world through traits and tokio's
-//! clock, and so runs in a simulation. This crate must not know what is in a log or a layer.
+//! clock, and so runs in a simulation. This crate must not know what is in a log or a layer,
+//! beyond whether a layer passes its checksums.
 
 pub mod api;
 mod cluster;

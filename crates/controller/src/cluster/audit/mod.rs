@@ -79,8 +79,9 @@ struct AuditTask {
     asks_everybody: bool,
     /// Since when all of them have looked in vain for the objects that are `recorded`.
     nowhere_since: Option<Duration>,
-    /// When they had first done so again, after the store's witness was seen.
-    nowhere_again_at: Option<Duration>,
+    /// When the question was asked to which the leader last found the same.
+    confirmed_at: Option<Duration>,
+    is_confirming: bool,
     hedging: Hedging,
 }
 

@@ -321,6 +321,8 @@ impl Cluster {
     /// were kept.
     fn is_on_no_disk(&mut self, subject: &Subject) -> bool {
         if !self.unsearched_disks().is_empty() {
+            // That wait can be long, and the objects may be put back meanwhile.
+            self.audit_task(subject).confirmed_at = None;
             return false;
         }
         self.audit_task(subject).asks_everybody = true;
@@ -328,12 +330,8 @@ impl Cluster {
         let (now, task) = (self.now, self.audit_task(subject));
         task.asks_everybody = !is_lost;
         task.nowhere_since = task.nowhere_since.or(Some(now)).filter(|_| is_lost);
-        if !task.nowhere_since.is_some_and(|since| self.has_witness_since(since)) {
-            return false;
-        }
-        // The store could have been swapped again just after that, so it must show its witness once more.
-        let again_at = *self.audit_task(subject).nowhere_again_at.get_or_insert(now);
-        self.has_witness_since(again_at)
+        let Some(since) = task.nowhere_since else { return false };
+        self.has_witness_since(since) && self.is_confirmed_since(subject, since)
     }
 
     fn end_as_lost(&mut self, id: ProgramId) {

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use crate::cluster::{Cluster, Output};
+use driftwood_protocol::audit::Subject;
+
+use crate::cluster::{Cluster, Confirmation, Output};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
@@ -27,6 +29,37 @@ impl Cluster {
         has_it
     }
 
+    /// Whether the leader has found, since `time`, that the store with the witness lacks the damaged
+    /// objects. If not, it looks. An executor cannot tell which store it has looked in.
+    pub(super) fn is_confirmed_since(&mut self, subject: &Subject, time: Duration) -> bool {
+        let (at, task) = (self.now, self.audit_task(subject));
+        let is_confirmed = task.confirmed_at >= Some(time);
+        if !is_confirmed && !task.is_confirming {
+            task.is_confirming = true;
+            let layers = task.states.damaged().cloned().collect();
+            self.outputs.push_back(Output::ConfirmLoss { at, subject: subject.clone(), layers });
+        }
+        is_confirmed
+    }
+
+    pub(in crate::cluster) fn handle_confirmation(
+        &mut self,
+        asked_at: Duration,
+        subject: Subject,
+        found: Option<Confirmation>,
+    ) {
+        let Some(task) = self.audit.tasks.get_mut(&subject) else { return };
+        task.is_confirming = false;
+        match found {
+            Some(Confirmation::Lost) => {
+                self.audit.open(subject, self.now).confirmed_at = Some(asked_at);
+            }
+            Some(Confirmation::NoWitness) => self.handle_witness(asked_at, Some(false)),
+            // The next round asks again.
+            Some(Confirmation::Stored) | None => {}
+        }
+    }
+
     pub(in crate::cluster) fn handle_witness(
         &mut self,
         asked_at: Duration,
@@ -44,7 +77,7 @@ impl Cluster {
             // Those who have been asked so far may have looked in the other store.
             if task.nowhere_since > seen_before {
                 task.states.end_round();
-                task.nowhere_again_at = None;
+                task.confirmed_at = None;
                 self.audit.witness.next_question_at = self.now;
             }
         }

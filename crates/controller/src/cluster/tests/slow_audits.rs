@@ -234,7 +234,7 @@ fn no_program_is_given_up_whose_store_is_mounted_for_only_a_second() {
 
 /// The disk is mounted but for the moments at which an executor looks.
 #[test]
-fn expected_failure_no_program_is_given_up_whose_store_keeps_coming_and_going() {
+fn no_program_is_given_up_whose_store_keeps_coming_and_going() {
     let mut world = World::with_programs(2, 2, 1);
     let layers = BTreeSet::from([1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])));
     let mut auditors = Auditors::new(&mut world);
@@ -247,13 +247,12 @@ fn expected_failure_no_program_is_given_up_whose_store_keeps_coming_and_going() 
         world.damaged = if world.is_store_swapped { layers.clone() } else { BTreeSet::new() };
         auditors.pass(&mut world, TICK, |_| (secs(2), secs(1)));
     }
-    let verdict = match world.state("p0") {
-        ProgramState::Diverged => "the program was given up, with all its layers on that disk",
-        _ => "it may have been fixed",
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = format!("EXPECTED FAILURE, a store keeps coming and going: {verdict}\n");
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    assert_eq!(world.state("p0"), ProgramState::Recovering);
+
+    world.damaged.clear();
+    world.is_store_swapped = false;
+    auditors.pass(&mut world, secs(30), |_| (secs(2), secs(1)));
+    assert_eq!(world.state("p0"), ProgramState::Running);
 }
 
 #[test]

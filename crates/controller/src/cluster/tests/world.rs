@@ -371,6 +371,15 @@ impl World {
                 let is_there = (!self.is_store_down).then_some(!self.is_store_swapped);
                 self.inputs.push_back(Input::Witness(at, is_there));
             }
+            Output::ConfirmLoss { at, subject, layers } => {
+                let found = match layers.iter().all(|layer| self.damaged.contains(layer)) {
+                    _ if self.is_store_swapped => crate::cluster::Confirmation::NoWitness,
+                    true => crate::cluster::Confirmation::Lost,
+                    false => crate::cluster::Confirmation::Stored,
+                };
+                let found = (!self.is_store_down).then_some(found);
+                self.inputs.push_back(Input::Confirmation(at, subject, found));
+            }
             Output::UseKeys(..) => {}
             Output::TakeCensus(_) => {
                 self.inputs.push_back(Input::Census(self.census.take().ok_or("no answer".into())));
