@@ -91,6 +91,14 @@ pub(crate) fn pin(root: &Path) -> io::Result<(Arc<dyn ObjectStore>, Option<File>
     Ok((Arc::new(files), Some(directory)))
 }
 
+/// Whether a read failed for a fault in the file: a bad sector, damage that the file system has noticed,
+/// or a link that leads nowhere. A lack of permission, of memory or of descriptors is none.
+pub(crate) fn is_bad_file(error: &(dyn Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |&error| error.source());
+    let code = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error());
+    matches!(code, Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ELOOP))
+}
+
 fn s3(url: &Url, tls: Option<&Credentials>) -> Opened {
     // This fails only if a provider is installed already.
     #[allow(deprecated, reason = "ring is the one provider that this workspace builds")]

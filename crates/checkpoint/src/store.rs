@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::fs::File;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -225,11 +226,30 @@ impl Store {
         self.keys.key_of(&end).map_err(|why| ciphertext::error(key, why))
     }
 
-    /// Whether store nodes have given up on an object that they cannot read. It is then worth writing
-    /// again, though a read is [`Error::Unavailable`], since a node that has it may yet return.
+    /// Whether store nodes, or the disk that has its file, have given up on an object that they cannot
+    /// read. It is then worth writing again, though a read is [`Error::Unavailable`], since it may yet return.
     pub async fn is_given_up(&self, key: &str) -> bool {
-        let Kind::StoreNodes(ledgers) = &self.kind else { return false };
-        matches!(ledgers.0.open(key).await, Ok(Some(ledger)) if ledger.is_lost())
+        match &self.kind {
+            Kind::StoreNodes(ledgers) => {
+                matches!(ledgers.0.open(key).await, Ok(Some(ledger)) if ledger.is_lost())
+            }
+            Kind::Files(_) => {
+                self.read_error(key).await.is_some_and(|it| backend::is_bad_file(&it))
+            }
+            Kind::S3 | Kind::Other => false,
+        }
+    }
+
+    /// The backend's own error, if it answers a read of the whole object with one.
+    async fn read_error(&self, key: &str) -> Option<object_store::Error> {
+        let (path, _permit) = (path(key).ok()?, self.admit_part().await);
+        let response = stream::once(self.objects(key).ok()?.get(&path));
+        let mut chunks = pin!(response.map_ok(GetResult::into_stream).try_flatten());
+        loop {
+            if let Err(error) = timeout(TIMEOUT, chunks.next()).await.ok()?? {
+                return Some(error);
+            }
+        }
     }
 
     /// Whether it finds by itself what it has lost, as only store nodes do.

@@ -2,6 +2,8 @@
 
 use driftwood_checkpoint::{Error, Store, contract};
 use driftwood_encryption::Keys;
+use driftwood_protocol::FormatLevel;
+use driftwood_protocol::control::Secret;
 
 #[tokio::test]
 async fn the_memory_store_keeps_the_contract() {
@@ -34,6 +36,24 @@ async fn an_interrupted_upload_to_a_file_is_deleted_under_its_objects_key() {
     assert_eq!(files.each_ref().map(|file| file.exists()), [true, false, false]);
     store.delete_all(&keys).await.unwrap();
     assert_eq!(store.list_for_deletion("").await.unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_file_is_given_up_if_it_cannot_be_read_but_not_for_want_of_its_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", dir.path().display());
+    let (keys, mut ring) = (Keys::for_tests(), Keys::ring_for_tests());
+    ring.current = ring.current.next();
+    ring.keys.insert(ring.current, Secret("second".into()));
+    keys.set(&ring, FormatLevel::OLDEST);
+    Store::open(&url, None, keys).unwrap().put("newer", "x".into()).await.unwrap();
+    std::os::unix::fs::symlink("bad", dir.path().join("bad")).unwrap();
+
+    let store = Store::open(&url, None, Keys::for_tests()).unwrap();
+    for (key, is_given_up) in [("bad", true), ("newer", false)] {
+        assert!(matches!(store.get(key).await, Err(Error::Unavailable(_))));
+        assert_eq!(store.is_given_up(key).await, is_given_up, "{key}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -184,9 +184,9 @@ fn is_sound(object: &Object, bytes: Bytes) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::sync::Arc;
     use std::time::Duration;
-    use std::{fs, io};
 
     use driftwood_checkpoint::Store;
     use driftwood_encryption::Keys;
@@ -202,7 +202,7 @@ mod tests {
 
     /// A link to itself fails every read, as a bad sector does, and can be replaced.
     #[tokio::test]
-    async fn expected_failure_a_layer_that_the_store_can_never_read_is_written_again() {
+    async fn a_layer_that_the_store_can_never_read_is_written_again() {
         let [disk, root] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let url = format!("file://{}", root.path().display());
         let layers = executor(&disk, Store::open(&url, None, Keys::for_tests()).unwrap());
@@ -218,20 +218,13 @@ mod tests {
         let layer = Layer { epoch: Epoch(1), serial: 1, bytes: good.len() as u64 };
         let (object, store) = (Object::Layer(ProgramId(1), layer), layers.cache.store());
         store.put(&object.key(), good.clone()).await.unwrap();
-        layers.cache.insert(&object.key(), good, Trust::Verified).await;
+        layers.cache.insert(&object.key(), good.clone(), Trust::Verified).await;
         let path = root.path().join(object.key());
         fs::remove_file(&path).unwrap();
         std::os::unix::fs::symlink(&path, &path).unwrap();
 
-        for _ in 0..10 {
-            layers.auditor.audit_all(vec![object.clone()], true, &modules).await;
-        }
-        let verdict = match store.get(&object.key()).await {
-            Ok(_) => "it may have been fixed".to_owned(),
-            Err(error) => format!("after ten audits by an executor that has it, {error}"),
-        };
-        // Unlike `eprintln!`, this is shown for a test that passes.
-        let line = format!("EXPECTED FAILURE, the store cannot read a layer: {verdict}\n");
-        _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
+        let findings = layers.auditor.audit_all(vec![object.clone()], true, &modules).await;
+        assert_eq!(findings, [(object.clone(), Condition::Restored)]);
+        assert_eq!(store.get(&object.key()).await, Ok(good));
     }
 }
