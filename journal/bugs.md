@@ -312,7 +312,6 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 - A controller that refuses the embedded metadata of 0.2.0 changes no byte of it, but adds an empty file under `acknowledged/`. Version 0.2.0 then went on with every program.
 - A test's store node once found its port in use, while another user was starting clusters on the same machine. Clusters keep clear only of their own user's ports, which would explain it. Who had the port was not recorded.
 - One run in three of `crash-at-peak` at 698a91b [stalled bystanders for 5.7 s](../docs/benchmarks.md#what-the-fixes-of-030-cost). The cause is not known.
-- By reading only: an executor that has given up on a missing checkpoint might ask for an unavailable fallback for ever.
 
 ## A reset that the lab made itself
 

@@ -6,9 +6,9 @@
 use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error, Trust};
 use driftwood_image::Corrupt;
-use driftwood_protocol::KeyId;
 use driftwood_protocol::audit::{Condition, Object};
 use driftwood_protocol::control::Report;
+use driftwood_protocol::{KeyId, Layer, ProgramId};
 use driftwood_runtime::module_hash;
 
 use crate::mail::Outbox;
@@ -143,6 +143,13 @@ impl Auditor {
         }
     }
 
+    /// Whether this disk or the store has one. Nobody is told if not.
+    pub async fn has_good_copy(&self, program: ProgramId, layer: Layer) -> bool {
+        let (object, _turn) =
+            (Object::Layer(program, layer), self.scheduler.turn_for(layer.bytes).await);
+        self.cache.verify(&object.key()).await.is_some() || self.download(&object).await.is_ok()
+    }
+
     /// Tells the controller that the store's copy is missing or corrupt.
     pub fn report(&self, object: Object) {
         tracing::warn!(key = object.key(), "the store's copy is missing or corrupt");
@@ -191,7 +198,7 @@ mod tests {
     use driftwood_checkpoint::Store;
     use driftwood_encryption::Keys;
     use driftwood_image::{Mode, Tracker};
-    use driftwood_protocol::{Epoch, Layer, ProgramId};
+    use driftwood_protocol::Epoch;
     use driftwood_runtime::Engine;
     use driftwood_worker::InProcess;
 

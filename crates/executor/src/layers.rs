@@ -25,6 +25,8 @@ use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
 /// tried after that. Should it never succeed, `driftwood replay` prints the same text.
 const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONSOLE_KEPT_FOR: Duration = Duration::from_hours(1);
+/// Each check may download a corrupt layer.
+const REPAIR_CHECK_EVERY: Duration = Duration::from_secs(10);
 /// A program's larger layers take turns to be downloaded, when each is in memory twice, and to be merged.
 const ONE_AT_A_TIME_BYTES: u64 = 64 << 20;
 
@@ -219,6 +221,20 @@ impl Layers {
         }
         while !self.meters.is_store_down() {
             sleep(PAUSE_MIN).await;
+        }
+    }
+
+    /// Returns once there is a good copy of every layer of `damaged`. It looks only while something
+    /// waits for the store, which may never be able to read the other checkpoint.
+    pub async fn until_repaired(&self, program: ProgramId, damaged: Option<&Checkpoint>) {
+        let Some(damaged) = damaged else { return std::future::pending().await };
+        sleep(REPAIR_CHECK_EVERY).await;
+        for layer in &damaged.layers {
+            while !(self.meters.is_store_down()
+                && self.auditor.has_good_copy(program, *layer).await)
+            {
+                sleep(REPAIR_CHECK_EVERY).await;
+            }
         }
     }
 

@@ -86,6 +86,8 @@ pub enum Source {
         use_drafts: bool,
         /// Give up if the store is down and this one can be had without it.
         alternative: Option<Checkpoint>,
+        /// The same if this one, which lacked a layer, can be had again.
+        damaged: Option<Checkpoint>,
     },
     /// The checkpoint that it has been sleeping on.
     Sleep(Checkpoint),

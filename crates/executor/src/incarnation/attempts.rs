@@ -4,7 +4,8 @@
 //!   the latest checkpoint and drafts ─▶ the same without drafts ─▶ the fallback
 //! ```
 //!
-//! The fallback goes first if the store is down, and only that is on this disk.
+//! The fallback goes first if the store is down, and only that is on this disk. A lineage that lacked a layer
+//! is tried again if that is put back while the other waits for the store.
 //!
 //! A sleeper is taken over without being loaded, so its attempt is not over until it has been woken.
 
@@ -22,8 +23,8 @@ pub struct Attempts {
     is_first: bool,
     use_drafts: bool,
     failures: Vec<String>,
-    /// Whether a lineage failed for want of a layer, which an audit may yet find.
-    awaits_repair: bool,
+    /// A lineage that failed for want of a layer, which an audit may yet find.
+    damaged: Option<Lineage>,
     /// Set if the program has slept here.
     pub clock_shift: Option<ClockShift>,
 }
@@ -35,7 +36,7 @@ impl Attempts {
             is_first: true,
             use_drafts: true,
             failures: Vec::new(),
-            awaits_repair: false,
+            damaged: None,
             clock_shift: None,
         }
     }
@@ -56,10 +57,13 @@ impl Attempts {
 
     pub fn source(&self) -> Source {
         let alternative = self.lineages.get(1).filter(|_| self.is_first);
+        // What a fork lacks is its parent's, and no part of that checkpoint.
+        let damaged = self.damaged.as_ref().filter(|lineage| lineage.parent.is_none());
         Source::Lineage {
             lineage: self.lineages[0].clone(),
             use_drafts: self.use_drafts,
             alternative: alternative.map(|lineage| lineage.checkpoint.clone()),
+            damaged: damaged.map(|lineage| lineage.checkpoint.clone()),
         }
     }
 
@@ -68,12 +72,16 @@ impl Attempts {
         self.is_first = false;
         match error {
             RestoreError::StoreDown => self.lineages.rotate_left(1),
+            RestoreError::Repaired => {
+                self.failures.pop();
+                self.lineages.push_front(self.damaged.take().expect("it was looked out for"));
+            }
             RestoreError::Diverged { with_drafts: true, .. } => self.use_drafts = false,
             RestoreError::Diverged { why, .. } | RestoreError::Missing(why) => {
                 self.give_up_lineage(why)?
             }
             RestoreError::Damaged(why) => {
-                self.awaits_repair = true;
+                self.damaged = self.lineages.front().cloned();
                 self.give_up_lineage(why)?;
             }
             RestoreError::Unsupported(why) => return Err(End::Unreadable(why)),
@@ -93,7 +101,7 @@ impl Attempts {
             return Ok(());
         }
         let why = self.failures.join("\nand from the checkpoint before: ");
-        Err(match self.awaits_repair {
+        Err(match self.damaged.is_some() {
             true => End::Unrestorable(why),
             false => End::Ended(Outcome::Diverged(why)),
         })

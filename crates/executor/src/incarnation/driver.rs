@@ -415,7 +415,7 @@ impl Driver {
         let restore = async move {
             let restored = match source {
                 Source::Sleep(checkpoint) => restorer.wake(&spec, checkpoint).await,
-                Source::Lineage { lineage, use_drafts, alternative } => {
+                Source::Lineage { lineage, use_drafts, alternative, damaged } => {
                     let rebuild = restorer.take_over(&spec, &lineage, use_drafts, preparation);
                     let (wanted, program) = (&lineage.checkpoint, spec.id);
                     tokio::select! {
@@ -423,6 +423,9 @@ impl Driver {
                         rebuilt = rebuild => rebuilt,
                         () = restorer.layers.until_only_left(program, wanted, alternative.as_ref()) => {
                             Err(RestoreError::StoreDown)
+                        }
+                        () = restorer.layers.until_repaired(program, damaged.as_ref()) => {
+                            Err(RestoreError::Repaired)
                         }
                     }
                 }

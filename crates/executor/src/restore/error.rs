@@ -42,6 +42,9 @@ pub enum RestoreError {
     /// It needs the store, and another lineage does not.
     #[error("the checkpoint store is down")]
     StoreDown,
+    /// It waits for the store, and a lineage that was damaged is no longer.
+    #[error("its other checkpoint has been repaired")]
+    Repaired,
 }
 
 impl RestoreError {

@@ -4,13 +4,16 @@ use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Order, Report, Status};
+use driftwood_checkpoint::Store;
+use driftwood_encryption::Keys;
+use driftwood_protocol::control::{Order, Report, Secret, Status};
 use driftwood_protocol::timeouts::{STALL_MAX, STALLED_AFTER};
+use driftwood_protocol::{FormatLevel, Layer};
 use driftwood_runtime::{Engine, Files, prepare};
 use driftwood_worker::{Launcher, Processes};
 use tokio::time::timeout;
 
-use crate::rig::{MINUTE, Rig};
+use crate::rig::{MINUTE, PROGRAM, Rig};
 
 #[tokio::test(start_paused = true)]
 async fn a_wake_or_a_restore_that_stalls_says_what_it_waits_for_and_can_be_taken_back() {
@@ -36,6 +39,39 @@ async fn a_wake_or_a_restore_that_stalls_says_what_it_waits_for_and_can_be_taken
     rig.objects.config_mut(|it| it.wait_get_per_call = Duration::ZERO);
     rig.assign();
     assert_eq!(rig.during(user.hear()).await, b'z');
+}
+
+/// There may be no other executor to race this one.
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_waits_for_its_fallback_goes_on_once_the_latest_checkpoint_is_put_back() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'a').await;
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    rig.release().await;
+    let (store, history) = (rig.cache.store().clone(), &mut rig.program.history);
+    let top = *history.latest.checkpoint.layers.last().unwrap();
+    let sound = store.get(&top.key(PROGRAM)).await.unwrap();
+    store.delete(&top.key(PROGRAM)).await.unwrap();
+    rig.cache.retain("programs", |_| false);
+
+    // An object is unavailable for as long as its key has not arrived.
+    let unavailable = Layer { serial: top.serial + 100, ..top };
+    let (keys, mut ring) = (Keys::for_tests(), Keys::ring_for_tests());
+    ring.current = ring.current.next();
+    ring.keys.insert(ring.current, Secret("second".into()));
+    keys.set(&ring, FormatLevel::OLDEST);
+    let writer = Store::new(rig.objects.clone(), keys);
+    writer.put(&unavailable.key(PROGRAM), sound.clone()).await.unwrap();
+    history.fallback.insert(history.latest.clone()).checkpoint.layers = vec![unavailable];
+
+    rig.assign();
+    user.say(b'z').await;
+    rig.until_status(|it| *it == Status::Stalled("the checkpoint store".into())).await;
+    // To look for the repair is no progress, which would keep others from racing.
+    let is_news = |it: &Report| matches!(it, Report::Status(..));
+    assert!(timeout(10 * MINUTE, rig.until(is_news)).await.is_err());
+    store.put(&top.key(PROGRAM), sound).await.unwrap();
+    assert_eq!(timeout(10 * MINUTE, rig.during(user.hear())).await, Ok(b'z'));
 }
 
 #[tokio::test(start_paused = true)]
