@@ -15,8 +15,8 @@ Executors are as they were. Had they called a store without a witness unavailabl
 
 The witness had a race of the same kind. If the disk was unmounted just after a listing had found it whole, the mount point was given the witness. Both now go through one handle.
 
-**What it does not cover.** A bucket has no such handle, so its witness is read before the layers and after them. And a layer that was written to the mount point, during an absence that the leader
-never noticed, really is not in the store: if every executor loses its copy too, the program is `diverged` until the layer is copied in and it is retried.
+**What it does not cover.** A bucket has no such handle, so its witness is read before the layers and after them. A bucket that is swapped out and back between those two reads, and whenever an executor looks, passes for one that has lost them.
+Layers that were written to the mount point are [another bug](bug-checkpoints-were-saved-in-a-mount-point.md).
 
 **Tests.** `no_program_is_given_up_on_answers_from_before_the_store_was_mounted_again` and
 `no_program_is_given_up_whose_store_is_mounted_again_while_every_executor_is_paused`.

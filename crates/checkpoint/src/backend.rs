@@ -4,7 +4,7 @@ use std::error::Error;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use object_store::{
 use url::Url;
 
 use crate::ledgers::Ledgers;
+use crate::mount::Root;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -30,7 +31,7 @@ type Opened = Result<Arc<dyn ObjectStore>, Box<dyn Error>>;
 #[derive(Clone, Debug)]
 pub(crate) enum Kind {
     StoreNodes(Arc<Ledgers>),
-    Files(PathBuf),
+    Files(Root),
     S3,
     Other,
 }
@@ -40,9 +41,7 @@ pub(crate) fn open(
     tls: Option<&Credentials>,
 ) -> Result<(Arc<dyn ObjectStore>, Kind), Box<dyn Error>> {
     match url.split_once("://") {
-        Some(("file", dir)) if !dir.is_empty() => {
-            Ok((files(dir)?, Kind::Files(std::fs::canonicalize(dir)?)))
-        }
+        Some(("file", dir)) if !dir.is_empty() => Ok((files(dir)?, Kind::Files(Root::new(dir)?))),
         Some(("s3", _)) => Ok((s3(&Url::parse(url)?, tls)?, Kind::S3)),
         Some(("bk", _)) => {
             let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
@@ -64,6 +63,11 @@ pub fn store_nodes(url: &str, tls: Option<&Credentials>) -> Option<NamedLedgers>
 }
 
 fn files(dir: &str) -> Opened {
+    create_durably(dir.as_ref())?;
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(dir)?.with_fsync(true)))
+}
+
+fn create_durably(dir: &Path) -> io::Result<()> {
     std::fs::create_dir_all(dir)?;
     // An object is only as durable as the entries of the directories above it.
     for ancestor in std::fs::canonicalize(dir)?.ancestors() {
@@ -71,7 +75,7 @@ fn files(dir: &str) -> Opened {
             directory.sync_all().ok();
         }
     }
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(dir)?.with_fsync(true)))
+    Ok(())
 }
 
 /// The files under the directory that is at `root` now, for as long as that is kept open.
@@ -83,12 +87,29 @@ pub(crate) fn pin(root: &Path) -> io::Result<(Arc<dyn ObjectStore>, Option<File>
         }
         opened => opened?,
     };
-    let link = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    let link = link_to(&directory);
     // Without `/proc`, every object would seem to be missing.
     std::fs::metadata(&link).map_err(|error| io::Error::other(format!("{link}: {error}")))?;
     // `new_with_prefix` would resolve the link, once and for all, to the directory's name.
     let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), link);
     Ok((Arc::new(files), Some(directory)))
+}
+
+/// The same, made again if it is gone. It fails if that is only the mount point of the store's disk,
+/// where whatever is written would be hidden as soon as the disk is back.
+pub(crate) fn pin_for_writing(root: &Root) -> io::Result<(Arc<dyn ObjectStore>, File)> {
+    if !root.path.try_exists()? {
+        create_durably(&root.path)?;
+    }
+    let (files, Some(directory)) = pin(&root.path)? else {
+        return Err(io::ErrorKind::NotFound.into());
+    };
+    root.check_mounted(link_to(&directory).as_ref())?;
+    Ok((files, directory))
+}
+
+fn link_to(directory: &File) -> String {
+    format!("/proc/self/fd/{}", directory.as_raw_fd())
 }
 
 /// Whether a read failed for a fault in the file: a bad sector, damage that the file system has noticed,

@@ -13,6 +13,7 @@ mod disk;
 mod files;
 mod inventory;
 mod ledgers;
+mod mount;
 mod store;
 mod unfinished;
 mod write_back;

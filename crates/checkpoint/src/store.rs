@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 use crate::backend::Kind;
 use crate::ledgers::is_lost;
+use crate::mount::Root;
 use crate::{backend, ciphertext, unfinished};
 
 /// How long to wait for a response, or for the next part of one.
@@ -134,8 +135,7 @@ impl Store {
 
     /// Adds `cluster` to those.
     pub async fn claim(&self, cluster: ClusterId) -> Result<(), Error> {
-        let key = &format!("{OWNERS}/{cluster}");
-        within(TIMEOUT, key, self.objects.put(&path(key)?, Bytes::new().into())).await.map(drop)
+        self.upload(&format!("{OWNERS}/{cluster}"), Bytes::new()).await
     }
 
     /// Whether another directory or bucket can take its place under the same URL. Store nodes are
@@ -147,10 +147,10 @@ impl Store {
     /// The directory that stands at the URL now, whatever is later mounted or moved there. So what one
     /// call finds is in the same store as what another does. Other backends are returned as they are.
     ///
-    /// The disk is busy until this is dropped. It must be given no object but a witness: an abandoned
-    /// write could outlive it, and land in the next directory that is opened.
+    /// The disk is busy until this is dropped. Nothing must be deleted through it: an abandoned call
+    /// could outlive it, and reach the next directory that is opened.
     pub async fn pin(&self) -> Result<Self, Error> {
-        let pinned = self.with_files(OWNERS, |root| backend::pin(root).map(Some)).await?;
+        let pinned = self.with_files(OWNERS, |root| backend::pin(&root.path).map(Some)).await?;
         let Some((objects, pin)) = pinned else { return Ok(self.clone()) };
         Ok(Self { objects, pin: pin.map(Arc::new), ..self.clone() })
     }
@@ -159,13 +159,7 @@ impl Store {
     pub async fn put_witness(&self, number: u64) -> Result<(), Error> {
         let key = &witness_key(number);
         self.objects(key)?;
-        let (objects, path, pin) = (self.objects.clone(), path(key)?, self.pin.clone());
-        // The directory stays open until the write has ended, even if nobody waits for that.
-        let put = tokio::spawn(async move {
-            let _pin = pin;
-            objects.put(&path, Bytes::new().into()).await
-        });
-        within(TIMEOUT, key, async { put.await? }).await.map(drop)
+        self.upload(key, Bytes::new()).await
     }
 
     /// Whether it has that object.
@@ -197,13 +191,33 @@ impl Store {
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
         let write_key = self.keys.for_writing().map_err(|why| ciphertext::error(key, why))?;
         let contents = ciphertext::encrypt(&write_key, key, &contents).await?;
-        let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        match within(TIMEOUT + upload, key, self.objects(key)?.put(&path(key)?, contents.into()))
-            .await
-        {
+        self.objects(key)?;
+        match self.upload(key, contents).await {
             Err(Error::NotFound(_)) => Err(unavailable(key, "its bucket does not exist")),
-            result => result.map(drop),
+            result => result,
         }
+    }
+
+    /// A file is written through a pinned directory, so all of that happens on one disk.
+    async fn upload(&self, key: &str, contents: Bytes) -> Result<(), Error> {
+        let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
+        let (limit, path) = (TIMEOUT + upload, path(key)?);
+        let pinned = match &self.pin {
+            Some(pin) => Some((self.objects.clone(), pin.clone())),
+            None => {
+                let pinned = self.with_files(key, |root| backend::pin_for_writing(root).map(Some));
+                pinned.await?.map(|(objects, pin)| (objects, Arc::new(pin)))
+            }
+        };
+        let Some((objects, pin)) = pinned else {
+            return within(limit, key, self.objects.put(&path, contents.into())).await.map(drop);
+        };
+        // The directory stays open until the write has ended, even if nobody waits for that.
+        let put = tokio::spawn(async move {
+            let _pin = pin;
+            objects.put(&path, contents.into()).await
+        });
+        within(limit, key, async { put.await? }).await.map(drop)
     }
 
     /// Reads a whole object.
@@ -342,7 +356,7 @@ impl Store {
         let paths: Vec<_> = keys.iter().map(|key| path(key)).collect::<Result<_, _>>()?;
         let objects = self.objects(first)?;
         let keys = keys.to_vec();
-        self.with_files(first, move |root| unfinished::delete(root, &keys)).await?;
+        self.with_files(first, move |root| unfinished::delete(&root.path, &keys)).await?;
         let mut outcomes = objects.delete_stream(stream::iter(paths).map(Ok).boxed());
         loop {
             match next(first, &mut outcomes).await {
@@ -364,7 +378,8 @@ impl Store {
     pub async fn list_for_deletion(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let mut keys = self.list_where(prefix, |_| true).await?;
         let directory = prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)].to_owned();
-        let unfinished = self.with_files(prefix, move |root| unfinished::list(root, &directory));
+        let unfinished =
+            self.with_files(prefix, move |root| unfinished::list(&root.path, &directory));
         keys.extend(unfinished.await?.into_iter().filter(|key| key.starts_with(prefix)));
         keys.sort();
         keys.dedup();
@@ -375,7 +390,7 @@ impl Store {
     async fn with_files<T: Default + Send + 'static>(
         &self,
         key: &str,
-        work: impl FnOnce(&std::path::Path) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Root) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let Kind::Files(root) = self.kind.clone() else { return Ok(T::default()) };
         let work = async { timeout(TIMEOUT, spawn_blocking(move || work(&root))).await?? };

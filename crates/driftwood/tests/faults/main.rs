@@ -15,6 +15,7 @@ mod gate;
 mod memory;
 mod misbehaviour;
 mod mistakes;
+mod mounts;
 mod moves;
 mod partitions;
 mod replacements;

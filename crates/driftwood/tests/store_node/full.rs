@@ -4,39 +4,15 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::PathBuf;
 use std::process::Command;
-use std::{env, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use driftwood_controller::view::Inspection;
-use driftwood_lab::{Load, Role, Workload, wait};
+use driftwood_lab::{Load, Role, Workload, wait, with_own_mounts};
 
 use crate::rig::{NODES, OBJECTS, Rig, builder};
 
 const DISK_MIB: u64 = 384;
-const INSIDE: &str = "DRIFTWOOD_TEST_MAY_MOUNT";
-
-/// Runs the current test again in namespaces in which it may mount, and `test` there.
-fn with_own_mounts(test: fn() -> Result<()>) -> Result<()> {
-    if env::var_os(INSIDE).is_some() {
-        return test();
-    }
-    let unshare = || {
-        let mut unshare = Command::new("unshare");
-        unshare.args(["--user", "--map-root-user", "--mount"]);
-        unshare
-    };
-    if !unshare().args(["mount", "-t", "tmpfs", "none", "/mnt"]).status()?.success() {
-        return driftwood_lab::skip("this machine allows no mounts in a user namespace");
-    }
-    let name = thread::current().name().context("the test has no name")?.to_owned();
-    let mut again = unshare();
-    let output =
-        again.arg(env::current_exe()?).args(["--exact", &name]).env(INSIDE, "").output()?;
-    let report = String::from_utf8_lossy(&output.stdout);
-    ensure!(output.status.success() && report.contains(" 1 passed"), "{report}");
-    Ok(())
-}
 
 /// Unmounts when dropped, so that the cluster's directory can be deleted.
 struct SmallDisks<'a>(&'a Rig, &'a [&'a str]);
