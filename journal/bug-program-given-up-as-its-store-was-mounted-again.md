@@ -16,6 +16,7 @@ Executors are as they were. Had they called a store without a witness unavailabl
 The witness had a race of the same kind. If the disk was unmounted just after a listing had found it whole, the mount point was given the witness. Both now go through one handle.
 
 **What it does not cover.** A bucket has no such handle, so its witness is read before the layers and after them. A bucket that is swapped out and back between those two reads, and whenever an executor looks, passes for one that has lost them.
+S3 cannot tie two reads to one bucket. `expected_failure_no_loss_is_confirmed_whenever_a_bucket_is_swapped_out_and_back` shows it, with a directory in its place.
 Layers that were written to the mount point are [another bug](bug-checkpoints-were-saved-in-a-mount-point.md).
 
 **Tests.** `no_program_is_given_up_on_answers_from_before_the_store_was_mounted_again` and

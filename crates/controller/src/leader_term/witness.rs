@@ -46,6 +46,10 @@ pub async fn confirm_loss(mut stores: Stores, layers: &[Object]) -> Result<Confi
         return Ok(Confirmation::Lost);
     }
     stores.store = stores.store.pin().await?;
+    look_for(stores, layers).await
+}
+
+async fn look_for(stores: Stores, layers: &[Object]) -> Result<Confirmation, Failure> {
     if !check(&stores, false).await? {
         return Ok(Confirmation::NoWitness);
     }
@@ -136,9 +140,12 @@ mod tests {
         assert_eq!(confirm(&[1]).await, Confirmation::NoWitness);
     }
 
+    /// The steps of `confirm` at which to swap a sound store out and back, so that it finds a loss.
     /// With one blocking thread, each call to the file system waits behind whatever is put before it.
-    #[test]
-    fn no_loss_is_confirmed_whenever_the_store_is_unmounted_and_mounted_again() {
+    fn misleading_swaps(
+        confirm: impl AsyncFn(Stores, &[Object]) -> Result<Confirmation, Failure>,
+    ) -> Vec<[u32; 2]> {
+        let mut misleading = Vec::new();
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.max_blocking_threads(1).enable_time().build().unwrap().block_on(async {
             for swaps in (0..6).flat_map(|first| (1..6).map(move |gap| [first, first + gap])) {
@@ -147,7 +154,7 @@ mod tests {
                 put_sound(&stores.store, &layers[0]).await;
                 assert!(check(&stores, true).await.unwrap());
 
-                let mut confirming = pin!(confirm_loss(stores, &layers));
+                let mut confirming = pin!(confirm(stores, &layers));
                 for step in 0.. {
                     if swaps.contains(&step) {
                         swap(&dirs);
@@ -155,7 +162,7 @@ mod tests {
                     let (open_gate, gate) = mpsc::channel::<()>();
                     spawn_blocking(move || gate.recv());
                     if let Poll::Ready(found) = futures::poll!(&mut confirming) {
-                        assert_ne!(found.unwrap(), Confirmation::Lost, "swapped at {swaps:?}");
+                        misleading.extend((found.unwrap() == Confirmation::Lost).then_some(swaps));
                         break;
                     }
                     drop(open_gate);
@@ -163,6 +170,24 @@ mod tests {
                 }
             }
         });
+        misleading
+    }
+
+    #[test]
+    fn no_loss_is_confirmed_whenever_the_store_is_unmounted_and_mounted_again() {
+        assert_eq!(misleading_swaps(confirm_loss), [[0; 2]; 0]);
+    }
+
+    /// A directory that is not pinned stands for the bucket.
+    #[test]
+    fn expected_failure_no_loss_is_confirmed_whenever_a_bucket_is_swapped_out_and_back() {
+        let verdict = match misleading_swaps(look_for).is_empty() {
+            true => "it may have been fixed",
+            false => "a layer that it has was called lost",
+        };
+        // Unlike `eprintln!`, this is shown for a test that passes.
+        let line = format!("EXPECTED FAILURE, a bucket is swapped out and back: {verdict}\n");
+        _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
     }
 
     #[tokio::test]
