@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use driftwood::node::membership::marks;
 use driftwood::node::metadata::mode;
+use driftwood_lab::Loopback;
 use driftwood_metadata::contract::{self, put, read_number};
 use driftwood_metadata::{Error, Expect, Metadata, ZooKeeper};
 use driftwood_net::Tcp;
@@ -24,6 +25,7 @@ const ALL: [usize; 3] = [0, 1, 2];
 
 struct Ensemble {
     dir: TempDir,
+    _network: Loopback,
     addresses: [String; 3],
     nodes: [Option<Child>; 3],
     client: ZooKeeper,
@@ -33,13 +35,13 @@ struct Ensemble {
 
 impl Ensemble {
     async fn new() -> Self {
-        // A loopback network of its own spares each test the hunt for free ports.
-        let [b, c] = [(); 2].map(|()| rand::random_range(1..=254));
-        let addresses = ALL.map(|node| format!("127.{b}.{c}.{}:2281", node + 1));
+        let network = Loopback::claim().unwrap();
+        let addresses = ALL.map(|node| format!("{network}.{}:2281", node + 1));
         let client = ZooKeeper::new(&addresses).unwrap();
         let dir = tempfile::tempdir().unwrap();
+        let nodes = [None, None, None];
         let mut ensemble =
-            Self { dir, addresses, nodes: [None, None, None], client, acknowledged: 0 };
+            Self { dir, _network: network, addresses, nodes, client, acknowledged: 0 };
         ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
         ensemble.roles().await;
         ensemble
@@ -310,6 +312,21 @@ async fn a_leader_answers_no_client() {
 }
 
 #[tokio::test]
+async fn a_node_in_an_election_is_not_taken_for_a_leader_on_another_address_of_its_machine() {
+    let mut ensemble = Ensemble::new().await;
+    ALL.into_iter().for_each(|node| ensemble.kill(node));
+    ensemble.start(0, &["--trust-disk"]);
+    let alone = &ensemble.addresses[0];
+    eventually("ZooKeeper runs", async || {
+        driftwood::probe::ask(&Tcp, alone, "envi").await?.contains("java.version").then_some(())
+    })
+    .await;
+    let followers_port = ensemble.addresses[1].replace(":2281", ":2282");
+    let _leader = TcpListener::bind(followers_port).await.unwrap();
+    assert_eq!(mode(&Tcp, alone).await, None);
+}
+
+#[tokio::test]
 async fn two_nodes_that_were_only_killed_serve_without_the_third() {
     let mut ensemble = Ensemble::new().await;
     let Copies { good, lagging, .. } = ensemble.leave_one_copy(|_, _| ()).await;
@@ -452,6 +469,29 @@ async fn snapshots_that_never_reached_the_disk_are_not_missed() {
     }
     ALL.into_iter().for_each(|node| ensemble.start(node, &[]));
     ensemble.assert_all_have_everything().await;
+}
+
+/// A follower writes its leader's snapshot under another name, renames it, and then notes the epoch.
+#[tokio::test]
+async fn a_node_that_was_killed_before_it_renamed_its_leaders_snapshot_votes_again() {
+    let mut ensemble = Ensemble::new().await;
+    ensemble.kill(0);
+    // Each new leader begins with a snapshot, so the second is of an epoch that node 0 never saw.
+    for _ in 0..2 {
+        ensemble.write(1).await;
+        [1, 2].into_iter().for_each(|node| ensemble.kill(node));
+        [1, 2].into_iter().for_each(|node| ensemble.start(node, &[]));
+    }
+    ensemble.write(1).await;
+    let snapshots = [1, 2].into_iter().flat_map(|node| ensemble.files(node, "snapshot."));
+    let newest = snapshots.max_by_key(|file| file.file_name().map(ToOwned::to_owned)).unwrap();
+    let copy = ensemble.path(0, "disk/version-2").join(newest.file_name().unwrap());
+    fs::copy(newest, copy.with_added_extension("tmp")).unwrap();
+
+    ensemble.start(0, &[]);
+    ensemble.assert_all_have_everything().await;
+    ensemble.kill(1);
+    ensemble.write(1).await;
 }
 
 #[tokio::test]
@@ -603,12 +643,11 @@ async fn empty_disks_neither_make_a_cluster_where_one_has_run_nor_outvote_the_re
 
 #[tokio::test]
 async fn a_write_that_was_numbered_in_one_epoch_is_not_proposed_in_the_next() {
-    let (dir, [b, c]) =
-        (tempfile::tempdir().unwrap(), [(); 2].map(|()| rand::random_range(1..=254)));
+    let (dir, network) = (tempfile::tempdir().unwrap(), Loopback::claim().unwrap());
     let mut java = tokio::process::Command::from(driftwood::servers::java().unwrap());
     java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"]);
     java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/LateProposal.java"));
-    java.arg(dir.path()).arg(format!("127.{b}.{c}")).kill_on_drop(true);
+    java.arg(dir.path()).arg(network.to_string()).kill_on_drop(true);
     let output = tokio::time::timeout(TIMEOUT * 4, java.output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
