@@ -10,12 +10,27 @@ and writes through it. Otherwise the store is unavailable, and programs run on t
 
 The cluster's claim would not serve as the mark: a controller writes it to any empty store, and a mount point would keep it for the next absence.
 
-**Tests.** `nothing_is_saved_in_the_mount_point_of_a_stores_disk` and `a_store_can_be_refilled_on_a_new_disk_even_if_its_directory_is_gone`, with real mounts.
+**Nodes that start without the disk** never see it mounted. But they use a store only once a controller has claimed it. So a controller that starts and finds the claim records the mount point in the metadata
+(`store-mounts/`), and claims an *empty* store only if a disk is mounted there. Otherwise its log says what to mount, or which file to create to do without. A store that has the claim is used wherever it is,
+so one that has been moved on purpose stops nothing. Each node notes the mount point again when it first finds the claim.
 
-**Cost.** A few more system calls for each write, not measured. To go on without the disk, in its mount point, the nodes must be restarted. Executors with a `file://` store need `/proc`. No format or message has changed.
+**Found by an independent review of the first fix.**
+
+- The witness was written without the check, and a refused write still made the store's directory in the mount point.
+- A runtime that shut down closed the handle under a write in progress, whose number the next open file would take. It is now left open. This was reasoned, and has no test.
+- If the store's directory was deleted under the handle, `object_store` tried for ever to create the leader's trial object, the only one at the top. That is now `cluster/trial`.
+- A store on the root file system was checked too, though that cannot be unmounted.
+
+**Tests.** With real mounts: `nothing_is_saved_in_the_mount_point_of_a_stores_disk`, `a_store_can_be_refilled_on_a_new_disk_even_if_its_directory_is_gone`, `nodes_that_start_without_the_stores_disk_wait_for_it` and
+`nodes_that_start_without_the_stores_disk_can_be_told_to_do_without`. Also `a_trial_write_ends_if_the_stores_directory_is_deleted_under_it`.
+
+**Cost.** A few more system calls for each write, not measured. To go on without the disk, in its mount point, the nodes must be restarted, and an empty store claimed by hand.
+The metadata has one more key, which older versions ignore. No message has changed.
 
 ## What is left
 
-A node that *starts* while the disk is not mounted sees an emptied store, which must be refilled, and writes there. An executor does so only if a controller that started in the same way has claimed the mount point,
-now or before. Programs then [wait for those objects to be copied](../docs/recovering.md) to the disk, or are `diverged` until then if the leader never missed the witness. Kernels before 5.8 do not say what is a mount point.
-Making the mount point immutable (`chattr +i`) rules all that out. `expected_failure_a_node_that_starts_without_the_stores_disk_saves_nothing_in_its_place` shows it.
+If the mount point has the cluster's claim, because the store was copied to the disk and not moved, or an older version claimed it, nodes that *start* without the disk write there. Programs then
+[wait for those objects to be copied](../docs/recovering.md) to the disk, or are `diverged` until then if the leader never missed the witness.
+`expected_failure_nodes_save_nothing_in_an_old_copy_of_the_store_under_its_mount_point` shows it. To refuse such a store would also stop every cluster whose store has been copied *off* its disk on purpose: both have the claim and the witness.
+
+Nothing is recorded until a controller has started with the disk mounted, and kernels before 5.8 do not say what is a mount point. An empty and immutable mount point (`chattr +i`) rules all that out.

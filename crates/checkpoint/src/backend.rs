@@ -99,16 +99,20 @@ pub(crate) fn pin(root: &Path) -> io::Result<(Arc<dyn ObjectStore>, Option<File>
 /// where whatever is written would be hidden as soon as the disk is back.
 pub(crate) fn pin_for_writing(root: &Root) -> io::Result<(Arc<dyn ObjectStore>, File)> {
     if !root.path.try_exists()? {
+        // Some file systems refuse a mount point that is not empty.
+        if let Some((height, above)) = root.path.ancestors().enumerate().find(|it| it.1.exists()) {
+            root.check_mounted(above, height)?;
+        }
         create_durably(&root.path)?;
     }
     let (files, Some(directory)) = pin(&root.path)? else {
         return Err(io::ErrorKind::NotFound.into());
     };
-    root.check_mounted(link_to(&directory).as_ref())?;
+    root.check_mounted(link_to(&directory).as_ref(), 0)?;
     Ok((files, directory))
 }
 
-fn link_to(directory: &File) -> String {
+pub(crate) fn link_to(directory: &File) -> String {
     format!("/proc/self/fd/{}", directory.as_raw_fd())
 }
 

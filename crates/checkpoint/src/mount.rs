@@ -2,41 +2,58 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
-/// A store's directory, and where its disk was mounted when the store was opened.
+/// A store's directory, and where its disk is to be mounted.
 #[derive(Clone, Debug)]
 pub(crate) struct Root {
     pub path: PathBuf,
-    /// How many directories above `path` that was, if the kernel says.
-    mount_height: Option<usize>,
+    /// How many directories above `path` that is. There is none for a store on the root file system,
+    /// or if the kernel does not say.
+    mount_height: Arc<Mutex<Option<usize>>>,
 }
 
 impl Root {
     pub fn new(path: &str) -> io::Result<Self> {
-        let path = std::fs::canonicalize(path)?;
-        let mount_height = path.ancestors().position(|it| is_mount(it).unwrap_or(false));
-        Ok(Self { path, mount_height })
+        let root = Self { path: std::fs::canonicalize(path)?, mount_height: Arc::default() };
+        root.require_mount(&root.path);
+        Ok(root)
     }
 
-    /// Fails if `directory`, which is or was at this path, lies under that disk's mount point. Any
-    /// disk will do, since one that has died may be replaced.
-    pub fn check_mounted(&self, directory: &Path) -> io::Result<()> {
-        let Some(height) = self.mount_height else { return Ok(()) };
-        for steps in 0..=height {
-            if is_mount(&directory.join("../".repeat(steps)))? {
+    /// From now on, a disk must be mounted where one is for `directory`, which is or was at this path.
+    pub fn require_mount(&self, directory: &Path) {
+        let found = (0..self.path.ancestors().count() - 1)
+            .find(|steps| is_mount(directory, *steps).unwrap_or(false));
+        let mut height = self.mount_height.lock();
+        *height = height.iter().copied().chain(found).min();
+    }
+
+    pub fn mount_point(&self) -> Option<&Path> {
+        self.path.ancestors().nth((*self.mount_height.lock())?)
+    }
+
+    /// Fails if `directory`, which is or was `height` directories above this path, lies under that disk's
+    /// mount point. Any disk will do, since one that has died may be replaced.
+    pub fn check_mounted(&self, directory: &Path, height: usize) -> io::Result<()> {
+        let Some(mount_height) = *self.mount_height.lock() else { return Ok(()) };
+        for above in height..=mount_height {
+            if is_mount(directory, above - height)? {
                 return Ok(());
             }
         }
-        let mount_point = self.path.ancestors().nth(height).unwrap_or(&self.path).display();
+        let mount_point = self.mount_point().unwrap_or(&self.path).display();
         Err(io::Error::other(format!(
             "no disk is mounted at {mount_point}: mount one, or restart this node to do without"
         )))
     }
 }
 
-fn is_mount(directory: &Path) -> io::Result<bool> {
+/// Whether something is mounted that many `steps` above `directory`.
+fn is_mount(directory: &Path, steps: usize) -> io::Result<bool> {
+    let directory = directory.join("../".repeat(steps));
     let status = statx(CWD, directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
     Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }

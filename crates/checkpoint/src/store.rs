@@ -3,6 +3,8 @@
 use std::fmt::Display;
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +24,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::backend::Kind;
+use crate::backend::{Kind, link_to};
 use crate::ledgers::is_lost;
 use crate::mount::Root;
 use crate::{backend, ciphertext, unfinished};
@@ -155,6 +157,23 @@ impl Store {
         Ok(Self { objects, pin: pin.map(Arc::new), ..self.clone() })
     }
 
+    /// Where a disk must be mounted for a store of files to take writes.
+    pub fn mount_point(&self) -> Option<PathBuf> {
+        let Kind::Files(root) = &self.kind else { return None };
+        root.mount_point().map(Into::into)
+    }
+
+    /// Makes that the place where this [pinned](Self::pin) directory's disk is mounted, for every
+    /// clone. It may have been mounted since the store was opened.
+    pub async fn require_mount(&self) -> Result<(), Error> {
+        let Some(pin) = self.pin.clone() else { return Ok(()) };
+        self.with_files(OWNERS, move |root| {
+            root.require_mount(link_to(&pin).as_ref());
+            Ok(())
+        })
+        .await
+    }
+
     /// Leaves an empty object by which this store can be told from any other.
     pub async fn put_witness(&self, number: u64) -> Result<(), Error> {
         let key = &witness_key(number);
@@ -202,20 +221,21 @@ impl Store {
     async fn upload(&self, key: &str, contents: Bytes) -> Result<(), Error> {
         let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
         let (limit, path) = (TIMEOUT + upload, path(key)?);
-        let pinned = match &self.pin {
-            Some(pin) => Some((self.objects.clone(), pin.clone())),
-            None => {
-                let pinned = self.with_files(key, |root| backend::pin_for_writing(root).map(Some));
-                pinned.await?.map(|(objects, pin)| (objects, Arc::new(pin)))
-            }
-        };
-        let Some((objects, pin)) = pinned else {
+        let pinned = self.pin.clone().map(|pin| (self.objects.clone(), pin));
+        let pinned = self.with_files(key, |root| match &pinned {
+            Some((_, pin)) => root.check_mounted(link_to(pin).as_ref(), 0).map(|()| pinned),
+            None => backend::pin_for_writing(root).map(|(files, pin)| Some((files, Arc::new(pin)))),
+        });
+        let Some((objects, pin)) = pinned.await? else {
             return within(limit, key, self.objects.put(&path, contents.into())).await.map(drop);
         };
-        // The directory stays open until the write has ended, even if nobody waits for that.
+        // The directory stays open until the write has ended, even if nobody waits for that. A runtime
+        // that shuts down drops this task, but not the thread that writes.
         let put = tokio::spawn(async move {
-            let _pin = pin;
-            objects.put(&path, contents.into()).await
+            let pin = ManuallyDrop::new(pin);
+            let outcome = objects.put(&path, contents.into()).await;
+            drop(ManuallyDrop::into_inner(pin));
+            outcome
         });
         within(limit, key, async { put.await? }).await.map(drop)
     }

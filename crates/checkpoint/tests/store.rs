@@ -102,3 +102,19 @@ fn a_bad_url_is_explained() {
         assert!(message.contains(hint), "{message}");
     }
 }
+
+#[tokio::test]
+async fn a_file_store_takes_writes_through_a_link_with_an_odd_name_and_after_it_is_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let [real, link] = ["a b%20#1?é", "link #2"].map(|name| dir.path().join(name));
+    std::fs::create_dir(&real).unwrap();
+    std::os::unix::fs::symlink(&real, &link).unwrap();
+    let store =
+        Store::open(&format!("file://{}", link.display()), None, Keys::for_tests()).unwrap();
+    for _ in 0..2 {
+        store.put("programs/1/layer", "x".into()).await.unwrap();
+        assert_eq!(store.get("programs/1/layer").await.unwrap(), "x");
+        assert_eq!(store.list("").await.unwrap(), ["programs/1/layer"]);
+        std::fs::remove_dir_all(&real).unwrap();
+    }
+}

@@ -27,7 +27,8 @@ const FIND_LOG_EVERY: Duration = Duration::from_millis(250);
 const LOG_MISSES_MAX: usize = 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
-const TRIAL_KEY: &str = "trial";
+/// Not at the top: `object_store` would try for ever to create a file in a pinned directory that has been deleted.
+const TRIAL_KEY: &str = "cluster/trial";
 
 pub type Failure = Box<dyn Error + Send + Sync>;
 
@@ -178,6 +179,20 @@ mod tests {
     use driftwood_protocol::{Epoch, Layer};
 
     use super::*;
+
+    #[test]
+    fn a_trial_write_ends_if_the_stores_directory_is_deleted_under_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let store =
+            Store::open(&format!("file://{}", dir.path().display()), None, Keys::for_tests());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let store = runtime.block_on(store.unwrap().pin()).unwrap();
+        dir.close().unwrap();
+        let put = runtime.block_on(store.put(TRIAL_KEY, "x".into()));
+        runtime.shutdown_background();
+        let error = put.unwrap_err().to_string();
+        assert!(error.contains("No such file"), "{error}");
+    }
 
     #[tokio::test]
     async fn collecting_spares_named_layers_newer_ones_the_console_and_other_programs() {

@@ -2,15 +2,18 @@
 
 use std::fs;
 use std::io::{Write, stderr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
 use driftwood::commands::block_on;
 use driftwood_checkpoint::{Error, Store};
 use driftwood_encryption::Keys;
-use driftwood_lab::with_own_mounts;
+use driftwood_lab::{Cluster, wait, with_own_mounts};
 use driftwood_protocol::ClusterId;
+use tempfile::TempDir;
+
+use crate::{cluster, deploy_wasm};
 
 fn open(dir: &Path) -> Result<Store> {
     Ok(Store::open(&format!("file://{}", dir.display()), None, Keys::for_tests())?)
@@ -25,6 +28,10 @@ fn mount(disk: &Path, at: &Path) -> Result<()> {
 fn unmount(at: &Path) -> Result<()> {
     ensure!(Command::new("umount").arg(at).status()?.success());
     Ok(())
+}
+
+fn is_empty(dir: &Path) -> Result<bool> {
+    Ok(fs::read_dir(dir)?.next().is_none())
 }
 
 #[test]
@@ -42,6 +49,8 @@ fn nothing_is_saved_in_the_mount_point_of_a_stores_disk() -> Result<()> {
                 assert!(matches!(put, Err(Error::Unavailable(_))), "{put:?}");
                 // A claim would let in the nodes that start now.
                 assert!(store.claim(ClusterId(1)).await.is_err());
+                assert!(store.pin().await?.put_witness(1).await.is_err());
+                assert!(is_empty(at.path())?);
 
                 mount(disk.path(), at.path())?;
                 store.put("programs/1/later", "x".into()).await?;
@@ -67,23 +76,95 @@ fn a_store_can_be_refilled_on_a_new_disk_even_if_its_directory_is_gone() -> Resu
     })
 }
 
+const NODES: [&str; 2] = ["controller-0", "executor-0"];
+
+fn restart(cluster: &Cluster, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+    cluster.kill_all(&NODES)?;
+    meanwhile()?;
+    NODES.iter().try_for_each(|node| cluster.restart(node))
+}
+
+fn deploy(cluster: &Cluster, app: &str) -> Result<()> {
+    let module = format!(
+        r#"(module (memory (export "memory") 1) (func (export "_start") (export "{app}")))"#
+    );
+    deploy_wasm(cluster, app, &wat::parse_str(module)?, "").map(drop)
+}
+
+/// A cluster whose store has been put on a disk with `tool`, and which has then started without it.
+/// The disk and its mount point come with it.
+fn start_without_disk(tool: [&str; 2]) -> Result<(Cluster, TempDir, PathBuf)> {
+    let (cluster, disk) = (cluster().executors(1).anchors(1).up()?, tempfile::tempdir()?);
+    let (at, files) = (cluster.dir().join("embedded/store"), disk.path().join("files"));
+    restart(&cluster, || {
+        ensure!(Command::new(tool[0]).arg(tool[1]).args([&at, &files]).status()?.success());
+        fs::create_dir_all(&at)?;
+        mount(&files, &at)
+    })?;
+    deploy(&cluster, "first")?;
+    restart(&cluster, || detach(&at))?;
+    Ok((cluster, disk, at))
+}
+
+/// Unmounts, whatever is open.
+fn detach(at: &Path) -> Result<()> {
+    ensure!(Command::new("umount").arg("--lazy").arg(at).status()?.success());
+    Ok(())
+}
+
+/// Waits for the controller to say that it waits for the disk, and returns the file that it offers instead.
+fn wait_for_refusal(cluster: &Cluster) -> Result<String> {
+    let mut file = None;
+    wait::until("the controller to miss the disk", || {
+        let log = fs::read_to_string(cluster.dir().join("logs/controller-0.log"))?;
+        let advice = log.split_once("to do without, create the empty file `");
+        file = advice.and_then(|it| it.1.split_once('`')).map(|it| it.0.to_owned());
+        Ok(file.is_some())
+    })?;
+    Ok(file.unwrap_or_default())
+}
+
 #[test]
-fn expected_failure_a_node_that_starts_without_the_stores_disk_saves_nothing_in_its_place()
+fn nodes_that_start_without_the_stores_disk_wait_for_it() -> Result<()> {
+    with_own_mounts(|| {
+        let (cluster, disk, at) = start_without_disk(["mv", "-T"])?;
+        wait_for_refusal(&cluster)?;
+        assert!(is_empty(&at)?);
+
+        mount(&disk.path().join("files"), &at)?;
+        wait::until("the store to be used", || Ok(deploy(&cluster, "second").is_ok()))?;
+        // From then on, they miss it like any other node.
+        detach(&at)?;
+        assert!(deploy(&cluster, "third").is_err());
+        assert!(is_empty(&at)?);
+        Ok(())
+    })
+}
+
+#[test]
+fn nodes_that_start_without_the_stores_disk_can_be_told_to_do_without() -> Result<()> {
+    with_own_mounts(|| {
+        let (cluster, _disk, at) = start_without_disk(["mv", "-T"])?;
+        let claim = at.join(wait_for_refusal(&cluster)?);
+        fs::create_dir(at.join("cluster"))?;
+        fs::write(claim, "")?;
+        wait::until("the store to be used", || Ok(deploy(&cluster, "second").is_ok()))
+    })
+}
+
+#[test]
+fn expected_failure_nodes_save_nothing_in_an_old_copy_of_the_store_under_its_mount_point()
 -> Result<()> {
     with_own_mounts(|| {
-        let (disk, at) = (tempfile::tempdir()?, tempfile::tempdir()?);
-        let store = open(at.path())?;
-        let is_hidden = block_on(async {
-            let put = store.put("key", "x".into()).await;
-            mount(disk.path(), at.path())?;
-            Ok(put.is_ok() && store.get("key").await.is_err())
-        })?;
-        let verdict = match is_hidden {
-            true => "what it saved in the mount point is hidden by the disk",
+        let (cluster, _disk, at) = start_without_disk(["cp", "-aT"])?;
+        let verdict = match deploy(&cluster, "second").is_ok() && at.join("modules").exists() {
+            true => "a module was saved where the disk will hide it",
             false => "it may have been fixed",
         };
         // Unlike `eprintln!`, this is shown for a test that passes.
-        writeln!(stderr(), "EXPECTED FAILURE, a node starts without the store's disk: {verdict}")?;
-        unmount(at.path())
+        Ok(writeln!(
+            stderr(),
+            "EXPECTED FAILURE, an old copy lies under the store's disk: {verdict}"
+        )?)
     })
 }

@@ -81,7 +81,7 @@ impl Cluster {
                 ),
                 None => format!(
                     "no good copy is left of a checkpoint of {names}: put the objects back from a \
-                     backup"
+                     backup; if {STORE} has them, mount its disk on every executor"
                 ),
             }
         });

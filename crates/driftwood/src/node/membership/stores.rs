@@ -1,19 +1,19 @@
 //! How a controller or an executor makes sure that its disk and its three stores are one cluster's.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::{self as checkpoint, Store};
 use driftwood_controller::cluster_format;
 use driftwood_encryption::Keys;
-use driftwood_metadata::Metadata;
+use driftwood_metadata::{Metadata, Op};
 use driftwood_protocol::ClusterId;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
-use tracing::warn;
+use tracing::{debug, warn};
 
 use super::{
     Claim, RETRY_PAUSE, join_or_found, marks, offer, read, read_id, recall, refuse_mismatch,
@@ -109,6 +109,29 @@ impl<'a> Joining<'a> {
         format!("store-urls/{:08x}", crc32fast::hash(self.urls.store.as_bytes()))
     }
 
+    /// Where the store's disk was mounted when a controller last started and found its claim there.
+    fn store_mount_key(&self) -> String {
+        self.store_url_key().replacen("urls", "mounts", 1)
+    }
+
+    async fn read_store_mount(&self, metadata: &dyn Metadata) -> anyhow::Result<Option<PathBuf>> {
+        let found = read(metadata, &self.store_mount_key()).await?;
+        Ok(found.filter(|it| !it.is_empty()).map(PathBuf::from))
+    }
+
+    /// If this fails, the next controller that starts does it.
+    async fn record_store_mount(&self, metadata: &dyn Metadata, mount_point: Option<PathBuf>) {
+        let key = self.store_mount_key();
+        let value = mount_point.unwrap_or_default().display().to_string().into();
+        let record = async {
+            let expect = metadata.get(&key).await?.map(|it| it.version).into();
+            metadata.commit(vec![Op::Put { key, value, expect }]).await
+        };
+        if let Err(error) = record.await {
+            debug!(%error, "cannot record where the store's disk is mounted");
+        }
+    }
+
     async fn record_store_url(&self, metadata: &dyn Metadata) -> anyhow::Result<()> {
         while self.needs_claim() && read(metadata, &self.store_url_key()).await?.is_none() {
             offer(metadata, &self.store_url_key(), self.urls.store.clone()).await;
@@ -138,10 +161,27 @@ impl<'a> Joining<'a> {
         }
         if self.needs_claim() {
             let is_known = read(metadata, &self.store_url_key()).await?.is_some();
-            let mut ownership =
-                Ownership { store: store.clone(), cluster, is_controller, is_known };
+            let last_mount = match directory(&self.urls.store) {
+                Some(_) if is_controller => self.read_store_mount(metadata).await?,
+                _ => None,
+            };
+            let mut ownership = Ownership {
+                store: store.clone(),
+                cluster,
+                is_controller,
+                is_known,
+                is_found: false,
+                last_mount: last_mount.clone(),
+            };
             match timeout(self.store_patience(), ownership.check()).await {
-                Ok(Ok(())) if is_controller && !is_known => self.record_store_url(metadata).await?,
+                Ok(Ok(())) if is_controller => {
+                    if !is_known {
+                        self.record_store_url(metadata).await?;
+                    }
+                    if store.mount_point() != last_mount {
+                        self.record_store_mount(metadata, store.mount_point()).await;
+                    }
+                }
                 Ok(Err(doubt @ Doubt::Foreign { .. })) => {
                     let problem = format!("cannot use {}: {doubt}", self.store_name());
                     return Err(failure(problem, "each cluster needs a store of its own"));
@@ -240,6 +280,10 @@ struct Ownership {
     is_controller: bool,
     /// Whether the store at this URL has ever been the cluster's.
     is_known: bool,
+    /// Whether this node has found it to be.
+    is_found: bool,
+    /// Where its disk was mounted before this controller started.
+    last_mount: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -248,6 +292,12 @@ enum Doubt {
     Silent(#[from] checkpoint::Error),
     #[error("cluster {0} has not claimed it")]
     Unclaimed(ClusterId),
+    #[error(
+        "it is empty, and no disk is mounted at {}: mount one; to do without, create the empty file \
+         `cluster/{ours}` in the store",
+        mount_point.display()
+    )]
+    Unmounted { ours: ClusterId, mount_point: PathBuf },
     #[error("it belongs to cluster {theirs}, and not to {ours}")]
     Foreign { ours: ClusterId, theirs: ClusterId },
 }
@@ -272,18 +322,37 @@ impl Ownership {
     /// An outage changes nothing: what the store last said stands.
     async fn check(&mut self) -> Result<(), Doubt> {
         let (store, ours) = (&self.store, self.cluster);
-        let mut owners = store.owners().await?;
+        let mut pinned = store.pin().await?;
+        let mut owners = pinned.owners().await?;
+        let mut unmounted = None;
         // An executor must not report checkpoints in a store that no controller looks at.
         if owners.is_empty() && self.is_controller && self.is_known {
-            store.claim(ours).await?;
-            owners = store.owners().await?;
+            unmounted = self.find_unmounted(&pinned).await?;
+            if unmounted.is_none() {
+                store.claim(ours).await?;
+                pinned = store.pin().await?;
+                owners = pinned.owners().await?;
+            }
         }
-        let doubt = match owners.iter().find(|owner| **owner != ours) {
-            Some(&theirs) => Some(Doubt::Foreign { ours, theirs }),
-            None => owners.is_empty().then_some(Doubt::Unclaimed(ours)),
+        let doubt = match (owners.iter().find(|owner| **owner != ours), unmounted) {
+            (Some(&theirs), _) => Some(Doubt::Foreign { ours, theirs }),
+            (None, Some(mount_point)) => Some(Doubt::Unmounted { ours, mount_point }),
+            (None, None) => owners.is_empty().then_some(Doubt::Unclaimed(ours)),
         };
-        self.is_known |= doubt.is_none();
+        if doubt.is_none() && !self.is_found {
+            pinned.require_mount().await?;
+            (self.is_known, self.is_found, self.last_mount) = (true, true, None);
+        }
         store.bar(doubt.as_ref().map(ToString::to_string));
         doubt.map_or(Ok(()), Err)
+    }
+
+    /// Where the store's disk used to be mounted, if this node has yet to see one there.
+    async fn find_unmounted(&self, pinned: &Store) -> Result<Option<PathBuf>, Doubt> {
+        let Some(last) = &self.last_mount else { return Ok(None) };
+        pinned.require_mount().await?;
+        let is_mounted =
+            pinned.mount_point().is_some_and(|now| now == *last || !last.starts_with(now));
+        Ok((!is_mounted).then(|| last.clone()))
     }
 }
