@@ -1,7 +1,10 @@
 //! Turns a URL into an object store.
 
 use std::error::Error;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +13,7 @@ use driftwood_tls::Credentials;
 use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use object_store::prefix::PrefixStore;
 use object_store::{
     ClientConfigKey, ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3ConfigKey,
@@ -17,6 +21,7 @@ use object_store::{
 use url::Url;
 
 use crate::ledgers::Ledgers;
+use crate::mount::Root;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,7 +31,7 @@ type Opened = Result<Arc<dyn ObjectStore>, Box<dyn Error>>;
 #[derive(Clone, Debug)]
 pub(crate) enum Kind {
     StoreNodes(Arc<Ledgers>),
-    Files(PathBuf),
+    Files(Root),
     S3,
     Other,
 }
@@ -36,7 +41,7 @@ pub(crate) fn open(
     tls: Option<&Credentials>,
 ) -> Result<(Arc<dyn ObjectStore>, Kind), Box<dyn Error>> {
     match url.split_once("://") {
-        Some(("file", dir)) if !dir.is_empty() => Ok((files(dir)?, Kind::Files(dir.into()))),
+        Some(("file", dir)) if !dir.is_empty() => Ok((files(dir)?, Kind::Files(Root::new(dir)?))),
         Some(("s3", _)) => Ok((s3(&Url::parse(url)?, tls)?, Kind::S3)),
         Some(("bk", _)) => {
             let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
@@ -58,14 +63,65 @@ pub fn store_nodes(url: &str, tls: Option<&Credentials>) -> Option<NamedLedgers>
 }
 
 fn files(dir: &str) -> Opened {
+    create_durably(dir.as_ref())?;
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(dir)?.with_fsync(true)))
+}
+
+fn create_durably(dir: &Path) -> io::Result<()> {
     std::fs::create_dir_all(dir)?;
     // An object is only as durable as the entries of the directories above it.
     for ancestor in std::fs::canonicalize(dir)?.ancestors() {
-        if let Ok(directory) = std::fs::File::open(ancestor) {
+        if let Ok(directory) = File::open(ancestor) {
             directory.sync_all().ok();
         }
     }
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(dir)?.with_fsync(true)))
+    Ok(())
+}
+
+/// The files under the directory that is at `root` now, for as long as that is kept open.
+pub(crate) fn pin(root: &Path) -> io::Result<(Arc<dyn ObjectStore>, Option<File>)> {
+    let directory = match File::open(root) {
+        // As with any other handle, no directory is an empty store.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            return Ok((Arc::new(InMemory::new()), None));
+        }
+        opened => opened?,
+    };
+    let link = link_to(&directory);
+    // Without `/proc`, every object would seem to be missing.
+    std::fs::metadata(&link).map_err(|error| io::Error::other(format!("{link}: {error}")))?;
+    // `new_with_prefix` would resolve the link, once and for all, to the directory's name.
+    let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), link);
+    Ok((Arc::new(files), Some(directory)))
+}
+
+/// The same, made again if it is gone. It fails if that is only the mount point of the store's disk,
+/// where whatever is written would be hidden as soon as the disk is back.
+pub(crate) fn pin_for_writing(root: &Root) -> io::Result<(Arc<dyn ObjectStore>, File)> {
+    if !root.path.try_exists()? {
+        // Some file systems refuse a mount point that is not empty.
+        if let Some((height, above)) = root.path.ancestors().enumerate().find(|it| it.1.exists()) {
+            root.check_mounted(above, height)?;
+        }
+        create_durably(&root.path)?;
+    }
+    let (files, Some(directory)) = pin(&root.path)? else {
+        return Err(io::ErrorKind::NotFound.into());
+    };
+    root.check_mounted(link_to(&directory).as_ref(), 0)?;
+    Ok((files, directory))
+}
+
+pub(crate) fn link_to(directory: &File) -> String {
+    format!("/proc/self/fd/{}", directory.as_raw_fd())
+}
+
+/// Whether a read failed for a fault in the file: a bad sector, damage that the file system has noticed,
+/// or a link that leads nowhere. A lack of permission, of memory or of descriptors is none.
+pub(crate) fn is_bad_file(error: &(dyn Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |&error| error.source());
+    let code = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error());
+    matches!(code, Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ELOOP))
 }
 
 fn s3(url: &Url, tls: Option<&Credentials>) -> Opened {

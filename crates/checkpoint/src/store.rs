@@ -1,7 +1,11 @@
 //! Durable objects by key.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
+use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +24,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::backend::Kind;
+use crate::backend::{Kind, link_to};
 use crate::ledgers::is_lost;
+use crate::mount::Root;
 use crate::{backend, ciphertext, unfinished};
 
 /// How long to wait for a response, or for the next part of one.
@@ -92,6 +97,8 @@ pub struct Store {
     barred: Arc<Mutex<Option<String>>>,
     parts: Arc<Semaphore>,
     kind: Kind,
+    /// The open directory through which a [pinned](Self::pin) store reaches its files.
+    pin: Option<Arc<File>>,
 }
 
 impl Store {
@@ -116,7 +123,7 @@ impl Store {
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
         let parts = Arc::new(Semaphore::new(PARTS_IN_FLIGHT));
-        Self { objects, keys, barred: Arc::default(), parts, kind: Kind::Other }
+        Self { objects, keys, barred: Arc::default(), parts, kind: Kind::Other, pin: None }
     }
 
     /// The clusters that have claimed the store. There should be one.
@@ -130,8 +137,7 @@ impl Store {
 
     /// Adds `cluster` to those.
     pub async fn claim(&self, cluster: ClusterId) -> Result<(), Error> {
-        let key = &format!("{OWNERS}/{cluster}");
-        within(TIMEOUT, key, self.objects.put(&path(key)?, Bytes::new().into())).await.map(drop)
+        self.upload(&format!("{OWNERS}/{cluster}"), Bytes::new()).await
     }
 
     /// Whether another directory or bucket can take its place under the same URL. Store nodes are
@@ -140,12 +146,39 @@ impl Store {
         matches!(self.kind, Kind::Files(_) | Kind::S3)
     }
 
+    /// The directory that stands at the URL now, whatever is later mounted or moved there. So what one
+    /// call finds is in the same store as what another does. Other backends are returned as they are.
+    ///
+    /// The disk is busy until this is dropped. Nothing must be deleted through it: an abandoned call
+    /// could outlive it, and reach the next directory that is opened.
+    pub async fn pin(&self) -> Result<Self, Error> {
+        let pinned = self.with_files(OWNERS, |root| backend::pin(&root.path).map(Some)).await?;
+        let Some((objects, pin)) = pinned else { return Ok(self.clone()) };
+        Ok(Self { objects, pin: pin.map(Arc::new), ..self.clone() })
+    }
+
+    /// Where a disk must be mounted for a store of files to take writes.
+    pub fn mount_point(&self) -> Option<PathBuf> {
+        let Kind::Files(root) = &self.kind else { return None };
+        root.mount_point().map(Into::into)
+    }
+
+    /// Makes that the place where this [pinned](Self::pin) directory's disk is mounted, for every
+    /// clone. It may have been mounted since the store was opened.
+    pub async fn require_mount(&self) -> Result<(), Error> {
+        let Some(pin) = self.pin.clone() else { return Ok(()) };
+        self.with_files(OWNERS, move |root| {
+            root.require_mount(link_to(&pin).as_ref());
+            Ok(())
+        })
+        .await
+    }
+
     /// Leaves an empty object by which this store can be told from any other.
     pub async fn put_witness(&self, number: u64) -> Result<(), Error> {
         let key = &witness_key(number);
-        within(TIMEOUT, key, self.objects(key)?.put(&path(key)?, Bytes::new().into()))
-            .await
-            .map(drop)
+        self.objects(key)?;
+        self.upload(key, Bytes::new()).await
     }
 
     /// Whether it has that object.
@@ -177,13 +210,34 @@ impl Store {
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
         let write_key = self.keys.for_writing().map_err(|why| ciphertext::error(key, why))?;
         let contents = ciphertext::encrypt(&write_key, key, &contents).await?;
-        let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        match within(TIMEOUT + upload, key, self.objects(key)?.put(&path(key)?, contents.into()))
-            .await
-        {
+        self.objects(key)?;
+        match self.upload(key, contents).await {
             Err(Error::NotFound(_)) => Err(unavailable(key, "its bucket does not exist")),
-            result => result.map(drop),
+            result => result,
         }
+    }
+
+    /// A file is written through a pinned directory, so all of that happens on one disk.
+    async fn upload(&self, key: &str, contents: Bytes) -> Result<(), Error> {
+        let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
+        let (limit, path) = (TIMEOUT + upload, path(key)?);
+        let pinned = self.pin.clone().map(|pin| (self.objects.clone(), pin));
+        let pinned = self.with_files(key, |root| match &pinned {
+            Some((_, pin)) => root.check_mounted(link_to(pin).as_ref(), 0).map(|()| pinned),
+            None => backend::pin_for_writing(root).map(|(files, pin)| Some((files, Arc::new(pin)))),
+        });
+        let Some((objects, pin)) = pinned.await? else {
+            return within(limit, key, self.objects.put(&path, contents.into())).await.map(drop);
+        };
+        // The directory stays open until the write has ended, even if nobody waits for that. A runtime
+        // that shuts down drops this task, but not the thread that writes.
+        let put = tokio::spawn(async move {
+            let pin = ManuallyDrop::new(pin);
+            let outcome = objects.put(&path, contents.into()).await;
+            drop(ManuallyDrop::into_inner(pin));
+            outcome
+        });
+        within(limit, key, async { put.await? }).await.map(drop)
     }
 
     /// Reads a whole object.
@@ -206,11 +260,30 @@ impl Store {
         self.keys.key_of(&end).map_err(|why| ciphertext::error(key, why))
     }
 
-    /// Whether store nodes have given up on an object that they cannot read. It is then worth writing
-    /// again, though a read is [`Error::Unavailable`], since a node that has it may yet return.
+    /// Whether store nodes, or the disk that has its file, have given up on an object that they cannot
+    /// read. It is then worth writing again, though a read is [`Error::Unavailable`], since it may yet return.
     pub async fn is_given_up(&self, key: &str) -> bool {
-        let Kind::StoreNodes(ledgers) = &self.kind else { return false };
-        matches!(ledgers.0.open(key).await, Ok(Some(ledger)) if ledger.is_lost())
+        match &self.kind {
+            Kind::StoreNodes(ledgers) => {
+                matches!(ledgers.0.open(key).await, Ok(Some(ledger)) if ledger.is_lost())
+            }
+            Kind::Files(_) => {
+                self.read_error(key).await.is_some_and(|it| backend::is_bad_file(&it))
+            }
+            Kind::S3 | Kind::Other => false,
+        }
+    }
+
+    /// The backend's own error, if it answers a read of the whole object with one.
+    async fn read_error(&self, key: &str) -> Option<object_store::Error> {
+        let (path, _permit) = (path(key).ok()?, self.admit_part().await);
+        let response = stream::once(self.objects(key).ok()?.get(&path));
+        let mut chunks = pin!(response.map_ok(GetResult::into_stream).try_flatten());
+        loop {
+            if let Err(error) = timeout(TIMEOUT, chunks.next()).await.ok()?? {
+                return Some(error);
+            }
+        }
     }
 
     /// Whether it finds by itself what it has lost, as only store nodes do.
@@ -303,7 +376,7 @@ impl Store {
         let paths: Vec<_> = keys.iter().map(|key| path(key)).collect::<Result<_, _>>()?;
         let objects = self.objects(first)?;
         let keys = keys.to_vec();
-        self.with_files(first, move |root| unfinished::delete(root, &keys)).await?;
+        self.with_files(first, move |root| unfinished::delete(&root.path, &keys)).await?;
         let mut outcomes = objects.delete_stream(stream::iter(paths).map(Ok).boxed());
         loop {
             match next(first, &mut outcomes).await {
@@ -325,7 +398,8 @@ impl Store {
     pub async fn list_for_deletion(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let mut keys = self.list_where(prefix, |_| true).await?;
         let directory = prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)].to_owned();
-        let unfinished = self.with_files(prefix, move |root| unfinished::list(root, &directory));
+        let unfinished =
+            self.with_files(prefix, move |root| unfinished::list(&root.path, &directory));
         keys.extend(unfinished.await?.into_iter().filter(|key| key.starts_with(prefix)));
         keys.sort();
         keys.dedup();
@@ -336,7 +410,7 @@ impl Store {
     async fn with_files<T: Default + Send + 'static>(
         &self,
         key: &str,
-        work: impl FnOnce(&std::path::Path) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Root) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let Kind::Files(root) = self.kind.clone() else { return Ok(T::default()) };
         let work = async { timeout(TIMEOUT, spawn_blocking(move || work(&root))).await?? };

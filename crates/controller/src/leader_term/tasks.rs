@@ -27,7 +27,8 @@ const FIND_LOG_EVERY: Duration = Duration::from_millis(250);
 const LOG_MISSES_MAX: usize = 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
-const TRIAL_KEY: &str = "trial";
+/// Not at the top: `object_store` would try for ever to create a file in a pinned directory that has been deleted.
+const TRIAL_KEY: &str = "cluster/trial";
 
 pub type Failure = Box<dyn Error + Send + Sync>;
 
@@ -101,13 +102,15 @@ pub async fn attempt(stores: &Stores, job: &Job) -> Option<Finding> {
 }
 
 /// Takes one listing: of their subject if they have only one, and otherwise of the whole store.
-pub async fn find_missing(store: Store, mut objects: Vec<Object>) -> Option<Vec<Object>> {
-    let Some(subject) = objects.first().map(Object::subject) else { return Some(objects) };
+pub async fn find_missing(store: Store, mut objects: Vec<Object>) -> Option<(Store, Vec<Object>)> {
+    let log = |error: &_| tracing::debug!(%error, "cannot list the store");
+    let store = store.pin().await.inspect_err(log).ok()?;
+    let Some(subject) = objects.first().map(Object::subject) else { return Some((store, objects)) };
     let is_one = objects.iter().all(|object| object.subject() == subject);
     let listed = store.list(&if is_one { subject.prefix() } else { String::new() }).await;
-    let keys = listed.inspect_err(|error| tracing::debug!(%error, "cannot list the store")).ok()?;
+    let keys = listed.inspect_err(log).ok()?;
     objects.retain(|object| keys.binary_search(&object.key()).is_err());
-    Some(objects)
+    Some((store, objects))
 }
 
 /// Waits for notices of lost objects. Those that have been `handled` are a problem in `status` until
@@ -176,6 +179,20 @@ mod tests {
     use driftwood_protocol::{Epoch, Layer};
 
     use super::*;
+
+    #[test]
+    fn a_trial_write_ends_if_the_stores_directory_is_deleted_under_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let store =
+            Store::open(&format!("file://{}", dir.path().display()), None, Keys::for_tests());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let store = runtime.block_on(store.unwrap().pin()).unwrap();
+        dir.close().unwrap();
+        let put = runtime.block_on(store.put(TRIAL_KEY, "x".into()));
+        runtime.shutdown_background();
+        let error = put.unwrap_err().to_string();
+        assert!(error.contains("No such file"), "{error}");
+    }
 
     #[tokio::test]
     async fn collecting_spares_named_layers_newer_ones_the_console_and_other_programs() {

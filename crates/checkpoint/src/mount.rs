@@ -1,0 +1,59 @@
+//! Tells the disk of a store of local files from the mount point that is left while it is not mounted.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+
+/// A store's directory, and where its disk is to be mounted.
+#[derive(Clone, Debug)]
+pub(crate) struct Root {
+    pub path: PathBuf,
+    /// How many directories above `path` that is. There is none for a store on the root file system,
+    /// or if the kernel does not say.
+    mount_height: Arc<Mutex<Option<usize>>>,
+}
+
+impl Root {
+    pub fn new(path: &str) -> io::Result<Self> {
+        let root = Self { path: std::fs::canonicalize(path)?, mount_height: Arc::default() };
+        root.require_mount(&root.path);
+        Ok(root)
+    }
+
+    /// From now on, a disk must be mounted where one is for `directory`, which is or was at this path.
+    pub fn require_mount(&self, directory: &Path) {
+        let found = (0..self.path.ancestors().count() - 1)
+            .find(|steps| is_mount(directory, *steps).unwrap_or(false));
+        let mut height = self.mount_height.lock();
+        *height = height.iter().copied().chain(found).min();
+    }
+
+    pub fn mount_point(&self) -> Option<&Path> {
+        self.path.ancestors().nth((*self.mount_height.lock())?)
+    }
+
+    /// Fails if `directory`, which is or was `height` directories above this path, lies under that disk's
+    /// mount point. Any disk will do, since one that has died may be replaced.
+    pub fn check_mounted(&self, directory: &Path, height: usize) -> io::Result<()> {
+        let Some(mount_height) = *self.mount_height.lock() else { return Ok(()) };
+        for above in height..=mount_height {
+            if is_mount(directory, above - height)? {
+                return Ok(());
+            }
+        }
+        let mount_point = self.mount_point().unwrap_or(&self.path).display();
+        Err(io::Error::other(format!(
+            "no disk is mounted at {mount_point}: mount one, or restart this node to do without"
+        )))
+    }
+}
+
+/// Whether something is mounted that many `steps` above `directory`.
+fn is_mount(directory: &Path, steps: usize) -> io::Result<bool> {
+    let directory = directory.join("../".repeat(steps));
+    let status = statx(CWD, directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
