@@ -21,6 +21,9 @@ so one that has been moved on purpose stops nothing. Each node notes the mount p
 - If the store's directory was deleted under the handle, `object_store` tried for ever to create the leader's trial object, the only one at the top. That is now `cluster/trial`.
 - A store on the root file system was checked too, though that cannot be unmounted.
 
+**Found by a second review.** If the disk came back between the opening of a directory under its mount point and the check, `..` led to the disk, so the write went ahead and was hidden.
+The mount must now be the directory's own. `a_write_that_began_in_the_mount_point_fails_though_the_disk_comes_back_meanwhile` shows it.
+
 **Tests.** With real mounts: `nothing_is_saved_in_the_mount_point_of_a_stores_disk`, `a_store_can_be_refilled_on_a_new_disk_even_if_its_directory_is_gone`, `nodes_that_start_without_the_stores_disk_wait_for_it` and
 `nodes_that_start_without_the_stores_disk_can_be_told_to_do_without`. Also `a_trial_write_ends_if_the_stores_directory_is_deleted_under_it`.
 

@@ -51,9 +51,11 @@ impl Root {
     }
 }
 
-/// Whether something is mounted that many `steps` above `directory`.
+/// Whether the disk that has `directory` is mounted that many `steps` above it.
 fn is_mount(directory: &Path, steps: usize) -> io::Result<bool> {
-    let directory = directory.join("../".repeat(steps));
-    let status = statx(CWD, directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    let status = |path: &Path| statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID);
+    let above = status(&directory.join("../".repeat(steps)))?;
+    // `..` also leads to a disk that has been mounted over an open directory.
+    Ok(above.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+        && above.stx_mnt_id == status(directory)?.stx_mnt_id)
 }

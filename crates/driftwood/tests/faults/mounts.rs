@@ -76,6 +76,29 @@ fn a_store_can_be_refilled_on_a_new_disk_even_if_its_directory_is_gone() -> Resu
     })
 }
 
+#[test]
+fn a_write_that_began_in_the_mount_point_fails_though_the_disk_comes_back_meanwhile() -> Result<()>
+{
+    with_own_mounts(|| {
+        let (disk, at) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let dir = at.path().join("store");
+        fs::create_dir(&dir)?;
+        mount(disk.path(), at.path())?;
+        let store = open(&dir)?;
+        unmount(at.path())?;
+        block_on(async {
+            let pinned = store.pin().await?;
+            mount(disk.path(), at.path())?;
+            let put = pinned.put("programs/1/layer", "x".into()).await;
+            assert!(matches!(put, Err(Error::Unavailable(_))), "{put:?}");
+            Ok(store.put("programs/1/layer", "x".into()).await?)
+        })?;
+        detach(at.path())?;
+        assert!(is_empty(&dir)?);
+        Ok(())
+    })
+}
+
 const NODES: [&str; 2] = ["controller-0", "executor-0"];
 
 fn restart(cluster: &Cluster, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
