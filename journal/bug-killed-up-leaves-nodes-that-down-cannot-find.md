@@ -9,4 +9,4 @@
 
 **Test.** `an_up_that_is_killed_halfway_leaves_no_node_that_down_cannot_find`.
 
-**Cost.** `up` needs `/bin/sh`, and nodes start later by the time it takes to sync `cluster.json`.
+**Cost.** `up` needs `/bin/sh`, and nodes start later by the time it takes to sync `cluster.json`. An environment that breaks the shell, such as one with an `OPTIND` that is no number, makes `up` fail.

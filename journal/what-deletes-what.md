@@ -58,6 +58,7 @@ Each collection also checks that the metadata nodes are still those of the disk'
 |---|---|---|
 | A disk that is old or damaged, or a torn end | nowhere | It is [set aside](bug-one-bad-block-on-a-metadata-node-lost-programs.md), for an operator to delete. |
 | ZooKeeper's older logs and snapshots | ZooKeeper | There are three newer snapshots. |
+| Its newest writes, and snapshots that hold them | `deps/zookeeper/CheckedFiles.java` | The elected leader lacks them, so [they were never committed](bug-metadata-node-keeps-a-write-that-was-dropped.md). |
 | The end of a follower's log | ZooKeeper | The leader of a later epoch lacks it, so it was never committed. |
 | The embedded store's older commits and snapshots | `metadata/src/files` | A newer snapshot is synced. |
 | Files that were never finished | `numbered_dir.rs`, `checkpoint/src/files.rs` | They never had a name that a reader looks for. |
