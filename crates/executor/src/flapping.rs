@@ -16,7 +16,7 @@ pub struct Flapping {
     /// How many in a row have broken early, and when the first of them was made.
     short_lives: u32,
     began_at: Duration,
-    /// When the first was made of those that have broken since one lasted, however long the gaps.
+    /// When the first broke of those that have done so since one lasted, however long the gaps.
     failing_since: Option<Duration>,
     has_failed_again: bool,
 }
@@ -28,7 +28,7 @@ impl Flapping {
             (self.failing_since, self.has_failed_again) = (None, false);
         } else if self.is_open {
             self.has_failed_again = self.failing_since.is_some();
-            self.failing_since.get_or_insert(self.changed_at);
+            self.failing_since.get_or_insert(now);
         }
         if self.has_settled(now) {
             self.short_lives = 0;
@@ -106,5 +106,15 @@ mod tests {
         assert!(flapping.is_hopeless(secs(28)) && !flapping.is_hopeless(secs(29)));
         flapping.handle_change(secs(29), false);
         assert!(!flapping.is_hopeless(secs(60)));
+    }
+
+    #[test]
+    fn the_time_for_which_the_first_short_link_worked_does_not_count_against_the_anchor() {
+        let (mut flapping, secs) = (Flapping::default(), Duration::from_secs);
+        for (at, is_open) in [(0, true), (4, false), (9, true), (11, false)] {
+            flapping.handle_change(secs(at), is_open);
+        }
+        assert!(!flapping.is_hopeless(secs(3) + AWAY_AFTER));
+        assert!(flapping.is_hopeless(secs(4) + AWAY_AFTER));
     }
 }

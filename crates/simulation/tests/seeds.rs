@@ -131,6 +131,11 @@ fn a_program_that_has_moved_out_of_its_anchors_reach_moves_back() {
 }
 
 #[test]
+fn an_effect_stays_on_an_anchor_that_has_come_back_after_two_short_links() {
+    assert_eq!(simulate(49_001_646).violation, None);
+}
+
+#[test]
 fn an_unheard_anchor_asks_through_its_good_link_though_its_bad_ones_look_open() {
     assert_survived(Scenario::UnheardWithBadLinks, 0..12);
 }
