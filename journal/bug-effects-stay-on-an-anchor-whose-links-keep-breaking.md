@@ -4,7 +4,7 @@
 
 **Cause.** Effects leave an anchor after 17 s without a link, and each new link began that time afresh. The anchor also stayed the route for new effects whenever it had a link.
 
-**Fix.** An anchor is also away once two or more links have broken within 5 s, and none has lasted in the 17 s [since the first broke](bug-effect-left-an-anchor-too-soon.md), whatever the gaps between them. It is no route then, until a link lasts.
+**Fix.** An anchor is also away once two or more links have broken within 5 s, and [there has been no lasting one](bug-effect-left-an-anchor-too-soon.md) for 17 s, whatever the gaps between them. It is no route then, until a link lasts.
 Such links may still carry everything, so this holds only while the link to another anchor is steady, and that one is not draining.
 
 **Tests.** `an_effect_leaves_an_anchor_whose_links_keep_breaking_but_only_for_a_better_one` and `short_links_are_hopeless_however_far_apart_until_one_lasts`.

@@ -313,6 +313,7 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 - One run in three of `crash-at-peak` at 698a91b [stalled bystanders for 5.7 s](../docs/benchmarks.md#what-the-fixes-of-030-cost). The cause is not known.
 - In one run of `after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for`, at a load average of over 200, a journal node logged "starting BookKeeper" and nothing more, and never opened its port.
   Whether its process had hung or been killed was not recorded, and other clusters were being killed on that machine. About 500 further starts of journal and store nodes, and 1,300 checks of an index, did not show it again.
+- After one storm at 1eb5a11, on an overloaded machine, `status` took 109 s to turn green, since two journal nodes each had two ledgers left to check. No user waited. The cause is not known.
 
 ## A reset that the lab made itself
 

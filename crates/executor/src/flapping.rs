@@ -16,18 +16,18 @@ pub struct Flapping {
     /// How many in a row have broken early, and when the first of them was made.
     short_lives: u32,
     began_at: Duration,
-    /// When the first broke of those that have done so since one lasted, however long the gaps.
+    /// When the last one broke that had lasted, or else the first of all, and how many have broken since.
     failing_since: Option<Duration>,
-    has_failed_again: bool,
+    failures: u32,
 }
 
 impl Flapping {
     /// A link has come or gone.
     pub fn handle_change(&mut self, now: Duration, is_open: bool) {
         if self.is_open && self.has_settled(now) {
-            (self.failing_since, self.has_failed_again) = (None, false);
+            (self.failing_since, self.failures) = (Some(now), 0);
         } else if self.is_open {
-            self.has_failed_again = self.failing_since.is_some();
+            self.failures = self.failures.saturating_add(1);
             self.failing_since.get_or_insert(now);
         }
         if self.has_settled(now) {
@@ -50,7 +50,7 @@ impl Flapping {
     pub fn is_hopeless(&self, now: Duration) -> bool {
         let has_lasted = self.is_open && self.has_settled(now);
         let is_long = self.failing_since.is_some_and(|since| now >= since + AWAY_AFTER);
-        self.has_failed_again && is_long && !has_lasted
+        self.failures >= 2 && is_long && !has_lasted
     }
 
     /// It takes twice as long as to stop flapping, since executors make their links at different times.

@@ -142,3 +142,23 @@ async fn a_zygote_that_is_stopped_as_it_starts_is_not_waited_for() {
     let error = loaded.expect("it is still waited for").err().expect("it has not loaded");
     assert!(error.to_string().contains("its zygote was killed"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_effect_leaves_in_time_an_anchor_that_was_cut_off_and_then_has_only_short_links() {
+    let mut waits = vec![];
+    for cut_s in [0, 4, 7, 8, 10, 11, 12, 13, 16] {
+        let (mut rig, mut user) = Rig::with_user().await;
+        user.ask(b'e').await;
+        let _unanswered = rig.server.accept().await.unwrap();
+        rig.during(tokio::time::sleep(Duration::from_secs(6))).await;
+        let began_at = tokio::time::Instant::now();
+        rig.stifle_links();
+        rig.cables.set_cut(true);
+        rig.during(tokio::time::sleep(Duration::from_secs(cut_s))).await;
+        rig.cables.set_cut(false);
+        rig.start_anchor().await;
+        timeout(MINUTE, rig.server.accept()).await.unwrap().unwrap();
+        waits.push((cut_s, began_at.elapsed()));
+    }
+    assert!(waits.iter().all(|(_, wait)| *wait <= STALL_MAX), "{waits:?}");
+}
