@@ -309,7 +309,6 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
   (180 to 232 MB, under a heap limit of 512), executors' (61 to 100 MB, ever more slowly, and mostly freed), metadata nodes' disks (1 to 11 MB, before their first purge) and ZooKeeper's node count (4,723 to 7,042, mostly tombstones, which are capped).
   After a burst, two executors kept about 72 threads in place of 32.
 - One effect in 9,843 reached the model twice, 50 ms apart, though no anchor died and its program did not move. It had the same key and body, so guarantee 7 held. It is not known which end broke the first connection.
-- A test's store node once found its port in use, while another user was starting clusters on the same machine. Clusters keep clear only of their own user's ports, which would explain it. Who had the port was not recorded.
 - One run in three of `crash-at-peak` at 698a91b [stalled bystanders for 5.7 s](../docs/benchmarks.md#what-the-fixes-of-030-cost). The cause is not known.
 - In one run of `after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for`, at a load average of over 200, a journal node logged "starting BookKeeper" and nothing more, and never opened its port.
   Whether its process had hung or been killed was not recorded, and other clusters were being killed on that machine. About 500 further starts of journal and store nodes, and 1,300 checks of an index, did not show it again.
