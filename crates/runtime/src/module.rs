@@ -188,7 +188,7 @@ fn check(wasm: &[u8]) -> Result<(), LoadError> {
         };
         return Err(LoadError::unsupported(
             problem,
-            "import only WASI 0.1, `driftwood.listen` and `driftwood.connect`",
+            "import only WASI 0.1, `driftwood.listen`, `driftwood.connect` and `driftwood.encrypts`",
         ));
     }
 

@@ -18,8 +18,8 @@ mod wait;
 use std::sync::Arc;
 
 use bytes::Buf;
-use driftwood_protocol::Spec;
 use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::{EgressRule, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::clock::Clock;
@@ -176,11 +176,20 @@ impl Host {
 
     /// Connects to `host:port` without waiting: a failure shows on a later read or write.
     pub fn connect(&mut self, address: &str) -> Result<SocketId, Error> {
+        let rule = self.rule_at(address)?.ok_or_else(|| self.refuse(address))?;
+        self.net.connect(&rule)
+    }
+
+    /// Whether the anchor adds TLS to a connection to `host:port`. The answer holds for one that is
+    /// open already, because a connection breaks if its rule's scheme changes.
+    pub fn encrypts(&self, address: &str) -> Result<bool, Error> {
+        Ok(self.rule_at(address)?.ok_or(Error::NotGranted)?.to.scheme.is_encrypted())
+    }
+
+    fn rule_at(&self, address: &str) -> Result<Option<EgressRule>, Error> {
         let (host, port) = address.rsplit_once(':').ok_or(Error::Invalid)?;
         let port = port.parse().map_err(|_| Error::Invalid)?;
-        let rule = self.grants.rule_for_socket(host.trim_matches(['[', ']']), port);
-        let rule = rule.ok_or_else(|| self.refuse(address))?;
-        self.net.connect(&rule)
+        Ok(self.grants.rule_for_socket(host.trim_matches(['[', ']']), port))
     }
 
     /// Says in the guest's own log, which is bounded, that no rule lets it reach `place`.

@@ -1,4 +1,4 @@
-//! WASI 0.1 and the two `driftwood` imports: pointers and descriptors over the [`Host`].
+//! WASI 0.1 and the `driftwood` imports: pointers and descriptors over the [`Host`].
 
 mod descriptors;
 mod errno;
@@ -112,6 +112,7 @@ imports! {
     WASI sock_send(a: u32, b: u32, c: u32, d: u32, e: u32);
     WASI sock_shutdown(a: u32, b: u32);
     DRIFTWOOD connect(a: u32, b: u32, c: u32);
+    DRIFTWOOD encrypts(a: u32, b: u32, c: u32);
     DRIFTWOOD listen(a: u32);
 }
 

@@ -1,4 +1,4 @@
-//! Sockets, with the two calls that WASI 0.1 lacks.
+//! Sockets, with the calls that WASI 0.1 lacks.
 
 use super::descriptors::{Flags, Object};
 use super::errno::{Errno, Stop};
@@ -19,6 +19,11 @@ impl Call<'_> {
             .fds
             .insert(Flags::default(), || Ok(Object::Socket(self.host.connect(address)?)))?;
         Ok(self.memory.write_size(fd_out, fd)?)
+    }
+
+    pub fn encrypts(&mut self, address: u32, len: u32, answer_out: u32) -> Done {
+        let encrypts = self.host.encrypts(self.memory.str(address, len)?).map_err(Errno::from)?;
+        Ok(self.memory.write_size(answer_out, encrypts.into())?)
     }
 
     pub fn sock_accept(&mut self, listener: u32, flags: u32, fd_out: u32) -> Done {

@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Call, Function, Resources, Stop};
 use super::{
-    cli, clocks, files, filesystem, handles, http, ingress, names, poll, random, sockets, stacks,
-    stdio, streams,
+    cli, clocks, egress, files, filesystem, handles, http, ingress, names, poll, random, sockets,
+    stacks, stdio, streams,
 };
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Error;
@@ -40,6 +40,7 @@ struct Binding {
 pub(crate) fn is_served(interface: &str) -> bool {
     [
         DROP.0,
+        egress::INTERFACE,
         files::INTERFACE,
         ingress::INTERFACE,
         http::fetch::INTERFACE,
@@ -79,9 +80,11 @@ impl Binding {
         let name = format!("{interface}#{}", import.function);
         let (package, rest) = name.split_once('/').unwrap_or(("", &name));
         let function = match package {
-            "driftwood:host" => [files::find, http::fetch::find, ingress::find, stdio::find]
-                .iter()
-                .find_map(|find| find(rest)),
+            "driftwood:host" => {
+                [egress::find, files::find, http::fetch::find, ingress::find, stdio::find]
+                    .iter()
+                    .find_map(|find| find(rest))
+            }
             "wasi:cli" => cli::find(rest),
             "wasi:clocks" => clocks::find(rest),
             "wasi:filesystem" => filesystem::find(rest),

@@ -6,6 +6,7 @@
 
 mod cli;
 mod clocks;
+mod egress;
 mod files;
 mod filesystem;
 mod handles;

@@ -3,6 +3,7 @@
 mod clocks;
 mod components;
 mod effects;
+mod encryption;
 mod every_import;
 mod files;
 mod go_http;
