@@ -1,9 +1,20 @@
-.PHONY: browser build componentizers demo deps fixtures jars known-issues lint mutants postgres s3 test
+.PHONY: browser build componentizers demo deps fixtures jars known-issues lint lint-scripts mutants postgres s3 test
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
 need = @command -v $(1) >/dev/null || \
 	{ printf 'error: `%s` is not on the PATH\n  help: install %s\n' '$(1)' '$(2)' >&2; exit 1; }
+
+# $(call npm_ci,FOLDER IN deps,FLAGS) installs what its lock file names into a new folder in .deps.
+define npm_ci
+$(call need,npm,Node.js 20 or later)
+rm -rf .deps/$(1)
+install -D --mode 644 --target-directory .deps/$(1) deps/$(1)/package.json deps/$(1)/package-lock.json
+cd .deps/$(1) && npm ci --loglevel error --no-audit --no-fund $(2)
+endef
+
+# Each requirements.txt lists all that is to be installed.
+pip_install = PIP_ROOT_USER_ACTION=ignore python3 -m pip install --quiet --no-deps
 
 build: deps
 	cargo build --release --locked
@@ -13,10 +24,19 @@ demo:
 	cargo build --release --locked
 	target/release/driftwood-lab demo
 
-lint:
+lint: lint-scripts
 	cargo fmt --all --check
-	! gofmt -l deps/s3 sdk examples crates/lab/harness crates/lab/probe crates/driftwood/tests known-issues | grep .
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+lint-scripts: .deps/lint/.complete
+	$(call need,go,Go 1.26 or later)
+	.ci/lint
+
+.deps/lint/.complete: $(wildcard deps/lint/*)
+	$(call need,python3,Python 3.10 or later with pip)
+	$(call npm_ci,lint)
+	$(pip_install) --target $(@D)/python --requirement deps/lint/requirements.txt
+	touch $@
 
 test: lint deps s3 componentizers browser postgres .deps/known-issues/.complete
 	RUST_TEST_THREADS=$${RUST_TEST_THREADS:-$$(.ci/lanes)} cargo test --workspace --locked --no-fail-fast
