@@ -69,6 +69,25 @@ impl LeaseWatch {
         }
     }
 
+    /// Fails if the lease is being renewed at a level that this build cannot run at. Taking it over
+    /// would stop every node of the older release.
+    fn refuse_older_leader(
+        &self,
+        lease: &Lease,
+        version: Version,
+        level: FormatLevel,
+    ) -> Result<(), Unreadable> {
+        if level >= FormatLevel::OLDEST || lease.term != self.term || version == self.version {
+            return Ok(());
+        }
+        let problem = format!(
+            "{} leads at format level {level}, and this version of Driftwood cannot run beside it\n\
+             help: stop every node of the older version first; see docs/upgrading.md",
+            lease.holder.name
+        );
+        Err(Unreadable { path: LEASE_KEY.to_owned(), problem })
+    }
+
     /// Takes in a read of the lease, and returns for how long the leader has shown no sign of life.
     fn handle_read(&mut self, version: Version) -> Duration {
         let is_unchanged = std::mem::replace(&mut self.version, version) == version;
@@ -112,7 +131,12 @@ impl Candidate {
                         Some(found) => decode(found).map(|(lease, at)| (Some(lease), Some(at)))?,
                         None => (None, cluster_format(&*self.metadata).await?),
                     };
-                    let format = format.unwrap_or(FormatLevel::NEWEST);
+                    if let (Some((lease, version)), Some(level)) = (&found, format) {
+                        lease_watch.refuse_older_leader(lease, *version, level)?;
+                    }
+                    // The claim itself raises a stopped cluster of an older release.
+                    let format =
+                        format.map_or(FormatLevel::NEWEST, |it| it.max(FormatLevel::OLDEST));
                     if found.as_ref().is_none_or(|found| self.is_vacant(found, &mut lease_watch))
                         && let Some(writer) = self.claim(found.as_ref(), format, rng.random()).await
                     {

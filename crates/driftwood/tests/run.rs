@@ -85,12 +85,6 @@ fn a_recording_made_at_level_1_still_replays_and_an_older_one_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let [current, older] = ["level-1", "driftwood-0.2"]
         .map(|name| format!("{}/tests/fixtures/{name}.recording", env!("CARGO_MANIFEST_DIR")));
-    if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
-        write_wasm(&dir, "cat.wasm", CAT);
-        fs::write(dir.path().join("input"), "hello").unwrap();
-        let mut run = driftwood(&dir, &["run", "cat.wasm", "--record", &current, "--", "a", "b"]);
-        run.stdin(fs::File::open(dir.path().join("input")).unwrap()).output().unwrap();
-    }
     let output = driftwood(&dir, &["replay", &current]).output().unwrap();
     assert!(output.status.success() && output.stdout == b"hello", "{}", stderr(&output));
     assert!(stderr(&output).contains("replay matches") && stderr(&output).contains("code 3"));

@@ -2,7 +2,9 @@
 
 use driftwood_encryption::{Error, Keys, Place};
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{Boot, FormatLevel, KeyId, KeyProgress, KeyRing, Position, fixtures};
+use driftwood_protocol::{
+    Boot, FormatLevel, FormatRange, KeyId, KeyProgress, KeyRing, Position, fixtures,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -16,7 +18,7 @@ fn ring(ids: &[u64], current: u64) -> KeyRing {
 
 fn node(ring: &KeyRing) -> Keys {
     let keys = Keys::new(StdRng::seed_from_u64(1));
-    keys.set(ring, FormatLevel::V1);
+    keys.set(ring, FormatLevel::OLDEST);
     keys
 }
 
@@ -112,7 +114,7 @@ fn a_key_is_in_use_until_the_last_write_that_began_with_it_has_ended() {
 
 /// Of a message with two segments, the fixture has only the end, which holds both tags.
 #[tokio::test]
-async fn ciphertexts_are_as_at_level_1() {
+async fn ciphertexts_are_as_in_the_fixtures_of_each_level() {
     const END_BYTES: usize = 80;
     let (keys, large) = (node(&ring(&[258], 258)), vec![7; (256 << 10) + 3]);
     if fixtures::is_writing() {
@@ -121,9 +123,10 @@ async fn ciphertexts_are_as_at_level_1() {
         let lines = [&object[object.len() - END_BYTES..], &entry].map(hex::encode);
         fixtures::write("ciphertexts", &(lines.join("\n") + "\n"));
     }
-    for fixture in fixtures::read_all("ciphertexts") {
+    for (level, fixture) in FormatRange::READABLE.levels().zip(fixtures::read_all("ciphertexts")) {
         let lines: Vec<_> = fixture.lines().map(|line| hex::decode(line).unwrap()).collect();
         let keys = node(&ring(&[258], 258));
+        keys.set(&ring(&[258], 258), level);
         assert!(encrypt(&keys, OBJECT, &large).await.ends_with(&lines[0]));
         assert_eq!(decrypt(&keys, ENTRY, &lines[1]).await.unwrap(), b"an entry");
     }

@@ -11,7 +11,7 @@
 //! The checksum is looked at first: a version byte that has been damaged must send the reader to
 //! another copy, and one that is merely unknown must not.
 
-use crate::{FormatLevel, UnsupportedFormat};
+use crate::{FormatLevel, FormatRange, UnsupportedFormat};
 
 /// What Driftwood 0.2 and earlier began everything with. It stands for level 0.
 const VERSION_BEFORE_LEVELS: u8 = 1;
@@ -53,7 +53,7 @@ pub fn open(bytes: &[u8]) -> Result<(FormatLevel, &[u8]), Unreadable> {
     let is_sound_as = |version| checksum(version, body) == found;
     // Before levels there was no checksum here. Such bytes are told from ours with a damaged version
     // by the checksum failing under every version that we write.
-    let mut ours = (FormatLevel::OLDEST.0..=FormatLevel::NEWEST.0).map(FormatLevel);
+    let mut ours = FormatRange::READABLE.levels();
     let predates_levels =
         *version == VERSION_BEFORE_LEVELS && !ours.any(|level| is_sound_as(level.version()));
     if !is_sound_as(*version) && !predates_levels {

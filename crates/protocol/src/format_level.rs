@@ -1,8 +1,10 @@
 //! Which generation of formats a cluster writes.
 //!
-//! A cluster has one level, in its metadata. Every node reads all the levels in its build's
+//! A cluster has one level, in its metadata. A node can run at any level in its build's
 //! [`FormatRange`], and writes only the cluster's. The level is raised once every node can read the
 //! next, so whatever one node writes, any other can read. `docs/upgrading.md` has the procedure.
+//!
+//! What was stored at an earlier level stays readable for ever, though no node runs at that level.
 
 use std::fmt;
 
@@ -22,14 +24,16 @@ pub struct FormatLevel(pub u8);
 impl FormatLevel {
     /// The level of Driftwood 0.3.0. What earlier versions wrote has no level, and is refused.
     pub const V1: Self = Self(1);
-    /// The oldest that this build reads and writes. It is safe to write at any time.
-    pub const OLDEST: Self = Self::V1;
-    /// The newest that this build reads and writes, and the level of a cluster that it creates.
-    pub const NEWEST: Self = Self(Self::V1.0 + cfg!(feature = "next-format") as u8);
+    /// The level of Driftwood 0.4.0.
+    pub const V2: Self = Self(2);
+    /// The oldest that this build runs at. It is safe to write at any time.
+    pub const OLDEST: Self = Self::V2;
+    /// The newest that this build runs at, and the level of a cluster that it creates.
+    pub const NEWEST: Self = Self(Self::V2.0 + cfg!(feature = "next-format") as u8);
 
     /// Fails unless this build can read what was written at this level.
     pub fn check(self) -> Result<Self, UnsupportedFormat> {
-        FormatRange::SUPPORTED.check(self)
+        FormatRange::READABLE.check(self)
     }
 }
 
@@ -45,7 +49,7 @@ impl fmt::Display for FormatLevel {
     }
 }
 
-/// The levels that a build reads and writes, both ends included.
+/// Consecutive levels, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormatRange {
     /// The lowest.
@@ -55,8 +59,15 @@ pub struct FormatRange {
 }
 
 impl FormatRange {
-    /// This build's.
+    /// Those at which this build writes, and talks to other nodes.
     pub const SUPPORTED: Self = Self { oldest: FormatLevel::OLDEST, newest: FormatLevel::NEWEST };
+    /// Those whose stored data this build reads.
+    pub const READABLE: Self = Self { oldest: FormatLevel::V1, newest: FormatLevel::NEWEST };
+
+    /// Each of them, oldest first.
+    pub fn levels(self) -> impl Iterator<Item = FormatLevel> {
+        (self.oldest.0..=self.newest.0).map(FormatLevel)
+    }
 
     /// Just one level.
     pub fn only(level: FormatLevel) -> Self {
@@ -82,7 +93,7 @@ impl fmt::Display for FormatRange {
 /// Something was written at a level that this build does not know. That does not make it damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "it is at format level {level}, and this version of Driftwood reads only {supported}\n\
+    "it is at format level {level}, and this version of Driftwood works only with {supported}\n\
      help: run {} version; see docs/upgrading.md",
     if *.level > .supported.newest { "a newer" } else { "an older" }
 )]

@@ -12,7 +12,7 @@
 use driftwood_protocol::{FormatLevel, ModuleHash};
 
 use crate::Fault;
-use crate::format::{self, Convert, Malformed, convert, stored};
+use crate::format::{self, Convert, Malformed, convert, stored, v1};
 use crate::guest::Saved;
 use crate::recorder::{Recorder, State};
 
@@ -52,8 +52,9 @@ pub(crate) fn encode(owner: &Owner, guest: &Saved, recorder: &Recorder) -> Vec<u
 
 pub(crate) fn decode(owner: &Owner, bytes: &[u8]) -> Result<Decoded, Fault> {
     let (version, body) = bytes.split_first().ok_or(Malformed("it is empty"))?;
-    FormatLevel::of_version(*version).map_err(|format| Fault::Unsupported("checkpoint", format))?;
-    let checkpoint: stored::Checkpoint = format::decode_whole(body)?;
+    let level = FormatLevel::of_version(*version)
+        .map_err(|format| Fault::Unsupported("checkpoint", format))?;
+    let checkpoint = format::decode_at::<v1::Checkpoint, stored::Checkpoint>(level, body)?;
     let found = Owner::load(checkpoint.owner)?;
     if found != *owner {
         return Err(Fault::Corrupt(format!(

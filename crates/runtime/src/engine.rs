@@ -8,7 +8,7 @@ use bytes::Bytes;
 use driftwood_continuation::NATIVE_STACK_BYTES;
 use driftwood_image::Mode;
 use driftwood_protocol::control::{CodeKey, Secret};
-use driftwood_protocol::{ModuleHash, Spec};
+use driftwood_protocol::{FormatLevel, ModuleHash, Spec};
 use memmap2::Mmap;
 use wasmtime::{Config, InstancePre, Linker, Module};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -47,6 +47,7 @@ pub trait CodeGenerator: Send + Sync {
 pub struct Code {
     linked: InstancePre<Context>,
     module: ModuleHash,
+    interface: FormatLevel,
     bundle: Arc<Bundle>,
     tracking: Mode,
     room_bytes: u64,
@@ -167,7 +168,7 @@ impl Engine {
         module: wasmtime::Result<Module>,
         metadata: ModuleMetadata,
     ) -> Result<Code, LoadError> {
-        let files = module::decode_files(metadata.section.as_deref())?;
+        let (interface, files) = module::decode_files(metadata.section.as_deref())?;
         let linked = module.and_then(|module| {
             let mut linker = Linker::clone(&self.linker);
             preview2::add_to_linker(&mut linker, &module)?;
@@ -177,6 +178,7 @@ impl Engine {
             linked: linked.map_err(|error| LoadError::Artifact(format!("{error:#}")))?,
             bundle: Arc::new(module::bundle(&files)?),
             module: ModuleHash(metadata.module),
+            interface,
             tracking: self.tracking,
             room_bytes: u64::MAX,
         })
@@ -209,6 +211,11 @@ impl Code {
         Self { room_bytes, ..self }
     }
 
+    /// The level of the release that prepared it, whose host it expects.
+    pub(crate) fn interface(&self) -> FormatLevel {
+        self.interface
+    }
+
     pub(crate) fn room_bytes(&self) -> u64 {
         self.room_bytes
     }
@@ -228,7 +235,7 @@ impl Code {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::{FormatLevel, envelope};
+    use driftwood_protocol::envelope;
 
     use super::*;
     use crate::{Files, prepare};

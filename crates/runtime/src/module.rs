@@ -8,7 +8,7 @@ use wasm_encoder::Section;
 use wasmparser::types::{EntityType, Types};
 use wasmparser::{Parser, Payload, ValidPayload, Validator, WasmFeatures};
 
-use crate::format::{self, Convert, stored};
+use crate::format::{self, Convert, stored, v1};
 use crate::host::Bundle;
 use crate::{Files, LoadError, preview1, preview2};
 
@@ -31,7 +31,7 @@ const ATTACHMENT: &str = "driftwood.files";
 ///
 /// Modules are marked with this rather than with the cluster's level, so that raising the level does
 /// not change the hash of an unchanged app.
-const INTERFACE: FormatLevel = FormatLevel::V1;
+const INTERFACE: FormatLevel = FormatLevel::V2;
 
 /// Checks that `wasm`, a module or a component, can run here, makes its stack saveable, and embeds
 /// its read-only `files`.
@@ -67,7 +67,7 @@ pub fn detach_files(wasm: &[u8]) -> Result<(&[u8], Files), LoadError> {
             Payload::CustomSection(it)
                 if it.name() == ATTACHMENT && it.range().end == wasm.len() =>
             {
-                return Ok((&wasm[..end], decode_files(Some(it.data()))?));
+                return Ok((&wasm[..end], decode_files(Some(it.data()))?.1));
             }
             other => end = other.as_section().map_or(end, |(_, range)| range.end.max(end)),
         }
@@ -76,7 +76,7 @@ pub fn detach_files(wasm: &[u8]) -> Result<(&[u8], Files), LoadError> {
 }
 
 fn attached_files(wasm: &[u8]) -> Result<Files, LoadError> {
-    decode_files(last_section(wasm, ATTACHMENT)?)
+    Ok(decode_files(last_section(wasm, ATTACHMENT)?)?.1)
 }
 
 /// The name of a module from [`prepare`].
@@ -110,11 +110,11 @@ fn encode_files(level: FormatLevel, files: &Files) -> Vec<u8> {
     format::wrap::<stored::Files>(level, &files.store())
 }
 
-/// The files in a section, provided that this build knows the level that it is marked with.
-pub(crate) fn decode_files(section: Option<&[u8]>) -> Result<Files, LoadError> {
-    match section.map(format::open::<stored::Files>) {
-        None => Ok(Files::default()),
-        Some(Ok(files)) => Files::load(files).map_err(invalid),
+/// The level that a section is marked with, provided that this build knows it, and its files.
+pub(crate) fn decode_files(section: Option<&[u8]>) -> Result<(FormatLevel, Files), LoadError> {
+    match section.map(format::open::<v1::Files, stored::Files>) {
+        None => Ok((INTERFACE, Files::default())),
+        Some(Ok((level, files))) => Ok((level, Files::load(files).map_err(invalid)?)),
         Some(Err(Unreadable::Unsupported(format))) => Err(format.into()),
         Some(Err(Unreadable::Damaged)) => {
             Err(invalid("the files in it are damaged; build it again"))

@@ -285,7 +285,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn records_are_as_at_level_1() {
+    fn records_are_as_in_their_fixtures() {
         check_json::<Lease>("lease");
         check_json::<KeyRing>("keys");
         check_json::<Secrets>("secrets");

@@ -62,7 +62,7 @@ async fn make_fixture() -> String {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_controller_carries_on_with_the_programs_in_metadata_of_level_1() {
+async fn a_controller_carries_on_with_the_programs_in_the_fixtures_of_each_level() {
     if fixtures::is_writing() {
         fixtures::write("metadata", &make_fixture().await);
     }
@@ -113,6 +113,33 @@ async fn older_and_newer_metadata_is_refused_and_left_as_it_was_even_without_a_l
             assert_eq!(contents(&rig).await, before);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_takes_over_from_a_leader_of_level_1_only_if_that_has_stopped() {
+    const KEY: &str = "cluster/leader";
+    let lease = r#"v1 {"term":1,"holder":{"name":"old","control_address":"old:1","api_url":""},"nonce":7,"serial":9}"#;
+    let rig = Rig::new();
+    put(&rig, KEY, lease).await;
+    let renew = async {
+        loop {
+            let expect = Some(rig.metadata.get(KEY).await.unwrap().unwrap().version).into();
+            let put = Op::Put { key: KEY.into(), value: lease.into(), expect };
+            rig.metadata.commit(vec![put]).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    let refusal = tokio::select! {
+        ended = rig.bind("c0", "").await.0.run(CLUSTER) => ended.unwrap_err().to_string(),
+        () = renew => unreachable!(),
+    };
+    assert!(refusal.contains("old leads at format level 1"), "{refusal}");
+    assert_eq!(contents(&rig).await[KEY].value, lease);
+
+    let handle = &rig.controller("c1", "").await.handle;
+    until("it leads", async || handle.status().await.is_ok()).await;
+    assert_eq!(handle.status().await.unwrap().format.unwrap().level, FormatLevel::V2);
+    assert!(contents(&rig).await[KEY].value.starts_with(b"v2 "));
 }
 
 #[tokio::test(start_paused = true)]

@@ -78,12 +78,8 @@ fn a_memory_of_the_wrong_size_is_refused() {
 /// Stored checkpoints outlive upgrades, so these bytes must stay readable.
 #[test]
 fn layers_written_at_level_1_still_load() {
-    let layers = [("base", CHAIN[0].clone()), ("delta", merge(&CHAIN[1..]).unwrap())];
-    let layers = layers.map(|(name, fresh)| {
+    let layers = ["base", "delta"].map(|name| {
         let path = format!("{}/tests/fixtures/level-1-{name}.layer", env!("CARGO_MANIFEST_DIR"));
-        if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
-            std::fs::write(&path, fresh).unwrap();
-        }
         Bytes::from(std::fs::read(path).unwrap())
     });
     let load = |layers: Vec<Bytes>| {
@@ -114,7 +110,7 @@ fn forge(layer: &[u8], edits: &[(Index, u8)], cut: usize) -> Vec<u8> {
     let mut index = index[..index.len().saturating_sub(cut).max(1)].to_vec();
     edits.iter().for_each(|(at, byte)| *at.get_mut(&mut index) = *byte);
     let length = u32::try_from(index.len()).unwrap();
-    let checksum = xxh3_64_with_seed(&index, FormatLevel::V1.0.into());
+    let checksum = xxh3_64_with_seed(&index, FormatLevel::OLDEST.0.into());
     [blocks, &index, &length.to_le_bytes(), &checksum.to_le_bytes()].concat()
 }
 

@@ -1,19 +1,19 @@
 //! What is stored of a program, in types of its own.
 //!
-//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v1`],
+//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v2`],
 //! and a [`convert!`] beside its definition that converts in both directions. So a field can be
 //! reordered or renamed freely, and one that is added does not compile until somebody has decided
 //! whether it is stored.
 //!
-//! To change what is stored, add a format level and a `v2` with the types that differ, and point
-//! [`stored`] at it. `checkpoint`, `chunk` and `module` each have one place where bytes are written
-//! and one where they are read: convert between `v2` and `v1` there, as the level says.
+//! A released level never changes. The next one defines the types that differ, and [`stored`]
+//! points at it. [`decode_at`] brings what an earlier level wrote up to date.
 
 mod convert;
 mod foreign;
 #[cfg(test)]
 mod tests;
 pub(crate) mod v1;
+pub(crate) mod v2;
 
 use driftwood_protocol::envelope::{self, Unreadable};
 use driftwood_protocol::{FormatLevel, Spec};
@@ -21,16 +21,17 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::convert::{Convert, Malformed, convert, require};
 /// The version that working types convert to and from.
-pub(crate) use self::v1 as stored;
+pub(crate) use self::v2 as stored;
 
 /// A spec in the form in which a recording keeps it.
 pub fn encode_spec(spec: &Spec) -> Vec<u8> {
-    wrap::<stored::Spec>(FormatLevel::V1, &spec.store())
+    wrap::<stored::Spec>(FormatLevel::OLDEST, &spec.store())
 }
 
 /// Reads what [`encode_spec`] wrote.
 pub fn decode_spec(bytes: &[u8]) -> Result<Spec, Unreadable> {
-    Spec::load(open::<stored::Spec>(bytes)?).map_err(|_| Unreadable::Damaged)
+    let (_, spec) = open::<v1::Spec, stored::Spec>(bytes)?;
+    Spec::load(spec).map_err(|_| Unreadable::Damaged)
 }
 
 /// Encodes something that is stored on its own, and so needs a version and a checksum.
@@ -38,10 +39,27 @@ pub(crate) fn wrap<S: Serialize>(level: FormatLevel, value: &S) -> Vec<u8> {
     envelope::wrap(level, &encode(value))
 }
 
-/// Reads what [`wrap`] wrote.
-pub(crate) fn open<'a, S: Deserialize<'a>>(bytes: &'a [u8]) -> Result<S, Unreadable> {
-    let (_level, body) = envelope::open(bytes)?;
-    decode_whole(body).map_err(|_| Unreadable::Damaged)
+/// Reads what [`wrap`] wrote, as [`decode_at`] does, and says at which level that was.
+pub(crate) fn open<'a, Old, S>(bytes: &'a [u8]) -> Result<(FormatLevel, S), Unreadable>
+where
+    Old: Deserialize<'a>,
+    S: Deserialize<'a> + From<Old>,
+{
+    let (level, body) = envelope::open(bytes)?;
+    Ok((level, decode_at::<Old, S>(level, body).map_err(|_| Unreadable::Damaged)?))
+}
+
+/// Decodes an `S` that was written at `level`. Level 1 stored it as an `Old`.
+pub(crate) fn decode_at<'a, Old, S>(level: FormatLevel, bytes: &'a [u8]) -> Result<S, Malformed>
+where
+    Old: Deserialize<'a>,
+    S: Deserialize<'a> + From<Old>,
+{
+    if level == FormatLevel::V1 {
+        decode_whole::<Old>(bytes).map(S::from)
+    } else {
+        decode_whole(bytes)
+    }
 }
 
 /// Encodes something that is stored inside a record.

@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use serde_reflection::{ContainerFormat, Format, Named, Tracer, TracerConfig, VariantFormat};
 
-use super::{Convert, v1};
+use super::{Convert, v1, v2};
 use crate::record::Record;
 
 /// Its samples have values that would show a change in how numbers or bytes are encoded.
@@ -25,27 +25,28 @@ fn tracer() -> Tracer {
     Tracer::new(config)
 }
 
-/// A line for each type, and then the bytes of a sample of each variant of each enum.
-fn describe_v1() -> String {
-    let (mut tracer, mut samples) = (tracer(), String::new());
-    macro_rules! trace {
-        ($($type:ident)*) => {$(
-            for sample in tracer.trace_simple_type::<v1::$type>().unwrap().1 {
-                let bytes = postcard::to_stdvec(&sample).unwrap();
-                let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-                writeln!(samples, "{} {hex}", stringify!($type)).unwrap();
-            }
-        )*};
-    }
-    trace! {
-        Checkpoint Summary Spec
-        Answer Channel Chunking Content Dialogue Ending Error Event Exchange Failure Fate Framing Future
-        Input IpAddress JournalMode Object Opening Output Place Pollable Record Resource Retry Scheme
-        Serial Socket Stage TcpStage Value
-    }
-    let types = tracer.registry().expect("every enum is in the list above");
-    let types = types.iter().map(|(name, layout)| format!("{name} {}\n", container(layout)));
-    format!("{}\n{samples}", String::from_iter(types))
+/// A line for each type of a level, and then the bytes of a sample of each variant of each enum.
+/// The enums that level 1 lacks are listed by the caller.
+macro_rules! describe {
+    ($level:ident $(, $added:ident)*) => {
+        describe!(@ $level:
+            Checkpoint Summary Spec
+            Answer Channel Chunking Content Dialogue Ending Error Event Exchange Failure Fate Framing
+            Future Input IpAddress JournalMode Object Opening Output Place Pollable Record Resource
+            Retry Scheme Serial Socket Stage TcpStage Value $($added)*
+        )
+    };
+    (@ $level:ident: $($type:ident)*) => {{
+        let (mut tracer, mut samples) = (tracer(), String::new());
+        $(for sample in tracer.trace_simple_type::<$level::$type>().unwrap().1 {
+            let bytes = postcard::to_stdvec(&sample).unwrap();
+            let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+            writeln!(samples, "{} {hex}", stringify!($type)).unwrap();
+        })*
+        let types = tracer.registry().expect("every enum is listed");
+        let types = types.iter().map(|(name, layout)| format!("{name} {}\n", container(layout)));
+        format!("{}\n{samples}", String::from_iter(types))
+    }};
 }
 
 fn container(layout: &ContainerFormat) -> String {
@@ -85,12 +86,30 @@ fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {
 
 #[test]
 fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-1/layout.txt");
-    let actual = describe_v1();
+    assert_same_layout(include_str!("../../tests/fixtures/level-1/layout.txt"), &describe!(v1));
+}
+
+#[test]
+fn every_type_of_level_2_has_the_layout_in_its_fixture() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-2/layout.txt");
+    let actual = describe!(v2);
     if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
         std::fs::write(path, &actual).unwrap();
     }
-    let expected = std::fs::read_to_string(path).unwrap();
+    assert_same_layout(&std::fs::read_to_string(path).unwrap(), &actual);
+}
+
+/// Chunks of level 1 are read as those of level 2 are.
+#[test]
+fn every_record_of_level_1_is_the_same_record_at_level_2() {
+    for old in tracer().trace_simple_type::<v1::Record>().unwrap().1 {
+        let bytes = postcard::to_stdvec(&old).unwrap();
+        let new: v2::Record = super::decode_whole(&bytes).unwrap();
+        assert_eq!(serde_json::to_value(new).unwrap(), serde_json::to_value(old).unwrap());
+    }
+}
+
+fn assert_same_layout(expected: &str, actual: &str) {
     let difference = expected.lines().zip(actual.lines()).find(|(before, now)| before != now);
     assert!(
         actual == expected,
@@ -101,9 +120,9 @@ fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
 /// Their conversion is written by hand, so it could turn one kind into another.
 #[test]
 fn every_kind_of_record_is_stored_as_it_was_loaded() {
-    for stored in tracer().trace_simple_type::<v1::Record>().unwrap().1 {
+    for stored in tracer().trace_simple_type::<v2::Record>().unwrap().1 {
         let bytes = postcard::to_stdvec(&stored).unwrap();
-        let again: v1::Record = Record::load(stored).unwrap().store();
+        let again: v2::Record = Record::load(stored).unwrap().store();
         assert_eq!(postcard::to_stdvec(&again).unwrap(), bytes);
     }
 }

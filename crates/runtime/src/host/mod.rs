@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{EgressRule, Spec};
+use driftwood_protocol::{EgressRule, FormatLevel, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::clock::Clock;
@@ -48,6 +48,9 @@ const MAX_WRITE_BYTES: usize = 1 << 20;
 
 pub(crate) struct Host {
     spec: Spec,
+    /// The level of the guest's module. A call answers as that level's release did, so that its
+    /// journals replay.
+    pub interface: FormatLevel,
     pub clock: Clock,
     pub entropy: Entropy,
     pub console: Console,
@@ -62,11 +65,12 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub fn new(spec: &Spec, bundle: Arc<Bundle>) -> Self {
+    pub fn new(spec: &Spec, interface: FormatLevel, bundle: Arc<Bundle>) -> Self {
         let (clock, entropy, console, wait) = Default::default();
         let (fs, net) = (FileSystem::new(bundle), Net::new(&spec.uid));
         Self {
             spec: spec.clone(),
+            interface,
             clock,
             entropy,
             console,
@@ -81,8 +85,8 @@ impl Host {
     }
 
     /// Supplies what a checkpoint leaves out.
-    pub fn reattach(&mut self, spec: &Spec, bundle: Arc<Bundle>) {
-        self.spec = spec.clone();
+    pub fn reattach(&mut self, spec: &Spec, interface: FormatLevel, bundle: Arc<Bundle>) {
+        (self.spec, self.interface) = (spec.clone(), interface);
         self.fs.mount(bundle);
     }
 
@@ -243,4 +247,4 @@ impl Host {
 
 convert!(struct Host as stored::Host {
     clock, entropy, console, fs, net, grants, wait, memory_limit, exit_code, digest,
-} without { spec });
+} without { spec, interface });

@@ -62,7 +62,7 @@ pub struct Program {
 impl Program {
     /// A program that has not run yet.
     pub fn new(code: &Code, spec: &Spec) -> Result<Self, Fault> {
-        let state = State::new(spec, code.bundle(spec)?);
+        let state = State::new(spec, code.interface(), code.bundle(spec)?);
         Self::assemble(code, spec, state, |recorder| Guest::new(code, recorder))
     }
 
@@ -70,7 +70,7 @@ impl Program {
     pub fn restore(code: &Code, spec: &Spec, image: Image) -> Result<Self, Fault> {
         let Decoded { guest, mut state, .. } =
             checkpoint::decode(&owner(code, spec), image.state())?;
-        state.host.reattach(spec, code.bundle(spec)?);
+        state.host.reattach(spec, code.interface(), code.bundle(spec)?);
         Self::assemble(code, spec, state, |recorder| Guest::restore(code, recorder, &guest, &image))
     }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use driftwood_protocol::{JournalMode, Spec};
+use driftwood_protocol::{FormatLevel, JournalMode, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chunk::{Boundary, Reader, Writer};
@@ -38,8 +38,8 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(spec: &Spec, bundle: Arc<Bundle>) -> Self {
-        let (host, boundary) = (Host::new(spec, bundle), Boundary::first(&spec.uid));
+    pub fn new(spec: &Spec, interface: FormatLevel, bundle: Arc<Bundle>) -> Self {
+        let (host, boundary) = (Host::new(spec, interface, bundle), Boundary::first(&spec.uid));
         let (preview1, preview2) = Default::default();
         Self { host, preview1, preview2, calls: 0, steps: 0, boundary }
     }

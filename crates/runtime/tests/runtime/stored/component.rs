@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::StreamId;
 use driftwood_protocol::stream::Ending;
 use driftwood_runtime::{Files, Step};
@@ -12,7 +13,12 @@ use crate::rig::{ANCHOR, FakeWorld, Rig, egress, spec};
 const HEAD: &str = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
 
 pub fn fixture() -> Fixture {
-    Fixture::open("component", include_str!("../../guests/stored-component.wat"), &Files::default())
+    Fixture::open(
+        FormatLevel::V1,
+        "component",
+        include_str!("../../guests/stored-component.wat"),
+        &Files::default(),
+    )
 }
 
 fn answer(rig: &mut Rig, effect: u64, text: &str) -> Step {

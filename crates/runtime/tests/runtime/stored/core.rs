@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::stream::Ending;
 use driftwood_runtime::{Input, Step};
 
@@ -60,7 +61,7 @@ pub struct Open {
 }
 
 pub fn fixture() -> Fixture {
-    Fixture::open("core", &scripted::source(ENTRY), &scripted::files())
+    Fixture::open(FormatLevel::V1, "core", &scripted::source(ENTRY), &scripted::files())
 }
 
 fn open(guest: &mut ScriptedGuest, path: &str, how: u64) -> u64 {

@@ -12,7 +12,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use driftwood_image::Image;
+use driftwood_image::{Image, Layer};
+use driftwood_protocol::FormatLevel;
 use driftwood_runtime::{Code, Files, Program, prepare};
 
 use crate::guests::ENGINE;
@@ -24,6 +25,7 @@ const ADVICE: &str =
 struct Fixture {
     dir: PathBuf,
     code: Code,
+    is_writing: bool,
 }
 
 /// What a fixture has besides its module.
@@ -35,21 +37,24 @@ struct History {
 }
 
 impl Fixture {
-    /// The source is used only when fixtures are being written.
-    fn open(name: &str, source: &str, files: &Files) -> Self {
-        let dir = fixtures().join("level-1").join(name);
-        if is_writing() {
+    /// The source is used only when fixtures are being written, which those of a released level never are.
+    fn open(level: FormatLevel, name: &str, source: &str, files: &Files) -> Self {
+        let dir = fixtures().join(format!("level-{level}")).join(name);
+        let is_writing =
+            level == FormatLevel::NEWEST && std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some();
+        if is_writing {
+            fs::create_dir_all(&dir).unwrap();
             let module = prepare(&wat::parse_str(source).unwrap(), files).unwrap();
             write(&dir.join("module.zst"), &module);
         }
         let artifact = ENGINE.compile(&read(&dir.join("module.zst"))).expect(ADVICE);
-        Self { code: ENGINE.load(&artifact).expect(ADVICE), dir }
+        Self { code: ENGINE.load(&artifact).expect(ADVICE), dir, is_writing }
     }
 
     /// The stored history. `rig` has just played the scenario, and replaces it if fixtures are being written.
     fn history(&self, rig: &Rig) -> History {
         let path = self.dir.join("history.zst");
-        if is_writing() {
+        if self.is_writing {
             assert!(rig.covered < rig.chunks.len(), "the journal has no tail");
             write(&path, &postcard::to_stdvec(&(&rig.layers, &rig.chunks, rig.covered)).unwrap());
         }
@@ -62,18 +67,14 @@ impl Fixture {
     fn resume(&self, history: History, rig: &mut Rig) {
         let image = Image::open(history.layers.clone()).expect(ADVICE);
         let mut restored = Program::restore(&self.code, &spec(), image.clone()).expect(ADVICE);
-        let again = restored.checkpoint().unwrap().unwrap().encode();
-        let again = Image::open([&history.layers[..], &[again]].concat()).unwrap();
-        // The last field says whether the guest is idle, which it must run to find out again.
-        let [_, loaded @ .., 0] = again.state() else { panic!("it is idle without having run") };
-        assert!(image.state()[1..].starts_with(loaded), "state was lost in loading: {ADVICE}");
-
+        let (covered, tail) = history.chunks.split_at(history.covered);
         let mut replayed = Program::new(&self.code, &spec()).unwrap();
-        history.chunks.iter().try_for_each(|chunk| replayed.replay(chunk)).expect(ADVICE);
+        covered.iter().try_for_each(|chunk| replayed.replay(chunk)).expect(ADVICE);
+        assert_eq!(state_of(&mut restored), state_of(&mut replayed), "{ADVICE}");
+        tail.iter().try_for_each(|chunk| replayed.replay(chunk)).expect(ADVICE);
 
         rig.program = Program::restore(&self.code, &spec(), image).unwrap();
-        let mut tail = history.chunks[history.covered..].iter();
-        tail.try_for_each(|chunk| rig.program.replay(chunk)).expect(ADVICE);
+        tail.iter().try_for_each(|chunk| rig.program.replay(chunk)).expect(ADVICE);
         rig.reattach().expect(ADVICE);
         rig.program.tap_console();
         rig.program.go_live(rig.world.clone(), None);
@@ -81,12 +82,13 @@ impl Fixture {
     }
 }
 
-fn fixtures() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+/// What a checkpoint of `program` would hold besides memory.
+fn state_of(program: &mut Program) -> Vec<u8> {
+    Layer::open(program.checkpoint().unwrap().unwrap().encode()).unwrap().state().unwrap()
 }
 
-fn is_writing() -> bool {
-    std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some()
+fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
 
 fn read(path: &Path) -> Vec<u8> {

@@ -1,0 +1,36 @@
+//! The host's state, apart from its network.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Clock, Console, Entropy, FileSystem, Grants, MemoryLimit, Net, Wait, v1};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Host {
+    pub clock: Clock,
+    pub entropy: Entropy,
+    pub console: Console,
+    pub fs: FileSystem,
+    pub net: Net,
+    pub grants: Grants,
+    pub wait: Wait,
+    pub memory_limit: MemoryLimit,
+    pub exit_code: Option<i32>,
+    pub digest: u64,
+}
+
+impl From<v1::Host> for Host {
+    fn from(old: v1::Host) -> Self {
+        Self {
+            clock: old.clock,
+            entropy: old.entropy,
+            console: old.console,
+            fs: old.fs,
+            net: old.net,
+            grants: old.grants,
+            wait: old.wait,
+            memory_limit: old.memory_limit,
+            exit_code: old.exit_code,
+            digest: old.digest,
+        }
+    }
+}
