@@ -24,7 +24,7 @@ use crate::egress::{LOCAL_PORTS_DEFAULT, Upstreams};
 use crate::handover::{Frozen, Handover, Stage};
 use crate::hub::Hub;
 use crate::scheduler::Scheduler;
-use crate::switchboard::{Phase, Switchboard};
+use crate::switchboard::Phase;
 use crate::{
     Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Trust,
     ingress, link,
@@ -302,6 +302,7 @@ impl Anchor {
         let mut shutdown = pin!(shutdown);
         let (mut ticks, mut missed_for) = (interval(INQUIRY_PERIOD), Duration::ZERO);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut next_known = None;
         loop {
             let deadline = self.drain_deadline;
             tokio::select! {
@@ -309,8 +310,13 @@ impl Anchor {
                 () = &mut shutdown => break,
                 Some(event) = orders.recv() => match self.once_open(event).await {
                     UplinkEvent::Joined(cluster) => joined(cluster),
-                    UplinkEvent::Connected => self.inquire(Switchboard::known_programs, &report),
-                    UplinkEvent::Disconnected => self.hub.switchboard().allow_unlisted(),
+                    UplinkEvent::Connected => {
+                        next_known = self.report_known(Some(ProgramId::default()), &report);
+                    }
+                    UplinkEvent::Disconnected => {
+                        next_known = None;
+                        self.hub.switchboard().allow_unlisted();
+                    }
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
                     UplinkEvent::Message(AnchorOrder::Access(programs)) => {
                         for (program, access) in programs {
@@ -331,7 +337,8 @@ impl Anchor {
                     self.hub.switchboard().set_phase(Phase::Closed);
                 }
                 _ = ticks.tick() => {
-                    self.inquire(Switchboard::programs_to_ask_about, &report);
+                    self.inquire(&report);
+                    next_known = self.report_known(next_known, &report);
                     self.hub.switchboard().relay_attached();
                     self.hub.upstreams.close_idle();
                     let is_missed = self.hub.switchboard().misses_all_executors();
@@ -373,12 +380,29 @@ impl Anchor {
         });
     }
 
-    fn inquire(&self, select: fn(&Switchboard) -> Vec<ProgramId>, report: impl Fn(AnchorReport)) {
+    fn inquire(&self, report: impl Fn(AnchorReport)) {
         let mut switchboard = self.hub.switchboard();
-        for programs in select(&switchboard).chunks(LIST_ITEMS_MAX) {
+        for programs in switchboard.programs_to_ask_about().chunks(LIST_ITEMS_MAX) {
             report(AnchorReport::Inquire(programs.to_vec()));
             switchboard.relay_awaited(programs);
         }
+    }
+
+    /// Names a page of the programs that it knows to the leader, and returns where the next one begins.
+    /// Nobody waits for these, and every anchor has them all, so they are never relayed.
+    fn report_known(
+        &self,
+        from: Option<ProgramId>,
+        report: impl Fn(AnchorReport),
+    ) -> Option<ProgramId> {
+        let mut page =
+            Vec::from_iter(self.hub.switchboard().known_programs(from?).take(LIST_ITEMS_MAX + 1));
+        let next = page.get(LIST_ITEMS_MAX).copied();
+        page.truncate(LIST_ITEMS_MAX);
+        if !page.is_empty() {
+            report(AnchorReport::Known(page));
+        }
+        next
     }
 
     /// Drains briefly so that answers in flight can finish, then closes the remaining connections

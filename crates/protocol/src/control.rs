@@ -613,9 +613,11 @@ pub enum AnchorReport {
         /// Whether it knows that it is draining, so that the count can only fall.
         draining: bool,
     },
-    /// Have any of these ended? Asked about programs that users wait for, and after connecting
-    /// about all that it knows. Answered by `Retire` for those that have.
+    /// Its peers wait for these programs. Answered by `Retire` for those that have ended.
     Inquire(Vec<ProgramId>),
+    /// Have any of these ended while it had no leader? After connecting, it goes once through all that it
+    /// knows, a page in each [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD). Answered like `Inquire`.
+    Known(Vec<ProgramId>),
     /// Repeated until it is answered.
     Child(ChildRequest),
 }

@@ -103,8 +103,8 @@ pub const LINK_STEADY_AFTER: Duration = ms(5_000);
 pub const AWAY_AFTER: Duration = ms(17_000);
 /// How often an anchor asks the leader about the programs that its peers wait for.
 pub const INQUIRY_PERIOD: Duration = ms(500);
-/// It also asks about all that it knows when it connects. So before one is moved to an executor that
-/// reaches it, it must have asked for this long, with no longer gap.
+/// Before one is moved to an executor that reaches the anchor, that must have asked for this long, with no
+/// longer gap.
 pub const INQUIRIES_SPAN: Duration = ms(1_200);
 /// An anchor that has had no list of executors for this long since it lost the leader also asks about
 /// the programs that seem attached, through a few executors.

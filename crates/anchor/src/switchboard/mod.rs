@@ -187,10 +187,12 @@ impl Switchboard {
         self.streams.iter().filter(|(_, stream)| !stream.delivered && !stream.hung_up).count()
     }
 
-    /// The programs that have not ended or have left secrets.
-    pub fn known_programs(&self) -> Vec<ProgramId> {
+    /// The programs that have not ended or have left secrets, in order.
+    pub fn known_programs(&self, from: ProgramId) -> impl Iterator<Item = ProgramId> {
         // One that has ended keeps its secrets until it is removed, since it may be retried.
-        self.programs_where(|it| !it.retired || it.access.is_some())
+        let known =
+            self.programs.range(from..).filter(|(_, it)| !it.retired || it.access.is_some());
+        known.map(|(&id, _)| id)
     }
 
     /// The programs that have peers here, and no link.

@@ -155,9 +155,12 @@ fn what_gathered_for_one_executor_goes_to_its_successor_at_once_and_gathers_ther
 fn a_program_without_streams_is_asked_after_until_it_is_known_to_have_ended() {
     let mut board = switchboard();
     attach(&mut board, A, 1, Holdings::default());
-    assert_eq!((board.known_programs(), board.awaited_programs()), (vec![PROGRAM], vec![]));
+    assert_eq!(
+        (Vec::from_iter(board.known_programs(ProgramId(0))), board.awaited_programs()),
+        (vec![PROGRAM], vec![])
+    );
     board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
-    assert_eq!(board.known_programs(), []);
+    assert_eq!(Vec::from_iter(board.known_programs(ProgramId(0))), []);
 }
 
 /// Like [`with_user`], with a third executor that has made no link.

@@ -4,6 +4,7 @@ mod effects;
 mod executor;
 mod lifecycle;
 mod raw;
+mod reports;
 mod reuse;
 mod rig;
 mod timeouts;

@@ -42,6 +42,32 @@ pub fn credential() -> String {
     settings().url_key.credential(PROGRAM)
 }
 
+/// Takes the anchor's next call, as a leader.
+async fn lead(
+    control: &mut dyn Listener,
+    settings: AnchorSettings,
+) -> (JoinHandle<()>, mpsc::UnboundedSender<AnchorOrder>, Inbound) {
+    let (mut reports, mut outbound) =
+        handshake(control.accept().await.unwrap(), Encoding::Json, FormatRange::SUPPORTED)
+            .await
+            .unwrap();
+    reports.recv::<Greeting>().await.unwrap();
+    outbound.push(&Down::<()>::Cluster(Default::default()));
+    let (orders, mut unsent) = mpsc::unbounded_channel();
+    orders.send(AnchorOrder::Settings(settings)).unwrap();
+    let controller = tokio::spawn(async move {
+        let mut next = None;
+        while outbound.send(&next.map_or(Down::Leading(Term(1)), Down::Message)).await.is_ok() {
+            let Ok(order) = timeout(VITALS_EVERY, unsent.recv()).await else {
+                next = None;
+                continue;
+            };
+            next = Some(if let Some(order) = order { order } else { return });
+        }
+    });
+    (controller, orders, reports)
+}
+
 pub struct Rig {
     pub anchor: JoinHandle<Result<(), Error>>,
     pub terminate: Option<oneshot::Sender<()>>,
@@ -49,6 +75,7 @@ pub struct Rig {
     network: Arc<dyn Network>,
     address: String,
     link_address: String,
+    control: Box<dyn Listener>,
     orders: mpsc::UnboundedSender<AnchorOrder>,
     reports: Inbound,
 }
@@ -92,26 +119,30 @@ impl Rig {
         let (terminate, terminated) = oneshot::channel();
         let anchor = tokio::spawn(anchor.serve(membership, async { _ = terminated.await }));
 
-        let (mut reports, mut outbound) =
-            handshake(control.accept().await.unwrap(), Encoding::Json, FormatRange::SUPPORTED)
-                .await
-                .unwrap();
-        reports.recv::<Greeting>().await.unwrap();
-        outbound.push(&Down::<()>::Cluster(Default::default()));
-        let (orders, mut unsent) = mpsc::unbounded_channel();
-        orders.send(AnchorOrder::Settings(settings())).unwrap();
-        let controller = tokio::spawn(async move {
-            let mut next = None;
-            while outbound.send(&next.map_or(Down::Leading(Term(1)), Down::Message)).await.is_ok() {
-                let Ok(order) = timeout(VITALS_EVERY, unsent.recv()).await else {
-                    next = None;
-                    continue;
-                };
-                next = Some(if let Some(order) = order { order } else { return });
-            }
-        });
+        let (controller, orders, reports) = lead(&mut *control, settings()).await;
         let terminate = Some(terminate);
-        Self { anchor, terminate, controller, network, address, link_address, orders, reports }
+        Self {
+            anchor,
+            terminate,
+            controller,
+            network,
+            address,
+            link_address,
+            control,
+            orders,
+            reports,
+        }
+    }
+
+    /// The leader goes, and the anchor finds one with these settings.
+    pub async fn change_leader(&mut self, settings: AnchorSettings) {
+        self.controller.abort();
+        (self.controller, self.orders, self.reports) = lead(&mut *self.control, settings).await;
+    }
+
+    pub async fn next_report(&mut self) -> AnchorReport {
+        let Up::Message(report) = self.reports.recv().await.unwrap() else { panic!("it hung up") };
+        report
     }
 
     pub fn order(&self, order: AnchorOrder) {

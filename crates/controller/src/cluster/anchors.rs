@@ -83,6 +83,7 @@ impl Cluster {
                 self.note_inquiry(boot, &programs);
                 self.handle_inquiry(session, &programs);
             }
+            AnchorReport::Known(programs) => self.handle_inquiry(session, &programs),
             AnchorReport::Child(request) => self.handle_child_request(session, request),
         }
     }

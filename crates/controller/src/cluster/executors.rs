@@ -203,8 +203,11 @@ impl Cluster {
             }
             return;
         };
-        self.detector.handle_report(boot);
-        self.handle_sign_of_life(boot);
+        // A relayed list may have waited for so long that its executor has died since.
+        if !matches!(report, Report::Awaited(..)) {
+            self.detector.handle_report(boot);
+            self.handle_sign_of_life(boot);
+        }
         match report.clipped() {
             Report::Vitals(vitals) => self.handle_vitals(boot, vitals),
             Report::Status(incarnation, status) if self.is_current(boot, incarnation) => {

@@ -119,7 +119,7 @@ pub struct RequestId(pub u64);
 
 #[derive(Debug)]
 pub enum Input {
-    /// Due every [`TICK`], once all else has been handled. Missed ones are not made up for.
+    /// Due every [`TICK`], once all else has been handled but anchors' lists of programs. Missed ones are not made up for.
     Tick,
     Connected(SessionId, Hello),
     /// That caller has only an anchor's key, which is for the host where it says that it listens.

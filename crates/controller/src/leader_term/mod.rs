@@ -2,6 +2,7 @@
 
 mod census;
 mod heartbeat_port;
+mod inbox;
 mod quota;
 mod session;
 mod tasks;
@@ -22,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 pub use self::heartbeat_port::HeartbeatPort;
+use self::inbox::Inbox;
 use self::quota::Quotas;
 pub use self::session::announce;
 use self::session::{AnyOrder, Caller, Incoming, Outgoing};
@@ -31,7 +33,6 @@ use crate::metadata_writer::{Deposed, MetadataWriter};
 use crate::view::Refusal;
 use crate::{Answer, Leadership, Stores};
 
-const INBOX_MAX: usize = 4_096;
 const CALLS_MAX: usize = 256;
 const BATCH_MAX: usize = 256;
 const SESSIONS_MAX: usize = 8_192;
@@ -134,7 +135,7 @@ impl LeaderTerm {
         heartbeats: &mut HeartbeatPort,
         leadership: &watch::Sender<Leadership>,
     ) -> Result<Infallible, Deposed> {
-        let (inbox_sender, mut inbox) = mpsc::channel(INBOX_MAX);
+        let (inbox, mut queues) = Inbox::new();
         let (call_sender, mut calls) = mpsc::channel(CALLS_MAX);
         let mut unpublished = Some(Calls(call_sender));
         let mut ticks = interval(TICK);
@@ -151,21 +152,27 @@ impl LeaderTerm {
             if let Some(calls) = unpublished.take_if(|_| self.cluster.knows_node_states()) {
                 leadership.send_replace(Leadership::Leading(calls));
             }
-            // A tick comes after all received messages, or a backlog would look like silence.
+            // See `inbox` for what comes before a tick, and what after.
             let done = tokio::select! {
                 biased;
                 Some(done) = self.urgent.join_next() => done,
-                _ = inbox.recv_many(&mut received, BATCH_MAX) => Ok(Done::Nothing),
+                _ = queues.messages.recv_many(&mut received, BATCH_MAX) => Ok(Done::Nothing),
                 Some(done) = self.background.join_next() => done,
                 _ = ticks.tick() => {
                     may_accept = true;
                     Ok(Done::Input(Input::Tick))
                 }
                 socket = listener.accept(), if may_accept => {
-                    may_accept = socket.map(|socket| self.serve(socket, inbox_sender.clone())).is_ok();
+                    may_accept = socket.map(|socket| self.serve(socket, inbox.clone())).is_ok();
                     continue;
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
+                Some(list) = queues.lists.recv() => {
+                    self.cluster.handle(self.clock.now(), list);
+                    // Sockets and timers get their turn, however many lists wait.
+                    tokio::task::yield_now().await;
+                    Ok(Done::Nothing)
+                }
             };
             for heartbeat in heartbeats.waiting() {
                 self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat));
@@ -247,7 +254,7 @@ impl LeaderTerm {
         self.last_id
     }
 
-    fn serve(&mut self, socket: Socket, inbox: mpsc::Sender<Incoming>) {
+    fn serve(&mut self, socket: Socket, inbox: Inbox) {
         if self.sessions.len() >= SESSIONS_MAX {
             return;
         }
@@ -266,7 +273,7 @@ impl LeaderTerm {
         self.sessions.insert(id, sender);
         self.background.spawn(async move {
             let reason = session::run(id, cluster, term, format, caller, outgoing, &inbox).await;
-            _ = inbox.send(Incoming::End(id, reason)).await;
+            inbox.send(Incoming::End(id, reason)).await;
             Done::Nothing
         });
     }

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
+use super::inbox::Inbox;
 use super::quota::Permit;
 use crate::cluster::{DisconnectReason, Input, SessionId};
 
@@ -77,7 +78,7 @@ pub async fn run(
     format: FormatLevel,
     Caller { socket, permit }: Caller,
     outgoing: mpsc::UnboundedReceiver<Outgoing>,
-    inbox: &mpsc::Sender<Incoming>,
+    inbox: &Inbox,
 ) -> DisconnectReason {
     let (roles, permit) = (socket.roles, permit.as_ref());
     let greeted = async {
@@ -121,9 +122,9 @@ pub async fn run(
             Greeting::Node(hello) => {
                 let hello = Hello { cluster: Some(cluster), ..hello };
                 let is_executor = hello.role == Role::Executor;
-                _ = inbox.send(Incoming::Input(Input::Connected(id, hello))).await;
+                inbox.send(Incoming::Input(Input::Connected(id, hello))).await;
                 if permit.is_some() {
-                    _ = inbox.send(Incoming::Input(Input::Certified(id))).await;
+                    inbox.send(Incoming::Input(Input::Certified(id))).await;
                 }
                 if is_executor {
                     inbound.set_limit(None);
@@ -141,12 +142,12 @@ pub async fn run(
                 .await
             }
             Greeting::Successor(_, successor) => {
-                _ = inbox.send(Incoming::Successor(successor)).await;
+                inbox.send(Incoming::Successor(successor)).await;
                 DisconnectReason::Deliberate
             }
             Greeting::Ports(mut ports) => {
                 permit.inspect(|permit| permit.retain_own(&mut ports));
-                _ = inbox.send(Incoming::Input(Input::Ports(ports))).await;
+                inbox.send(Incoming::Input(Input::Ports(ports))).await;
                 _ = timeout(GREETING_TIMEOUT, inbound.recv::<()>()).await;
                 DisconnectReason::Deliberate
             }
@@ -163,7 +164,7 @@ pub async fn run(
 /// `backlog` of those, which an anchor that read slowly could otherwise grow without end.
 async fn listen<R: DeserializeOwned>(
     mut inbound: Inbound,
-    inbox: &mpsc::Sender<Incoming>,
+    inbox: &Inbox,
     mut backlog: Option<watch::Receiver<bool>>,
     permit: Option<&Permit>,
     input: impl Fn(R) -> Incoming,
@@ -177,7 +178,7 @@ async fn listen<R: DeserializeOwned>(
                 if let Some(permit) = permit {
                     permit.pay_for_message(inbound.last_message_bytes()).await;
                 }
-                _ = inbox.send(input(report)).await;
+                inbox.send(input(report)).await;
             }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%error, "hanging up on a node that sent an invalid message");
