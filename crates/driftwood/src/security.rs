@@ -107,6 +107,15 @@ impl Security {
         }
     }
 
+    /// Fails if other nodes that dial `host` would not take this machine for it.
+    pub fn check_host(&self, host: &str) -> anyhow::Result<()> {
+        self.own_tls().map_or(Ok(()), |it| it.insist_on_host(host)).map_err(|error| {
+            let help = "give each machine its own folder from `driftwood certs`, and pass one of \
+                        the names in it to --advertise";
+            failure(error.to_string(), help)
+        })
+    }
+
     /// Fails if listening for other nodes on `address` would admit unauthenticated peers.
     pub fn check_listener(&self, address: &str) -> anyhow::Result<()> {
         if self.own_tls().is_some() {

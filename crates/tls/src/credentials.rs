@@ -3,18 +3,22 @@
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::handshake::{Identity, read_certificates, read_roots};
 use crate::members::MemberVerifier;
-use crate::{AUTHORITY_FILE, Acceptor, Connector, Error, IDENTITY_FILE, Roles, file_error};
+use crate::{
+    AUTHORITY_FILE, Acceptor, Certificate, Connector, Error, IDENTITY_FILE, Roles, file_error,
+};
 
 /// A key, a certificate for it, and the authority by which to judge others. Cheap to clone.
 #[derive(Clone)]
 pub struct Credentials {
     dir: PathBuf,
     pem: Arc<[Vec<u8>; 2]>,
-    roles: Roles,
+    certificate: Certificate,
+    /// The host that every later certificate must be for too.
+    host: Arc<OnceLock<String>>,
     connector: Connector,
     members: Acceptor,
     anyone: Acceptor,
@@ -34,7 +38,8 @@ impl Credentials {
         let read = |file: &Path| fs::read(file).map_err(file_error(file));
         Ok(Self {
             pem: Arc::new([read(&authority_file)?, read(&file)?]),
-            roles: Roles::of(&read_certificates(&file)?[0]),
+            certificate: Certificate(Arc::new(read_certificates(&file)?.swap_remove(0))),
+            host: Arc::default(),
             members: acceptor(false)?,
             anyone: acceptor(true)?,
             connector: Connector::new(roots, Some(&identity)),
@@ -46,15 +51,28 @@ impl Credentials {
     /// nothing changes.
     pub fn reload(&self) -> Result<(), Error> {
         let newer = Self::load(&self.dir)?;
+        self.host.get().map_or(Ok(()), |host| newer.insist_on_host(host))?;
         self.connector.replace_with(&newer.connector);
         self.members.replace_with(&newer.members);
         self.anyone.replace_with(&newer.anyone);
         Ok(())
     }
 
+    /// Fails unless members that dial `host` would accept this certificate. From then on, so does a
+    /// [reload](Self::reload).
+    pub fn insist_on_host(&self, host: &str) -> Result<(), Error> {
+        if !self.certificate.covers(&format!("{host}:0")) {
+            let problem =
+                format!("the certificate is not for {host}, at which other nodes dial this one");
+            return Err(file_error(&self.identity_file())(problem));
+        }
+        self.host.get_or_init(|| host.to_owned());
+        Ok(())
+    }
+
     /// What this machine may act as.
     pub fn roles(&self) -> Roles {
-        self.roles
+        self.certificate.roles()
     }
 
     /// Dials members, as a member.

@@ -77,8 +77,8 @@ impl Args {
         let memory_limit = self.memory_mib.map(|mib| u64::from(mib) << 20);
         let platform =
             Arc::new(Linux::new(memory_limit).context("cannot start the executor's threads")?);
-        let dir = self.identity.create_dir()?;
         let listener = self.listen_for_drafts(security).await?;
+        let dir = self.identity.create_dir()?;
         let joining = Joining::begin(&dir, &self.stores, security)?;
         let metadata = self.stores.open_metadata(security)?;
         let keys = Keys::new(StdRng::from_os_rng());
@@ -144,6 +144,7 @@ impl Args {
         let Some(address) = &self.listen else { return Ok(None) };
         security.check_listener(address)?;
         let host = public_host(self.advertise.as_deref(), address)?;
+        security.check_host(&host)?;
         let listener = security.network().listen(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         Ok(Some(DraftListener { listener, host }))

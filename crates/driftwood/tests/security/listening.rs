@@ -62,6 +62,36 @@ fn no_node_listens_beyond_loopback_without_tls_unless_told_to() -> Result<()> {
     Ok(())
 }
 
+/// It would join, and stand by for programs, but no owner would send it a draft.
+#[test]
+fn an_executor_does_not_start_with_another_hosts_certificate() -> Result<()> {
+    let dir = with_certs()?;
+    let complaint = |flags| {
+        complaint(&dir, &format!("executor --certs all/n --listen 127.0.0.1:0 {flags}"), &[])
+    };
+    for (flags, host) in [("--advertise other", "other"), ("--advertise ::2", "[::2]")] {
+        assert!(complaint(flags)?.contains(&format!("the certificate is not for {host},")));
+    }
+    for flags in ["--advertise n", "--advertise 10.0.0.1"] {
+        assert!(complaint(flags)?.contains("cannot create /dev/null/n"), "{flags}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_certificate_is_not_renewed_with_another_hosts() -> Result<()> {
+    let dir = with_certs()?;
+    let mut certs = Command::new(DRIFTWOOD);
+    assert!(certs.current_dir(&dir).args(["certs", "all", "other"]).output()?.status.success());
+    let load = |host| driftwood_tls::Credentials::load(&dir.path().join("all").join(host));
+    let (own, other) = (load("n")?, load("other")?);
+    own.clone().insist_on_host("n")?;
+    own.reload()?;
+    fs::copy(other.identity_file(), own.identity_file())?;
+    assert!(own.reload().unwrap_err().to_string().contains("the certificate is not for n,"));
+    Ok(())
+}
+
 #[test]
 fn nothing_lets_an_api_do_without_a_token() -> Result<()> {
     let dir = with_certs()?;
