@@ -18,7 +18,7 @@ pub struct AnchorStatus {
     pub connections: usize,
     /// Those of them whose peer may still be owed output.
     pub undelivered: usize,
-    /// Programs that have any here, but are not attached by any executor.
+    /// Programs that have any here, while no executor answers for them.
     pub awaited_programs: usize,
 }
 

@@ -53,6 +53,9 @@ pub enum ToAnchor {
     /// In place of `Hello`, makes the connection a lifeline to this boot. After one `Pong` nothing is
     /// sent on it, so no firewall has a packet to reject, and it ends when the anchor's process does.
     Lifeline(Boot),
+    /// That incarnation answers nobody until its next `Attach`, if it ever sends one: it is being woken or
+    /// rebuilt, or has been given up. This only tells the anchor that its peers wait, and fences nothing.
+    Absent(ProgramId, Epoch),
 }
 
 impl ToAnchor {

@@ -12,6 +12,12 @@ use super::{LinkId, Switchboard};
 use crate::rhythm::period_within;
 
 impl Switchboard {
+    pub(super) fn handle_absence(&mut self, link: LinkId, id: ProgramId, epoch: Epoch) {
+        if let Some(program) = self.programs.get_mut(&id) {
+            program.is_absent |= (program.link, program.epoch) == (Some(link), epoch);
+        }
+    }
+
     pub(super) fn attach(
         &mut self,
         link: LinkId,
@@ -28,6 +34,7 @@ impl Switchboard {
             return;
         }
         (program.epoch, program.retired, program.link) = (epoch, false, Some(link));
+        program.is_absent = false;
         (program.app, program.period) = (app, period_within(max_delay));
         let (ours, used) = (program.streams.clone(), program.used);
         let held: BTreeMap<_, _> = theirs.streams.iter().map(|s| (s.serial, s.progress)).collect();

@@ -75,6 +75,9 @@ struct Program {
     retired: bool,
     #[serde(skip)]
     link: Option<LinkId>,
+    /// Whether its executor has said, since that `Attach`, that it answers nobody.
+    #[serde(skip)]
+    is_absent: bool,
     /// The newest that the controller has named, or that a user has shown.
     url_generation: u32,
     access: Option<Arc<Access>>,
@@ -195,15 +198,15 @@ impl Switchboard {
         known.map(|(&id, _)| id)
     }
 
-    /// The programs that have peers here, and no link.
+    /// The programs that have peers here, and no executor that answers them.
     pub fn awaited_programs(&self) -> Vec<ProgramId> {
         self.programs_where(|it| !it.streams.is_empty() && !self.seems_attached(it))
     }
 
     /// The programs that may have to be moved to an executor that reaches us.
     ///
-    /// Nothing tells us when a program leaves an executor, so an open link does not prove that it is
-    /// still there. If few executors lack us, the controller empties them anyway. If most do, we name
+    /// An executor that is sealed does not tell us that a program has left, so an open link does not prove that
+    /// it is still there. If few executors lack us, the controller empties them anyway. If most do, we name
     /// every program that has peers here, and it picks out those whose owner lacks us.
     pub fn programs_to_ask_about(&self) -> Vec<ProgramId> {
         if self.links.are_half_missing() {
@@ -214,7 +217,7 @@ impl Switchboard {
     }
 
     fn seems_attached(&self, program: &Program) -> bool {
-        program.link.is_some_and(|link| self.links.is_open(link))
+        !program.is_absent && program.link.is_some_and(|link| self.links.is_open(link))
     }
 
     fn programs_where(&self, matches: impl Fn(&Program) -> bool) -> Vec<ProgramId> {
@@ -285,6 +288,7 @@ impl Switchboard {
                 let max_delay = Duration::from_millis(max_delay_ms);
                 self.attach(link, program, epoch, app, max_delay, &holdings);
             }
+            ToAnchor::Absent(program, epoch) => self.handle_absence(link, program, epoch),
             ToAnchor::Retire(retirement) => self.retire(retirement),
             ToAnchor::Ping => self.links.handle_ping(link),
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.links.close(link),

@@ -729,3 +729,17 @@ fn users_who_take_all_of_a_programs_descriptors_leave_it_some_to_dial_with() {
     board.hang_up(dials[0]);
     assert!(dial(&mut board, 1001).is_some());
 }
+
+#[test]
+fn a_program_is_awaited_from_when_its_executor_says_that_it_is_absent_until_it_attaches() {
+    let (mut board, _user) = with_user();
+    board.handle_message(A, ToAnchor::Absent(PROGRAM, Epoch(1)));
+    assert_eq!(board.awaited_programs(), [PROGRAM]);
+    attach(&mut board, B, 2, holding(USER, b""));
+    assert_eq!(board.awaited_programs(), []);
+
+    // An earlier incarnation's word may come late.
+    board.handle_message(A, ToAnchor::Absent(PROGRAM, Epoch(1)));
+    board.handle_message(B, ToAnchor::Absent(PROGRAM, Epoch(1)));
+    assert_eq!(board.awaited_programs(), []);
+}

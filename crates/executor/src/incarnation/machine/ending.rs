@@ -10,7 +10,7 @@ use driftwood_worker::Command;
 
 use super::{Incarnation, State};
 use crate::incarnation::action::{Action, Awaiting, End};
-use crate::mail::{News, Query, Urgency};
+use crate::mail::{News, Query};
 
 /// A guest can keep its worker in one host call for longer than a stop may take.
 const CONSOLE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -90,17 +90,7 @@ impl Incarnation {
     /// without adding to its log, and an anchor that its successor has not reached would believe it.
     fn retire(&mut self) {
         let control::Incarnation { program, epoch } = self.id;
-        for (&anchor, link) in self.anchors.iter() {
-            let retire = |link| {
-                Action::Send(
-                    anchor,
-                    link,
-                    ToAnchor::Retire(Retirement { program, epoch }),
-                    Urgency::AtOnce,
-                )
-            };
-            self.actions.extend(link.link.map(retire));
-        }
+        self.tell_anchors(&ToAnchor::Retire(Retirement { program, epoch }));
     }
 
     /// All its records lie before `at`.
@@ -108,6 +98,7 @@ impl Incarnation {
         let State::Ending(end, _) = std::mem::replace(&mut self.state, State::Ended) else {
             return;
         };
+        self.announce_absence();
         let status = match end {
             End::Released => Status::Released(at),
             End::Upgraded(successor) => Status::Upgraded(at, successor),
@@ -179,5 +170,19 @@ mod tests {
                 actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));
             assert_eq!(actions.iter().any(retires), !diverges, "{actions:?}");
         }
+    }
+
+    #[test]
+    fn anchors_are_told_that_a_program_has_left() {
+        let assignment =
+            Assignment { spec: Arc::default(), epoch: Epoch(2), history: History::default() };
+        let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
+        let (limits, anchors) = (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
+        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        incarnation.end(Duration::ZERO, End::Released);
+        let actions = actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));
+        let tells =
+            |it: &Action| matches!(it, Action::Send(Boot(1), _, ToAnchor::Absent(_, Epoch(2)), _));
+        assert!(actions.iter().any(tells), "{actions:?}");
     }
 }

@@ -406,6 +406,17 @@ impl Incarnation {
         }
     }
 
+    fn announce_absence(&mut self) {
+        self.tell_anchors(&ToAnchor::Absent(self.id.program, self.id.epoch));
+    }
+
+    fn tell_anchors(&mut self, message: &ToAnchor) {
+        for (&anchor, it) in self.anchors.iter() {
+            let send = |link| Action::Send(anchor, link, message.clone(), Urgency::AtOnce);
+            self.actions.extend(it.link.map(send));
+        }
+    }
+
     fn tell(&mut self, news: News) {
         self.actions.push_back(Action::Tell(news));
     }

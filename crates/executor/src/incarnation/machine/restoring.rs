@@ -86,6 +86,7 @@ impl Incarnation {
             unreachable!("it is agreeing")
         };
         self.actions.push_back(Action::DropWorker);
+        self.announce_absence();
         let place = format_args!("epoch {}, attaching to its anchors", self.id.epoch);
         let error = RestoreError::new(failure, place, agreeing.has_drafts);
         self.try_again(now, agreeing.origin, error);
@@ -206,6 +207,7 @@ impl Incarnation {
         let State::Asleep(asleep) = &mut self.state else { return };
         self.state = State::Restoring(Origin::Sleep(asleep.shift, asleep.attempts.take()));
         self.actions.push_back(Action::Restore(Source::Sleep(self.checkpoint())));
+        self.announce_absence();
     }
 
     fn checkpoint(&self) -> Checkpoint {
@@ -219,6 +221,7 @@ mod tests {
 
     use driftwood_image::Layer;
     use driftwood_protocol::control::Assignment;
+    use driftwood_protocol::link::ToAnchor;
     use driftwood_protocol::stream::Opening;
     use driftwood_protocol::{Boot, Epoch, FormatLevel, Frame, History, Serial, Spec, StreamId};
     use driftwood_runtime::{Engine, Files, Program, Step, module_hash, prepare};
@@ -245,6 +248,23 @@ mod tests {
         program.take_chunk();
         let layer = Layer::open(program.checkpoint().unwrap().unwrap().finish()).unwrap();
         Box::new(Sleeper::new(&spec, &layer.state().unwrap()).unwrap().unwrap())
+    }
+
+    #[test]
+    fn anchors_are_told_that_a_sleeper_answers_nobody_while_it_is_woken() {
+        let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
+        let mut incarnation = Incarnation::new(
+            Assignment { spec: Arc::default(), epoch: Epoch(1), history: History::default() },
+            CheckpointLimits::default(),
+            Arc::new([(ANCHOR, anchor)].into()),
+            FormatLevel::V1,
+        );
+        let restored = Restored { sleeper: Some(sleeper_with_a_user()), ..Restored::default() };
+        incarnation.handle(Duration::ZERO, Input::Restored(Box::new(Ok(restored))));
+        let tells = |it: &Action| matches!(it, Action::Send(ANCHOR, _, ToAnchor::Absent(..), _));
+        assert!(!incarnation.actions.iter().any(tells));
+        incarnation.wake();
+        assert!(incarnation.actions.iter().any(tells));
     }
 
     #[test]
