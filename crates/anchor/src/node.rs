@@ -386,6 +386,10 @@ impl Anchor {
             report(AnchorReport::Inquire(programs.to_vec()));
             switchboard.relay_awaited(programs);
         }
+        let full = switchboard.poll_turning_away();
+        if !full.is_empty() {
+            report(AnchorReport::TurningAway(full));
+        }
     }
 
     /// Names a page of the programs that it knows to the leader, and returns where the next one begins.

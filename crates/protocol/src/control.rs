@@ -618,6 +618,9 @@ pub enum AnchorReport {
     /// Have any of these ended while it had no leader? After connecting, it goes once through all that it
     /// knows, a page in each [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD). Answered like `Inquire`.
     Known(Vec<ProgramId>),
+    /// These programs have no room for more users, and have turned some away. Sent in each
+    /// [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD) while there are any.
+    TurningAway(Vec<ProgramId>),
     /// Repeated until it is answered.
     Child(ChildRequest),
 }

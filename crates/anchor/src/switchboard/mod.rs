@@ -9,6 +9,7 @@ mod gathering;
 mod handover;
 mod links;
 mod stream;
+mod turned_away;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use links::Links;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 pub use stream::{Demand, Output, Stream};
+use turned_away::TurnedAway;
 
 use crate::budget::{Budget, DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
 
@@ -117,6 +119,7 @@ pub struct Switchboard {
     descriptors: Budget,
     /// Those of them that were dialled. Room in either will do, so that users get no effect refused.
     dialled: Budget,
+    turned_away: TurnedAway,
 }
 
 impl Switchboard {
@@ -125,8 +128,19 @@ impl Switchboard {
         let [requests, buffers] = [request_bytes; 2].map(Budget::of_memory);
         let dialled = Budget::of_spare_descriptors(descriptors);
         let descriptors = Budget::of_descriptors(descriptors);
-        let (links, programs, streams, phase, sockets) = Default::default();
-        Self { links, programs, streams, phase, sockets, requests, buffers, descriptors, dialled }
+        let (links, programs, streams, phase, sockets, turned_away) = Default::default();
+        Self {
+            links,
+            programs,
+            streams,
+            phase,
+            sockets,
+            requests,
+            buffers,
+            descriptors,
+            dialled,
+            turned_away,
+        }
     }
 }
 
@@ -214,6 +228,11 @@ impl Switchboard {
         } else {
             self.awaited_programs()
         }
+    }
+
+    /// The programs that have lately had no room for a user. Call it once in each inquiry period.
+    pub fn poll_turning_away(&mut self) -> Vec<ProgramId> {
+        self.turned_away.poll_report()
     }
 
     fn seems_attached(&self, program: &Program) -> bool {
@@ -352,6 +371,13 @@ impl Switchboard {
         }
         match (program.streams.get(&serial).copied(), serial, frame) {
             (Some(slot), _, frame) => {
+                match (serial, &frame) {
+                    (Serial::Ingress(_), Frame::Reset(Failure::Unreachable)) => {
+                        self.turned_away.handle_refusal(id);
+                    }
+                    (_, Frame::Release | Frame::Reset(_)) => self.turned_away.handle_room(id),
+                    _ => {}
+                }
                 if let Err(violation) = self.streams[slot.0].handle_frame(frame) {
                     self.reset_on_violation(link, slot, &violation);
                 }
@@ -433,6 +459,7 @@ impl Switchboard {
         }
         if program.users >= STREAMS_PER_PROGRAM_MAX || self.descriptors.room(id, &program.app) == 0
         {
+            self.turned_away.handle_refusal(id);
             return Err(Refusal::TooManyConnections);
         }
         program.last_ingress += 1;

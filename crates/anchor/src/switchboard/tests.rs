@@ -743,3 +743,30 @@ fn a_program_is_awaited_from_when_its_executor_says_that_it_is_absent_until_it_a
     board.handle_message(B, ToAnchor::Absent(PROGRAM, Epoch(1)));
     assert_eq!(board.awaited_programs(), []);
 }
+
+#[test]
+fn a_program_that_turns_a_user_away_is_reported_until_soon_after_it_has_made_room() {
+    let (mut board, _user) = with_user();
+    let reports = |board: &mut Switchboard| {
+        std::iter::repeat_with(|| board.poll_turning_away())
+            .take_while(|it| *it == [PROGRAM])
+            .count()
+    };
+    let turn_away = |board: &mut Switchboard, number| {
+        board.admit(PROGRAM).unwrap();
+        send(board, A, Serial::Ingress(number), Frame::Reset(Failure::Unreachable));
+    };
+    assert_eq!(reports(&mut board), 0);
+    turn_away(&mut board, 2);
+    assert_eq!(reports(&mut board) as u128, periods_in(Duration::from_secs(60)));
+    turn_away(&mut board, 3);
+    send(&mut board, A, USER, Frame::Release);
+    assert_eq!(reports(&mut board) as u128, periods_in(Duration::from_secs(3)));
+}
+
+#[test]
+fn a_program_whose_users_the_anchor_has_no_room_for_is_reported_too() {
+    let mut board = switchboard();
+    while board.admit(PROGRAM).is_ok() {}
+    assert_eq!(board.poll_turning_away(), [PROGRAM]);
+}

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use driftwood_protocol::Boot;
 use driftwood_protocol::control::{
     AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, Hello,
 };
+use driftwood_protocol::timeouts::INQUIRIES_SPAN;
+use driftwood_protocol::{Boot, ProgramId};
 
 use super::anchor_verdicts::Absence;
 use super::presence::Presence;
@@ -31,6 +32,8 @@ pub struct Anchor {
     pub absence: Absence,
     pub connections: u64,
     pub knows_it_drains: bool,
+    /// The programs that it last said turn users away, and when.
+    turning_away: (Vec<ProgramId>, Duration),
 }
 
 impl Anchor {
@@ -47,7 +50,13 @@ impl Anchor {
             absence: Absence::default(),
             connections: 0,
             knows_it_drains: false,
+            turning_away: Default::default(),
         }
+    }
+
+    pub fn turning_away(&self, now: Duration) -> &[ProgramId] {
+        let (programs, said_at) = &self.turning_away;
+        if now <= *said_at + INQUIRIES_SPAN { programs } else { &[] }
     }
 
     /// Whether users should not be sent there. One that is replaced in place drops its connection too,
@@ -84,6 +93,7 @@ impl Cluster {
                 self.handle_inquiry(session, &programs);
             }
             AnchorReport::Known(programs) => self.handle_inquiry(session, &programs),
+            AnchorReport::TurningAway(programs) => anchor.turning_away = (programs, self.now),
             AnchorReport::Child(request) => self.handle_child_request(session, request),
         }
     }

@@ -151,6 +151,7 @@ impl Cluster {
             self.give_up_problem(),
             self.long_history_problem(),
             self.slow_replays(),
+            self.full_programs(),
         ];
         let unprotected = unprotected.programs_are("without a standby, until one has been chosen");
         causes
@@ -171,6 +172,16 @@ impl Cluster {
             programs_wait(behind.map(|it| it.backlog.len()).sum()),
             Names::from_iter(names).list()?
         ))
+    }
+
+    fn full_programs(&self) -> Option<String> {
+        let named = self.anchors.values().flat_map(|it| it.turning_away(self.now));
+        let full = named.filter_map(|id| self.programs.get(id));
+        let full = full.filter(|it| it.record.outcome.is_none()).map(|it| &it.spec.name);
+        Names::from_iter(BTreeSet::from_iter(full)).programs_are(
+            "turning users away, with no room for another connection: see those that are open with \
+             `driftwood inspect NAME`; a program must accept each, and close it once its user has left",
+        )
     }
 
     fn slow_replays(&self) -> Option<String> {

@@ -86,3 +86,19 @@ fn a_standby_that_falls_behind_loses_the_programs_that_it_is_late_with_and_does_
     assert!(after.ends_with(punctual));
     assert!(after.len() <= punctual.len() + 2, "only a short backlog is left alone");
 }
+
+#[test]
+fn a_program_that_turns_users_away_is_a_problem_for_as_long_as_an_anchor_says_so() {
+    use driftwood_protocol::ProgramId;
+    use driftwood_protocol::control::AnchorReport;
+
+    let mut world = World::with_programs(2, 2, 2);
+    for anchor in ["a0", "a1"] {
+        let session = world.node(anchor).session.unwrap();
+        let full = vec![world.incarnation("p1").program, ProgramId(99)];
+        world.input(crate::cluster::Input::AnchorReport(session, AnchorReport::TurningAway(full)));
+    }
+    assert!(world.has_problem("program p1 is turning users away"));
+    world.pass(secs(2));
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+}
