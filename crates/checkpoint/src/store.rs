@@ -140,12 +140,6 @@ impl Store {
         self.upload(&format!("{OWNERS}/{cluster}"), Bytes::new()).await
     }
 
-    /// Whether another directory or bucket can take its place under the same URL. Store nodes are
-    /// found through the metadata, and so cannot.
-    pub fn can_be_swapped(&self) -> bool {
-        matches!(self.kind, Kind::Files(_) | Kind::S3)
-    }
-
     /// The directory that stands at the URL now, whatever is later mounted or moved there. So what one
     /// call finds is in the same store as what another does. Other backends are returned as they are.
     ///
@@ -172,22 +166,6 @@ impl Store {
             Ok(())
         })
         .await
-    }
-
-    /// Leaves an empty object by which this store can be told from any other.
-    pub async fn put_witness(&self, number: u64) -> Result<(), Error> {
-        let key = &witness_key(number);
-        self.objects(key)?;
-        self.upload(key, Bytes::new()).await
-    }
-
-    /// Whether it has that object.
-    pub async fn has_witness(&self, number: u64) -> Result<bool, Error> {
-        let key = &witness_key(number);
-        match within(TIMEOUT, key, self.objects(key)?.head(&path(key)?)).await {
-            Err(Error::NotFound(_)) => Ok(false),
-            found => found.map(|_| true),
-        }
     }
 
     /// While there is a `reason`, every call but `owners` and `claim` is [unavailable](Error::Unavailable),
@@ -433,10 +411,6 @@ impl Store {
         keys.sort();
         Ok(keys)
     }
-}
-
-fn witness_key(number: u64) -> String {
-    format!("{OWNERS}/witness-{number}")
 }
 
 fn path(key: &str) -> Result<Path, Error> {

@@ -118,10 +118,14 @@ fn expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_h
     expect_failure(bug, Some(Scenario::RestartAtRackLoss), 0..12, "stall");
 }
 
+/// The loss of every copy is a limit: a standby that has no cache keeps none.
 #[test]
-fn expected_failure_a_program_whose_standby_has_no_cache_outlives_bad_layers_and_then_a_trap() {
-    let bug = "a program is lost with its memory if its only other copy has gone bad in the store";
-    expect_failure(bug, Some(Scenario::TrapsAmidCorruption), 0..48, "no good copy");
+fn traps_amid_corruption_harm_only_programs_of_which_no_good_copy_is_left() {
+    let play_one = |seed| simulate_scenario(Scenario::TrapsAmidCorruption, seed);
+    for (seed, report) in play(0..48, play_one, |_| false) {
+        let other = report.violation.filter(|it| !it.contains("no good copy"));
+        assert_eq!(other, None, "seed {seed}");
+    }
 }
 
 #[test]

@@ -148,23 +148,10 @@ pub enum Input {
     JobDone(Job, Option<Finding>),
     /// The answer to `FindMissing`, in the same order, unless the store gave none.
     Missing(Option<Vec<Object>>),
-    /// The answer to the `CheckWitness` of that time, if there is one.
-    Witness(Duration, Option<bool>),
-    /// The answer to the `ConfirmLoss` of that time, if there is one.
-    Confirmation(Duration, Subject, Option<Confirmation>),
     /// The store has found by itself that it has no good copy of the objects with these keys.
     Lost(Vec<String>),
     /// The answer to `TakeCensus`, or why there is none.
     Census(Result<Census, String>),
-}
-
-/// What the leader has itself found of layers that every executor calls lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Confirmation {
-    Lost,
-    /// The store has a good copy of one, so the executors have looked somewhere else.
-    Stored,
-    NoWitness,
 }
 
 /// How a connection ended.
@@ -193,17 +180,6 @@ pub enum Output {
     Job(Job),
     /// List the checkpoint store, to see which of these it lacks.
     FindMissing(Vec<Object>),
-    /// See whether the checkpoint store is the one that last had everything, or make it so if it has now.
-    CheckWitness {
-        at: Duration,
-        is_whole: bool,
-    },
-    /// See whether the store that has the witness lacks a good copy of every one of these layers.
-    ConfirmLoss {
-        at: Duration,
-        subject: Subject,
-        layers: Vec<Object>,
-    },
     /// Read the stores with these keys from now on, and write to them at this level.
     UseKeys(KeyRing, FormatLevel),
     /// Find out which keys the stores' contents are encrypted with.
@@ -440,10 +416,6 @@ impl Cluster {
             Input::Refused(boot) => self.handle_refused(boot),
             Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),
-            Input::Witness(asked_at, is_there) => self.handle_witness(asked_at, is_there),
-            Input::Confirmation(asked_at, subject, found) => {
-                self.handle_confirmation(asked_at, subject, found)
-            }
             Input::Lost(keys) => keys.iter().for_each(|key| self.handle_lost(key)),
             Input::Census(census) => self.handle_census(census),
         }

@@ -6,19 +6,17 @@ mod inbox;
 mod quota;
 mod session;
 mod tasks;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_checkpoint::{Loss, Store};
+use driftwood_checkpoint::Loss;
 use driftwood_net::{Listener, Network, Socket};
-use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Down;
 use driftwood_protocol::{Boot, ClusterId, Term};
-use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -55,8 +53,6 @@ enum Done {
     Nothing,
     Input(Input),
     Losses(Vec<Loss>),
-    /// A pinned store, and what it lacks.
-    Listed(Option<(Store, Vec<Object>)>),
     Committed(MetadataWriter),
     NotSealed(Boot, String),
     Deposed(Deposed),
@@ -69,10 +65,6 @@ pub struct LeaderTerm {
     /// Moved into the commit's task while one is in flight.
     writer: Option<MetadataWriter>,
     stores: Stores,
-    /// The store that has just been listed, pinned. No other may be given the witness for being whole.
-    listed: Option<Store>,
-    /// Held while a loss is confirmed, so that only one layer is in memory.
-    confirming: Arc<Mutex<()>>,
     network: Arc<dyn Network>,
     clock: Clock,
     /// Seals and commits, whose results must not queue behind nodes' reports.
@@ -103,8 +95,6 @@ impl LeaderTerm {
             term,
             writer: Some(writer),
             stores,
-            listed: None,
-            confirming: Arc::default(),
             network,
             clock,
             urgent: JoinSet::new(),
@@ -146,8 +136,6 @@ impl LeaderTerm {
             while let Some(output) = self.cluster.poll_output() {
                 self.perform(output)?;
             }
-            // Its disk could not be unmounted otherwise.
-            self.listed = None;
             self.send_confirmed_answers();
             if let Some(calls) = unpublished.take_if(|_| self.cluster.knows_node_states()) {
                 leadership.send_replace(Leadership::Leading(calls));
@@ -212,11 +200,6 @@ impl LeaderTerm {
                 let keys = losses.iter().map(|loss| loss.name.clone()).collect();
                 self.await_losses(losses);
                 Input::Lost(keys)
-            }
-            Done::Listed(listed) => {
-                let missing;
-                (self.listed, missing) = listed.unzip();
-                Input::Missing(missing)
             }
             Done::NotSealed(log, why) => {
                 self.seal(log, true);
@@ -355,29 +338,7 @@ impl LeaderTerm {
             }
             Output::FindMissing(objects) => {
                 let task = tasks::find_missing(self.stores.store.clone(), objects);
-                self.background.spawn(async move { Done::Listed(task.await) });
-            }
-            Output::CheckWitness { at, is_whole } => {
-                let whole = self.listed.take_if(|_| is_whole);
-                let is_whole = whole.is_some();
-                let mut stores = self.stores.clone();
-                stores.store = whole.unwrap_or(stores.store);
-                self.background.spawn(async move {
-                    let found = witness::check(&stores, is_whole).await;
-                    let found = found.inspect_err(|error| tracing::debug!(%error, "no witness"));
-                    Done::Input(Input::Witness(at, found.ok()))
-                });
-            }
-            Output::ConfirmLoss { at, subject, layers } => {
-                let (stores, confirming) = (self.stores.clone(), self.confirming.clone());
-                self.background.spawn(async move {
-                    let _turn = confirming.lock().await;
-                    let found = witness::confirm_loss(stores, &layers).await;
-                    let found = found.inspect_err(|error| {
-                        tracing::warn!(?subject, %error, "cannot tell whether its layers are lost");
-                    });
-                    Done::Input(Input::Confirmation(at, subject, found.ok()))
-                });
+                self.background.spawn(async move { Done::Input(Input::Missing(task.await)) });
             }
             Output::UseKeys(ring, format) => self.stores.keys.set(&ring, format),
             Output::TakeCensus(expected) => {

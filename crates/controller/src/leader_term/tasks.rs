@@ -102,15 +102,14 @@ pub async fn attempt(stores: &Stores, job: &Job) -> Option<Finding> {
 }
 
 /// Takes one listing: of their subject if they have only one, and otherwise of the whole store.
-pub async fn find_missing(store: Store, mut objects: Vec<Object>) -> Option<(Store, Vec<Object>)> {
+pub async fn find_missing(store: Store, mut objects: Vec<Object>) -> Option<Vec<Object>> {
     let log = |error: &_| tracing::debug!(%error, "cannot list the store");
-    let store = store.pin().await.inspect_err(log).ok()?;
-    let Some(subject) = objects.first().map(Object::subject) else { return Some((store, objects)) };
+    let Some(subject) = objects.first().map(Object::subject) else { return Some(objects) };
     let is_one = objects.iter().all(|object| object.subject() == subject);
     let listed = store.list(&if is_one { subject.prefix() } else { String::new() }).await;
     let keys = listed.inspect_err(log).ok()?;
     objects.retain(|object| keys.binary_search(&object.key()).is_err());
-    Some((store, objects))
+    Some(objects)
 }
 
 /// Waits for notices of lost objects. Those that have been `handled` are a problem in `status` until

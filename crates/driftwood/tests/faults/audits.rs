@@ -139,9 +139,9 @@ fn a_program_waits_for_a_store_that_is_not_mounted_and_goes_on_once_it_is() -> R
     cluster.expect_damage(Damage::Store);
     swap()?;
     cluster.restart("executor-0")?;
-    wait::until("the store to be doubted", || {
+    wait::until("the program to wait", || {
         assert_ne!(cluster.program("p")?.state, "diverged");
-        Ok(problems(&cluster)?.iter().any(|it| it.contains("emptied or swapped")))
+        Ok(problems(&cluster)?.iter().any(|it| it.contains("no good copy can be found")))
     })?;
     swap()?;
     wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))

@@ -49,7 +49,6 @@ fn nothing_is_saved_in_the_mount_point_of_a_stores_disk() -> Result<()> {
                 assert!(matches!(put, Err(Error::Unavailable(_))), "{put:?}");
                 // A claim would let in the nodes that start now.
                 assert!(store.claim(ClusterId(1)).await.is_err());
-                assert!(store.pin().await?.put_witness(1).await.is_err());
                 assert!(is_empty(at.path())?);
 
                 mount(disk.path(), at.path())?;

@@ -1,7 +1,7 @@
 //! While a round waits for an executor whose disk may hang, others are asked on the side. Such an
 //! audit is a hedge.
 //!
-//! **A hedge is never the evidence for deleting or giving up.** The round passes nobody over, and only
+//! **A hedge is never the evidence for deleting.** The round passes nobody over, and only
 //! its answers verify an object, or show that an executor lacks a copy. A hedge can only take such
 //! evidence away:
 //!
@@ -148,7 +148,7 @@ impl Cluster {
             && self.may_restore_again(id)
             && self.now >= self.audit.tasks[&subject].hedging.restore_at
         {
-            // Ever more rarely, since a round gives up no program that is being restored.
+            // Ever more rarely, since each try reads the store.
             let (now, hedging) = (self.now, &mut self.audit_task(&subject).hedging);
             hedging.restore_pause = RESTORE_PAUSE_MIN.max(hedging.restore_pause * 2);
             hedging.restore_at = now + hedging.restore_pause;

@@ -3,11 +3,14 @@
 //! ```text
 //!   a listing, an executor's report ─▶ damaged ────┐          ┌─▶ sound or restored: drop the copy
 //!                                                  ├─▶ Audit ─┤
-//!   the scrub, a copy to be dropped ─▶ unverified ─┘          └─▶ no holder has it: Rebase, or lost
+//!   the scrub, a copy to be dropped ─▶ unverified ─┘          └─▶ no holder has it: Rebase, or wait
 //! ```
 //!
 //! Executors do the reading and writing. Only the damage is saved, since a new leader would take
 //! hours to find corruption again. Executors tell it what they are keeping.
+//!
+//! No program is ended because its layers cannot be found. A disk that is not mounted looks just like
+//! one that has lost them, so the program waits until they turn up or an operator stops it.
 
 mod hedges;
 mod object_states;
@@ -15,7 +18,6 @@ mod problems;
 mod repair;
 mod schedule;
 mod search;
-mod swaps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +29,6 @@ use driftwood_protocol::{Boot, Checkpoint, ModuleHash, Position, ProgramId};
 use self::hedges::Hedging;
 use self::object_states::ObjectStates;
 use self::schedule::Schedule;
-use self::swaps::Witness;
 use super::Cluster;
 use super::executors::Executor;
 use super::program::Program;
@@ -49,7 +50,6 @@ pub struct Audit {
     schedule: Schedule,
     /// What the scrub is waiting for, and until when.
     scrubbing: BTreeMap<Subject, Duration>,
-    witness: Witness,
     /// How many objects have been repaired since the store was last whole, unless it is now.
     repaired: Option<usize>,
 }
@@ -75,13 +75,6 @@ struct AuditTask {
     /// Why the program could not be restored. It has no owner meanwhile.
     unrestorable: Option<String>,
     has_retried_fallback: bool,
-    /// A program is about to be given up, so every executor is asked, and not only the known holders.
-    asks_everybody: bool,
-    /// Since when all of them have looked in vain for the objects that are `recorded`.
-    nowhere_since: Option<Duration>,
-    /// When the question was asked to which the leader last found the same.
-    confirmed_at: Option<Duration>,
-    is_confirming: bool,
     hedging: Hedging,
 }
 
@@ -94,7 +87,6 @@ impl Audit {
             retiring: BTreeSet::new(),
             schedule: Schedule::new(now, scrubbed),
             scrubbing: BTreeMap::new(),
-            witness: Witness::default(),
             repaired: None,
         }
     }
@@ -191,8 +183,6 @@ impl Cluster {
         let Some(task) = self.audit.tasks.get_mut(subject) else { return };
         if !task.states.damaged().eq(&task.recorded) {
             task.recorded = task.states.damaged().cloned().collect();
-            // The store may have been swapped since its witness was seen for other objects.
-            task.nowhere_since = None;
             self.unsaved.routinely(Key::Damage(subject.clone()));
         }
     }
@@ -216,8 +206,13 @@ impl Cluster {
     /// The executors that may have copies of `subject`'s objects.
     fn holders(&self, subject: &Subject) -> Vec<Boot> {
         let task = self.audit.tasks.get(subject);
+        // Files outlast the duty for which they were kept, so a search for a program that waits is wide.
+        let is_waited_for = |id| {
+            task.is_some_and(|it| it.states.is_damaged())
+                && self.dependants(id).any(|it| self.is_unrestorable(it.spec.id))
+        };
         let mut holders: Vec<_> = match *subject {
-            Subject::Program(id) if !task.is_some_and(|it| it.asks_everybody) => {
+            Subject::Program(id) if !is_waited_for(id) => {
                 let records = self.dependants(id).map(|program| &program.record);
                 let keepers = records.flat_map(|it| [it.owner(), it.standby]).flatten();
                 keepers
@@ -316,7 +311,7 @@ impl Cluster {
         task.dropping_fallback = Some((incarnation, latest.clone()));
     }
 
-    /// The program waits, without an owner, until its layers are repaired or known to be lost.
+    /// The program waits, without an owner, until its layers are repaired.
     pub(super) fn handle_unrestorable(&mut self, id: ProgramId, at: Position, why: String) {
         let owner = self.programs[&id].record.owner();
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);

@@ -7,6 +7,7 @@ use driftwood_protocol::audit::Subject;
 
 use crate::cluster::Cluster;
 use crate::cluster::problems::Names;
+use crate::view::{NodeRole, NodeView};
 
 const STORE: &str = "the checkpoint store";
 
@@ -69,26 +70,29 @@ impl Cluster {
             )
         });
         let lost_programs = lost_programs.list().map(|names| {
-            match Names::from_iter(&self.unsearched_disks()).list() {
-                Some(executors) => format!(
-                    "a good copy of a checkpoint of {names} may be left only on {executors}: start \
-                     what is down, with its disk, or give the copy up with `driftwood forget`"
-                ),
-                None if self.audit.witness.is_missing => format!(
-                    "a checkpoint of {names} is not in {STORE}, which has been emptied or swapped: \
-                     mount its disk, and copy in what was written without it; if it is lost for \
-                     good, give up with `driftwood stop`"
-                ),
-                None => format!(
-                    "no good copy is left of a checkpoint of {names}: put the objects back from a \
-                     backup; if {STORE} has them, mount its disk on every executor"
-                ),
-            }
+            let executors = Names::from_iter(&self.unsearched_disks()).list();
+            let executors = executors.map(|it| format!("start {it} with what its disk had, "));
+            format!(
+                "no good copy can be found of a checkpoint of {names}, which cannot run until one \
+                 turns up: {}mount the disk of {STORE} on every node, or put the objects back \
+                 from a backup; to give up, `driftwood stop NAME` and then `rm`",
+                executors.unwrap_or_default()
+            )
         });
         let lost_modules = Names::from_iter(self.apps_of(&lost_modules)).list().map(|names| {
             format!("no good copy is left of a module of {names}: deploy that build again")
         });
         [repairs, lost_programs, lost_modules].into_iter().flatten().collect()
+    }
+
+    /// The executors that have not said what their disks hold, above all those that are down. Any of
+    /// them may have a last good copy.
+    fn unsearched_disks(&self) -> Vec<String> {
+        let is_unsearched = |node: &NodeView| {
+            let has_reported = node.boot.is_some_and(|boot| self.audit.asked.contains_key(&boot));
+            node.role == NodeRole::Executor && !has_reported
+        };
+        self.nodes().into_iter().filter(is_unsearched).map(|node| node.name).collect()
     }
 
     /// The apps that are deployed as one of `modules`, or have programs that run one.

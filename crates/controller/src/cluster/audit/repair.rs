@@ -4,13 +4,12 @@
 use std::time::Duration;
 
 use driftwood_protocol::audit::{Condition, Object, Subject};
-use driftwood_protocol::control::{Order, Outcome};
+use driftwood_protocol::control::Order;
 use driftwood_protocol::{Boot, History, Layer, ProgramId};
 
 use super::{AuditTask, Question};
 use crate::cluster::{Cluster, TICK};
 use crate::records::{Key, ProgramRecord};
-use crate::view::{NodeRole, NodeView};
 
 const INQUIRIES_PER_TICK: usize = 256;
 const ROUND_EVERY: Duration = Duration::from_secs(2);
@@ -238,14 +237,15 @@ impl Cluster {
         let states = &self.audit.tasks[subject].states;
         // If nobody could be asked, all the answers are old.
         let is_lost = !states.asked().is_empty() && states.is_lost(&self.holders(subject));
-        let task = self.audit_task(subject);
-        let is_disputed = task.states.end_round();
-        task.nowhere_since.take_if(|_| !is_lost);
+        let is_disputed = self.audit_task(subject).states.end_round();
         let is_final = match *subject {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
                 self.do_without_files(id, is_lost, is_disputed);
-                self.do_without_inheritance(id, is_lost);
+                // The standby must not go on trying to download what only a fork needs, and is lost.
+                if self.harmed(id).any(|it| it.spec.id != id) {
+                    self.warm(id);
+                }
                 is_lost && self.harmed(id).all(|it| it.record.outcome.is_some())
             }
         };
@@ -268,7 +268,7 @@ impl Cluster {
 
         match (self.newest_damaged(id), program.record.owner()) {
             // Until it is live, the fallback may be the only lineage that can be replayed.
-            (None, _) if is_fallback_lost && (is_live || self.is_on_no_disk(&subject)) => {
+            (None, _) if is_fallback_lost && is_live => {
                 self.program(id).record.history.fallback = None;
                 self.unsaved.routinely(Key::Program(id));
             }
@@ -283,9 +283,6 @@ impl Cluster {
                 (task.unrestorable, task.has_retried_fallback) = (None, true);
                 self.reassign(id, None);
             }
-            (Some(_), None) if is_waiting && is_lost && self.is_on_no_disk(&subject) => {
-                self.end_as_lost(id);
-            }
             _ => {}
         }
     }
@@ -298,55 +295,5 @@ impl Cluster {
             Object::Layer(_, layer) => latest.checkpoint.layers.contains(layer).then_some(*layer),
             Object::Module(_) => None,
         })
-    }
-
-    /// No file has repaired the store, and a fork that has not run yet has nothing else.
-    fn do_without_inheritance(&mut self, parent: ProgramId, is_lost: bool) {
-        let forks = self.harmed(parent).filter(|it| it.spec.id != parent);
-        let forks = Vec::from_iter(forks.map(|it| it.spec.id));
-        if !forks.is_empty() {
-            // The standby must not go on trying to download what is lost.
-            self.warm(parent);
-        }
-        for id in forks {
-            let is_waiting = self.is_unrestorable(id) && !self.parents_layers(id).is_empty();
-            if is_waiting && is_lost && self.is_on_no_disk(&Subject::Program(parent)) {
-                self.end_as_lost(id);
-            }
-        }
-    }
-
-    /// Whether every executor has looked in vain for the damaged objects, and the store that lacks
-    /// them is the right one. If not, they will all be asked: files outlast the duty for which they
-    /// were kept.
-    fn is_on_no_disk(&mut self, subject: &Subject) -> bool {
-        if !self.unsearched_disks().is_empty() {
-            // That wait can be long, and the objects may be put back meanwhile.
-            self.audit_task(subject).confirmed_at = None;
-            return false;
-        }
-        self.audit_task(subject).asks_everybody = true;
-        let is_lost = self.audit.tasks[subject].states.is_lost(&self.holders(subject));
-        let (now, task) = (self.now, self.audit_task(subject));
-        task.asks_everybody = !is_lost;
-        task.nowhere_since = task.nowhere_since.or(Some(now)).filter(|_| is_lost);
-        let Some(since) = task.nowhere_since else { return false };
-        self.has_witness_since(since) && self.is_confirmed_since(subject, since)
-    }
-
-    fn end_as_lost(&mut self, id: ProgramId) {
-        let why = self.audit_task(&Subject::Program(id)).unrestorable.take().unwrap_or_default();
-        let why = format!("no good copy of its checkpoint is left on any executor: {why}");
-        self.end_program(id, Outcome::Diverged(why));
-    }
-
-    /// The executors that have not said what their disks hold, above all those that are down. Any of
-    /// them may have a last good copy, so no program is given up until it is back or forgotten.
-    pub(super) fn unsearched_disks(&self) -> Vec<String> {
-        let is_unsearched = |node: &NodeView| {
-            let has_reported = node.boot.is_some_and(|boot| self.audit.asked.contains_key(&boot));
-            node.role == NodeRole::Executor && !has_reported
-        };
-        self.nodes().into_iter().filter(is_unsearched).map(|node| node.name).collect()
     }
 }

@@ -68,13 +68,11 @@ impl Schedule {
         self.listing
     }
 
-    /// Returns whether everything has just been listed.
-    pub fn handle_listed(&mut self, has_succeeded: bool) -> bool {
+    pub fn handle_listed(&mut self, has_succeeded: bool) {
         let was_all = self.listing.take() == Some(Listing::All);
         if was_all && !has_succeeded {
             self.handle_damage();
         }
-        was_all && has_succeeded
     }
 
     pub fn handle_damage(&mut self) {

@@ -60,13 +60,9 @@ impl Cluster {
     }
 
     pub(in crate::cluster) fn handle_missing(&mut self, missing: Option<Vec<Object>>) {
-        let has_listed_all = self.audit.schedule.handle_listed(missing.is_some());
+        self.audit.schedule.handle_listed(missing.is_some());
         for objects in missing.unwrap_or_default().chunk_by(|a, b| a.subject() == b.subject()) {
             self.handle_damaged(objects);
-        }
-        if has_listed_all {
-            let is_whole = !self.audit.tasks.values().any(|it| it.states.is_damaged());
-            self.outputs.push_back(Output::CheckWitness { at: self.now, is_whole });
         }
     }
 

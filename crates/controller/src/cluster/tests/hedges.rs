@@ -125,19 +125,22 @@ fn a_program_tries_its_sound_checkpoint_while_only_a_hung_disk_may_have_the_othe
 }
 
 #[test]
-fn a_program_whose_sound_fallback_is_of_no_use_ends_though_every_audit_is_slow() {
+fn a_program_whose_sound_fallback_is_of_no_use_waits_though_every_audit_is_slow() {
     for time in [11, 35, 100].map(secs) {
         let mut world = World::with_programs(3, 3, 1);
         checkpoint(&mut world, "p0", &[1]);
         world.damaged = [checkpoint(&mut world, "p0", &[2])].into();
         let (mut auditors, until) = (Auditors::new(&mut world), world.now + time * 100);
-        while world.state("p0") != ProgramState::Diverged {
-            assert!(world.now < until, "at {time:?} a read");
+        let mut tries = 0;
+        while world.now < until {
             if world.state("p0") == ProgramState::Running {
                 cannot_restore_program(&mut world, "p0");
+                tries += 1;
             }
             auditors.pass(&mut world, secs(1), |_| taking(time));
         }
+        assert_eq!(world.state("p0"), ProgramState::Recovering);
+        assert!(tries < 12, "{tries} tries at {time:?} a read");
     }
 }
 
@@ -317,7 +320,7 @@ impl Trial {
             for (executor, copies) in EXECUTORS.into_iter().zip(copies) {
                 for layer in &copies - &self.world.nodes[executor].copies {
                     let mut named = (0..3).map(|program| self.snapshot(program));
-                    if named.any(|it| it.latest.contains(&layer) && !it.is_given_up) {
+                    if named.any(|it| it.latest.contains(&layer)) {
                         assert!(self.is_sound(&layer), "seed {seed}: {executor} lost {layer:?}");
                         *self.tally.entry("copies discarded").or_default() += 1;
                     }
@@ -333,11 +336,8 @@ impl Trial {
 
     fn judge(&mut self, program: usize, before: &Snapshot, heard_before: usize) {
         let (seed, name, after) = (self.seed, PROGRAMS[program], self.snapshot(program));
-        if after.is_given_up && !before.is_given_up {
-            let is_lost = self.is_lost(&before.latest, &EXECUTORS.map(String::from), heard_before);
-            assert!(is_lost, "seed {seed}: {name} was given up");
-            *self.tally.entry("programs given up").or_default() += 1;
-        } else if let (Some(fallback), None) = (&before.fallback, after.fallback) {
+        assert!(!after.is_given_up, "seed {seed}: {name} was given up");
+        if let (Some(fallback), None) = (&before.fallback, after.fallback) {
             let is_needless = self.asked_to_drop.contains(&before.latest)
                 && before.latest.iter().all(|it| self.is_sound(it));
             let is_lost = self.is_lost(fallback, &before.keepers, heard_before);
@@ -422,7 +422,6 @@ impl Trial {
     }
 
     fn play(&mut self) {
-        let seed = self.seed;
         for _ in 0..80 {
             self.strike();
             let pause = ms(self.rng.random_range(0..8_000));
@@ -434,22 +433,15 @@ impl Trial {
             trial.snapshot(program).latest.iter().any(|it| trial.world.damaged.contains(it))
         };
         self.fail_restores(is_damaged);
-        let has_ended = |trial: &Self, program| trial.snapshot(program).is_given_up;
         let runs =
             |trial: &Self, program| trial.world.state(PROGRAMS[program]) == ProgramState::Running;
         self.wait_for("a program that could run does not", |trial, program| {
-            has_ended(trial, program) || runs(trial, program) || !trial.can_run(program)
+            runs(trial, program) || !trial.can_run(program)
         });
 
         EXECUTORS.into_iter().for_each(|executor| self.end_hang(executor));
-        for _ in 0..10 {
-            self.fail_restores(is_damaged);
-            self.wait_for("a program neither runs nor ends", |trial, program| {
-                has_ended(trial, program) || runs(trial, program)
-            });
-        }
-        let is_settled = |it| has_ended(self, it) || !is_damaged(self, it);
-        assert!((0..3).all(is_settled), "seed {seed}: a lost program is tried again and again");
+        self.world.damaged.clear();
+        self.wait_for("a program whose layers are back does not run", runs);
     }
 
     fn wait_for(&mut self, failure: &str, holds: impl Fn(&Self, usize) -> bool) {
@@ -462,12 +454,12 @@ impl Trial {
 }
 
 #[test]
-fn whatever_audits_take_nothing_goes_on_contradicted_answers_and_every_program_runs_or_is_lost() {
+fn whatever_audits_take_nothing_goes_on_contradicted_answers_and_no_program_is_given_up() {
     let mut tally = BTreeMap::new();
     for seed in 0..150 {
         let mut trial = Trial::new(seed);
         trial.play();
         trial.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_insert(0) += count);
     }
-    assert_eq!(tally.len(), 4, "some kind of decision was never taken: {tally:?}");
+    assert_eq!(tally.len(), 3, "some kind of decision was never taken: {tally:?}");
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::audit::{Condition, Object, Subject};
-use driftwood_protocol::control::{Order, Report, Status};
+use driftwood_protocol::control::{Order, Report};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -131,13 +131,12 @@ fn no_program_is_given_up_while_a_store_that_is_mounted_again_is_still_being_rea
         for name in &names {
             layers.extend([1, 2].map(|serial| checkpoint(&mut world, name, &[serial])));
         }
-        (world.damaged, world.is_store_swapped) = (layers, true);
+        world.damaged = layers;
         names.iter().for_each(|name| cannot_restore_program(&mut world, name));
         world.pass(secs(60));
         assert!(names.iter().all(|name| world.state(name) == ProgramState::Recovering));
 
         world.damaged.clear();
-        world.is_store_swapped = false;
         Auditors::new(&mut world).pass(&mut world, secs(400), |_| taking(read_time));
         let outcomes = names.iter().filter_map(|name| world.inspect(name).program.outcome);
         assert_eq!(Vec::from_iter(outcomes), [], "of {programs}, at {read_time:?} a read");
@@ -152,7 +151,7 @@ fn no_program_is_given_up_on_answers_from_before_the_store_was_mounted_again() {
     for moment in (0..40).map(|step| secs(30) + ms(250 * step)) {
         let (mut world, names) = (World::with_programs(2, 2, 2), ["p0", "p1"]);
         let layers = names.map(|name| [1, 2].map(|serial| checkpoint(&mut world, name, &[serial])));
-        (world.damaged, world.is_store_swapped) = (layers.into_iter().flatten().collect(), true);
+        world.damaged = layers.into_iter().flatten().collect();
         let mut auditors = Auditors::new(&mut world);
         for name in names {
             cannot_restore_program(&mut world, name);
@@ -161,75 +160,11 @@ fn no_program_is_given_up_on_answers_from_before_the_store_was_mounted_again() {
         auditors.pass(&mut world, moment, |_| taking(ms(1500)));
 
         world.damaged.clear();
-        world.is_store_swapped = false;
         auditors.pass(&mut world, secs(30), |_| taking(ms(1500)));
         let has_stopped = names.iter().any(|name| world.state(name) != ProgramState::Running);
         given_up.extend(has_stopped.then_some(moment));
     }
     assert!(given_up.is_empty(), "if it is mounted after {given_up:?}");
-}
-
-#[test]
-fn no_program_is_given_up_whose_store_is_mounted_again_while_every_executor_is_paused() {
-    let mut given_up = Vec::new();
-    for moment in (0..8).map(|step| secs(30) + ms(250 * step)) {
-        let mut world = World::with_programs(2, 2, 1);
-        world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
-        world.is_store_swapped = true;
-        cannot_restore_program(&mut world, "p0");
-        world.pass(moment);
-
-        world.nodes.values_mut().for_each(|node| node.is_paused = true);
-        world.damaged.clear();
-        world.is_store_swapped = false;
-        world.pass(secs(6));
-        given_up.extend(world.inspect("p0").program.outcome.map(|_| moment));
-    }
-    assert!(given_up.is_empty(), "if they are paused after {given_up:?}");
-}
-
-/// The store is swapped at each moment of the search for a fallback that really is lost.
-#[test]
-fn no_program_is_given_up_on_a_witness_that_was_seen_before_its_latest_checkpoint_went_missing() {
-    let mut given_up = Vec::new();
-    for time in [0, 500, 1_500, 4_000].map(ms) {
-        for moment in (0..60).map(|step| ms(500 * step)) {
-            let mut world = World::with_programs(2, 2, 1);
-            let [older, newer] = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial]));
-            let mut auditors = Auditors::new(&mut world);
-            let (incarnation, owner) = (world.incarnation("p0"), world.owner("p0"));
-            world.report(&owner, Report::Status(incarnation, Status::Restoring));
-            world.damaged.insert(older);
-            auditors.pass(&mut world, moment, |_| taking(time));
-
-            world.nodes.values_mut().for_each(|node| node.copies.clear());
-            world.damaged.insert(newer);
-            world.is_store_swapped = true;
-            cannot_restore_program(&mut world, "p0");
-            auditors.pass(&mut world, secs(60), |_| taking(time));
-            given_up.extend(world.inspect("p0").program.outcome.map(|_| (time, moment)));
-        }
-    }
-    assert_eq!(given_up, []);
-}
-
-/// The witness is seen in that second, but no executor looks.
-#[test]
-fn no_program_is_given_up_whose_store_is_mounted_for_only_a_second() {
-    let moments = (0..20).map(|step| secs(30) + ms(500 * step));
-    let given_up = moments.filter(|&moment| {
-        let mut world = World::with_programs(2, 2, 1);
-        let layers = BTreeSet::from([1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])));
-        let mut auditors = Auditors::new(&mut world);
-        cannot_restore_program(&mut world, "p0");
-        for (is_swapped, time) in [(true, moment), (false, secs(1)), (true, secs(60))] {
-            world.is_store_swapped = is_swapped;
-            world.damaged = if is_swapped { layers.clone() } else { BTreeSet::new() };
-            auditors.pass(&mut world, time, |_| (secs(2), secs(1)));
-        }
-        world.state("p0") == ProgramState::Diverged
-    });
-    assert_eq!(given_up.count(), 0);
 }
 
 /// The disk is mounted but for the moments at which an executor looks.
@@ -243,26 +178,15 @@ fn no_program_is_given_up_whose_store_keeps_coming_and_going() {
     let until = world.now + secs(120);
     while world.now < until {
         let is_looked_at = |it: &SlowAudit| it.look_at <= world.now && !it.objects.is_empty();
-        world.is_store_swapped = auditors.under_way.iter().any(is_looked_at);
-        world.damaged = if world.is_store_swapped { layers.clone() } else { BTreeSet::new() };
+        let is_swapped = auditors.under_way.iter().any(is_looked_at);
+        world.damaged = if is_swapped { layers.clone() } else { BTreeSet::new() };
         auditors.pass(&mut world, TICK, |_| (secs(2), secs(1)));
     }
     assert_eq!(world.state("p0"), ProgramState::Recovering);
 
     world.damaged.clear();
-    world.is_store_swapped = false;
     auditors.pass(&mut world, secs(30), |_| (secs(2), secs(1)));
     assert_eq!(world.state("p0"), ProgramState::Running);
-}
-
-#[test]
-fn a_program_of_which_no_copy_is_left_ends_though_every_audit_is_slow() {
-    let mut world = World::with_programs(3, 3, 1);
-    world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
-    let mut auditors = Auditors::new(&mut world);
-    cannot_restore_program(&mut world, "p0");
-    auditors.pass(&mut world, secs(600), |_| taking(secs(35)));
-    assert_eq!(world.state("p0"), ProgramState::Diverged);
 }
 
 #[test]
@@ -419,34 +343,6 @@ fn no_fallback_is_dropped_by_a_round_in_which_nobody_has_answered() {
     assert!(world.inspect("p0").history.fallback.is_some());
 }
 
-/// An executor goes down at each moment before the program would be given up.
-#[test]
-fn no_program_is_given_up_on_answers_from_before_its_layers_were_put_back() {
-    let mut given_up = Vec::new();
-    for moment in (0..40).map(|step| ms(500 * step)) {
-        let mut world = World::with_programs(3, 3, 1);
-        world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
-        let owner = world.owner("p0");
-        let mut auditors = Auditors::new(&mut world);
-        cannot_restore_program(&mut world, "p0");
-        auditors.pass(&mut world, moment, |_| taking(secs(1)));
-        if world.state("p0") != ProgramState::Recovering {
-            continue;
-        }
-        world.kill(&[&owner]);
-        auditors.under_way.retain(|it| it.executor != owner);
-        auditors.pass(&mut world, secs(600), |_| taking(secs(1)));
-        assert_eq!(world.state("p0"), ProgramState::Recovering);
-
-        world.damaged.clear();
-        auditors.pass(&mut world, secs(8), |_| taking(secs(40)));
-        world.command(Command::Forget(owner)).unwrap();
-        auditors.pass(&mut world, secs(200), |_| taking(secs(40)));
-        given_up.extend(world.inspect("p0").program.outcome.map(|_| moment));
-    }
-    assert!(given_up.is_empty(), "if the executor goes down after {given_up:?}");
-}
-
 #[test]
 fn reports_that_go_on_until_the_store_is_repaired_do_not_starve_the_repair() {
     for time in [1, 9, 12, 45].map(secs) {
@@ -467,7 +363,7 @@ fn reports_that_go_on_until_the_store_is_repaired_do_not_starve_the_repair() {
 }
 
 #[test]
-fn a_lost_program_and_its_fork_end_whatever_the_audits_take() {
+fn a_lost_program_and_its_fork_wait_and_then_go_on_whatever_the_audits_take() {
     for seed in 0..40 {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut world = World::with_programs(3, 3, 4);
@@ -485,39 +381,15 @@ fn a_lost_program_and_its_fork_end_whatever_the_audits_take() {
         names.iter().for_each(|name| cannot_restore_program(&mut world, name));
         let mut delay = || secs(*[0, 0, 1, 9, 11, 30].choose(&mut rng).unwrap());
         auditors.pass(&mut world, secs(900), |_| (delay(), delay()));
-        for name in names {
-            assert_eq!(world.state(name), ProgramState::Diverged, "seed {seed}: {name}");
+        for name in &names {
+            assert_eq!(world.state(name), ProgramState::Recovering, "seed {seed}: {name}");
         }
-    }
-}
-
-/// The layers are put back at each moment before the program would be given up.
-#[test]
-fn no_program_is_given_up_whose_layers_the_last_to_answer_has_found_sound() {
-    let mut given_up = Vec::new();
-    for moment in (1..120).map(secs) {
-        let mut world = World::with_programs(3, 3, 1);
-        world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
-        let mut auditors = Auditors::new(&mut world);
-        cannot_restore_program(&mut world, "p0");
-        auditors.pass(&mut world, moment, |_| taking(secs(14)));
-
         world.damaged.clear();
-        let (until, mut is_found_sound) = (world.now + secs(60), false);
-        while world.now < until && world.state("p0") == ProgramState::Recovering {
-            // The scrub finds the module sound meanwhile, which says nothing of the layers.
-            let answers = (auditors.under_way.iter()).filter(|it| {
-                it.answer_at <= world.now && matches!(it.subject, Subject::Program(_))
-            });
-            is_found_sound |=
-                answers.flat_map(|it| &it.findings).any(|it| it.1 == Condition::Sound);
-            auditors.pass(&mut world, TICK, |_| taking(secs(5)));
-        }
-        if is_found_sound && world.state("p0") == ProgramState::Diverged {
-            given_up.push(moment);
+        auditors.pass(&mut world, secs(900), |_| (delay(), delay()));
+        for name in names {
+            assert_eq!(world.state(name), ProgramState::Running, "seed {seed}: {name}");
         }
     }
-    assert!(given_up.is_empty(), "if they are put back after {given_up:?}");
 }
 
 /// The owner's answer, from before the layer was put back, comes while the standby is reading it.

@@ -42,7 +42,6 @@ pub struct World {
     pub is_metadata_down: bool,
     pub is_journal_down: bool,
     pub is_store_down: bool,
-    pub is_store_swapped: bool,
     /// Collections of layers and deletions of machine code begin, and never end.
     pub is_store_stuck: bool,
     /// What the store lacks a good copy of. Listings show it, unless it is corrupt.
@@ -95,7 +94,6 @@ impl World {
             is_metadata_down: false,
             is_journal_down: false,
             is_store_down: false,
-            is_store_swapped: false,
             is_store_stuck: false,
             damaged: BTreeSet::new(),
             is_damage_silent: false,
@@ -365,20 +363,6 @@ impl World {
             Output::FindMissing(mut objects) => {
                 objects.retain(|object| self.damaged.contains(object) && !self.is_damage_silent);
                 self.inputs.push_back(Input::Missing((!self.is_store_down).then_some(objects)));
-            }
-            Output::CheckWitness { at, is_whole } => {
-                self.is_store_swapped &= !is_whole;
-                let is_there = (!self.is_store_down).then_some(!self.is_store_swapped);
-                self.inputs.push_back(Input::Witness(at, is_there));
-            }
-            Output::ConfirmLoss { at, subject, layers } => {
-                let found = match layers.iter().all(|layer| self.damaged.contains(layer)) {
-                    _ if self.is_store_swapped => crate::cluster::Confirmation::NoWitness,
-                    true => crate::cluster::Confirmation::Lost,
-                    false => crate::cluster::Confirmation::Stored,
-                };
-                let found = (!self.is_store_down).then_some(found);
-                self.inputs.push_back(Input::Confirmation(at, subject, found));
             }
             Output::UseKeys(..) => {}
             Output::TakeCensus(_) => {
