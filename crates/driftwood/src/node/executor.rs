@@ -112,7 +112,7 @@ impl Args {
                     sleep_after: Duration::from_millis(self.sleep_after_ms),
                     evict_above_percent: self.evict_above_percent,
                     ..CheckpointLimits::default()
-                        .within(Duration::from_millis(self.checkpoint_after_ms))
+                        .with_checkpoint_after(Duration::from_millis(self.checkpoint_after_ms))
                 },
                 engine: Engine::new(),
                 compiler: Arc::new(self.compile_limits.compiler()),

@@ -49,10 +49,13 @@ impl Default for CheckpointLimits {
 }
 
 impl CheckpointLimits {
-    /// The same, but with no tail older than `age`.
+    /// The same, but a changed program is checkpointed after `age` at the latest. The other limits
+    /// are never raised with it, since they bound how long a failover takes.
     #[must_use]
-    pub fn within(self, age: Duration) -> Self {
-        self.map(|limit| TailLimit { age: limit.age.min(age), gap: limit.gap.min(age), ..limit })
+    pub fn with_checkpoint_after(self, age: Duration) -> Self {
+        let lower = |it: TailLimit| TailLimit { age: it.age.min(age), gap: it.gap.min(age), ..it };
+        let lowered = self.map(lower);
+        Self { checkpoint: TailLimit { age, ..lowered.checkpoint }, ..lowered }
     }
 
     /// Between 70% and all of each limit, so that programs that start together are spread out.
@@ -81,5 +84,19 @@ impl TailLimit {
     /// When a tail that began at `since` is due, but for the gap.
     pub(super) fn due_at(&self, cost: Cost, since: Duration) -> Duration {
         if self.is_reached_by(cost) { since } else { since + self.age }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_age_of_a_checkpoint_may_be_raised_as_well_as_lowered() {
+        for (seconds, expected) in [(1, [1, 1, 1]), (30, [2, 15, 30]), (300, [2, 15, 300])] {
+            let CheckpointLimits { draft, sole_checkpoint, checkpoint, .. } =
+                CheckpointLimits::default().with_checkpoint_after(Duration::from_secs(seconds));
+            assert_eq!([draft, sole_checkpoint, checkpoint].map(|it| it.age.as_secs()), expected);
+        }
     }
 }
