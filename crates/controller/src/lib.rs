@@ -29,7 +29,7 @@ pub use cluster::{Answer, Command, Policy};
 pub use controller::{Config, Controller, Stores};
 pub use handle::{Handle, Leadership};
 pub use leader_term::announce;
-pub use manifest::{Manifest, check_name};
+pub use manifest::{Manifest, check_args, check_env, check_name};
 pub use metadata_writer::cluster_format;
 pub use records::{App, Unreadable};
 pub use vault::Vault;

@@ -195,3 +195,18 @@ fn a_link_that_leaves_the_project_is_refused_as_it_is_by_deploy() {
         assert!(complaint.contains("prompt.txt to programs: it leads out"), "{complaint}");
     }
 }
+
+#[test]
+fn a_secret_in_a_variable_and_an_empty_allow_are_refused_as_they_are_by_deploy() {
+    let dir = TempDir::new().unwrap();
+    write_wasm(&dir, "a.wasm", r#"(module (memory (export "memory") 1) (func (export "_start")))"#);
+    let manifest = "name = 'a'\nmodule = 'a.wasm'\n[[egress]]\nto = 'http://a'\nallow = []";
+    std::fs::write(dir.path().join("driftwood.TOML"), manifest).unwrap();
+    for (args, complaint) in [
+        (&["run", "a.wasm", "--env", "KEY=${secret.KEY}"][..], "the variable KEY names a secret"),
+        (&["run", "driftwood.TOML"], "`allow` of http://a is empty"),
+    ] {
+        let output = driftwood(&dir, args).output().unwrap();
+        assert!(!output.status.success() && stderr(&output).contains(complaint), "{output:?}");
+    }
+}

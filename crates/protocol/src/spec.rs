@@ -215,6 +215,9 @@ impl FromStr for Target {
     fn from_str(text: &str) -> Result<Self, BadTarget> {
         let bad = |problem| BadTarget { text: text.to_owned(), problem };
         let (scheme, rest) = text.split_once("://").ok_or_else(|| bad("has no scheme"))?;
+        if matches!(scheme, "ws" | "wss") {
+            return Err(bad("is a WebSocket, whose rule is tcp://HOST:PORT, or tls:// for wss://"));
+        }
         let scheme = Scheme::ALL.into_iter().find(|known| known.name() == scheme);
         let scheme = scheme.ok_or_else(|| bad("is not http, https, tcp or tls"))?;
 

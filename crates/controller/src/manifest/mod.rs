@@ -1,5 +1,7 @@
 //! `driftwood.toml`: what an app is made of and what it may do.
 
+mod mistakes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -8,6 +10,7 @@ use driftwood_protocol::egress::RequestPattern;
 use driftwood_protocol::{EgressRule, JournalMode, Target};
 use serde::{Deserialize, Deserializer, de};
 
+use self::mistakes::{check_as_written, check_names_no_secret};
 use crate::view::{Refusal, RefusalKind};
 
 const MANIFEST_BYTES_MAX: usize = 64 << 10;
@@ -60,12 +63,11 @@ impl FromStr for Manifest {
             toml::from_str(text).map_err(|error| invalid(error.to_string().trim_end()))?;
         check_name("an app", &manifest.name)?;
         check_env(&manifest.env)?;
-        if manifest.args.iter().any(|arg| arg.contains('\0')) {
-            return Err(invalid("an argument holds a NUL, which would cut it short"));
-        }
+        check_args(&manifest.args)?;
         for (index, rule) in manifest.egress.iter().enumerate() {
             check_rule(rule, &manifest.egress[..index])?;
         }
+        check_as_written(text)?;
         Ok(manifest)
     }
 }
@@ -180,14 +182,24 @@ pub fn check_name(of: &str, name: &str) -> Result<(), Refusal> {
     )))
 }
 
-/// WASI hands a guest its environment as `KEY=value\0`.
-pub(crate) fn check_env(env: &BTreeMap<String, String>) -> Result<(), Refusal> {
+/// Refuses variables that a program would not get as they are meant. WASI hands it `KEY=value\0`.
+pub fn check_env(env: &BTreeMap<String, String>) -> Result<(), Refusal> {
     let mut pairs = env.iter();
     match pairs.find(|(k, v)| k.is_empty() || k.contains(['=', '\0']) || v.contains('\0')) {
         Some((key, _)) => Err(invalid(format!("{key:?} cannot be put in an environment"))
             .help("a key is not empty and has no `=`, and neither key nor value has a NUL")),
-        None => Ok(()),
+        None => env.iter().try_for_each(|(key, value)| {
+            check_names_no_secret(&format!("the variable {key}"), value)
+        }),
     }
+}
+
+/// The same for arguments.
+pub fn check_args(args: &[String]) -> Result<(), Refusal> {
+    if args.iter().any(|arg| arg.contains('\0')) {
+        return Err(invalid("an argument holds a NUL, which would cut it short"));
+    }
+    args.iter().try_for_each(|arg| check_names_no_secret("an argument", arg))
 }
 
 fn invalid(error: impl Into<String>) -> Refusal {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use driftwood_controller::Manifest;
+use driftwood_controller::{Manifest, check_args, check_env};
 use driftwood_protocol::control::Secret;
 use driftwood_protocol::{EgressRule, Spec, Target};
 use driftwood_runtime::Program;
@@ -82,6 +82,7 @@ impl Args {
         } = self.manifest()?;
         args.extend_from_slice(&self.args);
         env.extend(self.env.iter().cloned());
+        check_args(&args).and(check_env(&env))?;
         egress.extend(self.allow.iter().cloned().map(EgressRule::new));
         let (uid, app) = (format!("{:032x}", rand::random::<u128>()), name.clone());
         let spec =
@@ -95,7 +96,7 @@ impl Args {
 
     /// With paths that work from here.
     fn manifest(&self) -> anyhow::Result<Manifest> {
-        let is_toml = self.file.extension().is_some_and(|extension| extension == "toml");
+        let is_toml = self.file.extension().is_some_and(|it| it.eq_ignore_ascii_case("toml"));
         if !is_toml && !self.file.is_dir() {
             let name = self.file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
             let (files, args, journal, env, egress) = Default::default();
