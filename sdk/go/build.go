@@ -4,7 +4,7 @@
 //
 // WASI 0.1 can neither listen nor connect, so the stock package net reaches nothing under
 // GOOS=wasip1. This builds with the files of std/ laid over the standard library, and leaves the
-// installed copy of Go as it is.
+// installed copy of Go as it is. They also add time slices and time zones.
 package main
 
 import (

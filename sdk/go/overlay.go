@@ -14,9 +14,9 @@ import (
 //
 //	//driftwood:replace FILE
 //
-// FILE, in the same package, must declare it in exactly the same words. The stock function stays
-// available, with `stock_` before its name.
-var replacement = regexp.MustCompile(`(?m)^//driftwood:replace (\S+)\n(func (?:\(.*?\) )?)(\w+\(.*?) \{`)
+// FILE, in the same package, must declare it in exactly the same words, or for assembly by the same name.
+// The stock function stays available, with `stock_` before its name.
+var replacement = regexp.MustCompile(`(?m)^//driftwood:replace (\S+)\n(func (?:\(.*?\) )?|TEXT ·)(\w+\((?:SB\)|.*? \{))`)
 
 // writeOverlay writes what `go build -overlay` needs into scratch, and returns the flag's value.
 func writeOverlay(goroot, scratch string) (string, error) {
@@ -70,10 +70,10 @@ func renameStock(sources map[string]string, path, beforeName, fromName string) e
 		}
 		sources[path] = string(source)
 	}
-	before, after, found := strings.Cut(sources[path], "\n"+beforeName+fromName+" {")
+	before, after, found := strings.Cut(sources[path], "\n"+beforeName+fromName)
 	if !found {
-		return fmt.Errorf("%s does not declare `%s%s`", path, beforeName, fromName)
+		return fmt.Errorf("%s does not declare `%s%s`", path, beforeName, strings.TrimSuffix(fromName, " {"))
 	}
-	sources[path] = before + "\n" + beforeName + "stock_" + fromName + " {" + after
+	sources[path] = before + "\n" + beforeName + "stock_" + fromName + after
 	return nil
 }

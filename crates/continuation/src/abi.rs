@@ -11,6 +11,9 @@ use std::fmt;
 /// Every name that the transform adds starts with this, and no name of the guest's may.
 pub(crate) const PREFIX: &str = "driftwood:";
 
+/// A guest that exports a constant `i64` global under this name reads its count of steps from it.
+pub(crate) const STEPS_VIEW: &str = "driftwood.steps";
+
 /// The module that the added imports come from.
 pub(crate) const IMPORTS: &str = "driftwood:continuation";
 

@@ -7,7 +7,7 @@
 //!
 //! A guest may also have several stacks, and [`switch`] among them.
 //!
-//! [`straighten_go`] is a second rewrite, apart from the first, which only makes Go's code faster.
+//! [`straighten_go`] is a second rewrite, apart from the first, which makes Go's code faster and preemptible.
 //! [`lower_exceptions`] is a third, which turns exceptions into code that the first can handle.
 //!
 //! ```text

@@ -10,10 +10,13 @@
 //! a call that takes nothing from registers (which is how a recovered panic comes back). Entering
 //! it anywhere else traps. A function that does not have the compiler's exact form is left alone.
 //!
-//! Indirect calls are given a [`switch`] as well.
+//! Indirect calls are given a [`switch`] as well, and goroutines time [`slices`].
 
+mod headers;
 mod loops;
 mod routine;
+mod sections;
+mod slices;
 mod switch;
 mod writer;
 
@@ -24,6 +27,7 @@ use wasm_encoder::{BranchHints, CodeSection, Module, RawSection};
 use wasmparser::{FunctionBody, Parser, Payload, TypeRef};
 
 use self::routine::Routine;
+use self::slices::Slices;
 
 /// Go's linker begins every module with this custom section.
 const SIGNATURE: &str = "go:buildid";
@@ -31,7 +35,13 @@ const SIGNATURE: &str = "go:buildid";
 /// Returns a module that behaves like `wasm` and runs faster, if Go built it, and otherwise `wasm`.
 /// It validates nothing, so it belongs ahead of [`transform`](crate::transform).
 pub fn straighten_go(wasm: &[u8]) -> Cow<'_, [u8]> {
-    let faster = || straighten(switch::add(wasm).as_deref().unwrap_or(wasm));
+    let faster = || {
+        let Some(switched) = switch::add(wasm) else { return straighten(wasm, None) };
+        match slices::add(&switched) {
+            Some((sliced, slices)) => straighten(&sliced, Some(&slices)),
+            None => straighten(&switched, None),
+        }
+    };
     is_go_module(wasm).then(faster).flatten().map_or(Cow::Borrowed(wasm), Cow::Owned)
 }
 
@@ -40,7 +50,7 @@ pub(crate) fn is_go_module(wasm: &[u8]) -> bool {
     matches!(first, Some(Ok(Payload::CustomSection(first))) if first.name() == SIGNATURE)
 }
 
-fn straighten(wasm: &[u8]) -> Option<Vec<u8>> {
+fn straighten(wasm: &[u8], slices: Option<&Slices>) -> Option<Vec<u8>> {
     let payloads = || Parser::new(0).parse_all(wasm);
     let (mut imported, mut bodies) = (0, Vec::new());
     for payload in payloads() {
@@ -55,7 +65,7 @@ fn straighten(wasm: &[u8]) -> Option<Vec<u8>> {
         }
     }
 
-    let (hints, code) = rewrite(wasm, imported, &bodies);
+    let (hints, code) = rewrite(wasm, imported, &bodies, slices);
     let mut module = Module::new();
     for payload in payloads() {
         let payload = payload.ok()?;
@@ -68,14 +78,22 @@ fn straighten(wasm: &[u8]) -> Option<Vec<u8>> {
     Some(module.finish())
 }
 
-fn rewrite(wasm: &[u8], imported: u32, bodies: &[FunctionBody]) -> (BranchHints, CodeSection) {
+fn rewrite(
+    wasm: &[u8],
+    imported: u32,
+    bodies: &[FunctionBody],
+    slices: Option<&Slices>,
+) -> (BranchHints, CodeSection) {
     let routines: Vec<_> = bodies.par_iter().map(|body| Routine::parse(wasm, body)).collect();
     let panics = |function: u32| {
         let routine = function.checked_sub(imported).and_then(|at| routines.get(at as usize));
         matches!(routine, Some(Some(routine)) if !routine.returns)
     };
-    let written: Vec<_> =
-        routines.par_iter().map(|routine| writer::write(routine.as_ref()?, &panics)).collect();
+    let write = |(at, routine): (usize, &Option<Routine>)| {
+        let (function, routine) = (imported.checked_add(at.try_into().ok()?)?, routine.as_ref()?);
+        writer::write(routine, &panics, slices.and_then(|it| it.checks(function, routine)))
+    };
+    let written: Vec<_> = routines.par_iter().enumerate().map(write).collect();
 
     let (mut hints, mut code) = (BranchHints::new(), CodeSection::new());
     for ((index, body), written) in (imported..).zip(bodies).zip(written) {

@@ -14,18 +14,21 @@
 
 use std::ops::Range;
 
-use wasmparser::{BlockType, FunctionBody, Operator as Op};
+use wasmparser::{BlockType, FunctionBody, Operator as Op, ValType};
 
 /// The parameter that says where to enter.
 pub(super) const PC: u32 = 0;
 /// The stack pointer is a global, with a copy in a local. The locals after that are registers.
 pub(super) const SP_GLOBAL: u32 = 0;
 pub(super) const SP_LOCAL: u32 = 1;
+pub(super) const MAX_REGISTERS: usize = 48;
 
 pub(super) struct Routine<'a> {
     /// The declarations of locals, and the first reading of the stack pointer.
     pub preamble: &'a [u8],
     pub caches_sp: bool,
+    /// The types of the locals after [`SP_LOCAL`], if there are no more than Go has registers.
+    pub registers: Option<Vec<ValType>>,
     /// The segment of each program counter. The values never decrease, and skip no segment.
     pub table: Vec<usize>,
     pub segments: Vec<Segment<'a>>,
@@ -37,6 +40,16 @@ pub(super) struct Routine<'a> {
 pub(super) struct Segment<'a> {
     pub pieces: Vec<Piece<'a>>,
     pub reads_registers: bool,
+    pub falls_through: bool,
+}
+
+impl Segment<'_> {
+    pub fn jumps(&self) -> impl Iterator<Item = usize> {
+        self.pieces.iter().filter_map(|piece| match piece {
+            Piece::Jump { to, .. } => Some(*to),
+            _ => None,
+        })
+    }
 }
 
 /// `nesting` counts the segment's own labels that are open.
@@ -103,6 +116,7 @@ impl<'a> Routine<'a> {
         (ops[reader.at..] == *ending).then(|| Self {
             preamble: &wasm[body.range().start..offsets[start]],
             caches_sp,
+            registers: registers(body),
             table,
             segments,
             returns: ops.contains(&Op::Return),
@@ -114,6 +128,15 @@ impl<'a> Routine<'a> {
         let first = |segment| self.table.partition_point(|&other| other < segment);
         first(segments.start)..first(segments.end)
     }
+}
+
+fn registers(body: &FunctionBody) -> Option<Vec<ValType>> {
+    let declared: Vec<_> =
+        body.get_locals_reader().ok()?.into_iter().collect::<Result<_, _>>().ok()?;
+    let locals = declared.into_iter().flat_map(|(count, ty)| (0..count).map(move |_| ty));
+    let registers: Vec<_> = locals.skip(1).take(MAX_REGISTERS + 1).collect();
+    let is_plain = |ty: &ValType| matches!(ty, ValType::I64 | ValType::F32 | ValType::F64);
+    (registers.len() <= MAX_REGISTERS && registers.iter().all(is_plain)).then_some(registers)
 }
 
 fn reloads_sp(ops: &[Op]) -> bool {
@@ -172,6 +195,8 @@ impl<'a> Reader<'a, '_> {
             self.at += 1;
         }
         segment.pieces.extend(self.plain(plain..self.at));
+        segment.falls_through =
+            !matches!(self.ops[self.at - 1], Op::Br { .. } | Op::Return | Op::Unreachable);
         self.at += 1;
         Some(segment)
     }

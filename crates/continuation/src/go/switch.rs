@@ -6,15 +6,17 @@
 //! every time. Go never changes its table, so the lookup can just as well be code.
 
 use rayon::prelude::*;
-use wasm_encoder::{BlockType, Encode, Function, InstructionSink, Module, RawSection, SectionId};
+use wasm_encoder::{BlockType, Function, InstructionSink, Module, RawSection, SectionId};
 use wasmparser::{
-    BinaryReader, ElementItems, ElementKind, ElementSectionReader, FuncType, FunctionBody,
-    Operator as Op, Parser, Payload, TypeRef, ValType,
+    ElementItems, ElementKind, ElementSectionReader, FuncType, FunctionBody, Operator as Op,
+    Parser, Payload, TypeRef, ValType,
 };
+
+use super::sections::{encoded, extended};
 
 /// Every Go function has the module's first type: it takes the place to enter at, and returns
 /// whether it unwound.
-const GO_TYPE: u32 = 0;
+pub(super) const GO_TYPE: u32 = 0;
 /// `(func (param $pc i32) (param $slot i32) (result i32))`
 const SWITCH_TYPE: &[u8] = &[0x60, 2, 0x7f, 0x7f, 1, 0x7f];
 
@@ -57,8 +59,8 @@ pub(super) fn add(wasm: &[u8]) -> Option<Vec<u8>> {
     for (id, range) in payloads.iter().filter_map(Payload::as_section) {
         let section = wasm.get(range)?;
         let data = &match id {
-            _ if id == SectionId::Type as u8 => extended(section, SWITCH_TYPE)?,
-            _ if id == SectionId::Function as u8 => extended(section, &encoded(&type_count))?,
+            _ if id == SectionId::Type as u8 => extended(section, &[SWITCH_TYPE])?,
+            _ if id == SectionId::Function as u8 => extended(section, &[&encoded(&type_count)])?,
             _ if id == SectionId::Code as u8 => {
                 encoded(&bodies.iter().map(Vec::as_slice).collect::<Vec<_>>()[..])
             }
@@ -69,13 +71,13 @@ pub(super) fn add(wasm: &[u8]) -> Option<Vec<u8>> {
     Some(module.finish())
 }
 
-struct Table {
-    first_slot: i32,
-    functions: Vec<u32>,
+pub(super) struct Table {
+    pub first_slot: i32,
+    pub functions: Vec<u32>,
 }
 
 impl Table {
-    fn read(segments: &ElementSectionReader) -> Option<Self> {
+    pub fn read(segments: &ElementSectionReader) -> Option<Self> {
         let segment =
             segments.clone().into_iter().next().filter(|_| segments.count() == 1)?.ok()?;
         let (
@@ -130,17 +132,4 @@ fn redirect(wasm: &[u8], body: &FunctionBody, switch: u32) -> Option<Vec<u8>> {
     }
     redirected.extend_from_slice(&wasm[copied..body.range().end]);
     Some(redirected)
-}
-
-/// A section with one more item.
-fn extended(section: &[u8], item: &[u8]) -> Option<Vec<u8>> {
-    let mut reader = BinaryReader::new(section, 0);
-    let count = reader.read_var_u32().ok()?.checked_add(1)?;
-    Some([&encoded(&count), &section[reader.current_position()..], item].concat())
-}
-
-fn encoded(value: &(impl Encode + ?Sized)) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    value.encode(&mut bytes);
-    bytes
 }

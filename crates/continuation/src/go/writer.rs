@@ -10,6 +10,7 @@ use wasm_encoder::{BlockType, BranchHint, InstructionSink};
 
 use super::loops;
 use super::routine::{PC, Piece, Routine, SP_GLOBAL, SP_LOCAL, Segment};
+use super::slices::Checks;
 
 /// Go enters most loops at the bottom. This many such entries get a direct test, ahead of the
 /// branch table.
@@ -21,21 +22,20 @@ pub(super) struct Written {
 }
 
 /// `panics` returns whether a function never returns.
-pub(super) fn write(routine: &Routine, panics: &(dyn Fn(u32) -> bool + Sync)) -> Option<Written> {
+pub(super) fn write(
+    routine: &Routine,
+    panics: &(dyn Fn(u32) -> bool + Sync),
+    checks: Option<Checks>,
+) -> Option<Written> {
     let segments = &routine.segments;
-    let jumps = || {
-        segments.iter().enumerate().flat_map(|(from, segment)| {
-            segment.pieces.iter().filter_map(move |piece| match piece {
-                Piece::Jump { to, .. } => Some((from, *to)),
-                _ => None,
-            })
-        })
-    };
+    let jumps =
+        || segments.iter().enumerate().flat_map(|(from, it)| it.jumps().map(move |to| (from, to)));
     let mut first_source = vec![usize::MAX; segments.len()];
     jumps().for_each(|(from, to)| first_source[to] = first_source[to].min(from));
     let mut writer = Writer {
         routine,
         panics,
+        checks: checks.as_ref(),
         loop_ends: loops::find(segments.len(), jumps())?,
         first_source,
         labels: 0,
@@ -43,14 +43,24 @@ pub(super) fn write(routine: &Routine, panics: &(dyn Fn(u32) -> bool + Sync)) ->
         out: Written { bytes: routine.preamble.to_vec(), hints: Vec::new() },
     };
     writer.open_block();
+    if checks.is_some() {
+        writer.open_block();
+    }
     writer.region(0..segments.len(), None);
-    writer.emit().unreachable().end().i32_const(1).end();
+    writer.emit().unreachable().end();
+    if let Some(checks) = &checks {
+        checks.interrupt(&mut writer.emit());
+        writer.emit().end();
+    }
+    writer.emit().i32_const(1).end();
     Some(writer.out)
 }
 
 /// A label, as the number of those outside it.
 type Level = u32;
 const UNWIND: Level = 0;
+/// Only a function with [`Checks`] has this.
+const INTERRUPT: Level = 1;
 
 struct Region {
     segments: Range<usize>,
@@ -74,6 +84,7 @@ impl Region {
 struct Writer<'a> {
     routine: &'a Routine<'a>,
     panics: &'a (dyn Fn(u32) -> bool + Sync),
+    checks: Option<&'a Checks<'a>>,
     loop_ends: Vec<Option<usize>>,
     /// For each segment, the first that jumps to it.
     first_source: Vec<usize>,
@@ -96,7 +107,7 @@ impl Writer<'_> {
             start = end.unwrap_or(start + 1);
         }
         let has_label = |writer: &Self, start: usize, is_loop: bool| {
-            let is_target = writer.first_source[start] < start || writer.is_entry(start);
+            let is_target = writer.first_source[start] < start || writer.admits(start);
             start == segments.start || is_loop || is_target
         };
         let mut labels = Vec::new();
@@ -137,7 +148,7 @@ impl Writer<'_> {
         let first = region.label(start);
         if region.top.is_some()
             && jumped_into.is_empty()
-            && !(start + 1..end).any(|at| self.is_entry(at))
+            && !(start + 1..end).any(|at| self.admits(at))
         {
             return self.br(first, 0);
         }
@@ -148,10 +159,18 @@ impl Writer<'_> {
         self.test_pc(start);
         self.br_if(first, 0, Some(true));
 
+        // Unless a jump comes this way too, the function is being entered. Each loop reads the
+        // registers again, or those of the loops within it would seem to be live all through it.
+        if let Some(checks) = self.checks
+            && jumped_into.len() <= MAX_SHORTCUTS
+            && checks.at[start + 1..end].contains(&true)
+        {
+            checks.restore(&mut self.emit());
+        }
         let nowhere = self.open_block();
         let counters = self.routine.counters(start..end);
         let depths = self.routine.table[counters.clone()].iter().map(|&to| {
-            let is_admitted = to == start || self.first_source[to] < start || self.is_entry(to);
+            let is_admitted = to == start || self.first_source[to] < start || self.admits(to);
             nowhere - if is_admitted { region.label(to) } else { nowhere }
         });
         let depths: Vec<_> = depths.collect();
@@ -167,6 +186,15 @@ impl Writer<'_> {
             // Reloading the stack pointer here means that the paths into this segment share no live
             // variable, so they need no moves.
             self.emit().global_get(SP_GLOBAL).local_set(SP_LOCAL);
+        }
+        if let Some(checks) = self.checks.filter(|checks| checks.at[index]) {
+            checks.is_due(&mut self.emit());
+            self.hint(false);
+            self.emit().if_(BlockType::Empty);
+            self.set_pc(index);
+            checks.has_room(&mut self.emit());
+            self.br_if(INTERRUPT, 1, Some(false));
+            self.emit().end();
         }
         for piece in &routine.segments[index].pieces {
             match *piece {
@@ -214,7 +242,12 @@ impl Writer<'_> {
 
 /// Facts about segments.
 impl Writer<'_> {
-    /// Whether the function can be entered here.
+    /// Whether the function can be entered here, be it after an interruption.
+    fn admits(&self, index: usize) -> bool {
+        self.is_entry(index) || self.checks.is_some_and(|checks| checks.at[index])
+    }
+
+    /// Whether Go itself enters the function here.
     fn is_entry(&self, index: usize) -> bool {
         let segments = &self.routine.segments;
         let calls = |segment: &Segment| {

@@ -78,7 +78,12 @@ impl Flow {
                     targets.iter().for_each(|&target| live.add(&self.at_label[target]));
                 }
                 Op::Trap | Op::Return | Op::TailCall(_) => live.clear(),
-                Op::End(_) | Op::Call(_) | Op::RefFunc(_) | Op::InitFrom(_) | Op::Drop(_) => {}
+                Op::End(_)
+                | Op::Call(_)
+                | Op::RefFunc(_)
+                | Op::ReadSteps
+                | Op::InitFrom(_)
+                | Op::Drop(_) => {}
             }
         }
         Ok(changed)

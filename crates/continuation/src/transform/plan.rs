@@ -57,6 +57,7 @@ pub(super) enum Op {
     Call(u32),
     TailCall(u32),
     RefFunc(u32),
+    ReadSteps,
     InitFrom(Segment),
     Drop(Segment),
 }

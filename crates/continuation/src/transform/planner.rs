@@ -136,6 +136,11 @@ impl Planner<'_> {
             }
             Operator::ReturnCall { function_index } => Op::TailCall(function_index),
             Operator::RefFunc { function_index } => Op::RefFunc(function_index),
+            Operator::GlobalGet { global_index }
+                if Some(global_index) == self.source.steps_view =>
+            {
+                Op::ReadSteps
+            }
             Operator::MemoryInit { data_index, .. } => Op::InitFrom(Segment::Data(data_index)),
             Operator::TableInit { elem_index, .. } => Op::InitFrom(Segment::Element(elem_index)),
             Operator::DataDrop { data_index } => Op::Drop(Segment::Data(data_index)),

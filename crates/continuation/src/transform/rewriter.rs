@@ -155,6 +155,7 @@ impl<'a> Rewriter<'a> {
             Op::Call(callee) => _ = code.emit().call(layout.function(callee)),
             Op::TailCall(callee) => _ = code.emit().return_call(layout.function(callee)),
             Op::RefFunc(function) => _ = code.emit().ref_func(layout.function(function)),
+            Op::ReadSteps => _ = code.emit().global_get(layout.steps()),
             Op::Site(site) => match self.plan.sites[site].callee {
                 Some(callee) => _ = code.emit().call(layout.function(callee)),
                 None => code.raw(unchanged),

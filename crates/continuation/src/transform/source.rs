@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use wasmparser::types::Types;
 use wasmparser::{
-    BlockType, FuncToValidate, FuncValidator, FuncValidatorAllocations, FunctionBody, Import,
-    KnownCustom, Parser, Payload, TypeRef, ValType, ValidPayload, Validator, ValidatorResources,
+    BlockType, Export, ExternalKind, FuncToValidate, FuncValidator, FuncValidatorAllocations,
+    FunctionBody, Import, KnownCustom, Parser, Payload, TypeRef, ValType, ValidPayload, Validator,
+    ValidatorResources,
 };
 
 use super::{Result, count};
@@ -25,6 +26,8 @@ pub(super) struct Source<'a> {
     pub function_types: Vec<u32>,
     pub imported_functions: Vec<Import<'a>>,
     pub functions: Vec<Function<'a>>,
+    /// The global that stands for the [count of steps](abi::STEPS_VIEW).
+    pub steps_view: Option<u32>,
     /// Whether the branch at an offset is mostly taken, where the module says.
     pub hints: HashMap<usize, bool>,
 }
@@ -67,6 +70,7 @@ impl<'a> Source<'a> {
     ) -> Result<Self> {
         let (signatures, shapes) = signatures(&types);
         let (mut function_types, mut imported_functions) = (Vec::new(), Vec::new());
+        let mut steps_view = None;
         for section in &sections {
             match section {
                 Payload::ImportSection(imports) => {
@@ -86,7 +90,13 @@ impl<'a> Source<'a> {
                 }
                 Payload::ExportSection(exports) => {
                     for export in exports.clone() {
-                        refuse_reserved(export?.name)?;
+                        let Export { name, kind, index } = export?;
+                        refuse_reserved(name)?;
+                        if (name, kind) == (abi::STEPS_VIEW, ExternalKind::Global) {
+                            let global = types.as_ref().global_at(index);
+                            let fits = global.content_type == ValType::I64 && !global.mutable;
+                            steps_view = fits.then_some(index);
+                        }
                     }
                 }
                 _ => {}
@@ -102,6 +112,7 @@ impl<'a> Source<'a> {
             function_types,
             imported_functions,
             functions,
+            steps_view,
         })
     }
 

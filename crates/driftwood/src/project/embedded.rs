@@ -42,10 +42,15 @@ pub const GO_SDK: Tree = &[
     file!("go", "std/math/rand/source.go"),
     file!("go", "std/math/rand/v2/source.go"),
     file!("go", "std/net/dial.go"),
+    file!("go", "std/net/encryption.go"),
     file!("go", "std/net/http/tls.go"),
     file!("go", "std/net/listen.go"),
     file!("go", "std/net/lookup.go"),
     file!("go", "std/net/options.go"),
+    file!("go", "std/runtime/collector.go"),
+    file!("go", "std/runtime/slices.go"),
+    file!("go", "std/runtime/slices.s"),
+    file!("go", "std/time/local.go"),
 ];
 
 pub const PYTHON_TOOLCHAIN: Tree = &[file!("python", "toolchain.txt")];

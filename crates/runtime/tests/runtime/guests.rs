@@ -106,7 +106,7 @@ pub fn run(command: &mut Command) -> String {
     stdout.into_owned()
 }
 
-fn sources() -> PathBuf {
+pub fn sources() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/guests")
 }
 

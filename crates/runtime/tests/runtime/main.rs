@@ -6,6 +6,7 @@ mod effects;
 mod encryption;
 mod every_import;
 mod files;
+mod go_busy;
 mod go_http;
 mod go_std;
 mod guests;

@@ -317,7 +317,7 @@ impl Rig {
     }
 
     /// Delivers the peers' pending frames, each one twice.
-    fn deliver_from_peers(&mut self) -> bool {
+    pub fn deliver_from_peers(&mut self) -> bool {
         let mut any = false;
         for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.final_frame.is_none()) {
             while let Some(frame) = peer.sender.poll_frame().or_else(|| peer.receiver.poll_frame())
