@@ -25,6 +25,7 @@ use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
 use crate::scheduler::yield_turn;
 use crate::session::Session;
+use crate::site::Recipient;
 use crate::switchboard::Refusal;
 use crate::wire::Wire;
 use crate::{outside, relay};
@@ -93,12 +94,11 @@ async fn attend(
     let mut wire = visitor.wire;
     let Some(admission) = admission else { return close(wire).await };
     let answer = match admission {
-        Ok(Admission::Admitted(port, session)) => {
+        Admission::Admitted(port, session) => {
             relay::start(port, wire, *session);
             return Ok(());
         }
-        Ok(Admission::Answered(answer)) => answer,
-        Err(notice) => notice.to_user(),
+        Admission::Answered(answer) => answer,
     };
     timeout(IDLE_TIMEOUT, wire.write_all(&answer)).await??;
     close(wire).await
@@ -115,23 +115,25 @@ enum Admission {
 }
 
 /// Cancel safe: all that it has read is still in `visitor`.
-async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Result<Admission, Notice>> {
+async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Admission> {
     let (mut request, length) = loop {
         match Request::parse(&visitor.received) {
             Ok(None) => read_until_head_may_end(visitor).await?,
             Ok(Some(head)) => break head,
-            Err(problem) => return Ok(Err(problem.into())),
+            Err(problem) => return Ok(Admission::Answered(Notice::from(problem).to_user())),
         }
     };
     if request.target == "/healthz" {
-        return Ok(Ok(Admission::Answered(health(hub).to_user_with(request.method != "HEAD"))));
+        return Ok(Admission::Answered(health(hub).to_user_with(request.method != "HEAD")));
     }
+    let recipient = Recipient::of(&request);
+    let refuse = |notice| Admission::Answered(recipient.refuse(&notice));
     hub.front.vouch(&mut request.headers, visitor.wire.socket.peer.map(|peer| peer.ip()));
     let Ok(settings) = timeout(SETTINGS_TIMEOUT, hub.settings()).await else {
         let message = "this anchor has not reached a controller yet; use another of the URLs";
-        return Ok(Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)));
+        return Ok(refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)));
     };
-    Ok(admit(hub, &settings, request, &visitor.received[length..]).await)
+    Ok(admit(hub, &settings, request, &visitor.received[length..]).await.unwrap_or_else(refuse))
 }
 
 async fn read_until_head_may_end(Visitor { wire, received }: &mut Visitor) -> io::Result<()> {

@@ -32,11 +32,17 @@ impl Framer {
     }
 
     pub fn pong(&mut self, payload: &[u8], outbox: &mut Vec<u8>) {
+        self.insert(frame::control(PONG, payload), outbox);
+    }
+
+    /// Sends a Pong as soon as it can go between frames. Returns false if it is too late for one.
+    pub fn insert(&mut self, pong: Vec<u8>, outbox: &mut Vec<u8>) -> bool {
         match self.passing_bytes {
             _ if self.closed => {}
-            0 => outbox.extend(frame::control(PONG, payload)),
-            _ => self.owed_pong = frame::control(PONG, payload),
+            0 => outbox.extend(pong),
+            _ => self.owed_pong = pong,
         }
+        !self.closed
     }
 
     /// Queues a Close, unless the program has sent one. Returns false if a partly sent frame

@@ -10,6 +10,7 @@
 //! parsed, [sanitized](Site) and written anew, and nothing beyond the one answer's body.
 
 mod framer;
+mod outgoing;
 mod pings;
 mod reuse;
 
@@ -18,6 +19,7 @@ use driftwood_http::{Body, Malformed, Notice, Request, ResponseReader, StatusCod
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES, WINDOW_BYTES_MIN};
 use driftwood_protocol::upgrade::STATE_HEADER;
 use framer::Framer;
+use outgoing::Outgoing;
 use pings::{Piece, PingFilter};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +53,7 @@ pub enum Shutdown {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Stage {
-    Raw,
+    Raw(Outgoing),
     Asking {
         site: Box<Site>,
         request: Body,
@@ -83,7 +85,8 @@ pub struct Session {
 
 impl Session {
     pub fn raw() -> Self {
-        Self { stage: Stage::Raw, outbox: Vec::new(), written: 0, pong_bytes: 0, shutdown: None }
+        let stage = Stage::Raw(Outgoing::default());
+        Self { stage, outbox: Vec::new(), written: 0, pong_bytes: 0, shutdown: None }
     }
 
     /// A user whose request's head has been passed on.
@@ -111,7 +114,7 @@ impl Session {
             _ => self.pong_bytes,
         };
         let limit_bytes = match self.stage {
-            Stage::WebSocket(..) => WEBSOCKET_INPUT_BYTES_MAX,
+            Stage::WebSocket(..) | Stage::Raw(Outgoing::WebSocket(_)) => WEBSOCKET_INPUT_BYTES_MAX,
             _ => INPUT_BYTES_MAX,
         };
         unasked_bytes < UNASKED_BYTES_MAX && stream.demand(limit_bytes) != Demand::Full
@@ -119,7 +122,12 @@ impl Session {
 
     pub fn handle_input(&mut self, bytes: &[u8], stream: &mut Stream) {
         match &mut self.stage {
-            Stage::Raw => stream.write(bytes),
+            Stage::Raw(outgoing) => {
+                let before = self.outbox.len();
+                outgoing.handle_input(bytes, &mut self.outbox);
+                self.pong_bytes += self.outbox.len() - before;
+                stream.write(bytes);
+            }
             Stage::Asking { early_frames: Some(frames), .. } => frames.extend_from_slice(bytes),
             // Whatever follows the one request has not been routed, so the program never sees it.
             Stage::Asking { request, next, .. } | Stage::Answering { request, next, .. } => {
@@ -136,7 +144,7 @@ impl Session {
                 filter.push(bytes, |piece| match piece {
                     Piece::Bytes(bytes) => stream.write(bytes),
                     Piece::Text(_) => stream.end(Ending::Broken(Failure::PeerLost)),
-                    Piece::Ping(payload) => framer.pong(payload, &mut self.outbox),
+                    Piece::Taken { payload, .. } => framer.pong(payload, &mut self.outbox),
                 });
                 self.pong_bytes += self.outbox.len() - before;
             }
@@ -156,7 +164,12 @@ impl Session {
     pub fn pull(&mut self, stream: &mut Stream) -> bool {
         let has_more = self.pull_slice(stream);
         let mut gathered_bytes = 0;
-        if let Stage::WebSocket(_, framer) = &mut self.stage {
+        let framer = match &mut self.stage {
+            Stage::WebSocket(_, framer) => Some(framer),
+            Stage::Raw(outgoing) => outgoing.framer(),
+            Stage::Asking { .. } | Stage::Answering { .. } => None,
+        };
+        if let Some(framer) = framer {
             if !stream.may_hold(framer.gathered_bytes()) {
                 framer.stop_gathering(&mut self.outbox);
             }
@@ -228,7 +241,7 @@ impl Session {
     /// Returns the frames that the client sent early, once this output has accepted its upgrade.
     fn handle_output(&mut self, bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
         match &mut self.stage {
-            Stage::Raw => self.outbox.extend_from_slice(bytes),
+            Stage::Raw(outgoing) => outgoing.handle_output(bytes, &mut self.outbox),
             Stage::Answering { answer, .. } => {
                 self.outbox.extend_from_slice(&bytes[..answer.advance(bytes)?]);
             }
@@ -288,22 +301,23 @@ impl Session {
     }
 
     fn refuse_answer(&mut self, problem: Malformed) -> Shutdown {
-        if !matches!(self.stage, Stage::Asking { .. }) {
-            return Shutdown::Reset;
-        }
+        let Stage::Asking { site, .. } = &self.stage else { return Shutdown::Reset };
         let message = format!("the program's answer cannot be passed on: {problem}");
-        self.outbox.extend(Notice::new(StatusCode::BAD_GATEWAY, message).to_user());
+        self.outbox.extend(site.refuse(&Notice::new(StatusCode::BAD_GATEWAY, message)));
         Shutdown::Close
     }
 
     fn finish(&mut self, ending: Ending, stream: &Stream) -> Shutdown {
+        if let Stage::Raw(outgoing) = &mut self.stage {
+            outgoing.flush(&mut self.outbox);
+        }
         let Ending::Broken(failure) = ending else {
             match &mut self.stage {
                 Stage::Asking { answer, .. } if !answer.rest().is_empty() => {
                     return self.refuse_answer(Malformed("its head is cut short"));
                 }
                 Stage::WebSocket(_, framer) => framer.flush(&mut self.outbox),
-                Stage::Raw | Stage::Asking { .. } | Stage::Answering { .. } => {}
+                Stage::Raw(_) | Stage::Asking { .. } | Stage::Answering { .. } => {}
             }
             return Shutdown::Close;
         };
@@ -323,10 +337,10 @@ impl Session {
             _ => (INTERNAL_ERROR, StatusCode::BAD_GATEWAY, "the program broke off"),
         };
         let explained = match &mut self.stage {
-            Stage::Raw | Stage::Answering { .. } => false,
+            Stage::Raw(_) | Stage::Answering { .. } => false,
             Stage::WebSocket(_, framer) => framer.close(code, reason, &mut self.outbox),
-            Stage::Asking { .. } => {
-                self.outbox.extend(Notice::new(status, reason).to_user());
+            Stage::Asking { site, .. } => {
+                self.outbox.extend(site.refuse(&Notice::new(status, reason)));
                 true
             }
         };

@@ -1,9 +1,10 @@
-//! Takes the pings out of what a WebSocket client sends.
+//! Takes the pings out of what one end of a WebSocket sends, or else the pongs.
 
 use serde::{Deserialize, Serialize};
 
 use super::frame::{
     BINARY, CLOSE, CONTINUATION, CONTROL_PAYLOAD_MAX, HEADER_BYTES_MAX, Header, PING, PONG, TEXT,
+    apply_mask,
 };
 
 const PING_BYTES_MAX: usize = HEADER_BYTES_MAX + CONTROL_PAYLOAD_MAX as usize;
@@ -12,8 +13,8 @@ const PING_BYTES_MAX: usize = HEADER_BYTES_MAX + CONTROL_PAYLOAD_MAX as usize;
 pub enum Piece<'a> {
     /// For the program.
     Bytes(&'a [u8]),
-    /// The payload of a ping, unmasked.
-    Ping(&'a [u8]),
+    /// A ping or a pong that is taken out, and its payload, unmasked.
+    Taken { frame: &'a [u8], payload: &'a [u8] },
     /// Text where a frame should begin. A server that still reads HTTP would take it for a request.
     Text(&'a [u8]),
 }
@@ -22,8 +23,11 @@ pub enum Piece<'a> {
 ///
 /// After a Close, or a frame for which the program must fail the connection, it passes on
 /// everything: a server of its own would answer no ping from then on.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PingFilter {
+    taken_opcode: u8,
+    /// A client masks its frames, and a server does not.
+    is_masked: bool,
     /// Whether an extension may have given the reserved bits of data frames a meaning.
     extended: bool,
     /// The start of a header, or of a ping.
@@ -34,8 +38,19 @@ pub struct PingFilter {
 }
 
 impl PingFilter {
+    /// For a client's pings.
     pub fn new(extended: bool) -> Self {
-        Self { extended, ..Self::default() }
+        let (partial, passing_bytes, mid_message) = Default::default();
+        Self { taken_opcode: PING, is_masked: true, extended, partial, passing_bytes, mid_message }
+    }
+
+    pub fn of_server(extended: bool) -> Self {
+        Self { is_masked: false, ..Self::new(extended) }
+    }
+
+    /// For a client's pongs.
+    pub fn of_pongs(extended: bool) -> Self {
+        Self { taken_opcode: PONG, ..Self::new(extended) }
     }
 
     pub fn push(&mut self, mut bytes: &[u8], mut emit: impl FnMut(Piece<'_>)) {
@@ -61,15 +76,16 @@ impl PingFilter {
     fn examine(&mut self, emit: &mut impl FnMut(Piece<'_>)) {
         debug_assert!(self.partial.len() <= PING_BYTES_MAX);
         let Some(header) = Header::parse(&self.partial) else { return };
-        match header.mask.filter(|_| self.is_valid(header) && header.opcode != CLOSE) {
-            Some(_) if header.opcode == PING && self.partial.len() < header.frame_bytes => return,
-            Some(mask) if header.opcode == PING => {
-                let payload = &mut self.partial[header.header_bytes..];
-                payload.iter_mut().zip(mask.iter().cycle()).for_each(|(byte, mask)| *byte ^= mask);
-                emit(Piece::Ping(payload));
+        let is_taken = header.opcode == self.taken_opcode;
+        let is_valid = self.is_valid(header) && header.mask.is_some() == self.is_masked;
+        match (is_valid && header.opcode != CLOSE).then(|| header.mask.unwrap_or_default()) {
+            Some(_) if is_taken && self.partial.len() < header.frame_bytes => return,
+            Some(mask) if is_taken => {
+                let payload = apply_mask(&self.partial[header.header_bytes..], mask);
+                emit(Piece::Taken { frame: &self.partial, payload: &payload });
             }
             Some(_) => {
-                if header.opcode != PONG {
+                if ![PING, PONG].contains(&header.opcode) {
                     self.mid_message = !header.fin;
                 }
                 self.passing_bytes = header.frame_bytes - header.header_bytes;

@@ -35,7 +35,7 @@ fn filter(extended: bool, bytes: &[u8], cut: usize) -> (Vec<u8>, Vec<Vec<u8>>) {
     for piece in bytes.chunks(cut) {
         filter.push(piece, |piece| match piece {
             Piece::Bytes(bytes) | Piece::Text(bytes) => passed.extend(bytes),
-            Piece::Ping(payload) => pings.push(payload.to_vec()),
+            Piece::Taken { payload, .. } => pings.push(payload.to_vec()),
         });
     }
     passed.extend(filter.remainder());
@@ -129,6 +129,29 @@ fn the_anchor_sends_nothing_after_the_programs_own_close() {
     framer.pong(b"?", &mut outbox);
     assert!(framer.close(INTERNAL_ERROR, "", &mut outbox));
     assert_eq!(outbox, close);
+}
+
+#[test]
+fn a_servers_ping_is_answered_once_though_the_anchor_is_replaced_after_every_byte() {
+    let upgrade = b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n";
+    let switching = b"HTTP/1.1 101 OK\r\nUpgrade: websocket\r\n\r\n";
+    let message = masked(FIN | TEXT, b"hi");
+    let (mut outgoing, mut outbox) = (Outgoing::default(), Vec::new());
+    for (is_programs, bytes) in [
+        (true, upgrade.to_vec()),
+        (false, [&switching[..], &unmasked(FIN | PING, b"?")].concat()),
+        (true, [masked(FIN | PONG, b"?"), message.clone()].concat()),
+    ] {
+        for byte in bytes {
+            match is_programs {
+                true => outgoing.handle_output(&[byte], &mut outbox),
+                false => outgoing.handle_input(&[byte], &mut outbox),
+            }
+            outgoing = postcard::from_bytes(&postcard::to_stdvec(&outgoing).unwrap()).unwrap();
+        }
+    }
+    let mask = Header::parse(&outbox[upgrade.len()..]).unwrap().mask.unwrap();
+    assert_eq!(outbox, [&upgrade[..], &frame::masked_control(PONG, b"?", mask), &message].concat());
 }
 
 fn payload() -> impl Strategy<Value = Vec<u8>> {

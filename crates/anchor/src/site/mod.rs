@@ -11,10 +11,12 @@
 mod cookies;
 mod domain;
 mod location;
+mod recipient;
 
 pub use domain::Domain;
 use driftwood_http::{Headers, Notice, Request, Response, StatusCode};
 use driftwood_protocol::control::{UrlId, UrlKey};
+pub use recipient::Recipient;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -59,6 +61,7 @@ pub struct Site {
     /// What the program takes to have been asked for.
     #[serde(rename = "requested")]
     url: Url,
+    recipient: Recipient,
 }
 
 impl Site {
@@ -82,7 +85,12 @@ impl Site {
             let message = "a service worker needs an origin of its own: give the anchor --domain";
             return Err(Notice::new(StatusCode::FORBIDDEN, message));
         }
-        Ok(Self { key: key.clone(), id, origin, url })
+        Ok(Self { key: key.clone(), id, origin, url, recipient: Recipient::of(request) })
+    }
+
+    /// The anchor's own answer, in place of the program's.
+    pub fn refuse(&self, notice: &Notice) -> Vec<u8> {
+        self.recipient.refuse(notice)
     }
 
     /// The answer to a page that asks whether it may call its own program. To the browser that is
@@ -111,7 +119,11 @@ impl Site {
         // Proxies repeat the path, under many names.
         let credential = self.key.credential(self.id);
         let tag = credential.rsplit('-').next().unwrap_or_default();
-        headers.retain(|_, value| !String::from_utf8_lossy(value).to_lowercase().contains(tag));
+        // Cookies are judged one by one below, so that a script's cannot take the program's with it.
+        headers.retain(|name, value| {
+            name.eq_ignore_ascii_case("cookie")
+                || !String::from_utf8_lossy(value).to_lowercase().contains(tag)
+        });
 
         match self.origin {
             Origin::Own => cookies::sanitize_request(headers, &self.key, self.id),
@@ -131,7 +143,7 @@ impl Site {
     pub fn sanitize_upgrade(&self, headers: &mut Headers) {
         HOST_WIDE.into_iter().for_each(|name| headers.remove(name));
         match self.origin {
-            Origin::Own => cookies::sanitize_answer(headers, &self.key, self.id),
+            Origin::Own => cookies::sanitize_answer(headers, &self.url, &self.key, self.id),
             Origin::Opaque { .. } => {
                 headers.remove("set-cookie");
                 // A browser repeats a password to whoever at that origin names the same realm.

@@ -100,6 +100,86 @@ fn a_cookie_comes_back_only_to_the_program_that_set_it() {
 }
 
 #[test]
+fn cookies_with_the_same_path_for_the_program_have_the_same_for_the_browser() {
+    let (host, own) = (own_host(PROGRAM), key().credential(PROGRAM));
+    for (target, attributes, path) in [
+        ("/logout", "", "/"),
+        ("/", "", "/"),
+        ("/logout?next=/a/b", "; Path=", "/"),
+        ("/logout", "; Path=/a; Path=relative", "/"),
+        ("/a/b", "; Path=/", "/"),
+        ("/a/b", "", "/OWN/a"),
+        ("/a/", "; Path", "/OWN/a"),
+        ("/logout", "; Path=/; path=/a", "/OWN/a"),
+        ("/a/b;Domain=apps.test/c", "", "/OWN/a/"),
+    ] {
+        let request = Request { target: target.into(), ..request(&host, "") };
+        let site = Site::of(&request, PROGRAM.into(), &key(), "apps.test".parse().ok().as_ref());
+        let set = answered(&site.unwrap(), &format!("Set-Cookie: a=b{attributes}"), "set-cookie");
+        let path = path.replace("OWN", &own);
+        assert_eq!(set[0], format!("a=b; Path={path}"), "{target} {attributes}");
+        assert!(set[1].ends_with(&format!("; Path={path}; HttpOnly")));
+    }
+}
+
+#[test]
+fn a_cookie_comes_back_byte_for_byte_even_beside_one_that_holds_the_url() {
+    let site = site(PROGRAM, &own_host(PROGRAM), "").unwrap();
+    let scripts = format!("landing=/{}/", key().credential(PROGRAM));
+    for cookie in [&b"name=Jos\xe9"[..], b"nameless", b"a=\"b=c\"", b"empty="] {
+        let (mut answer, mut request) = (Headers::default(), Headers::default());
+        answer.add("Set-Cookie", cookie);
+        site.sanitize_upgrade(&mut answer);
+        let kept = answer.values("set-cookie").flat_map(|it| it.split(|it| *it == b';').next());
+        let kept = kept.map(|it| it.strip_prefix(b"=").unwrap_or(it)).chain([scripts.as_bytes()]);
+        request.add("Cookie", Vec::from_iter(kept).join(&b"; "[..]));
+        site.sanitize_request(&mut request);
+        assert!(request.values("cookie").eq([cookie]), "{request:?}");
+    }
+}
+
+#[test]
+fn every_url_in_an_answers_head_gets_the_credential_whatever_its_encoding() {
+    let (site, own) = (site(PROGRAM, "h", "").unwrap(), key().credential(PROGRAM));
+    for (name, written, rewritten) in [
+        ("location", &b"/search?q=caf\xe9"[..], "/OWN/search?q=caf%E9"),
+        ("location", "/café".as_bytes(), "/OWN/caf%C3%A9"),
+        ("location", b"ws://h/socket", "ws://h/OWN/socket"),
+        ("refresh", b"5", "5"),
+        ("refresh", b"0; URL = '/next' ", "0; URL = '/OWN/next' "),
+        ("refresh", b"1.5,/next", "1.5,/OWN/next"),
+        ("refresh", b"0;url=//elsewhere/", "0;url=//elsewhere/"),
+        (
+            "link",
+            br#"</2>; t="\"</x>", <//far/>, </9>"#,
+            r#"</OWN/2>; t="\"</x>", <//far/>, </OWN/9>"#,
+        ),
+    ] {
+        let mut headers = Headers::default();
+        headers.add(name, written);
+        let mut head = Response { minor_version: 1, status: 302, reason: String::new(), headers };
+        site.sanitize_answer(&mut head);
+        let got = Vec::from_iter(head.headers.values(name).map(String::from_utf8_lossy));
+        assert_eq!(got, [rewritten.replace("OWN", &own)]);
+    }
+}
+
+#[test]
+fn a_user_who_came_over_tls_is_not_redirected_to_plaintext() {
+    let own = key().credential(PROGRAM);
+    for (host, written, start) in [
+        ("h:7", "http://h:7/x", "https://h:7"),
+        ("h", "http://h/x", "https://h"),
+        ("h:443", "http://h:443/x", "https://h"),
+        ("h:443", "https://h:443/x", "https://h"),
+    ] {
+        let site = site(PROGRAM, host, "X-Forwarded-Proto: https\r\n").unwrap();
+        let rewritten = answered(&site, &format!("Location: {written}"), "location");
+        assert_eq!(rewritten, [format!("{start}/{own}/x")]);
+    }
+}
+
+#[test]
 fn a_redirect_within_the_program_gets_its_credential() {
     let (site, [own, other]) =
         (site(PROGRAM, "h:7", "").unwrap(), [PROGRAM, OTHER].map(|it| key().credential(it)));

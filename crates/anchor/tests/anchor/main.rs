@@ -3,7 +3,9 @@
 mod effects;
 mod executor;
 mod lifecycle;
+mod outgoing_websockets;
 mod raw;
+mod refusals;
 mod reports;
 mod reuse;
 mod rig;

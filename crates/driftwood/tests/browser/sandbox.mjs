@@ -1,7 +1,7 @@
 // One program's page tries to get at another's, on an anchor with no domain.
 
 import assert from "node:assert/strict";
-import { answer, answering, urlOf, withPage } from "./rig.mjs";
+import { answer, answering, cli, urlOf, withPage } from "./rig.mjs";
 
 const [evil, victim] = [urlOf("evil"), urlOf("victim")];
 const html = answer("text/html", "<p>evil", "Set-Cookie: planted=1; Path=/");
@@ -74,4 +74,16 @@ await withPage({ width: 400, height: 300 }, async (page) => {
   }, script);
   assert.match(fetched, /^PUT \/show.*X-Own: 1/s);
   assert.deepEqual([imported, echoed], ["imported", "echoed"]);
+
+  // An `EventSource` that is refused during a drain goes on trying, and gets through afterwards.
+  cli("drain", "anchor-0");
+  const events = answering("./", answer("text/event-stream", "data: through\n\n"));
+  const state = await page.evaluate((url) => {
+    const source = new EventSource(url);
+    window.heard = new Promise((resolve) => (source.onmessage = ({ data }) => resolve(data)));
+    return new Promise((resolve) => (source.onerror = () => resolve(source.readyState)));
+  }, events);
+  assert.equal(state, 0, "it has given up");
+  cli("undrain", "anchor-0");
+  assert.equal(await page.evaluate(() => window.heard), "through");
 });

@@ -60,3 +60,14 @@ pub fn control(opcode: u8, payload: &[u8]) -> Vec<u8> {
     let length = u8::try_from(payload.len()).ok().filter(|length| *length <= CONTROL_PAYLOAD_MAX);
     [&[0x80 | opcode, length.expect("a control frame's payload is short")], payload].concat()
 }
+
+/// A control frame as a client sends it.
+pub fn masked_control(opcode: u8, payload: &[u8], mask: [u8; 4]) -> Vec<u8> {
+    let plain = control(opcode, payload);
+    [&[plain[0], plain[1] | 0x80][..], &mask, &apply_mask(payload, mask)].concat()
+}
+
+/// Masks a payload, or unmasks it.
+pub fn apply_mask(payload: &[u8], mask: [u8; 4]) -> Vec<u8> {
+    payload.iter().zip(mask.iter().cycle()).map(|(byte, mask)| byte ^ mask).collect()
+}
