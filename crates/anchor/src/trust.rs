@@ -64,12 +64,18 @@ impl Trust {
         self.0.replace_with(&newer.0);
     }
 
-    /// Starts TLS, and checks that the server is `host`.
-    pub(crate) async fn secure(&self, host: &str, wire: &mut Wire) -> io::Result<()> {
+    /// Starts TLS, and checks that the server is `host`. Says whether it agreed to `protocol`.
+    pub(crate) async fn secure(
+        &self,
+        host: &str,
+        protocol: Option<&str>,
+        wire: &mut Wire,
+    ) -> io::Result<bool> {
         // Boxed, or every effect's task would carry the room for a handshake.
-        let tls = Box::pin(Records::connect(&self.0.config(), host, &mut wire.bare())).await?;
+        let (tls, is_agreed) =
+            Box::pin(Records::connect(&self.0.config(), host, protocol, &mut wire.bare())).await?;
         wire.tls = Some(Box::new(tls));
-        Ok(())
+        Ok(is_agreed)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Makes outbound connections for programs, to the targets that their rules name and nowhere else.
 
+mod alpn;
 mod answer;
 mod children;
 mod effect;
@@ -50,17 +51,32 @@ pub fn dial(port: Port, rule: EgressRule) {
         let dialled = port.hub.gate.unless_frozen(pin!(connect(&port, &rule))).await;
         match dialled {
             None => port.park(None, Task::Dial(Box::new(rule))),
-            Some(Some(wire)) => relay::start(port, wire, Session::raw()),
+            Some(Some((wire, received))) => {
+                let mut session = Session::raw();
+                if !received.is_empty() {
+                    port.with(|stream| session.handle_input(&received, stream));
+                }
+                relay::start(port, wire, session);
+            }
             Some(None) => port.with(|stream| stream.cut(Failure::Unreachable)),
         }
     });
 }
 
-async fn connect(port: &Port, rule: &EgressRule) -> Option<Wire> {
+/// The connection, and what the server has sent on it so far.
+async fn connect(port: &Port, rule: &EgressRule) -> Option<(Wire, Vec<u8>)> {
+    let dialling = async {
+        if !rule.to.scheme.is_encrypted() {
+            return Ok((dial_once(port, rule).await?, Vec::new()));
+        }
+        let (program, app) = (port.with(|stream| stream.program()), port.app());
+        let dialled = Box::pin(alpn::dial(port, rule, Asker { program, app: &app })).await;
+        dialled.inspect_err(|error| log_failed_dial(port, rule, error))
+    };
     tokio::select! {
         biased;
         () = port.until(|stream| stream.is_cut().then_some(())) => None,
-        dialled = dial_once(port, rule) => dialled.ok(),
+        dialled = dialling => dialled.ok(),
     }
 }
 

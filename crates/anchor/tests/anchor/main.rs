@@ -1,5 +1,6 @@
 //! A whole anchor, between scripted neighbours: on real sockets, and on pipes in virtual time.
 
+mod alpn;
 mod effects;
 mod executor;
 mod lifecycle;

@@ -16,7 +16,7 @@ use crate::effects::{OK, post, read_request};
 use crate::rig::{Peer, Rig, Server};
 
 /// A certificate for `localhost`, and an anchor that trusts it.
-async fn with_certificate() -> (Rig, TlsAcceptor) {
+pub async fn with_certificate() -> (Rig, TlsAcceptor) {
     let issued = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, issued.cert.pem()).unwrap();
@@ -31,7 +31,7 @@ async fn with_certificate() -> (Rig, TlsAcceptor) {
     (Rig::trusting(trust).await, Arc::new(config).into())
 }
 
-async fn accept(server: &mut Server, tls: &TlsAcceptor) -> io::Result<Peer> {
+pub async fn accept(server: &mut Server, tls: &TlsAcceptor) -> io::Result<Peer> {
     let Socket { reader, writer, .. } = server.accept().await.0;
     Ok(Peer(Socket::new(tls.accept(tokio::io::join(reader, writer)).await?)))
 }
