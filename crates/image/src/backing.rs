@@ -22,10 +22,11 @@ pub struct Backing {
 }
 
 impl Backing {
-    /// Reads the indexes of `layers`, base first, whose bytes have been verified before.
+    /// That of the first memory. It reads the indexes of `layers`, base first, whose bytes have been
+    /// verified before.
     pub fn open(layers: Vec<Source>) -> Result<Self, Corrupt> {
         let layers = layers.into_iter().map(Layer::reopen).collect::<Result<_, _>>()?;
-        Ok(Image::chain(layers)?.split().1)
+        Image::chain(layers)?.backing()
     }
 
     pub(crate) fn new(plan: Plan, &Header { id: tip, memory_bytes, .. }: &Header) -> Self {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 use zstd::zstd_safe::DCtx;
 
+use crate::page_sums::PageSum;
 use crate::{Corrupt, PAGE_BYTES, Source};
 
 /// Touching one page costs the decompression of its whole block. Larger blocks compress a little
@@ -25,6 +26,7 @@ pub(crate) struct Block {
     pub slots: usize,
     /// The page that each slot holds; [`DEAD`] beyond the last slot.
     pub pages: [u32; BLOCK_PAGES],
+    pub sums: [PageSum; BLOCK_PAGES],
 }
 
 /// Slots that are next to each other both in a block and in the memory, as byte ranges.
@@ -34,6 +36,12 @@ pub(crate) struct Run {
 }
 
 impl Block {
+    /// One whose slots are all dead as yet.
+    pub fn vacant(stored: Range<usize>, checksum: u64, slots: usize) -> Self {
+        let (pages, sums) = ([DEAD; BLOCK_PAGES], [PageSum::NONE; BLOCK_PAGES]);
+        Self { stored, checksum, slots, pages, sums }
+    }
+
     pub fn is_zeros(&self) -> bool {
         self.stored.is_empty()
     }
@@ -87,7 +95,7 @@ impl Inflater {
     /// The contents of all of the block's slots.
     ///
     /// The checksum is verified again, because a layer's file may have gone bad since it was opened.
-    pub fn inflate(&mut self, block: &Block, layer: &Source) -> Result<&[u8], Corrupt> {
+    pub fn inflate(&mut self, block: &Block, layer: &Source) -> Result<&mut [u8], Corrupt> {
         let contents = &mut self.contents[..block.slots * PAGE_BYTES];
         if block.is_zeros() {
             contents.fill(0);

@@ -16,9 +16,12 @@ use parking_lot::Mutex;
 
 use crate::PAGE_BYTES;
 use crate::hasher::{self, Hasher};
+use crate::page_sums::{PageSum, PageSums};
+use crate::shadow::{HOT_CAPTURES, Shadow};
 use crate::snapshot::Copies;
 use crate::table::Table;
 use crate::userfault::Scanner;
+use crate::writer::narrow;
 
 /// Stands for the hash of a page that has not been read.
 const UNKNOWN: u64 = !hasher::ZEROS;
@@ -43,6 +46,8 @@ pub(crate) struct Changes {
     captures: u32,
     captured_in: Vec<u32>,
     copies: Copies,
+    sums: PageSums,
+    shadow: Shadow,
     /// Whether the next capture must hold every page, changed or not.
     wants_all: bool,
 }
@@ -72,7 +77,7 @@ impl Precopy {
 
 impl Changes {
     /// Starts with no changes recorded.
-    pub fn new(memory: &[u8], scanner: Option<Scanner>, hasher: Hasher) -> Self {
+    pub fn new(memory: &[u8], scanner: Option<Scanner>, hasher: Hasher, sums: PageSums) -> Self {
         let hashes = Table(match scanner {
             None => memory.chunks(PAGE_BYTES).map(|page| hasher.hash(page)).collect(),
             Some(_) => vec![UNKNOWN; memory.len() / PAGE_BYTES],
@@ -87,6 +92,8 @@ impl Changes {
             captures: 0,
             captured_in,
             copies,
+            sums,
+            shadow: Shadow::default(),
             wants_all: false,
         }
     }
@@ -103,6 +110,11 @@ impl Changes {
     /// Counts every page as changed.
     pub fn want_all(&mut self) {
         (self.copies, self.wants_all) = (Copies::default(), true);
+        self.shadow.retain(|_| false);
+    }
+
+    pub fn shadow_up_to(&mut self, pages: usize) {
+        self.shadow = Shadow::new(pages);
     }
 
     /// Whether the next pass will read only pages that were written.
@@ -114,14 +126,15 @@ impl Changes {
     pub fn take(&mut self, memory: &[u8], state: &[u8]) -> Copies {
         assert_eq!(memory.as_ptr().addr(), self.address, "a tracked memory moved");
         for page in self.begin_pass(memory.len()).into_iter().flatten() {
-            let contents = &memory[page * PAGE_BYTES..][..PAGE_BYTES];
-            if let Some(hash) = self.hash_if_changed(page, contents) {
-                self.copies.push(page, contents, hash);
-            }
+            self.copy_if_changed(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES], false);
         }
         (self.wants_all, self.captures) = (false, self.captures + 1);
-        self.copies.add_to_digest(state.len(), self.hasher.hash(state));
-        std::mem::take(&mut self.copies)
+        let mut copies = std::mem::take(&mut self.copies);
+        copies.keep_lines(&mut self.shadow);
+        self.shadow.retain(|page| self.captures - self.captured_in[page as usize] < HOT_CAPTURES);
+        copies.add_to_digest(state.len(), self.hasher.hash(state));
+        copies.sum = self.sums.total();
+        copies
     }
 
     /// Returns how many pages it read.
@@ -136,7 +149,6 @@ impl Changes {
         self.cover(memory_bytes);
         let pages = written.iter().map(Range::len).sum();
         let is_bulk = pages > COMPRESS_ABOVE_PAGES && self.copies.is_empty();
-        let keep = if is_bulk { Copies::compress } else { Copies::push };
         let mut contents = [0; PAGE_BYTES];
         for page in written.into_iter().flatten() {
             let start = std::ptr::with_exposed_provenance(self.address + page * PAGE_BYTES);
@@ -147,9 +159,7 @@ impl Changes {
             for (bytes, word) in contents.chunks_exact_mut(8).zip(words) {
                 bytes.copy_from_slice(&word.load(Ordering::Relaxed).to_ne_bytes());
             }
-            if let Some(hash) = self.hash_if_changed(page, &contents) {
-                keep(&mut self.copies, page, &contents, hash);
-            }
+            self.copy_if_changed(page, &contents, is_bulk);
         }
         pages
     }
@@ -169,12 +179,23 @@ impl Changes {
         self.captured_in.resize(known, 0);
     }
 
-    fn hash_if_changed(&mut self, page: usize, contents: &[u8]) -> Option<u64> {
+    fn copy_if_changed(&mut self, page: usize, contents: &[u8], is_bulk: bool) {
         let hash = self.hasher.hash(contents);
-        let has_changed = std::mem::replace(&mut self.hashes[page], hash) != hash || self.wants_all;
-        has_changed.then(|| {
-            self.captured_in[page] = self.captures + 1;
-            hash
-        })
+        if std::mem::replace(&mut self.hashes[page], hash) == hash && !self.wants_all {
+            return;
+        }
+        let last_in = std::mem::replace(&mut self.captured_in[page], self.captures + 1);
+        let is_hot =
+            (1..=self.captures).contains(&last_in) && self.captures - last_in < HOT_CAPTURES;
+        self.copies.add_to_digest(page, hash);
+        let (page, sum) = (narrow(page), PageSum::of(contents));
+        self.sums.set(page, sum);
+        let is_for_shadow =
+            self.shadow.has(page) || is_hot && self.copies.uncompressed() < self.shadow.pages_max();
+        if is_bulk && !is_for_shadow {
+            self.copies.compress(page, sum, contents);
+        } else {
+            self.copies.push(page, sum, contents, is_hot);
+        }
     }
 }

@@ -24,6 +24,8 @@ pub enum Corrupt {
     Block { offset: usize },
     #[error("the layer's checksum is right, but {0}")]
     Malformed(&'static str),
+    #[error("the layers' checksums are right, but they do not make the pages that were captured")]
+    NotAsCaptured,
     #[error("the chain does not begin with a base layer")]
     NoBase,
     #[error("layer {index} of the chain does not build on the one before it")]

@@ -8,7 +8,7 @@ use crate::plan::Plan;
 pub(crate) fn load(plan: &Plan, memory: &mut [u8], baseline_bytes: usize) -> Result<(), Corrupt> {
     let mut inflater = Inflater::new();
     for (block, layer) in plan.iter() {
-        let contents = inflater.inflate(block, layer)?;
+        let contents = plan.read((block, layer), &mut inflater)?;
         for run in block.runs() {
             // Beyond the baseline the memory is zeros already, and costs nothing until written.
             if !block.is_zeros() || run.in_memory.start < baseline_bytes {

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::layer::{self, Header, Id};
+use crate::layer::{self, Header};
+use crate::page_sums::PageSums;
 use crate::pager::Paging;
-use crate::plan::Plan;
+use crate::plan::{Newer, Plan};
 use crate::tracker::Detector;
 use crate::{Backing, Corrupt, Layer, Mode, PAGE_BYTES, Tracker, eager};
 
@@ -14,8 +15,10 @@ use crate::{Backing, Corrupt, Layer, Mode, PAGE_BYTES, Tracker, eager};
 #[derive(Clone)]
 pub struct Image {
     layers: Vec<Layer>,
+    /// Which of the layers' memories this is.
+    memory: usize,
     tip: Header,
-    state: Vec<u8>,
+    state: Arc<[u8]>,
 }
 
 impl Image {
@@ -27,11 +30,23 @@ impl Image {
     /// Like [`Image::open`], for layers that were verified one by one.
     pub fn chain(layers: Vec<Layer>) -> Result<Self, Corrupt> {
         let (first, last) = layer::ends_of_chain(&layers)?;
-        if first.header.parent != Id::BASELINE {
+        if !first.follows(None) {
             return Err(Corrupt::NoBase);
         }
-        let (tip, state) = (last.header, last.state()?);
-        Ok(Self { layers, tip, state })
+        let (tip, state) = (last.parts[0].header, last.state()?.into());
+        Ok(Self { layers, memory: 0, tip, state })
+    }
+
+    /// The image of another memory that was [captured along](crate::Snapshot::and) with the first, which
+    /// is number 0.
+    pub fn of_memory(&self, memory: usize) -> Option<Self> {
+        let tip = self.layers.last()?.parts.get(memory)?.header;
+        Some(Self { memory, tip, ..self.clone() })
+    }
+
+    /// Where the memory's pages can be loaded from once they have been evicted.
+    pub fn backing(&self) -> Result<Backing, Corrupt> {
+        Ok(self.split()?.1)
     }
 
     /// The state given to the last capture.
@@ -61,7 +76,7 @@ impl Image {
         if memory.len() != memory_bytes {
             return Err(Corrupt::WrongMemory { image_bytes: memory_bytes, bytes: memory.len() });
         }
-        let (initial, grown) = self.split();
+        let (initial, grown, sums) = self.split()?;
         eager::load(&initial, memory, baseline_bytes)?;
 
         let grown = Arc::new(grown);
@@ -74,14 +89,20 @@ impl Image {
             // SAFETY: the caller's promise.
             unsafe { Detector::new(memory, reserved_bytes, mode) }
         };
-        Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id, mode))
+        Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id, sums, mode))
     }
 
-    /// The pages within the baseline, and those beyond it. The baseline may be a mapping of a file,
-    /// in which no page can be made missing.
-    pub(crate) fn split(&self) -> (Plan, Backing) {
-        let (initial, grown) = Plan::new(&self.layers).split_at(self.tip.baseline_bytes);
-        (initial, Backing::new(grown, &self.tip))
+    /// The pages within the baseline, those beyond it, and the checksums of all. The baseline may be a
+    /// mapping of a file, in which no page can be made missing.
+    fn split(&self) -> Result<(Plan, Backing, PageSums), Corrupt> {
+        let mut newer = Newer::none(self.tip.pages());
+        let plan = Plan::beneath(&self.layers, self.memory, &mut newer)?;
+        let sums = plan.sums(self.tip.pages());
+        if !newer.lines.is_empty() || sums.total() != self.tip.sum {
+            return Err(Corrupt::NotAsCaptured);
+        }
+        let (initial, grown) = plan.split_at(self.tip.baseline_bytes);
+        Ok((initial, Backing::new(grown, &self.tip), sums))
     }
 }
 

@@ -7,7 +7,8 @@
 //!
 //! A *layer* holds the pages that changed since the layer before it, and an opaque state. The
 //! first layer of a chain, its *base*, holds those that differ from the *baseline*: the memory as
-//! the module's instantiation leaves it, which is never stored.
+//! the module's instantiation leaves it, which is never stored. One layer can hold several
+//! memories, each with a tracker of its own, so that all are saved at the same moment.
 //!
 //! This crate must not know about Wasmtime, nor about where layers are kept.
 
@@ -20,12 +21,17 @@ mod corrupt;
 mod eager;
 mod eviction;
 mod fault;
+mod format;
+mod frame;
 mod hasher;
 mod image;
 mod layer;
+mod lines;
 mod merge;
+mod page_sums;
 mod pager;
 mod plan;
+mod shadow;
 mod snapshot;
 mod source;
 mod spool;
@@ -41,6 +47,7 @@ pub use compaction::compaction;
 pub use corrupt::Corrupt;
 pub use image::Image;
 pub use layer::Layer;
+pub use lines::MAX_LINED_PAGES;
 pub use merge::{Merger, merge};
 pub use pager::Prefetch;
 pub use snapshot::Snapshot;

@@ -1,92 +1,142 @@
 //! Folds consecutive layers into one.
 
 use bytes::Bytes;
+use driftwood_protocol::FormatLevel;
 
 use crate::block::{BLOCK_PAGES, Block, Inflater};
 use crate::layer::{self, Header};
-use crate::plan::Plan;
-use crate::table::Table;
-use crate::writer::{Sink, Writer};
+use crate::lines::MAX_LINED_PAGES;
+use crate::plan::{Newer, Plan};
+use crate::writer::{Sink, StoredState, Writer};
 use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source, Spool};
 
 /// More than a page can add to a layer: itself, and a frame and an index entry of its own.
 const WORST_PAGE_BYTES: usize = PAGE_BYTES + 128;
-/// More than the preamble, the header and the trailer.
-const FIXED_BYTES: usize = 128;
-/// Dead slots can make a layer a third larger than its memory, and no store takes over 5 GiB.
+/// More than the preamble and the trailer, and more than the index has for a memory.
+const FIXED_BYTES: usize = 256;
+/// Dead slots can make a layer a third larger than its memory, and S3 takes 5 GiB in one request.
 const DEAD_SLOTS_UP_TO_BYTES: usize = 3 << 30;
 
 /// Returns one layer that can stand in any chain in place of `layers`, which need not begin with
 /// a base. It needs memory for its result and little else.
+///
+/// A new base is checked against the checksums that its pages were captured with.
 pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
     let layers = open_all(layers)?;
-    let (first, last) = layer::ends_of_chain(&layers)?;
-    let header = Header { parent: first.header.parent, ..last.header };
-    let mut plan = Plan::new(&layers);
-    // Pages that are repacked then share a block with their neighbours.
-    plan.sort();
-
-    let (mut pages, mut kept_bytes) = (0, 0);
-    for (block, _) in plan.iter() {
-        if is_worth_keeping(block, header.memory_bytes) {
-            kept_bytes += block.stored.len() + size_of::<Block>();
-        } else {
-            pages += block.live().count();
-        }
-    }
-    let capacity = FIXED_BYTES + last.stored_state.len() + pages * WORST_PAGE_BYTES + kept_bytes;
-    let mut writer = Writer::new(Buffer::with_capacity(capacity));
-    copy_live_pages(&plan, header.memory_bytes, &mut writer)?;
-    Ok(writer.finish(&header, &last.stored_state).freeze())
+    let mut fold = Fold::new(&layers)?;
+    let plans = fold.plan(&layers)?;
+    let mut writer = Writer::new(Buffer::with_capacity(fold.bytes_at_most(&plans)));
+    fold.copy(&plans, &mut writer)?;
+    Ok(fold.finish(writer)?.freeze())
 }
 
 /// A [`merge`] that is given a chain in parts, from the top down, so that no two need be in memory at once.
 pub struct Merger {
     writer: Writer<Spool>,
-    /// The pages that the parts so far have.
-    taken: Table<bool>,
-    top: Header,
-    bottom: Header,
-    stored_state: Bytes,
+    fold: Fold,
 }
 
 impl Merger {
     /// Begins with the last layers of the chain.
     pub fn new(layers: &[impl Into<Source> + Clone]) -> Result<Self, Corrupt> {
         let layers = open_all(layers)?;
-        let (first, last) = layer::ends_of_chain(&layers)?;
-        let merger = Self {
-            writer: Writer::new(Spool::default()),
-            taken: Table(vec![false; last.header.memory_bytes / PAGE_BYTES]),
-            top: last.header,
-            bottom: first.header,
-            // A slice would keep the whole layer in memory.
-            stored_state: Bytes::copy_from_slice(&last.stored_state),
-        };
-        merger.copy(&layers)
+        Self { writer: Writer::new(Spool::default()), fold: Fold::new(&layers)? }.copy(&layers)
     }
 
     /// Adds the layers that come just before those so far.
     pub fn add_below(self, layers: &[impl Into<Source> + Clone]) -> Result<Self, Corrupt> {
         let layers = open_all(layers)?;
-        let (first, last) = layer::ends_of_chain(&layers)?;
-        if !self.bottom.builds_on(&last.header) {
+        let (_, last) = layer::ends_of_chain(&layers)?;
+        if !layer::builds_on(&self.fold.bottom, &last.headers()) {
             return Err(Corrupt::BrokenChain { index: layers.len() });
         }
-        Self { bottom: first.header, ..self }.copy(&layers)
+        self.copy(&layers)
     }
 
     /// The merged layer, in memory.
     pub fn finish(self) -> Result<Source, Corrupt> {
-        let header = Header { parent: self.bottom.parent, ..self.top };
-        Ok(self.writer.finish(&header, &self.stored_state).finish().share()?)
+        Ok(self.fold.finish(self.writer)?.finish().share()?)
     }
 
     fn copy(mut self, layers: &[Layer]) -> Result<Self, Corrupt> {
-        let mut plan = Plan::without(layers, &mut self.taken);
-        plan.sort();
-        copy_live_pages(&plan, self.top.memory_bytes, &mut self.writer)?;
+        let plans = self.fold.plan(layers)?;
+        self.fold.copy(&plans, &mut self.writer)?;
         Ok(self)
+    }
+}
+
+/// What is known of a merged layer so far.
+struct Fold {
+    level: FormatLevel,
+    state: StoredState,
+    /// For each memory, its header in the result and the pages that have been planned.
+    memories: Vec<(Header, Newer)>,
+    /// The headers of the lowest layer so far.
+    bottom: Vec<Header>,
+}
+
+impl Fold {
+    fn new(top: &[Layer]) -> Result<Self, Corrupt> {
+        let (_, last) = layer::ends_of_chain(top)?;
+        let stored = last.state.verified(&last.source)?.to_vec();
+        let memories = last.headers().into_iter().map(|it| (it, Newer::none(it.pages())));
+        Ok(Self {
+            level: last.level.max(FormatLevel::OLDEST),
+            state: StoredState { stored, bytes: last.state.bytes },
+            memories: memories.collect(),
+            bottom: Vec::new(),
+        })
+    }
+
+    /// What `layers`, which come just before those so far, add to each memory.
+    fn plan(&mut self, layers: &[Layer]) -> Result<Vec<Plan>, Corrupt> {
+        self.bottom = layers[0].headers();
+        let plans = self.memories.iter_mut().enumerate().map(|(memory, (header, newer))| {
+            let first = layers.iter().find_map(|layer| layer.parts.get(memory));
+            header.parent = first.map_or(header.parent, |part| part.header.parent);
+            let mut plan = Plan::beneath(layers, memory, newer)?;
+            // Pages that are repacked then share a block with their neighbours.
+            plan.sort();
+            Ok(plan)
+        });
+        plans.collect()
+    }
+
+    /// The size of the result, if `plans` are all that there is to it.
+    fn bytes_at_most(&self, plans: &[Plan]) -> usize {
+        let mut bytes = FIXED_BYTES + self.state.stored.len();
+        for (plan, (header, newer)) in plans.iter().zip(&self.memories) {
+            bytes += FIXED_BYTES + newer.lines.len() * WORST_PAGE_BYTES;
+            for (block, _) in plan.iter() {
+                bytes += match is_worth_keeping(plan, block, header.memory_bytes) {
+                    true => block.stored.len() + size_of::<Block>(),
+                    false => block.live().count() * WORST_PAGE_BYTES,
+                };
+            }
+        }
+        bytes
+    }
+
+    fn copy(&self, plans: &[Plan], writer: &mut Writer<impl Sink>) -> Result<(), Corrupt> {
+        for (memory, (plan, (header, _))) in plans.iter().zip(&self.memories).enumerate() {
+            writer.turn_to(memory);
+            copy_live_pages(plan, header.memory_bytes, writer)?;
+        }
+        Ok(())
+    }
+
+    fn finish<S: Sink>(self, mut writer: Writer<S>) -> Result<S, Corrupt> {
+        let mut memories = Vec::new();
+        for (memory, (header, Newer { lines, .. })) in self.memories.into_iter().enumerate() {
+            if header.is_base() && !(lines.is_empty() && writer.sum(memory) == header.sum) {
+                return Err(Corrupt::NotAsCaptured);
+            }
+            if lines.len() > MAX_LINED_PAGES {
+                return Err(Corrupt::Malformed("it has too many lines"));
+            }
+            memories.push((header, lines));
+        }
+        Ok(writer.finish(self.level, &memories, &self.state))
     }
 }
 
@@ -101,20 +151,24 @@ pub(crate) fn copy_live_pages(
 ) -> Result<(), Corrupt> {
     let (mut inflater, mut buffer) = (Inflater::new(), Vec::new());
     for (block, layer) in plan.iter() {
-        if is_worth_keeping(block, memory_bytes) {
+        if is_worth_keeping(plan, block, memory_bytes) {
             writer.push_block(block, layer.read_into(block.stored.clone(), &mut buffer)?);
             continue;
         }
-        let contents = inflater.inflate(block, layer)?;
+        let contents = plan.read((block, layer), &mut inflater)?;
         for (slot, page) in block.live() {
-            writer.push_page(page, &contents[slot * PAGE_BYTES..][..PAGE_BYTES]);
+            writer.push_page(page, block.sums[slot], &contents[slot * PAGE_BYTES..][..PAGE_BYTES]);
         }
     }
     Ok(())
 }
 
+fn is_worth_keeping(plan: &Plan, block: &Block, memory_bytes: usize) -> bool {
+    is_full_enough(block, memory_bytes) && plan.is_as_stored(block)
+}
+
 /// Copying a block is far cheaper than recompressing it, and worth a few dead slots.
-fn is_worth_keeping(block: &Block, memory_bytes: usize) -> bool {
+fn is_full_enough(block: &Block, memory_bytes: usize) -> bool {
     let quarters_live = if memory_bytes <= DEAD_SLOTS_UP_TO_BYTES { 3 } else { 4 };
     !block.is_zeros() && block.live().count() * 4 >= BLOCK_PAGES * quarters_live
 }
@@ -126,7 +180,7 @@ mod tests {
 
     #[test]
     fn the_largest_memory_is_merged_without_dead_slots() {
-        let block = Block { stored: 0..100, checksum: 0, slots: 4, pages: [1, 2, 3, DEAD] };
-        assert!(is_worth_keeping(&block, 1 << 30) && !is_worth_keeping(&block, 4 << 30));
+        let block = Block { pages: [1, 2, 3, DEAD], ..Block::vacant(0..100, 0, 4) };
+        assert!(is_full_enough(&block, 1 << 30) && !is_full_enough(&block, 4 << 30));
     }
 }

@@ -195,7 +195,7 @@ impl Pager {
         let (block, layer) = backing.plan.get(index);
         // A load instruction cannot fail, so it reads zeros. `check` then reports the corruption,
         // and the caller discards what the guest did.
-        let contents = inflater.inflate(block, layer).unwrap_or_else(|damage| {
+        let contents = backing.plan.read((block, layer), inflater).unwrap_or_else(|damage| {
             self.damage.get_or_init(|| damage);
             &ZEROS
         });

@@ -1,31 +1,64 @@
-//! Picks the newest copy of each page from a chain of layers.
+//! Picks the newest copy of each page of one memory from a chain of layers.
 
-use crate::block::{Block, DEAD};
+use std::collections::btree_map::Entry;
+
+use crate::block::{Block, DEAD, Inflater};
+use crate::lines::{self, LinesByPage};
+use crate::page_sums::PageSums;
 use crate::table::Table;
-use crate::{Layer, PAGE_BYTES, Source};
+use crate::{Corrupt, Layer, PAGE_BYTES, Source};
 
 /// The blocks of a chain that still matter. No page is live in more than one slot.
 pub(crate) struct Plan {
     layers: Vec<Source>,
     /// Each block, with the index of its layer.
     blocks: Table<(Block, usize)>,
+    /// What later layers have changed in the pages of those blocks, whose sums allow for it.
+    lines: LinesByPage,
+}
+
+/// What the layers that have been planned so far, from the top down, say of a memory's pages.
+pub(crate) struct Newer {
+    /// Those that they have a whole copy of.
+    taken: Table<bool>,
+    /// Those that they have only lines of.
+    pub lines: LinesByPage,
+}
+
+impl Newer {
+    pub fn none(pages: usize) -> Self {
+        Self { taken: Table(vec![false; pages]), lines: LinesByPage::new() }
+    }
+
+    fn add_beneath(&mut self, earlier: LinesByPage) {
+        for (page, lines) in earlier.into_iter().filter(|(page, _)| !self.taken[*page as usize]) {
+            match self.lines.entry(page) {
+                Entry::Occupied(mut newer) => newer.get_mut().add_beneath(&lines),
+                Entry::Vacant(place) => _ = place.insert(lines),
+            }
+        }
+    }
 }
 
 impl Plan {
-    pub fn new(chain: &[Layer]) -> Self {
-        let memory_bytes = chain.last().map_or(0, |tip| tip.header.memory_bytes);
-        Self::without(chain, &mut Table(vec![false; memory_bytes / PAGE_BYTES]))
-    }
-
-    /// Leaves out the pages that are `taken` by newer layers, and takes the rest.
-    pub fn without(chain: &[Layer], taken: &mut [bool]) -> Self {
-        let mut blocks =
-            Table(Vec::with_capacity(chain.iter().map(|layer| layer.blocks.len()).sum()));
-        for (index, layer) in chain.iter().enumerate().rev() {
-            for mut block in layer.blocks.iter().cloned() {
-                for page in block.pages.iter_mut().filter(|page| **page != DEAD) {
-                    if std::mem::replace(&mut taken[*page as usize], true) {
+    /// Leaves out the pages that `newer` layers have, and adds the rest to those. It reads the layers'
+    /// lines, so it may block on the disk.
+    pub fn beneath(chain: &[Layer], memory: usize, newer: &mut Newer) -> Result<Self, Corrupt> {
+        let parts =
+            || chain.iter().enumerate().filter_map(|(at, it)| Some((at, it.parts.get(memory)?)));
+        let mut blocks = Table(Vec::with_capacity(parts().map(|(_, it)| it.blocks.len()).sum()));
+        let mut lines = LinesByPage::new();
+        for (index, part) in parts().rev() {
+            let stored = part.lines.inflate(&chain[index].source)?;
+            newer.add_beneath(lines::decode(&stored, part.header.pages())?);
+            for mut block in part.blocks.iter().cloned() {
+                let slots = block.pages.iter_mut().zip(&mut block.sums);
+                for (page, sum) in slots.filter(|(page, _)| **page != DEAD) {
+                    if std::mem::replace(&mut newer.taken[*page as usize], true) {
                         *page = DEAD;
+                    } else if let Some(changed) = newer.lines.remove(page) {
+                        *sum = changed.sum;
+                        lines.insert(*page, changed);
                     }
                 }
                 if block.live().next().is_some() {
@@ -33,7 +66,16 @@ impl Plan {
                 }
             }
         }
-        Self { layers: chain.iter().map(|layer| layer.source.clone()).collect(), blocks }
+        Ok(Self { layers: chain.iter().map(|layer| layer.source.clone()).collect(), blocks, lines })
+    }
+
+    /// The checksums of its pages, in a memory that has so many.
+    pub fn sums(&self, pages: usize) -> PageSums {
+        let mut sums = PageSums::with_room(pages);
+        for (block, _) in self.iter() {
+            block.live().for_each(|(slot, page)| sums.set(page, block.sums[slot]));
+        }
+        sums
     }
 
     /// The plans for the memory below `offset`, and for the rest.
@@ -48,7 +90,8 @@ impl Plan {
             }
             block.live().next().is_some()
         });
-        (Self { layers: self.layers.clone(), blocks: Table(below) }, self)
+        let lines = self.lines.extract_if(.., |page, _| is_below(*page)).collect();
+        (Self { layers: self.layers.clone(), blocks: Table(below), lines }, self)
     }
 
     /// Puts the blocks in the order of their first pages.
@@ -68,5 +111,29 @@ impl Plan {
 
     pub fn iter(&self) -> impl Iterator<Item = (&Block, &Source)> {
         (0..self.len()).map(|index| self.get(index))
+    }
+
+    /// Whether one of its blocks is stored as its live pages now are.
+    pub fn is_as_stored(&self, block: &Block) -> bool {
+        !block.live().any(|(_, page)| self.lines.contains_key(&page))
+    }
+
+    /// The contents of all the slots of one of its blocks, of which the live ones are as they were captured.
+    pub fn read<'a>(
+        &self,
+        (block, layer): (&Block, &Source),
+        inflater: &'a mut Inflater,
+    ) -> Result<&'a [u8], Corrupt> {
+        let contents = inflater.inflate(block, layer)?;
+        for (slot, page) in block.live() {
+            let contents = &mut contents[slot * PAGE_BYTES..][..PAGE_BYTES];
+            if let Some(lines) = self.lines.get(&page) {
+                lines.apply(contents);
+            }
+            if !block.sums[slot].admits(contents) {
+                return Err(Corrupt::NotAsCaptured);
+            }
+        }
+        Ok(contents)
     }
 }

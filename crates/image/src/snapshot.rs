@@ -6,10 +6,13 @@ use bytes::Bytes;
 use driftwood_protocol::FormatLevel;
 use sha2::{Digest, Sha256};
 
-use crate::layer::{Header, Id, MAX_STATE_BYTES};
+use crate::layer::{Header, Id, MAX_MEMORIES, MAX_STATE_BYTES};
+use crate::lines::LinesByPage;
 use crate::merge::copy_live_pages;
-use crate::plan::Plan;
-use crate::writer::{Writer, narrow};
+use crate::page_sums::PageSum;
+use crate::plan::{Newer, Plan};
+use crate::shadow::Shadow;
+use crate::writer::{StoredState, Writer};
 use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source, Spool};
 
 /// Enough that the pass during the pause seldom has to map another buffer.
@@ -26,11 +29,23 @@ const REPACK_ABOVE_PAGES: usize = 4096;
 pub(crate) struct Copies {
     compressed: Option<Writer<Spool>>,
     compressed_pages: usize,
-    /// Where each of the other pages is, counting pages through the buffers.
-    slots: BTreeMap<u32, usize>,
+    /// The other pages.
+    slots: BTreeMap<u32, Slot>,
     buffers: Vec<Buffer>,
+    /// What is stored in place of some of those.
+    lines: LinesByPage,
     /// Of every page's number and hash so far.
     digest: Sha256,
+    /// Of the whole memory's pages, once the capture has them all.
+    pub sum: u64,
+}
+
+struct Slot {
+    /// Where the page is, counting pages through the buffers.
+    index: usize,
+    sum: PageSum,
+    /// Whether a recent capture had the page too.
+    is_hot: bool,
 }
 
 impl Copies {
@@ -38,27 +53,32 @@ impl Copies {
         self.compressed.is_none() && self.slots.is_empty()
     }
 
-    /// Takes a page of the first pass.
-    pub fn compress(&mut self, page: usize, contents: &[u8], hash: u64) {
-        let writer = self.compressed.get_or_insert_with(|| Writer::new(Spool::default()));
-        writer.push_page(narrow(page), contents);
-        self.compressed_pages += 1;
-        self.add_to_digest(page, hash);
+    /// How many pages are kept as they are.
+    pub fn uncompressed(&self) -> usize {
+        self.slots.len()
     }
 
-    pub fn push(&mut self, page: usize, contents: &[u8], hash: u64) {
+    /// Takes a page of the first pass.
+    pub fn compress(&mut self, page: u32, sum: PageSum, contents: &[u8]) {
+        let writer = self.compressed.get_or_insert_with(|| Writer::new(Spool::default()));
+        writer.push_page(page, sum, contents);
+        self.compressed_pages += 1;
+    }
+
+    pub fn push(&mut self, page: u32, sum: PageSum, contents: &[u8], is_hot: bool) {
         let next = self.slots.len();
-        let slot = *self.slots.entry(narrow(page)).or_insert(next);
-        if slot == self.buffers.len() * BUFFER_PAGES {
+        let slot = self.slots.entry(page).or_insert(Slot { index: next, sum, is_hot });
+        slot.sum = sum;
+        if slot.index == self.buffers.len() * BUFFER_PAGES {
             self.buffers.push(Buffer::with_capacity(BUFFER_PAGES * PAGE_BYTES));
         }
-        let buffer = &mut self.buffers[slot / BUFFER_PAGES];
-        if slot == next {
+        let buffer = &mut self.buffers[slot.index / BUFFER_PAGES];
+        if slot.index == next {
             buffer.extend(contents);
         } else {
-            buffer[slot % BUFFER_PAGES * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(contents);
+            buffer[slot.index % BUFFER_PAGES * PAGE_BYTES..][..PAGE_BYTES]
+                .copy_from_slice(contents);
         }
-        self.add_to_digest(page, hash);
     }
 
     /// Adds a page's number, or the state's length, to the digest with the hash of those bytes.
@@ -66,20 +86,46 @@ impl Copies {
         self.digest.update([number as u64, hash].map(u64::to_le_bytes).as_flattened());
     }
 
+    /// Brings `shadow` up to date, and keeps only the changed lines of the pages that it had.
+    pub fn keep_lines(&mut self, shadow: &mut Shadow) {
+        let lines = self.pages().filter_map(|(page, slot, contents)| {
+            Some((page, shadow.update(page, contents, slot.sum, slot.is_hot)?))
+        });
+        self.lines = lines.collect();
+    }
+
     /// In the order of their numbers.
-    fn pages(&self) -> impl Iterator<Item = (u32, &[u8])> {
+    fn pages(&self) -> impl Iterator<Item = (u32, &Slot, &[u8])> {
         self.slots.iter().map(|(&page, slot)| {
-            let buffer = &self.buffers[slot / BUFFER_PAGES];
-            (page, &buffer[slot % BUFFER_PAGES * PAGE_BYTES..][..PAGE_BYTES])
+            let buffer = &self.buffers[slot.index / BUFFER_PAGES];
+            (page, slot, &buffer[slot.index % BUFFER_PAGES * PAGE_BYTES..][..PAGE_BYTES])
         })
+    }
+
+    /// Adds all but the lines to `writer`, or to one of its own if there is none yet.
+    fn write(&mut self, header: &Header, writer: Option<Writer<Spool>>) -> Writer<Spool> {
+        let is_wasteful = self.slots.len() > REPACK_ABOVE_PAGES.max(self.compressed_pages / 4)
+            && self.compressed_pages > REPACK_ABOVE_PAGES;
+        let mut first_pass = self.compressed.take();
+        first_pass.iter_mut().for_each(|it| it.supersede(|page| self.slots.contains_key(&page)));
+        let own = first_pass.take_if(|_| writer.is_none() && !is_wasteful);
+        let mut writer = writer.or(own).unwrap_or_else(|| Writer::new(Spool::default()));
+        if let Some(first_pass) = first_pass {
+            repack(first_pass, header, &mut writer).expect("a file in memory can be read");
+        }
+        for (page, slot, contents) in self.pages().filter(|it| !self.lines.contains_key(&it.0)) {
+            writer.push_page(page, slot.sum, contents);
+        }
+        writer
     }
 }
 
 /// A layer that has not been finished yet.
 pub struct Snapshot {
-    header: Header,
+    level: FormatLevel,
+    /// There is at least one.
+    memories: Vec<(Header, Copies)>,
     state: Vec<u8>,
-    copies: Copies,
 }
 
 impl Snapshot {
@@ -95,52 +141,58 @@ impl Snapshot {
             .chain_update(parent.0.to_le_bytes())
             .chain_update(memory_bytes.to_le_bytes())
             .finalize();
-        let header = Header {
-            level: FormatLevel::OLDEST,
-            id: Id(u128::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))),
-            parent,
-            baseline_bytes,
-            memory_bytes,
-            state_bytes: state.len(),
-        };
-        Self { header, state, copies }
+        let id = Id(u128::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")));
+        let header = Header { id, parent, baseline_bytes, memory_bytes, sum: copies.sum };
+        Self { level: FormatLevel::OLDEST, memories: vec![(header, copies)], state }
     }
 
     /// Makes it a layer at `level` rather than at the oldest. A merge takes its last layer's level.
     #[must_use]
     pub fn at_level(mut self, level: FormatLevel) -> Self {
-        self.header.level = level;
+        self.level = level;
+        self
+    }
+
+    /// Adds the program's next memory, as it was at the same moment. Every later layer of the chain must
+    /// have it too.
+    ///
+    /// # Panics
+    ///
+    /// If `next` has a state, or there are too many.
+    #[must_use]
+    pub fn and(mut self, next: Self) -> Self {
+        self.memories.extend(next.memories);
+        assert!(next.state.is_empty() && self.memories.len() <= MAX_MEMORIES);
         self
     }
 
     pub(crate) fn id(&self) -> Id {
-        self.header.id
+        self.memories[0].0.id
     }
 
-    /// The size of the memory that this was taken from.
+    /// The size of the first memory that this was taken from.
     pub fn memory_bytes(&self) -> usize {
-        self.header.memory_bytes
+        self.memories[0].0.memory_bytes
     }
 
     /// How many bytes of changed pages this holds. One that was read twice may count twice.
     pub fn changed_bytes(&self) -> usize {
-        (self.copies.compressed_pages + self.copies.slots.len()) * PAGE_BYTES
+        let pages = self.memories.iter().map(|(_, it)| it.compressed_pages + it.slots.len());
+        pages.sum::<usize>() * PAGE_BYTES
     }
 
     /// Compresses what is left to compress. That takes a millisecond or two per megabyte, so do it
     /// where no guest waits.
-    pub fn finish(mut self) -> Source {
-        let new = || Writer::new(Spool::default());
-        let mut writer = self.copies.compressed.take().unwrap_or_else(new);
-        writer.supersede(|page| self.copies.slots.contains_key(&page));
-        if self.copies.slots.len() > REPACK_ABOVE_PAGES.max(self.copies.compressed_pages / 4)
-            && self.copies.compressed_pages > REPACK_ABOVE_PAGES
-        {
-            writer = repack(writer, &self.header).expect("a file in memory can be read");
+    pub fn finish(self) -> Source {
+        let (mut writer, mut memories) = (None::<Writer<Spool>>, Vec::new());
+        for (memory, (header, mut copies)) in self.memories.into_iter().enumerate() {
+            writer.iter_mut().for_each(|writer| writer.turn_to(memory));
+            writer = Some(copies.write(&header, writer));
+            memories.push((header, copies.lines));
         }
-        self.copies.pages().for_each(|(page, contents)| writer.push_page(page, contents));
-        let stored_state = writer.compress(&self.state);
-        writer.finish(&self.header, &stored_state).finish()
+        let mut writer = writer.expect("there is a memory");
+        let state = writer.compress_state(&self.state);
+        writer.finish(self.level, &memories, &state).finish()
     }
 
     /// The same, as bytes in this process.
@@ -149,11 +201,16 @@ impl Snapshot {
     }
 }
 
-/// Drops what has been superseded. A heap that was rewritten after its first pass would otherwise make a
-/// layer of twice its size.
-fn repack(first_pass: Writer<Spool>, header: &Header) -> Result<Writer<Spool>, Corrupt> {
-    let layer = Layer::reopen(first_pass.finish(header, &[]).finish())?;
-    let mut writer = Writer::new(Spool::default());
-    copy_live_pages(&Plan::new(&[layer]), header.memory_bytes, &mut writer)?;
-    Ok(writer)
+/// Copies what has not been superseded. A heap that was rewritten after its first pass would otherwise
+/// make a layer of twice its size.
+fn repack(
+    first_pass: Writer<Spool>,
+    header: &Header,
+    writer: &mut Writer<Spool>,
+) -> Result<(), Corrupt> {
+    let memory = [(*header, LinesByPage::new())];
+    let layer = first_pass.finish(FormatLevel::OLDEST, &memory, &StoredState::default());
+    let layer = Layer::reopen(layer.finish())?;
+    let plan = Plan::beneath(&[layer], 0, &mut Newer::none(header.pages()))?;
+    copy_live_pages(&plan, header.memory_bytes, writer)
 }

@@ -9,9 +9,10 @@ use crate::changes::{Changes, Precopy, Shared};
 use crate::eviction::Eviction;
 use crate::hasher::Hasher;
 use crate::layer::{Id, MAX_MEMORY_BYTES};
+use crate::page_sums::PageSums;
 use crate::pager::Paging;
 use crate::userfault::{Scanner, Watch};
-use crate::{Backing, Corrupt, Mode, PAGE_BYTES, Prefetch, Snapshot};
+use crate::{Backing, Corrupt, MAX_LINED_PAGES, Mode, PAGE_BYTES, Prefetch, Snapshot};
 
 /// A backing that ends more captures ago than this is ignored.
 const TIPS_MAX: usize = 512;
@@ -80,7 +81,8 @@ impl Tracker {
     pub unsafe fn new(memory: &mut [u8], reserved_bytes: usize, mode: Mode) -> Self {
         // SAFETY: the caller's promise.
         let detector = unsafe { Detector::new(memory, reserved_bytes, mode) };
-        Self::resume(detector, memory, reserved_bytes, memory.len(), Id::BASELINE, mode)
+        let sums = PageSums::with_room(0);
+        Self::resume(detector, memory, reserved_bytes, memory.len(), Id::BASELINE, sums, mode)
     }
 
     /// Continues the chain that ends in `tip`, whose contents `memory` holds.
@@ -90,12 +92,28 @@ impl Tracker {
         reserved_bytes: usize,
         baseline_bytes: usize,
         tip: Id,
+        sums: PageSums,
         mode: Mode,
     ) -> Self {
-        let changes = Changes::new(memory, detector.scanner(), Hasher::new(mode));
+        let changes = Changes::new(memory, detector.scanner(), Hasher::new(mode), sums);
         let changes = Arc::new(Mutex::new(Some(changes)));
         let (tips, eviction) = ([(tip, 0)].into(), Eviction::default());
         Self { detector, changes, reserved_bytes, baseline_bytes, tip, tips, eviction }
+    }
+
+    /// Keeps copies of up to so many of the pages that change most often, and stores only the lines of
+    /// those that have changed.
+    ///
+    /// That makes an interpreter's layers several times smaller, and costs the copies' memory. It is off
+    /// until what it saves has been weighed against that in a cluster, on whole agents: turn it on for a
+    /// guest whose drafts are mostly pages with few changes. See `journal/layer-format-2.md`.
+    ///
+    /// # Panics
+    ///
+    /// If that is more than [`MAX_LINED_PAGES`].
+    pub fn store_lines_of(&mut self, pages: usize) {
+        assert!(pages <= MAX_LINED_PAGES);
+        self.changes().shadow_up_to(pages);
     }
 
     /// Gives up the chain, because part of it was lost: the next capture is the base of a new one.

@@ -1,11 +1,15 @@
-//! Packs pages into the format that [`crate::layer`] describes.
+//! Packs pages into a layer, as [`crate::format::v2`] lays it out.
 
-use bytes::BufMut;
+use driftwood_protocol::FormatLevel;
 use xxhash_rust::xxh3::xxh3_64;
 use zstd::zstd_safe::{CCtx, CParameter, ParamSwitch, compress_bound};
 
 use crate::block::{BLOCK_BYTES, BLOCK_PAGES, Block, DEAD};
-use crate::layer::{self, Header, MAGIC, PREAMBLE_BYTES};
+use crate::format::{self, PREAMBLE_BYTES};
+use crate::frame::Frame;
+use crate::layer::Header;
+use crate::lines::{self, LinesByPage};
+use crate::page_sums::PageSum;
 use crate::{Buffer, PAGE_BYTES};
 
 /// Looking for repeats is most of what compression costs, and entropy coding most of what it gains.
@@ -32,16 +36,26 @@ impl Sink for Buffer {
     }
 }
 
+/// A layer's state, compressed.
+#[derive(Default)]
+pub(crate) struct StoredState {
+    pub stored: Vec<u8>,
+    /// What it decompresses to.
+    pub bytes: usize,
+}
+
 pub(crate) struct Writer<S> {
     sink: S,
-    /// The index's entries so far. Only the lengths of their ranges mean anything.
-    blocks: Vec<Block>,
+    /// The index's entries so far, each with its memory. Only the lengths of their ranges mean anything.
+    blocks: Vec<(u8, Block)>,
     context: CCtx<'static>,
     frame: Vec<u8>,
+    /// The memory that pages are pushed to.
+    memory: u8,
     /// The block being gathered, and its contents.
-    pages: Vec<u32>,
+    pages: Vec<(u32, PageSum)>,
     contents: Vec<u8>,
-    zero_pages: Vec<u32>,
+    zero_pages: Vec<(u8, u32)>,
 }
 
 impl<S: Sink> Writer<S> {
@@ -57,23 +71,30 @@ impl<S: Sink> Writer<S> {
             blocks: Vec::new(),
             context,
             frame: Vec::with_capacity(compress_bound(BLOCK_BYTES)),
+            memory: 0,
             pages: Vec::new(),
             contents: Vec::with_capacity(BLOCK_BYTES),
             zero_pages: Vec::new(),
         }
     }
 
-    pub fn compress(&mut self, bytes: &[u8]) -> Vec<u8> {
-        let mut frame = Vec::with_capacity(compress_bound(bytes.len()));
-        self.context.compress2(&mut frame, bytes).expect("the frame has room for the worst case");
-        frame
+    pub fn compress_state(&mut self, state: &[u8]) -> StoredState {
+        StoredState { stored: self.compress(state), bytes: state.len() }
     }
 
-    pub fn push_page(&mut self, page: u32, contents: &[u8]) {
-        if contents == [0; PAGE_BYTES] {
-            return self.zero_pages.push(page);
+    /// What is pushed from now on is of this memory. At first it is of the first.
+    pub fn turn_to(&mut self, memory: usize) {
+        if usize::from(self.memory) != memory {
+            self.flush_pages();
+            self.memory = narrow(memory);
         }
-        self.pages.push(page);
+    }
+
+    pub fn push_page(&mut self, page: u32, sum: PageSum, contents: &[u8]) {
+        if contents == [0; PAGE_BYTES] {
+            return self.zero_pages.push((self.memory, page));
+        }
+        self.pages.push((page, sum));
         self.contents.extend_from_slice(contents);
         if self.pages.len() == BLOCK_PAGES {
             self.flush_pages();
@@ -83,41 +104,62 @@ impl<S: Sink> Writer<S> {
     /// Adds a block of another layer, without recompressing it.
     pub fn push_block(&mut self, block: &Block, stored: &[u8]) {
         self.sink.append(stored);
-        self.blocks.push(block.clone());
+        self.blocks.push((self.memory, block.clone()));
     }
 
-    /// Marks those of the pages so far as dead that are about to be pushed again.
+    /// Marks those of the pages so far as dead that are about to be pushed again. All are of one memory.
     pub fn supersede(&mut self, has_newer: impl Fn(u32) -> bool) {
-        let slots = self.blocks.iter_mut().flat_map(|block| &mut block.pages);
-        slots.chain(&mut self.pages).filter(|page| has_newer(**page)).for_each(|it| *it = DEAD);
-        self.zero_pages.retain(|page| !has_newer(*page));
+        let slots = self.blocks.iter_mut().flat_map(|(_, block)| &mut block.pages);
+        let gathered = self.pages.iter_mut().map(|(page, _)| page);
+        slots.chain(gathered).filter(|page| has_newer(**page)).for_each(|it| *it = DEAD);
+        self.zero_pages.retain(|(_, page)| !has_newer(*page));
     }
 
-    pub fn finish(mut self, header: &Header, stored_state: &[u8]) -> S {
+    /// The sum of the live pages that `memory` has been given.
+    pub fn sum(&mut self, memory: usize) -> u64 {
         self.flush_pages();
-        self.zero_pages.retain(|page| !header.is_zero_beneath(*page));
-        let zeros = self.zero_pages.chunks(BLOCK_PAGES).map(|pages| Block::new(&[], pages));
+        let blocks = self.blocks.iter().filter(|(of, _)| usize::from(*of) == memory);
+        let terms =
+            blocks.flat_map(|(_, it)| it.live().map(|(slot, page)| it.sums[slot].term(page)));
+        terms.fold(0, u64::wrapping_add)
+    }
 
-        let mut index = Vec::new();
-        index.put_u128_le(header.id.0);
-        index.put_u128_le(header.parent.0);
-        index.put_u64_le(header.baseline_bytes as u64);
-        index.put_u64_le(header.memory_bytes as u64);
-        index.put_u32_le(narrow(header.state_bytes));
-        index.put_u32_le(narrow(stored_state.len()));
-        index.put_slice(stored_state);
-        for block in self.blocks.into_iter().chain(zeros) {
-            index.put_u32_le(narrow(block.stored.len()));
-            index.put_u64_le(block.checksum);
-            index.put_u8(narrow(block.slots));
-            block.pages[..block.slots].iter().for_each(|page| index.put_u32_le(*page));
+    /// `memories` has the header and the lines of each.
+    pub fn finish(
+        mut self,
+        level: FormatLevel,
+        memories: &[(Header, LinesByPage)],
+        state: &StoredState,
+    ) -> S {
+        self.flush_pages();
+        let (mut headers, mut frames) = (Vec::new(), Vec::new());
+        for (memory, (header, lines)) in (0..).zip(memories) {
+            let zeros = self.zero_pages.iter().filter(|(of, _)| *of == memory);
+            let zeros = zeros.filter(|(_, page)| !header.is_zero_beneath(*page));
+            let zeros = Vec::from_iter(zeros.map(|&(_, page)| (page, PageSum::NONE)));
+            let blocks = zeros.chunks(BLOCK_PAGES).map(|pages| (memory, Block::new(&[], pages)));
+            self.blocks.extend(blocks);
+
+            let lines = lines::encode(lines);
+            let stored = if lines.is_empty() { Vec::new() } else { self.compress(&lines) };
+            self.sink.append(&stored);
+            frames.push(Frame::new(0, &stored, lines.len()));
+            headers.push(*header);
         }
+        self.sink.append(&state.stored);
+        frames.push(Frame::new(0, &state.stored, state.bytes));
+
+        let index = format::v2::write_index(&headers, &self.blocks, &frames);
         self.sink.append(&index);
-        self.sink.append(&narrow::<u32>(index.len()).to_le_bytes());
-        let version = header.level.version();
-        self.sink.append(&layer::checksum(version, &index).to_le_bytes());
-        self.sink.overwrite_start([*MAGIC, u32::from(version).to_le_bytes()].as_flattened());
+        self.sink.append(&format::trailer(level, &index));
+        self.sink.overwrite_start(&format::preamble(level));
         self.sink
+    }
+
+    fn compress(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let mut frame = Vec::with_capacity(compress_bound(bytes.len()));
+        self.context.compress2(&mut frame, bytes).expect("the frame has room for the worst case");
+        frame
     }
 
     fn flush_pages(&mut self) {
@@ -128,17 +170,19 @@ impl<S: Sink> Writer<S> {
             .compress2(&mut self.frame, &self.contents)
             .expect("the frame has room for the worst case");
         self.sink.append(&self.frame);
-        self.blocks.push(Block::new(&self.frame, &self.pages));
+        self.blocks.push((self.memory, Block::new(&self.frame, &self.pages)));
         self.pages.clear();
         self.contents.clear();
     }
 }
 
 impl Block {
-    fn new(stored: &[u8], slots: &[u32]) -> Self {
-        let mut pages = [DEAD; BLOCK_PAGES];
-        pages[..slots.len()].copy_from_slice(slots);
-        Self { stored: 0..stored.len(), checksum: xxh3_64(stored), slots: slots.len(), pages }
+    fn new(stored: &[u8], slots: &[(u32, PageSum)]) -> Self {
+        let mut block = Self::vacant(0..stored.len(), xxh3_64(stored), slots.len());
+        for (slot, &(page, sum)) in slots.iter().enumerate() {
+            (block.pages[slot], block.sums[slot]) = (page, sum);
+        }
+        block
     }
 }
 

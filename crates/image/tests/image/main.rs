@@ -1,6 +1,7 @@
 //! Images, from the outside.
 
 mod damage;
+mod level_2;
 mod loading;
 mod memory;
 mod oracle;

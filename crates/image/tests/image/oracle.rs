@@ -5,7 +5,7 @@ use driftwood_image::{Image, Merger, Mode, PAGE_BYTES, Precopy, Prefetch, merge}
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
+use rand::{Rng as _, RngCore, SeedableRng};
 
 use crate::memory::Memory;
 use crate::{MODES, module_data};
@@ -25,6 +25,8 @@ enum Step {
     BeginPrefetch,
     FinishPrefetch,
     Rebase,
+    StoreLines { pages: usize },
+    Turns { count: usize, seed: u64 },
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -43,6 +45,8 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (any::<Index>(), prop::bool::weighted(0.8))
             .prop_map(|(layers, evict)| Step::Back { layers, evict }),
         2 => Just(Step::Evict),
+        2 => select(&[0, 3, 64, 1024]).prop_map(|pages| Step::StoreLines { pages }),
+        2 => (1..6usize, 0..3u64).prop_map(|(count, seed)| Step::Turns { count, seed }),
         1 => select(&[Step::BeginPrefetch, Step::FinishPrefetch, Step::Rebase]),
     ]
 }
@@ -95,6 +99,21 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
                 memory.back_with(&layers[..=last.index(layers.len())], evict);
             }
             Step::Evict => memory.evict(),
+            Step::StoreLines { pages } => memory.tracker().store_lines_of(pages),
+            // A few bytes of the same few pages, capture after capture.
+            Step::Turns { count, seed } => {
+                for turn in 0..count {
+                    let mut pages = SmallRng::seed_from_u64(seed);
+                    let mut bytes = SmallRng::seed_from_u64((number * 8 + turn) as u64);
+                    for _ in 0..8 {
+                        let page = pages.random_range(0..100) % (oracle.len() / PAGE_BYTES);
+                        let at = page * PAGE_BYTES + bytes.random_range(0..8) * 500;
+                        oracle[at] = bytes.random_range(0..2);
+                        memory[at] = oracle[at];
+                    }
+                    layers.push(memory.capture(&state).encode());
+                }
+            }
             Step::BeginPrefetch => prefetch = memory.tracker().prefetch(),
             Step::FinishPrefetch => prefetch.take().into_iter().for_each(Prefetch::load),
             Step::Rebase => {
