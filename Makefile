@@ -62,7 +62,7 @@ known-issues: deps .deps/known-issues/.complete
 # Rewrites the stored programs and layouts that tests hold this build to. Read "Stored and wire
 # formats" in CONTRIBUTING.md first.
 fixtures:
-	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption fixture
+	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption --test image fixture
 
 # Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
 mutants:

@@ -13,7 +13,7 @@ use ring::hmac;
 use tokio::sync::watch;
 
 use crate::trailer::{Label, Trailer};
-use crate::{Error, Place, cipher, ciphertext_bytes};
+use crate::{Error, MessageKey, Place, cipher, ciphertext_bytes};
 
 /// A node's copy of the cluster's key ring, which it starts without. Clones share it.
 #[derive(Clone)]
@@ -118,7 +118,27 @@ impl Keys {
         let trailer = *trailer(message)?;
         let label = Label::of(&trailer);
         let key = self.with_ring(|ring| ring.key_for(label).cloned())?;
-        Ok((cipher::decrypt(&key, trailer, place, message).await?, label.key()))
+        let length = if label.version() == FormatLevel::V1.version() {
+            cipher::v1::decrypt(&key, &trailer, place, message).await?
+        } else {
+            MessageKey::new(&key, &trailer, place, message.len())?.decrypt(message).await?
+        };
+        Ok((length, label.key()))
+    }
+
+    /// What reads ranges of the ciphertext at `place`, which has so many `bytes` and ends in `end`, its last
+    /// [`TRAILER_BYTES`](crate::TRAILER_BYTES) or more. There is none for one of level 1, which is read whole.
+    pub fn for_ranges(
+        &self,
+        place: Place<'_>,
+        bytes: usize,
+        end: &[u8],
+    ) -> Result<Option<MessageKey>, Error> {
+        let trailer = trailer(end)?;
+        let label = Label::of(trailer);
+        let key = self.with_ring(|ring| ring.key_for(label).cloned())?;
+        let has_ranges = label.version() != FormatLevel::V1.version();
+        has_ranges.then(|| MessageKey::new(&key, trailer, place, bytes)).transpose()
     }
 
     fn with_ring<T>(&self, read: impl FnOnce(&Ring) -> Result<T, Error>) -> Result<T, Error> {
@@ -159,7 +179,8 @@ impl WriteKey {
     /// Fills `out`, which must have the size that [`ciphertext_bytes`] gives.
     pub async fn encrypt(&self, place: Place<'_>, plaintext: &[u8], out: &mut [u8]) {
         let trailer = self.label.trailer(self.salts.lock().random());
-        cipher::encrypt(&self.key, trailer, place, plaintext, out).await;
+        let key = MessageKey::new(&self.key, &trailer, place, out.len());
+        key.expect("`out` has the size of a ciphertext").encrypt(plaintext, &trailer, out).await;
     }
 
     /// The same, into a new vector.

@@ -2,7 +2,7 @@
 //!
 //! The controller decides which keys there are, and each node keeps the last
 //! [`KeyRing`](driftwood_protocol::KeyRing) that it was sent in a [`Keys`]. A ciphertext opens only
-//! in the [`Place`] that it was made for, and only whole.
+//! in the [`Place`] that it was made for, whole or by ranges.
 //!
 //! This crate must not know what it encrypts, nor where keys are stored or when they change.
 
@@ -12,7 +12,7 @@ mod trailer;
 
 use driftwood_protocol::{KeyId, UnsupportedFormat};
 
-pub use cipher::{Place, ciphertext_bytes};
+pub use cipher::{MessageKey, Place, ciphertext_bytes};
 pub use keys::{Keys, WriteKey};
 pub use trailer::TRAILER_BYTES;
 

@@ -12,7 +12,7 @@
 //! key. A reader waits for a key that it lacks, and leaves alone a version that it does not know. So
 //! neither may be believed on the strength of a checksum, which whoever changed them could mend.
 //!
-//! The label is the same at every format level. The rest is that of level 1.
+//! The label is the same at every format level. The rest is that of levels 1 and 2.
 
 use driftwood_protocol::{FormatLevel, KeyId};
 use ring::hmac;

@@ -1,12 +1,11 @@
 //! What a reader makes of ciphertexts that are sound, damaged, misplaced, too new or too old.
 
-use driftwood_encryption::{Error, Keys, Place};
+use driftwood_encryption::{Error, Keys, Place, TRAILER_BYTES};
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{
-    Boot, FormatLevel, FormatRange, KeyId, KeyProgress, KeyRing, Position, fixtures,
-};
+use driftwood_protocol::{Boot, FormatLevel, KeyId, KeyProgress, KeyRing, Position, fixtures};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use ring::{aead, hmac};
 
 const OBJECT: Place = Place::Object("programs/1/layer");
 const ENTRY: Place = Place::Entry(Boot(1), Position(2));
@@ -35,7 +34,7 @@ async fn decrypt(keys: &Keys, place: Place<'_>, ciphertext: &[u8]) -> Result<Vec
 #[tokio::test]
 async fn messages_of_any_size_come_back_and_no_two_ciphertexts_are_alike() {
     let keys = node(&ring(&[1], 1));
-    for size in [0, 1, (256 << 10) - 1, 256 << 10, (1 << 20) + 1] {
+    for size in [0, 1, 4095, 4096, (256 << 10) - 1, 256 << 10, (1 << 20) + 1] {
         let plaintext: Vec<u8> = (0..251).cycle().take(size).collect();
         let first = encrypt(&keys, OBJECT, &plaintext).await;
         assert!(decrypt(&keys, OBJECT, &first).await.unwrap() == plaintext);
@@ -105,29 +104,91 @@ async fn what_a_newer_version_wrote_is_unsupported_and_not_corrupt() {
 fn a_key_is_in_use_until_the_last_write_that_began_with_it_has_ended() {
     let keys = node(&ring(&[1], 1));
     let upload = keys.for_writing().unwrap();
-    keys.set(&ring(&[1, 2], 2), FormatLevel::V1);
-    keys.set(&ring(&[1, 2, 3], 2), FormatLevel::V1);
+    keys.set(&ring(&[1, 2], 2), FormatLevel::OLDEST);
+    keys.set(&ring(&[1, 2, 3], 2), FormatLevel::OLDEST);
     assert_eq!(keys.progress(), KeyProgress { reads: KeyId(3), writes: KeyId(1) });
     drop(upload);
     assert_eq!(keys.progress(), KeyProgress { reads: KeyId(3), writes: KeyId(2) });
 }
 
-/// Of a message with two segments, the fixture has only the end, which holds both tags.
 #[tokio::test]
-async fn ciphertexts_are_as_in_the_fixtures_of_each_level() {
-    const END_BYTES: usize = 80;
-    let (keys, large) = (node(&ring(&[258], 258)), vec![7; (256 << 10) + 3]);
+async fn any_range_is_read_from_the_segments_that_hold_it_and_no_damaged_one_is() {
+    let keys = node(&ring(&[1], 1));
+    for size in [0, 100, 3 * 4096, 3 * 4096 + 5] {
+        let plaintext: Vec<u8> = (0..251).cycle().take(size).collect();
+        let sound = encrypt(&keys, OBJECT, &plaintext).await;
+        let end = &sound[sound.len() - TRAILER_BYTES..];
+        let key = keys.for_ranges(OBJECT, sound.len(), end).unwrap().unwrap();
+        let misplaced = keys.for_ranges(ENTRY, sound.len(), end).unwrap().unwrap();
+        assert_eq!(key.plaintext_bytes(), size);
+
+        let edges = [0, 1, 4095, 4096, 4097, 8192, 3 * 4096, size].map(|at| at.min(size));
+        let ranges = edges.iter().flat_map(|&start| edges.map(|end| start..end));
+        for range in ranges.filter(|range| range.start < range.end || range.start == size) {
+            let range = range.start..range.end.max(range.start);
+            let stored = &sound[key.stored_range(&range)];
+            assert!(stored.len() < range.len() + 2 * 4096 + 100);
+            assert_eq!(
+                key.open(range.clone(), &mut stored.to_vec()),
+                Ok(&plaintext[range.clone()])
+            );
+            assert_eq!(misplaced.open(range.clone(), &mut stored.to_vec()), Err(Error::Corrupt));
+            assert_eq!(key.open(range.clone(), &mut stored[1..].to_vec()), Err(Error::Corrupt));
+            for at in [0, stored.len() / 2, stored.len() - 1] {
+                let mut damaged = stored.to_vec();
+                damaged[at] ^= 1;
+                assert_eq!(key.open(range.clone(), &mut damaged), Err(Error::Corrupt));
+            }
+        }
+    }
+}
+
+/// The size of the object whose end is in the fixtures. It has several segments at each level.
+const LARGE_BYTES: usize = (256 << 10) + 3;
+
+/// The end of that object, and a whole entry, for each level.
+fn stored_ciphertexts() -> Vec<[Vec<u8>; 2]> {
+    let lines = |text: String| Vec::from_iter(text.lines().map(|it| hex::decode(it).unwrap()));
+    fixtures::read_all("ciphertexts").map(|text| lines(text).try_into().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn ciphertexts_are_as_in_their_fixtures() {
+    let keys = node(&ring(&[258], 258));
+    let object = encrypt(&keys, OBJECT, &vec![7; LARGE_BYTES]).await;
     if fixtures::is_writing() {
-        let object = encrypt(&keys, OBJECT, &large).await;
         let entry = encrypt(&keys, ENTRY, b"an entry").await;
-        let lines = [&object[object.len() - END_BYTES..], &entry].map(hex::encode);
+        let lines = [&object[object.len() - 80..], &entry].map(hex::encode);
         fixtures::write("ciphertexts", &(lines.join("\n") + "\n"));
     }
-    for (level, fixture) in FormatRange::READABLE.levels().zip(fixtures::read_all("ciphertexts")) {
-        let lines: Vec<_> = fixture.lines().map(|line| hex::decode(line).unwrap()).collect();
-        let keys = node(&ring(&[258], 258));
-        keys.set(&ring(&[258], 258), level);
-        assert!(encrypt(&keys, OBJECT, &large).await.ends_with(&lines[0]));
-        assert_eq!(decrypt(&keys, ENTRY, &lines[1]).await.unwrap(), b"an entry");
+    let stored = stored_ciphertexts();
+    assert!(object.ends_with(&stored.last().unwrap()[0]));
+    for [_, entry] in stored {
+        assert_eq!(decrypt(&keys, ENTRY, &entry).await.unwrap(), b"an entry");
+    }
+}
+
+/// The fixture has only the object's end, with both tags. The rest is made again as 0.3.0 made it.
+#[tokio::test]
+async fn an_object_of_level_1_with_two_segments_is_decrypted_and_only_whole() {
+    let end = &fixtures::read_all("ciphertexts").next().unwrap();
+    let end = &hex::decode(end.lines().next().unwrap()).unwrap();
+    let trailer = &end[end.len() - TRAILER_BYTES..];
+    let facts = [trailer, &(LARGE_BYTES as u64).to_be_bytes(), b"oprograms/1/layer"].concat();
+    let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, b"key 258"), &facts);
+    let key = aead::UnboundKey::new(&aead::AES_256_GCM, key.as_ref()).unwrap();
+    let (mut object, nonce) = (vec![7; 256 << 10], aead::Nonce::assume_unique_for_key([0; 12]));
+    let key = aead::LessSafeKey::new(key);
+    _ = key.seal_in_place_separate_tag(nonce, aead::Aad::empty(), &mut object).unwrap();
+    object.extend(&end[end.len() - (3 + 2 * 16 + TRAILER_BYTES)..]);
+    assert!(object.ends_with(end));
+
+    let keys = node(&ring(&[258], 258));
+    assert!(decrypt(&keys, OBJECT, &object).await.unwrap() == [7; LARGE_BYTES]);
+    assert!(keys.for_ranges(OBJECT, object.len(), end).unwrap().is_none());
+    for at in [0, 256 << 10, LARGE_BYTES, LARGE_BYTES + 16] {
+        let mut damaged = object.clone();
+        damaged[at] ^= 1;
+        assert_eq!(decrypt(&keys, OBJECT, &damaged).await, Err(Error::Corrupt));
     }
 }
