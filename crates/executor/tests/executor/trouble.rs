@@ -218,7 +218,7 @@ async fn a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_store
 fn with_last_block_unreadable(layer: &[u8]) -> Bytes {
     let (mut layer, block, trailer) = (layer.to_vec(), last_block(layer), layer.len() - 12);
     let checksum = find_last(&layer, &xxh3_64(&layer[block.clone()]).to_le_bytes());
-    let index = block.end..trailer;
+    let index = index_of(&layer);
     layer[block.start] ^= 1;
     let level = u64::from(layer[4] - 1);
     for (at, covered, seed) in [(checksum, block, 0), (trailer + 4, index, level)] {
@@ -230,9 +230,13 @@ fn with_last_block_unreadable(layer: &[u8]) -> Bytes {
 
 fn last_block(layer: &[u8]) -> Range<usize> {
     const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+    let state = find_last(&layer[..index_of(layer).start], &ZSTD_MAGIC);
+    find_last(&layer[..state], &ZSTD_MAGIC)..state
+}
+
+fn index_of(layer: &[u8]) -> Range<usize> {
     let trailer = layer.len() - 12;
-    let index = trailer - u32::from_le_bytes(*layer[trailer..].first_chunk().unwrap()) as usize;
-    find_last(&layer[..index], &ZSTD_MAGIC)..index
+    trailer - u32::from_le_bytes(*layer[trailer..].first_chunk().unwrap()) as usize..trailer
 }
 
 fn find_last(bytes: &[u8], part: &[u8]) -> usize {
