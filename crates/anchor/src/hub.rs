@@ -148,8 +148,14 @@ impl Port {
         self.hub.switchboard().count_refusal(self.slot)
     }
 
-    pub fn access(&self) -> Option<Arc<Access>> {
-        self.hub.switchboard().access(self.slot)
+    /// Waits until the anchor has the latest version of its program's access. Cancel safe.
+    pub async fn access(&self) -> Arc<Access> {
+        poll_fn(|cx| {
+            let mut switchboard = self.hub.switchboard();
+            switchboard.with(self.slot, |stream| stream.watch(cx.waker()));
+            switchboard.access(self.slot).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
     }
 
     pub fn read_ahead_bytes(&self) -> usize {

@@ -174,6 +174,9 @@ impl Dialler {
             FromAnchor::Awaited(programs) => {
                 return self.outbox.report(Report::Awaited(anchor, programs));
             }
+            FromAnchor::AccessKnown(program, version) => {
+                (program, Mail::AccessKnown(anchor, version))
+            }
             FromAnchor::Pong => return,
         };
         if let Some(mailbox) = directory.get(&program) {

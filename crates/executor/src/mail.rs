@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Incarnation, Report, Standby, Status};
 use driftwood_protocol::link::{Seen, Serials};
+use driftwood_protocol::permit::{AccessVersion, Permit};
 use driftwood_protocol::{
     Boot, Checkpoint, ClockShift, Epoch, FormatLevel, Frame, Layer, Offset, Position, ProgramId,
     Spec, StreamId,
@@ -40,6 +41,9 @@ pub enum Mail {
         used: Serials,
     },
     Anchors(Anchors),
+    Permit(Permit),
+    /// The anchor knows of this version of the program's access.
+    AccessKnown(Boot, AccessVersion),
     FormatLevel(FormatLevel),
     /// An operator's question, with the number that the answer must carry.
     Query(u64, Query),

@@ -113,6 +113,7 @@ impl Supervisor {
             Order::Relay(anchor, ended) => self.relay(anchor, ended),
             Order::Assign(assignment) => self.assign(assignment),
             Order::Saved(id, history) => self.handle_saved(id, history),
+            Order::Permit(id, permit) => self.post_to(id, Mail::Permit(permit)),
             Order::Release(id) => self.post_to(id, Mail::Release),
             Order::Upgrade { incarnation, spec, wait_ms } => {
                 self.upgrade(incarnation, spec, Duration::from_millis(wait_ms));
@@ -282,7 +283,7 @@ impl Supervisor {
         self.pins.keep(id.program, assignment.history.layers().copied().collect());
         // An incarnation is started once: a second start would not know what the first has written.
         if self.slots.contains_key(&id.program) {
-            return;
+            return self.post_to(id, Mail::Permit(assignment.permit));
         }
 
         let ((mailbox, mail), gauges) = (mpsc::unbounded_channel(), Arc::<Gauges>::default());

@@ -8,7 +8,7 @@
 //! No message grows with the number of programs or modules. Such lists come in [`Page`]s, or as
 //! several messages of at most [`LIST_ITEMS_MAX`] items.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::link::Retirement;
+use crate::permit::{AccessVersion, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
 use crate::upgrade::{NotUpgraded, Successor};
@@ -167,6 +168,8 @@ pub enum Order {
     Assign(Assignment),
     /// The metadata store now holds this history, after `Checkpointed`, `DropFallback` or `LongComputation`.
     Saved(Incarnation, History),
+    /// The metadata store now holds this. Answered by `AccessKnown`.
+    Permit(Incarnation, Permit),
     /// Stop at a record boundary and report `Released`.
     Release(Incarnation),
     /// Hand the program over to new code, and report `Upgraded` or `NotUpgraded`. It is ignored while
@@ -261,6 +264,8 @@ pub struct Assignment {
     pub epoch: Epoch,
     /// Its past. In an `Assign`, the open span is this incarnation's.
     pub history: History,
+    /// What it may do just now.
+    pub permit: Permit,
 }
 
 impl Assignment {
@@ -328,6 +333,9 @@ pub enum Report {
     Prepared(Incarnation, Result<(), String>),
     /// That replica is [stalled](Status::Stalled). It goes on trying.
     ReplicaStalled(Incarnation),
+    /// No anchor can act for the program any more without knowing of this version of its access.
+    /// Sent after `Permit` and `Sync`, unless it is the first version.
+    AccessKnown(Incarnation, AccessVersion),
     /// The upgrade to the spec with this `uid` is off, and the old code goes on.
     NotUpgraded(Incarnation, String, NotUpgraded),
     /// The answer to `Locate`: whatever any peer has seen by now was caused by entries of its log
@@ -601,6 +609,19 @@ pub struct Access {
     pub url_generation: u32,
     /// Values for `${secret.NAME}` that only it may use. They go before the cluster's.
     pub secrets: BTreeMap<String, BoundSecret>,
+    /// Those of them that it has from its parent.
+    #[serde(default)]
+    pub inherited: BTreeSet<String>,
+    /// How often they have changed.
+    #[serde(default)]
+    pub secrets_version: u64,
+}
+
+impl Access {
+    /// What executors are told of it.
+    pub fn version(&self) -> AccessVersion {
+        AccessVersion { url_generation: self.url_generation, secrets: self.secrets_version }
+    }
 }
 
 /// From an anchor to the controller.

@@ -20,6 +20,7 @@ mod keys;
 mod lineage;
 pub mod link;
 mod page;
+pub mod permit;
 pub mod sabotage;
 mod secret;
 mod spec;

@@ -15,6 +15,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::permit::AccessVersion;
 use crate::stream::Progress;
 use crate::{Boot, Epoch, Frame, ProgramId, Serial, Spec};
 
@@ -39,11 +40,15 @@ pub enum ToAnchor {
         app: String,
         /// How long the events of an answer that is under way may be delayed, so that they gather.
         max_delay_ms: u64,
+        /// The version of its access, from the controller too.
+        access: AccessVersion,
         /// What it has of this anchor's streams.
         holdings: Holdings,
     },
     /// A frame of one of an attached program's streams.
     Frame(ProgramId, Serial, Frame),
+    /// The program's access has changed since it attached. Answered by `AccessKnown`.
+    Access(ProgramId, AccessVersion),
     /// The program has ended.
     Retire(Retirement),
     /// Sent every [`KEEPALIVE`](crate::timeouts::KEEPALIVE), and echoed, so that both ends notice a link
@@ -60,9 +65,9 @@ pub enum ToAnchor {
 
 impl ToAnchor {
     /// The `Attach` for the incarnation of `spec` with that `epoch`.
-    pub fn attach(spec: &Spec, epoch: Epoch, holdings: Holdings) -> Self {
+    pub fn attach(spec: &Spec, epoch: Epoch, access: AccessVersion, holdings: Holdings) -> Self {
         let Spec { id: program, max_delay_ms, .. } = *spec;
-        Self::Attach { program, epoch, app: spec.app.clone(), max_delay_ms, holdings }
+        Self::Attach { program, epoch, app: spec.app.clone(), max_delay_ms, access, holdings }
     }
 }
 
@@ -87,6 +92,8 @@ pub enum FromAnchor {
     /// The same, from the middle of an answer. What it causes may wait for up to
     /// [`EXECUTOR_GATHERS`](crate::timeouts::EXECUTOR_GATHERS) more.
     Gathered(ProgramId, Serial, Frame),
+    /// The answer to `Access`. Whatever follows it was admitted with that in mind.
+    AccessKnown(ProgramId, AccessVersion),
     /// The answer to `Ping`.
     Pong,
     /// Programs that its peers wait for. The leader may not hear it, so the executor passes this on.

@@ -33,8 +33,14 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 const BODY_BYTES_MAX: usize = 64 << 10;
 const KNOWN_MAX: usize = 65_536;
 
-/// A parent, an app and a name.
-type FullName = (ProgramId, String, String);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct FullName {
+    parent: ProgramId,
+    /// How often the parent has ended. While it was failed, a fork may have taken its children over.
+    endings: u64,
+    app: String,
+    name: String,
+}
 
 /// Asks the controller about children, and remembers them, so that calls do not depend on it.
 #[derive(Default)]
@@ -73,7 +79,9 @@ pub async fn handle(port: &Port, app: &str, key: &str, request: &[u8]) -> Result
         return Err(Malformed("servers could read its path in different ways").into());
     }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
-    let full_name = (port.with(|stream| stream.program()), app.to_owned(), name.to_owned());
+    let parent = port.with(|stream| stream.program());
+    let endings = port.hub.switchboard().endings(port.slot());
+    let full_name = FullName { parent, endings, app: app.to_owned(), name: name.to_owned() };
     let action = match (&*head.method, rest) {
         ("PUT", "") => ChildAction::Start(read_start(body)?.env),
         ("DELETE", "") => ChildAction::Remove,
@@ -159,7 +167,8 @@ impl Children {
         key: &str,
         action: ChildAction,
     ) -> Result<Option<ProgramId>, Notice> {
-        let ((parent, app, name), (waiter, mut answer)) = (full_name.clone(), oneshot::channel());
+        let FullName { parent, app, name, .. } = full_name.clone();
+        let (waiter, mut answer) = oneshot::channel();
         let (id, reports) = {
             let mut directory = self.0.lock();
             directory.waiting.retain(|_, waiter| !waiter.is_closed());

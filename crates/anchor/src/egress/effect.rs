@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
 use super::request::{Grant, Outgoing};
-use super::secrets::Secrets;
+use super::secrets::{self, Secrets};
 use super::upload::{SLICE_BYTES, Upload};
 use super::{dial_once, log_refusal, upstreams};
 use crate::handover::Task;
@@ -160,11 +160,11 @@ impl Attempt<'_> {
     }
 
     async fn receive(&self, key: &str, outgoing: &mut Outgoing) -> Option<Stage> {
+        let access = secrets::access_for(self.port, self.rule).await;
         // No executor is let in before there are settings.
         let settings = self.port.hub.current_settings().unwrap_or_default();
-        let access = self.port.access().unwrap_or_default();
-        let secrets =
-            Secrets { all: &settings.secrets, own: &access.secrets, app: self.port.app() };
+        let own = access.as_ref().map(|access| &access.secrets);
+        let secrets = Secrets { all: &settings.secrets, own, app: self.port.app() };
         let grant = Grant { rule: self.rule, key, secrets };
         loop {
             let step = self.port.until(|stream| match stream.output() {

@@ -30,7 +30,7 @@ fn prepare<'a>(
     let grant = Grant {
         rule: &rule,
         key: "key-1",
-        secrets: Secrets { all, own: &[].into(), app: "app".into() },
+        secrets: Secrets { all, own: Some(&[].into()), app: "app".into() },
     };
     let mut outgoing = Outgoing::default();
     pieces.into_iter().for_each(|piece| outgoing.push(piece, &grant));

@@ -86,7 +86,17 @@ fn frames_that_a_program_never_finishes_are_held_back_only_within_its_share() {
     board.allow(&[Boot(1)]);
     assert!(board.open_link(link, Boot(1)));
     let (epoch, app, max_delay_ms, holdings) = Default::default();
-    board.handle_message(link, ToAnchor::Attach { program, epoch, app, max_delay_ms, holdings });
+    board.handle_message(
+        link,
+        ToAnchor::Attach {
+            program,
+            epoch,
+            app,
+            max_delay_ms,
+            access: Default::default(),
+            holdings,
+        },
+    );
 
     let frame = unmasked(FIN | BINARY, &vec![7; 2 << 20]);
     let (most, last) = frame.split_at(frame.len() - 1);

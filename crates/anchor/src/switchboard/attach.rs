@@ -59,6 +59,14 @@ impl Switchboard {
         // In order of serial, which is how the program tells a new `Open` from a repeated one.
         for (serial, slot) in ours {
             match held.get(&serial) {
+                // What it has sent since the last link broke may be from after the rotation.
+                known if self.streams[slot.0].is_url_revoked() => {
+                    self.streams[slot.0].orphan();
+                    if known.is_some() {
+                        let reset = Frame::Reset(Failure::PeerLost);
+                        self.links.notify(link, FromAnchor::Frame(id, serial, reset));
+                    }
+                }
                 Some(&progress) => {
                     if let Err(violation) = self.streams[slot.0].resume(link, progress) {
                         self.reset_on_violation(link, slot, &violation);

@@ -83,6 +83,10 @@ struct Program {
     /// The newest that the controller has named, or that a user has shown.
     url_generation: u32,
     access: Option<Arc<Access>>,
+    /// The version of its own secrets that its executor knows of. `access` may be behind that.
+    secrets_version: u64,
+    /// How often it has ended. It may have been retried since.
+    endings: u64,
     last_ingress: u64,
     /// The last streams of which it has sent a frame. No egress serial up to that is dialled again.
     used: Serials,
@@ -168,6 +172,7 @@ impl Switchboard {
         if epoch < program.epoch {
             return;
         }
+        program.endings += u64::from(!program.retired);
         (program.epoch, program.retired, program.link) = (epoch, true, None);
         program.access.take_if(|_| epoch == Epoch(u64::MAX));
         for slot in std::mem::take(&mut program.streams).into_values() {
@@ -303,11 +308,16 @@ impl Switchboard {
             ToAnchor::Frame(id, serial, frame) => {
                 return self.handle_frame(link, id, serial, frame);
             }
-            ToAnchor::Attach { program, epoch, app, max_delay_ms, holdings } => {
+            ToAnchor::Attach { program, epoch, app, max_delay_ms, access, holdings } => {
+                self.learn_access_version(program, access);
                 let max_delay = Duration::from_millis(max_delay_ms);
                 self.attach(link, program, epoch, app, max_delay, &holdings);
             }
             ToAnchor::Absent(program, epoch) => self.handle_absence(link, program, epoch),
+            ToAnchor::Access(program, version) => {
+                self.learn_access_version(program, version);
+                self.links.notify(link, FromAnchor::AccessKnown(program, version));
+            }
             ToAnchor::Retire(retirement) => self.retire(retirement),
             ToAnchor::Ping => self.links.handle_ping(link),
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.links.close(link),
@@ -497,6 +507,11 @@ impl Switchboard {
     /// The app of the program that has the stream.
     pub fn app(&self, slot: Slot) -> &str {
         self.programs.get(&self.streams[slot.0].program).map_or("", |program| &program.app)
+    }
+
+    /// How often the program that has the stream has ended.
+    pub fn endings(&self, slot: Slot) -> u64 {
+        self.programs.get(&self.streams[slot.0].program).map_or(0, |program| program.endings)
     }
 
     pub fn count_refusal(&mut self, slot: Slot) -> u64 {

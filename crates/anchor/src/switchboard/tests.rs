@@ -37,6 +37,7 @@ fn attach(board: &mut Switchboard, link: LinkId, epoch: u64, holdings: Holdings)
         epoch: Epoch(epoch),
         app: String::new(),
         max_delay_ms: 15,
+        access: Default::default(),
         holdings,
     };
     board.handle_message(link, attach);
@@ -234,7 +235,14 @@ fn with_attached_users(executors: u64, programs: u64) -> Switchboard {
     for number in 0..programs {
         let (link, program) = (LinkId(1 + number % executors), ProgramId(number));
         let (epoch, app, holdings) = (Epoch(1), String::new(), Holdings::default());
-        let attach = ToAnchor::Attach { program, epoch, app, max_delay_ms: 15, holdings };
+        let attach = ToAnchor::Attach {
+            program,
+            epoch,
+            app,
+            max_delay_ms: 15,
+            access: Default::default(),
+            holdings,
+        };
         board.handle_message(link, attach);
         board.admit(program).unwrap();
         received(&mut board, link);
@@ -679,7 +687,14 @@ fn an_app_with_very_many_programs_leaves_descriptors_for_the_others_even_after_a
         for id in 0..=DESCRIPTORS as u64 {
             let (program, epoch, holdings) = (ProgramId(id), Epoch(1), Holdings::default());
             let app = if id == 0 { "quiet" } else { "crowd" }.into();
-            let attach = ToAnchor::Attach { program, epoch, app, max_delay_ms: 15, holdings };
+            let attach = ToAnchor::Attach {
+                program,
+                epoch,
+                app,
+                max_delay_ms: 15,
+                access: Default::default(),
+                holdings,
+            };
             board.handle_message(A, attach);
         }
         board

@@ -98,6 +98,7 @@ impl Executor {
             epoch: self.epoch,
             app: APP.into(),
             max_delay_ms: 15,
+            access: Default::default(),
             holdings,
         });
         let FromAnchor::Attached { seen, .. } = self.next().await else { panic!("not attached") };
@@ -198,7 +199,7 @@ impl Executor {
         });
     }
 
-    async fn next(&mut self) -> FromAnchor {
+    pub async fn next(&mut self) -> FromAnchor {
         loop {
             match self.link.as_mut().unwrap().from_anchor.recv().await.expect("the link closed") {
                 FromAnchor::Pong | FromAnchor::Awaited(_) => {}
@@ -222,7 +223,7 @@ impl Executor {
         self.streams.insert(serial, stream);
     }
 
-    fn send(&self, message: ToAnchor) {
+    pub fn send(&self, message: ToAnchor) {
         if let Some(link) = &self.link {
             _ = link.to_anchor.send(message);
         }

@@ -14,7 +14,14 @@ async fn a_new_leader_hears_of_each_sleeper_once_and_executors_relay_none() {
     let mut link = rig.link().await;
     for &program in &sleepers {
         let (epoch, app, holdings) = (Epoch(1), APP.into(), Holdings::default());
-        let attach = ToAnchor::Attach { program, epoch, app, max_delay_ms: 15, holdings };
+        let attach = ToAnchor::Attach {
+            program,
+            epoch,
+            app,
+            max_delay_ms: 15,
+            access: Default::default(),
+            holdings,
+        };
         link.to_anchor.send(attach).unwrap();
     }
     for _ in &sleepers {

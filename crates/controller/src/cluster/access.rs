@@ -1,39 +1,24 @@
-//! What anchors must know of single programs: which URL is theirs, and their own secrets.
+//! The commands that change a program's [access](super::accesses), and who is told of a change.
 //!
-//! Most programs have neither, and no record. Anchors are told only what has been saved, so that no
-//! URL is ever shown that a later leader would not know.
+//! Anchors get the access itself, and the program's executor gets its version. A command is done once
+//! the executor has passed that on, since an anchor that we do not reach may still serve the program.
 
-use std::collections::BTreeMap;
+use driftwood_protocol::control::{
+    Access, AnchorOrder, Binding, BoundSecret, Incarnation, Order, Secret,
+};
+use driftwood_protocol::permit::{AccessVersion, Permit};
+use driftwood_protocol::{Boot, ProgramId};
 
-use driftwood_protocol::ProgramId;
-use driftwood_protocol::control::{Access, AnchorOrder, Binding, BoundSecret, Secret};
-
-use super::goals::Goal;
+use super::accesses::Heir;
+use super::goals::{Goal, require};
 use super::secrets::check_secret;
 use super::{Cluster, Output, SessionId};
 use crate::manifest::secrets_named_by;
-use crate::records::{Key, to_json};
-use crate::view::RefusalKind::{Invalid, NotFound};
+use crate::records::{Key, ProgramRecord};
+use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
 use crate::view::{Refusal, SecretView};
 
-/// Room for a few OAuth tokens.
-const ACCESS_BYTES_MAX: usize = 32 << 10;
 const PROGRAMS_PER_ORDER: usize = 64;
-
-pub struct Accesses {
-    pub wanted: BTreeMap<ProgramId, Access>,
-    saved: BTreeMap<ProgramId, Access>,
-}
-
-impl Accesses {
-    pub fn new(saved: BTreeMap<ProgramId, Access>) -> Self {
-        Self { wanted: saved.clone(), saved }
-    }
-
-    pub fn url_generation(&self, id: ProgramId) -> u32 {
-        self.saved.get(&id).map_or(0, |access| access.url_generation)
-    }
-}
 
 impl Cluster {
     pub(super) fn rotate_url(&mut self, program: &str) -> Result<Goal, Refusal> {
@@ -63,7 +48,8 @@ impl Cluster {
         self.change_access(id, |access| {
             if hosts.is_empty() {
                 let named = secrets_named_by(&spec.egress).remove(&*name).unwrap_or_default();
-                let old = access.secrets.get(&name).map(|old| old.binding.hosts.clone());
+                let old = access.secrets.get(&name).filter(|_| !access.inherited.contains(&name));
+                let old = old.map(|old| old.binding.hosts.clone());
                 let old = old.filter(|hosts| !hosts.is_empty());
                 hosts = old.unwrap_or_else(|| named.into_iter().map(Into::into).collect());
             }
@@ -73,6 +59,7 @@ impl Cluster {
                     .help("add `${secret.NAME}` to a rule's `headers`, or give --host"));
             }
             let binding = Binding { apps: [spec.app.clone()].into(), hosts };
+            access.inherited.remove(&name);
             access.secrets.insert(name, BoundSecret { value, binding });
             Ok(())
         })
@@ -83,26 +70,21 @@ impl Cluster {
         program: &str,
         name: &str,
     ) -> Result<Goal, Refusal> {
-        self.change_access(self.program_named(program)?, |access| {
+        let id = self.program_named(program)?;
+        let parent = self.families.parent(id).map(|it| self.programs[&it].spec.name.clone());
+        self.change_access(id, |access| {
+            if let (true, Some(parent)) = (access.inherited.remove(name), parent) {
+                return Err(Conflict
+                    .because(format!("`{program}` inherits the secret `{name}` from `{parent}`"))
+                    .help("remove it there, or set another for this program"));
+            }
             let missing = || NotFound.because(format!("`{program}` has no secret `{name}`"));
             access.secrets.remove(name).map(drop).ok_or_else(missing)
         })
     }
 
-    /// Gives a fork a secret that may go nowhere for each of its parent's own. Otherwise it would act
-    /// with the cluster's, which its parent was kept from.
-    pub(super) fn withhold_secrets(&mut self, parent: ProgramId, fork: ProgramId) {
-        let names = self.accesses.wanted.get(&parent).into_iter().flat_map(|it| it.secrets.keys());
-        let blank = BoundSecret { value: Secret(String::new()), binding: Binding::default() };
-        let secrets: BTreeMap<_, _> = names.map(|name| (name.clone(), blank.clone())).collect();
-        if !secrets.is_empty() {
-            self.accesses.wanted.insert(fork, Access { secrets, ..Access::default() });
-            self.unsaved.urgently(Key::Access(fork));
-        }
-    }
-
     pub(super) fn program_secrets(&self) -> impl Iterator<Item = SecretView> {
-        let all = self.accesses.wanted.iter();
+        let all = self.accesses.wanted().iter();
         let all = all.filter_map(|(id, access)| Some((&self.programs.get(id)?.spec.name, access)));
         all.flat_map(|(program, access)| {
             access.secrets.iter().map(|(name, secret)| SecretView {
@@ -121,46 +103,95 @@ impl Cluster {
         if self.programs[&id].removed {
             return Err(NotFound.because("the program is being removed"));
         }
-        let mut access = self.accesses.wanted.get(&id).cloned().unwrap_or_default();
+        let mut access = self.accesses.wanted().get(&id).cloned().unwrap_or_default();
         change(&mut access)?;
-        if to_json(&access).len() > ACCESS_BYTES_MAX {
-            let error = format!("one program's secrets may take {ACCESS_BYTES_MAX} bytes in all");
-            return Err(Invalid.because(error));
-        }
-        self.accesses.wanted.insert(id, access);
-        self.unsaved.urgently(Key::Access(id));
-        Ok(Goal::Saved(Key::Access(id)))
+        let changed = self.accesses.change(id, access, &self.heirs(id))?;
+        self.save_accesses(changed);
+        Ok(Goal::AccessInForce(id))
     }
 
-    pub(super) fn delete_access(&mut self, id: ProgramId) {
-        if self.accesses.wanted.remove(&id).is_some() {
-            self.unsaved.urgently(Key::Access(id));
+    /// Called whenever the program gets a parent or loses it.
+    pub(super) fn pass_secrets_down(&mut self, id: ProgramId) {
+        let changed = self.accesses.pass_down(&self.heirs(id));
+        self.save_accesses(changed);
+    }
+
+    fn heirs(&self, root: ProgramId) -> Vec<Heir> {
+        let heir = |id| Heir {
+            id,
+            app: self.programs[&id].spec.app.clone(),
+            parent: self.families.parent(id),
+        };
+        self.families.subtree(root).into_iter().map(heir).collect()
+    }
+
+    pub(super) fn save_accesses(&mut self, changed: Vec<ProgramId>) {
+        changed.into_iter().for_each(|id| self.unsaved.urgently(Key::Access(id)));
+    }
+
+    /// A family's accesses and programs are saved in several commits, between which the last leader may
+    /// have died. Level 1 also stored children without their parents' secrets.
+    pub(super) fn complete_accesses(&mut self) {
+        for id in Vec::from_iter(self.accesses.wanted().keys().copied()) {
+            if self.programs.contains_key(&id) {
+                self.pass_secrets_down(id);
+            } else if self.unreadable.is_empty() {
+                let changed = self.accesses.handle_removal(id);
+                self.save_accesses(changed);
+            }
         }
     }
 
-    /// The last leader may have died between deleting a program and deleting this.
-    pub(super) fn delete_orphaned_accesses(&mut self) {
-        let ids = self.accesses.wanted.keys().copied();
-        let orphans =
-            ids.filter(|id| !self.programs.contains_key(id) && self.unreadable.is_empty());
-        orphans.collect::<Vec<_>>().into_iter().for_each(|id| self.delete_access(id));
+    pub(super) fn handle_access_known(
+        &mut self,
+        owner: Boot,
+        id: Incarnation,
+        version: AccessVersion,
+    ) {
+        if self.is_current(owner, id) {
+            self.accesses.handle_in_force(id.program, version);
+            self.progressed = true;
+        }
+    }
+
+    pub(super) fn check_access_in_force(&self, root: ProgramId) -> Result<(), Refusal> {
+        self.surviving(root)?;
+        for id in self.families.subtree(root) {
+            require(self.accesses.is_saved(id), || "the metadata store has not confirmed it")?;
+            let program = &self.programs[&id];
+            let has_owner = program.saved.as_ref().is_some_and(|it| it.owner().is_some());
+            require(!has_owner || self.accesses.is_in_force(id), || {
+                format!("the executor of `{}` has not told every anchor", program.spec.name)
+            })?;
+        }
+        Ok(())
     }
 
     pub(super) fn access_saved(&mut self, id: ProgramId, access: Option<Access>) {
-        let Some(access) = access else {
-            // Anchors forget it when they hear that the program has been removed.
-            self.accesses.saved.remove(&id);
-            return;
-        };
+        self.accesses.handle_saved(id, access.clone());
+        // Anchors forget it when they hear that the program has been removed.
+        let Some(access) = access else { return };
         for session in self.anchors.values().filter_map(|anchor| anchor.presence.session) {
             let order = AnchorOrder::Access(vec![(id, access.clone())]);
             self.outputs.push_back(Output::AnchorOrder(session, order));
         }
-        self.accesses.saved.insert(id, access);
+        self.send_permit(id);
+    }
+
+    pub(super) fn permit(&self, id: ProgramId, record: &ProgramRecord) -> Permit {
+        Permit { access: self.accesses.saved_version(id), hold: record.hold.clone() }
+    }
+
+    /// Tells the program's owner what has been saved.
+    pub(super) fn send_permit(&mut self, id: ProgramId) {
+        let saved = self.programs.get(&id).and_then(|program| program.saved.as_ref());
+        if let Some((saved, owner)) = saved.and_then(|it| Some((it, it.owner()?))) {
+            self.order(owner, Order::Permit(saved.incarnation(id), self.permit(id, saved)));
+        }
     }
 
     pub(super) fn send_accesses(&mut self, session: SessionId) {
-        let all: Vec<_> = self.accesses.saved.clone().into_iter().collect();
+        let all: Vec<_> = self.accesses.saved().clone().into_iter().collect();
         let orders = all.chunks(PROGRAMS_PER_ORDER).map(|some| AnchorOrder::Access(some.to_vec()));
         self.outputs.extend(orders.map(|order| Output::AnchorOrder(session, order)));
     }

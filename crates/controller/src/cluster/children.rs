@@ -1,65 +1,29 @@
-//! Programs that other programs have started.
+//! Starts, hands over and removes the programs that other programs own.
 //!
-//! A child is named after its parent, and its `start` request names the parent's id. So starting it
-//! again finds the same one, and no other program can reach it, not even a later one of that name.
-//!
-//! An anchor repeats its request until it is answered, and so nothing here waits. One that was paused
-//! or cut off does that long after another has carried the effect out, when the name may be a later
-//! child's. So a request never undoes, or reaches the child of, one that the parent made after it.
-//! A child's record therefore has the keys of its starts, and a parent's those of its last removals.
+//! [`Families`](super::families::Families) says who owns what, and a [`Request`] decides what is to be
+//! done. This file changes the records.
+
+use std::collections::BTreeMap;
 
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{AnchorOrder, ChildAction, ChildAnswer, ChildRequest};
-use driftwood_protocol::egress::{is_earlier_key, split_key};
 
+use super::child_requests::{Request, Standing, Step};
+use super::program::Program;
 use super::{Cluster, Output, SessionId};
 use crate::manifest::check_name;
-use crate::records::{Key, ProgramRecord};
-use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending, Unavailable};
+use crate::records::{ChildName, ChildOf, Key, ProgramRecord};
+use crate::view::RefusalKind::{Conflict, Invalid, Overloaded, Pending, Unavailable};
 use crate::view::{Refusal, Start};
 
 /// Children, their children and so on, so that no program can fill the cluster.
 const DESCENDANTS_MAX: usize = 256;
-/// As many as a program can have requests under way.
-const REMOVALS_MAX: usize = 256;
 const KEY_BYTES_MAX: usize = 128;
-const REQUEST_PREFIX: &str = "child of ";
-
-/// One of a parent's effects.
-#[derive(Clone, Copy)]
-struct Effect<'a> {
-    key: &'a str,
-    /// That of the parent's present code.
-    uid: &'a str,
-}
-
-impl Effect<'_> {
-    /// Keys from before two different upgrades have no order. Each then counts as the earlier, and so
-    /// undoes nothing.
-    fn is_before(self, other: &str) -> bool {
-        let [ours, theirs] = [self.key, other].map(|key| split_key(key).map(|(uid, _)| uid));
-        is_earlier_key(self.key, other) || ours != theirs && ours != Some(self.uid)
-    }
-
-    fn precedes(self, other: Option<&String>) -> bool {
-        other.is_some_and(|other| self.is_before(other))
-    }
-
-    /// Whether no start that came before this removal would get past the parent's record.
-    fn is_noted_in(self, parent: &ProgramRecord, name: &str) -> bool {
-        let mut noted = last_removal(parent, name).into_iter().chain(&parent.forgotten_removal);
-        noted.any(|key| key == self.key || self.is_before(key))
-    }
-}
-
-fn last_removal<'a>(parent: &'a ProgramRecord, name: &str) -> Option<&'a String> {
-    parent.removals.iter().find(|(it, _)| it == name).map(|(_, key)| key)
-}
 
 impl Cluster {
+    /// Gives no answer until there is a final one. The anchor asks again.
     pub(super) fn handle_child_request(&mut self, session: SessionId, request: ChildRequest) {
-        let id = request.id;
-        let answer = match self.advance_child(request) {
+        let answer = match self.advance_child(&request) {
             Ok(answer) => answer,
             Err(refusal) if matches!(refusal.kind, Pending | Unavailable) => return,
             Err(refusal) => ChildAnswer::Refused {
@@ -67,149 +31,174 @@ impl Cluster {
                 message: refusal.error,
             },
         };
-        self.outputs.push_back(Output::AnchorOrder(session, AnchorOrder::Child(id, answer)));
+        let order = AnchorOrder::Child(request.id, answer);
+        self.outputs.push_back(Output::AnchorOrder(session, order));
     }
 
-    fn advance_child(&mut self, request: ChildRequest) -> Result<ChildAnswer, Refusal> {
-        let ChildRequest { parent, app, name: own_name, key, action, id: _ } = request;
-        let (name, app) = self.authorize_child(parent, &app, &own_name)?;
-        if key.len() > KEY_BYTES_MAX {
-            return Err(Invalid.because("the effect's key is too long"));
-        }
-        let mark = Some(format!("{REQUEST_PREFIX}{parent}"));
-        let is_theirs = |id: &ProgramId| {
-            self.programs[id].record.request == mark && self.programs[id].spec.app == app
-        };
-        let pending = || Pending.because("the metadata store has not confirmed it");
+    fn advance_child(&mut self, asked: &ChildRequest) -> Result<ChildAnswer, Refusal> {
+        let ChildRequest { parent, key, action, .. } = asked;
+        let (parent, child) = (*parent, self.authorize_child(asked)?);
         let uid = self.programs[&parent].spec.uid.clone();
-        let request = Effect { key: &key, uid: &uid };
-        let Some(child) = self.names.get(&name).copied().filter(is_theirs) else {
-            let record = &self.programs[&parent].record;
-            return match action {
-                ChildAction::Find => {
-                    Err(NotFound.because(format!("`{name}` has not been started")))
-                }
-                // The start that it is meant to undo may be yet to come.
-                ChildAction::Remove => {
-                    self.note_removal(parent, &own_name, request);
-                    let saved = self.programs[&parent].saved.as_ref();
-                    let is_saved = saved.is_some_and(|it| request.is_noted_in(it, &own_name));
-                    is_saved.then_some(ChildAnswer::Removed).ok_or_else(pending)
-                }
-                ChildAction::Start(_) if request.precedes(last_removal(record, &own_name)) => {
-                    Ok(ChildAnswer::Removed)
-                }
-                ChildAction::Start(_) if request.precedes(record.forgotten_removal.as_ref()) => {
-                    Err(Conflict.because(format!(
-                        "over {REMOVALS_MAX} removals have overtaken this request, and one may have \
-                         been meant to undo it; make it again if `{name}` is still wanted"
-                    )))
-                }
-                ChildAction::Start(_) if self.names.contains_key(&name) => {
-                    Err(Conflict.because(format!("there is already another program `{name}`")))
-                }
-                ChildAction::Start(env) => {
-                    self.check_room_in_family(&name)?;
-                    let child =
-                        self.start(Start { app, name, env, request: mark, ..Start::default() })?;
-                    self.program(child).record.started_by = Some(key);
-                    Err(pending())
-                }
-            };
-        };
-
-        let ProgramRecord { started_by, kept_by, outcome, .. } = &self.programs[&child].record;
-        let (is_late, has_ended) = (request.precedes(started_by.as_ref()), outcome.is_some());
-        let last_start = kept_by.clone().or_else(|| started_by.clone());
-        let is_overtaken = request.precedes(last_start.as_ref());
-        let is_removal = action == ChildAction::Remove && !is_overtaken;
-        if is_removal {
-            self.note_removal(parent, &own_name, request);
-        }
-        // Any request finishes a removal, since the anchor that began it may have died.
-        let is_undone = last_removal(&self.programs[&parent].record, &own_name)
-            .is_some_and(|key| !Effect { key, ..request }.precedes(last_start.as_ref()));
-        if is_removal || is_undone {
-            if !has_ended {
-                self.stop(&name)?;
-            } else if !self.programs[&child].removed {
-                self.remove(&name)?;
+        let request = Request { child: &child, action, key, uid: &uid };
+        match (self.decide(parent, &request, |it| Some(&it.record))?, action) {
+            (Step::Start, ChildAction::Start(env)) => self.start_child(parent, &request, env)?,
+            (Step::Start, _) => unreachable!("only a start is decided so"),
+            (Step::Keep(id), _) => self.change_record(id, |it| it.kept_by = Some(key.clone())),
+            (Step::Adopt(id), _) => {
+                self.check_room_in_family(parent, self.families.subtree(id).len() - 1)?;
+                self.adopt_child(parent, &child, id);
             }
-            return Err(pending());
-        }
-        if matches!(action, ChildAction::Start(_))
-            && !is_overtaken
-            && last_start.as_ref() != Some(&key)
-        {
-            self.program(child).record.kept_by = Some(key);
-            self.unsaved.urgently(Key::Program(child));
-        }
-        let program = &self.programs[&child];
-        let is_saved = |saved: &ProgramRecord| saved.kept_by == program.record.kept_by;
-        match action {
-            _ if program.removed || !program.saved.as_ref().is_some_and(is_saved) => Err(pending()),
-            ChildAction::Find if is_late => {
-                Err(NotFound.because(format!("`{name}` was started after this call was made")))
+            (Step::Remove(id), _) => {
+                self.change_record(parent, |it| request.note_removal(it));
+                if let Some(id) = id {
+                    self.change_record(id, |it| it.is_dismissed = true);
+                    self.families.handle_dismissal(id);
+                    self.remove_dismissed();
+                }
             }
-            ChildAction::Find | ChildAction::Start(_) if !is_late => Ok(ChildAnswer::Is(child)),
-            _ => Ok(ChildAnswer::Removed),
+            // It is given only once the next leader would give it too.
+            (Step::Answer(answer), _) => {
+                let saved = self.decide(parent, &request, |it| it.saved.as_ref());
+                if saved.is_ok_and(|step| step == Step::Answer(answer.clone())) {
+                    return Ok(answer);
+                }
+            }
         }
+        Err(unconfirmed())
     }
 
-    /// It is saved no later than the removal itself.
-    fn note_removal(&mut self, parent: ProgramId, name: &str, removal: Effect) {
-        let record = &mut self.program(parent).record;
-        if removal.is_noted_in(record, name) {
-            return;
-        }
-        let ProgramRecord { removals, forgotten_removal, .. } = record;
-        removals.retain(|(it, _)| it != name);
-        let place = removals.partition_point(|(_, key)| !removal.is_before(key));
-        removals.insert(place, (name.to_owned(), removal.key.to_owned()));
-        if removals.len() > REMOVALS_MAX {
-            *forgotten_removal = Some(removals.remove(0).1);
-        }
-        self.unsaved.urgently(Key::Program(parent));
-    }
-
-    /// Returns the child's full name, and its app's as that was deployed. A host name has no case.
-    fn authorize_child(
+    /// Decides by either the latest records or the saved ones.
+    fn decide(
         &self,
         parent: ProgramId,
-        app: &str,
-        name: &str,
-    ) -> Result<(String, String), Refusal> {
+        request: &Request,
+        record: fn(&Program) -> Option<&ProgramRecord>,
+    ) -> Result<Step, Refusal> {
+        let asker = record(&self.programs[&parent]).ok_or_else(unconfirmed)?;
+        let remembered = asker.remembered.iter().find(|(name, _)| name == request.child);
+        let standing = match (self.families.child(parent, request.child), remembered) {
+            (Some(id), _) => {
+                let child = &self.programs[&id];
+                let is_ours = |it: &&ProgramRecord| it.child_of == child.record.child_of;
+                let child = record(child).filter(is_ours).filter(|_| !child.removed);
+                Standing::Own(id, child.ok_or_else(unconfirmed)?)
+            }
+            (None, Some(&(_, id))) if self.may_adopt(id, None) => Standing::Orphan(id),
+            (None, Some(_)) => Standing::Anothers,
+            (None, None) => Standing::Vacant,
+        };
+        request.decide(asker, standing)
+    }
+
+    fn authorize_child(&self, request: &ChildRequest) -> Result<ChildName, Refusal> {
+        let ChildRequest { parent, app, name, key, .. } = request;
         check_name("a program", name)?;
         if name.contains('.') {
             return Err(Invalid.because("a child's name cannot have a dot"));
         }
-        let parent = self.programs.get(&parent).map(|parent| &parent.spec);
-        let parent = parent.filter(|it| it.egress.iter().any(|rule| rule.to.app() == Some(app)));
-        let parent =
-            parent.ok_or_else(|| Conflict.because(format!("no rule names app `{app}`")))?;
-        let other_case = || self.apps.keys().find(|known| known.eq_ignore_ascii_case(app));
-        let deployed = self.apps.get_key_value(app).map(|(name, _)| name).or_else(other_case);
-        Ok((format!("{}.{name}", parent.name), deployed.map_or(app, |it| it).to_owned()))
+        if key.len() > KEY_BYTES_MAX {
+            return Err(Invalid.because("the effect's key is too long"));
+        }
+        let parent = self.programs.get(parent).filter(|it| !it.removed);
+        if !parent.is_some_and(|it| it.spec.egress.iter().any(|rule| rule.to.app() == Some(app))) {
+            return Err(Conflict.because(format!("no rule names app `{app}`")));
+        }
+        Ok(ChildName { app: app.clone(), name: name.clone() })
     }
 
-    fn check_room_in_family(&self, name: &str) -> Result<(), Refusal> {
-        let is_child = |id: &ProgramId| {
-            self.programs[id]
-                .record
-                .request
-                .as_ref()
-                .is_some_and(|it| it.starts_with(REQUEST_PREFIX))
-        };
-        // The nearest ancestor that an operator started. Operators' own names may have dots too.
-        let mut ancestors = name.rmatch_indices('.').map(|(end, _)| &name[..end]);
-        let founder = ancestors.find(|it| self.names.get(*it).is_some_and(|id| !is_child(id)));
-        let prefix = format!("{}.", founder.or(name.split('.').next()).unwrap_or_default());
-        let family =
-            self.names.range(prefix.clone()..).take_while(|(it, _)| it.starts_with(&prefix));
-        if family.filter(|(_, id)| is_child(id)).count() >= DESCENDANTS_MAX {
+    fn start_child(
+        &mut self,
+        parent: ProgramId,
+        Request { child, key, .. }: &Request,
+        env: &BTreeMap<String, String>,
+    ) -> Result<(), Refusal> {
+        self.check_room_in_family(parent, 1)?;
+        let other_case = || self.apps.keys().find(|it| it.eq_ignore_ascii_case(&child.app));
+        let deployed = self.apps.get_key_value(&child.app).map(|(app, _)| app).or_else(other_case);
+        let app = deployed.unwrap_or(&child.app).clone();
+        let mut name = format!("{}.{}", self.programs[&parent].spec.name, child.name);
+        if self.names.contains_key(&name) {
+            name = format!("{name:.79}-{}", self.next_id);
+        }
+        let id = self.start(Start { app, name, env: env.clone(), ..Start::default() })?;
+        self.change_record(id, |it| it.started_by = Some((*key).to_owned()));
+        self.adopt_child(parent, child, id);
+        Ok(())
+    }
+
+    /// The children that a program only remembers count too, which bounds its record.
+    fn check_room_in_family(&self, parent: ProgramId, more: usize) -> Result<(), Refusal> {
+        let remembered = self.programs[&parent].record.remembered.len();
+        if self.families.size_of_family(parent) + remembered + more > DESCENDANTS_MAX {
             let error = format!("a program may have {DESCENDANTS_MAX} descendants; remove some");
             return Err(Overloaded.because(error));
         }
         Ok(())
     }
+
+    /// Whether the child has no parent but one that has `failed`.
+    fn may_adopt(&self, id: ProgramId, failed: Option<ProgramId>) -> bool {
+        self.programs.get(&id).is_some_and(|it| !it.removed && !it.record.is_dismissed)
+            && self.families.parent(id).is_none_or(|parent| Some(parent) == failed)
+    }
+
+    fn adopt_child(&mut self, parent: ProgramId, name: &ChildName, child: ProgramId) {
+        if let Some(former) = self.families.parent(child) {
+            self.change_record(former, |it| it.remembered.push((name.clone(), child)));
+        }
+        if self.programs[&parent].record.remembered.iter().any(|(it, _)| it == name) {
+            self.change_record(parent, |it| it.remembered.retain(|(it, _)| it != name));
+        }
+        let of = ChildOf { parent, name: name.clone() };
+        self.change_record(child, |it| it.child_of = Some(of.clone()));
+        self.families.handle_parent(child, of);
+        self.pass_secrets_down(child);
+    }
+
+    /// A fork remembers its parent's children. It takes them over only from a parent that has failed.
+    pub(super) fn fork_children(&mut self, parent: ProgramId, fork: ProgramId, has_failed: bool) {
+        let owned = self.families.children(parent).map(|(name, id)| (name.clone(), id));
+        let owned = owned.filter(|(_, id)| !self.programs[id].record.is_dismissed);
+        let known = self.programs[&parent].record.remembered.iter().cloned().chain(owned);
+        let known = BTreeMap::from_iter(known);
+        self.change_record(fork, |it| it.remembered = known.clone().into_iter().collect());
+        for (name, id) in known {
+            if has_failed && self.families.parent(id).is_some() && self.may_adopt(id, Some(parent))
+            {
+                self.adopt_child(fork, &name, id);
+            }
+        }
+    }
+
+    /// Children go before their parents, so that a change of leader leaves no orphan.
+    pub(super) fn remove_dismissed(&mut self) {
+        for id in self.families.doomed() {
+            let program = &self.programs[&id];
+            let name = program.spec.name.clone();
+            if program.record.outcome.is_none() && !program.record.stopping {
+                _ = self.stop(&name);
+            } else if !program.removed && self.families.children(id).next().is_none() {
+                // It is refused until the program has ended.
+                _ = self.remove(&name);
+            }
+        }
+    }
+
+    /// Called once a new leader has every program.
+    pub(super) fn find_orphans(&mut self) {
+        for parent in self.families.parents() {
+            if !self.programs.contains_key(&parent) {
+                self.families.handle_removal(parent);
+            }
+        }
+    }
+
+    fn change_record(&mut self, id: ProgramId, change: impl FnOnce(&mut ProgramRecord)) {
+        change(&mut self.program(id).record);
+        self.unsaved.urgently(Key::Program(id));
+    }
+}
+
+fn unconfirmed() -> Refusal {
+    Pending.because("the metadata store has not confirmed it")
 }

@@ -238,6 +238,7 @@ impl Cluster {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
             Report::Awaited(anchor, programs) => self.note_inquiry(anchor, &programs),
+            Report::AccessKnown(id, version) => self.handle_access_known(boot, id, version),
             Report::Located(question, durable) => self.handle_located(boot, question, durable),
             Report::Rescued(question, rescued) => self.handle_rescued(question, rescued),
             Report::Status(..)
@@ -304,7 +305,7 @@ impl Cluster {
         for id in &self.executors[&boot].assigned {
             let program = &self.programs[id];
             let saved = program.saved.as_ref().expect("what is assigned has been saved");
-            assignments.push(program.assignment(saved));
+            assignments.push(self.assignment(program, saved));
             if saved.stopping {
                 orders.push(Order::Stop(saved.incarnation(*id)));
             } else if program.releasing.is_some() {

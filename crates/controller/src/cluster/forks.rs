@@ -6,7 +6,7 @@
 //!   a failed parent:  Rescue ─▶ Rescued ─┘
 //! ```
 //!
-//! The parent takes no part, and its record does not change.
+//! The parent takes no part. Its record changes only if it has failed, and hands its children over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
@@ -142,7 +142,7 @@ impl Cluster {
 
     fn make_fork(
         &mut self,
-        PendingFork { fork, parent, .. }: &PendingFork,
+        PendingFork { fork, parent, is_rescue, .. }: &PendingFork,
         lineage: Lineage,
         rescue: Option<Rescue>,
     ) -> Result<ProgramId, Refusal> {
@@ -161,7 +161,9 @@ impl Cluster {
         record.history.latest.parent = Some(Box::new(Parent::new(&parents, lineage, rescue)));
         self.record_event(spec.name.clone(), format!("was forked from {}", parents.name));
         let child = self.launch(spec, record, owner);
-        self.withhold_secrets(parents.id, child);
+        let changed = self.accesses.handle_fork(parents.id, child);
+        self.save_accesses(changed);
+        self.fork_children(parents.id, child, *is_rescue);
         Ok(child)
     }
 

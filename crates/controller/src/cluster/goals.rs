@@ -30,6 +30,7 @@ pub struct Waiter {
 
 pub enum Goal {
     Saved(Key),
+    AccessInForce(ProgramId),
     Reserved(ModuleHash),
     Deployed(String),
     Live(ProgramId),
@@ -122,6 +123,7 @@ impl Cluster {
     fn check_goal(&mut self, waiter: &Waiter) -> Result<Answer, Refusal> {
         match &waiter.goal {
             Goal::Saved(key) => self.check_saved(key)?,
+            &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
             Goal::Reserved(module) => {
                 self.housekeeping.touch_module(module, self.now);
                 require(

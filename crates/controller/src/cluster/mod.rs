@@ -11,9 +11,11 @@
 //! Whatever changes ownership is told to nodes from the *saved* copy of a record only.
 
 mod access;
+mod accesses;
 mod anchor_verdicts;
 mod anchors;
 mod audit;
+mod child_requests;
 mod children;
 mod commands;
 mod compatibility;
@@ -22,6 +24,7 @@ mod evacuation;
 mod events;
 mod executors;
 mod failover;
+mod families;
 mod forks;
 mod format_level;
 mod give_ups;
@@ -226,7 +229,7 @@ pub struct Cluster {
     saved_format: FormatLevel,
     rotation: Rotation,
     secrets: Secrets,
-    accesses: access::Accesses,
+    accesses: accesses::Accesses,
     next_id: ProgramId,
     settings: Settings,
     boots: BTreeMap<Boot, BootRecord>,
@@ -250,6 +253,7 @@ pub struct Cluster {
 
     names: BTreeMap<String, ProgramId>,
     module_users: BTreeMap<ModuleHash, usize>,
+    families: families::Families,
     forks: forks::Forks,
     rack_loads: BTreeMap<String, usize>,
     /// Programs that have no owner, and when to look for one.
@@ -309,7 +313,7 @@ impl Cluster {
             elected_at: now,
             outputs: VecDeque::new(),
             secrets,
-            accesses: access::Accesses::new(accesses),
+            accesses: accesses::Accesses::new(accesses),
             next_id: next_id.unwrap_or(ProgramId(1)),
             settings,
             saved_boots: boots.clone(),
@@ -326,6 +330,7 @@ impl Cluster {
             ports_heard: BTreeMap::new(),
             names: BTreeMap::new(),
             module_users: BTreeMap::new(),
+            families: families::Families::default(),
             forks: forks::Forks::default(),
             rack_loads: BTreeMap::new(),
             unassigned: BTreeMap::new(),
@@ -346,7 +351,8 @@ impl Cluster {
             events: Events::default(),
         };
         cluster.take_over(programs.into_iter().map(|(spec, saved)| Program::found(spec, saved)));
-        cluster.delete_orphaned_accesses();
+        cluster.find_orphans();
+        cluster.complete_accesses();
         damage.into_iter().for_each(|objects| cluster.inherit_damage(objects));
         cluster
     }
@@ -437,6 +443,7 @@ impl Cluster {
         self.review_heartbeat_paths();
         self.relay_retirements();
         self.assign_waiting_programs();
+        self.remove_dismissed();
         self.time_out_moves();
         self.race_stalled_restores();
         self.move_stranded_programs();

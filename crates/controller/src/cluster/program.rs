@@ -146,10 +146,6 @@ impl Program {
         self.record.incarnation(self.spec.id)
     }
 
-    pub fn assignment(&self, record: &ProgramRecord) -> Assignment {
-        Assignment { spec: self.spec.clone(), epoch: record.epoch, history: record.history.clone() }
-    }
-
     /// Whether its history is still kept. If not, that looks like a new program's.
     pub fn has_past(&self) -> bool {
         self.needs_module() && !self.removed
@@ -174,6 +170,12 @@ impl Cluster {
         }
         self.names.insert(program.spec.name.clone(), id);
         self.forks.add(id, &program.record);
+        if let Some(of) = &program.record.child_of {
+            self.families.handle_parent(id, of.clone());
+        }
+        if program.record.is_dismissed {
+            self.families.handle_dismissal(id);
+        }
         let (owner, standby) = (program.record.owner(), program.record.standby.take());
         if owner.is_none() && program.record.outcome.is_none() {
             self.unassigned.insert(id, self.now);
@@ -271,9 +273,14 @@ impl Cluster {
         self.unsaved.urgently(Key::Program(id));
     }
 
+    pub(super) fn assignment(&self, program: &Program, record: &ProgramRecord) -> Assignment {
+        let (spec, history) = (program.spec.clone(), record.history.clone());
+        Assignment { permit: self.permit(spec.id, record), spec, epoch: record.epoch, history }
+    }
+
     /// The program as decided, with a history that ends at the last position known to be durable.
     pub(super) fn durable_past(&self, program: &Program) -> Assignment {
-        let mut past = program.assignment(&program.record);
+        let mut past = self.assignment(program, &program.record);
         if let Some(owner) = program.record.owner() {
             let vitals = &self.executors[&owner].vitals;
             past.history.close(Position(0)..vitals.durable, vitals.watermarks);

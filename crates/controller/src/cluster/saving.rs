@@ -277,7 +277,7 @@ impl Cluster {
                 (record.map(|it| encode(format, it)), Copy::Program(id))
             }
             &Key::Access(id) => {
-                let access = self.accesses.wanted.get(&id);
+                let access = self.accesses.wanted().get(&id);
                 (access.map(|it| self.leader.encrypt(it)), Copy::Access(id, access.cloned()))
             }
             Key::Damage(subject) => {
@@ -356,7 +356,9 @@ impl Cluster {
                 if let Some(executor) = self.executors.get_mut(&owner) {
                     executor.assigned.insert(id);
                 }
-                self.order(owner, Order::Assign(self.programs[&id].assignment(&new)));
+                let assignment = self.assignment(&self.programs[&id], &new);
+                self.accesses.handle_in_force(id, assignment.permit.access);
+                self.order(owner, Order::Assign(assignment));
                 self.record_committed(id);
             } else if old.history != new.history {
                 self.order(owner, Order::Saved(incarnation, new.history.clone()));
@@ -384,7 +386,9 @@ impl Cluster {
             self.release_module(&program.spec.module);
         }
         self.purge_soon(id);
-        self.delete_access(id);
+        let changed = self.accesses.handle_removal(id);
+        self.save_accesses(changed);
+        self.families.handle_removal(id).into_iter().for_each(|it| self.pass_secrets_down(it));
         self.release_parent(id, None);
         self.audit.reconsider(Subject::Program(id), self.now);
         self.record_event(program.spec.name.clone(), "was removed");

@@ -105,7 +105,7 @@ impl Cluster {
             executor: saved.owner().map(|boot| self.name_of(boot)),
             epoch: saved.epoch,
             urls: BTreeMap::new(),
-            url_generation: self.accesses.url_generation(program.spec.id),
+            url_generation: self.accesses.saved_version(program.spec.id).url_generation,
             outcome: saved.outcome.clone(),
         })
     }

@@ -18,6 +18,7 @@
 //! These types and all that they contain are a stored format: `tests/fixtures` has a sample of each.
 
 mod app;
+mod family;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Access, BoundSecret, Hello, Incarnation, Outcome, UrlKey};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{
     Boot, Epoch, FormatRange, History, KeyRing, ProgramId, Spec, Term, Watermarks,
 };
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::{App, AppRecord};
+pub use self::family::{ChildName, ChildOf, Removal};
 use self::value::is_under_old_key;
 pub use self::value::{decode, decrypt, encode, encrypt, split_level, to_json};
 use crate::Vault;
@@ -51,8 +54,9 @@ pub enum Key {
     Settings,
     Boot(Boot),
     App(String),
-    Program(ProgramId),
+    /// Before the program, which would have the cluster's secrets without it.
     Access(ProgramId),
+    Program(ProgramId),
     Damage(Subject),
 }
 
@@ -156,15 +160,25 @@ pub struct ProgramRecord {
     pub started_at_ms: u64,
     /// The caller's id for its `start` request, by which a repeat is recognised.
     pub request: Option<String>,
+    #[serde(default, skip_serializing_if = "Hold::is_default")]
+    pub hold: Hold,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub child_of: Option<ChildOf>,
+    /// Its parent has removed it, so it and its descendants are to be stopped and deleted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_dismissed: bool,
+    /// The children that its memory knows of and that it does not own, because of a fork.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub remembered: Vec<(ChildName, ProgramId)>,
     /// The key of the effect by which its parent started it, if it is a child.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub started_by: Option<String>,
     /// That of its parent's last request to start it, if it was running already.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_by: Option<String>,
-    /// The children that it removed last, oldest first: each one's name, and the effect's key.
+    /// The children that it removed last, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub removals: Vec<(String, String)>,
+    pub removals: Vec<Removal>,
     /// The key of the last removal that has made room among those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forgotten_removal: Option<String>,
@@ -255,7 +269,9 @@ impl Records {
             }
             ("programs", id) => {
                 let stored = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
-                let (spec, record): (Spec, _) = (decrypt(stored, vault)?, decode(value)?);
+                let spec: Spec = decrypt(stored, vault)?;
+                let mut record: ProgramRecord = decode(value)?;
+                record.recover_parent(&spec.name, &spec.app);
                 self.note_key(Key::Program(spec.id), stored, vault);
                 self.programs.push((spec, record));
             }

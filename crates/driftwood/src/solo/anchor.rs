@@ -114,6 +114,7 @@ impl OwnAnchor {
             app: self.app.clone(),
             // With no journal, there is little to gain.
             max_delay_ms: 0,
+            access: Default::default(),
             holdings: program.attach(self.boot),
         };
         self.outbound.send(&attach).await.context(LINK_BROKE)?;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use driftwood_lab::{Cluster, guest};
 
-use crate::rig::{User, cluster};
+use crate::rig::{User, await_state, cluster, deploy};
 
 const HELPERS: &str = "http://helper.app.driftwood";
 
@@ -63,7 +63,6 @@ fn a_program_reaches_no_children_but_its_own_and_starts_no_app_that_is_not_liste
 
     for (method, path, status) in [
         ("GET", "stranger/show", "404"),
-        ("PUT", "stranger", "409"),
         ("GET", "kid/.driftwood/state", "404"),
         ("GET", "kid/%2edriftwood/state", "400"),
         ("PUT", "two.parts", "400"),
@@ -71,7 +70,12 @@ fn a_program_reaches_no_children_but_its_own_and_starts_no_app_that_is_not_liste
         let answer = a.ask(&format!("send {method} {HELPERS}/{path}"))?;
         assert!(answer.starts_with(status) && answer.contains("was not sent"), "{path}: {answer}");
     }
-    assert_eq!(a.ask(&format!("send DELETE {HELPERS}/stranger"))?, "204 ");
+    let mut stranger = User::connect(&cluster.program("a.stranger")?, "anchor-0")?;
+    assert_eq!(stranger.ask("count")?, "1");
+    for method in ["PUT", "DELETE"] {
+        assert_eq!(a.ask(&format!("send {method} {HELPERS}/stranger"))?, "204 ");
+    }
+    assert_eq!(stranger.ask("count")?, "2");
     assert!(b.ask(&format!("post {HELPERS}/kid/show"))?.starts_with("404"));
     assert!(a.ask("send PUT http://probe.app.driftwood/kid")?.starts_with("error"));
 
@@ -79,5 +83,28 @@ fn a_program_reaches_no_children_but_its_own_and_starts_no_app_that_is_not_liste
     cluster.remove("a")?;
     assert!(user_of("a")?.ask(&format!("post {HELPERS}/kid/show"))?.starts_with("404"));
     assert_eq!(names(&cluster)?, ["a", "a.kid", "a.stranger", "b"]);
+    Ok(())
+}
+
+#[test]
+fn a_rescue_takes_over_its_parents_child_and_a_retried_parent_no_longer_reaches_it() -> Result<()> {
+    let cluster = cluster_with_helpers()?;
+    deploy(&cluster, &format!("memory = '64MiB'\n[[egress]]\nto = '{HELPERS}'"))?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    let (start, call) = (format!("send PUT {HELPERS}/kid"), format!("post {HELPERS}/kid/show"));
+    assert_eq!(user.ask(&start)?, "204 ");
+    user.send("hoard 80")?;
+    await_state(&cluster, "a", "failed")?;
+
+    cluster.cli(&["fork", "a", "--name", "b"])?;
+    let mut rescued = User::connect(&cluster.program("b")?, "anchor-0")?;
+    assert_eq!(rescued.ask(&start)?, "204 ");
+    assert!(rescued.ask(&call)?.starts_with("200"));
+    assert_eq!(names(&cluster)?, ["a", "a.kid", "b"]);
+
+    deploy(&cluster, "memory = '256MiB'")?;
+    cluster.cli(&["retry", "a"])?;
+    let refusal = User::connect(&cluster.program("a")?, "anchor-0")?.ask(&call)?;
+    assert!(refusal.starts_with("409"), "{refusal}");
     Ok(())
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
+use driftwood_protocol::permit::AccessVersion;
 use driftwood_protocol::{Boot, ClockShift, Epoch, Frame, Spec, StreamId};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::Anchors;
@@ -38,7 +39,7 @@ impl Asleep {
     /// Attaches on the links that are `new`.
     pub fn attach(
         &mut self,
-        (spec, epoch): (&Spec, Epoch),
+        (spec, epoch, access): (&Spec, Epoch, AccessVersion),
         (old, new): (&Anchors, &Anchors),
         actions: &mut VecDeque<Action>,
     ) {
@@ -46,7 +47,7 @@ impl Asleep {
         self.attached.retain(|anchor| link(old, *anchor) == link(new, *anchor));
         for &anchor in new.keys() {
             if let Some(link) = link(new, anchor).filter(|it| Some(*it) != link(old, anchor)) {
-                let attach = ToAnchor::attach(spec, epoch, self.sleeper.attach(anchor));
+                let attach = ToAnchor::attach(spec, epoch, access, self.sleeper.attach(anchor));
                 actions.push_back(Action::Send(anchor, link, attach, Urgency::AtOnce));
             }
         }

@@ -137,7 +137,12 @@ async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
     let spec = Spec { id: ProgramId(2), ..Spec::clone(&rig.program.spec) };
     let mut history = History::default();
     history.open(Epoch(1), rig.boot, rig.vitals.durable);
-    rig.order(Order::Assign(Assignment { spec: spec.into(), epoch: Epoch(1), history }));
+    rig.order(Order::Assign(Assignment {
+        spec: spec.into(),
+        epoch: Epoch(1),
+        history,
+        permit: Default::default(),
+    }));
     // The replay does end, minutes later, and neither of these may wait for that.
     let is_settled =
         |it: &Report| matches!(it, Report::Status(_, Status::Running(_) | Status::Ended(..)));

@@ -7,6 +7,7 @@ mod chaos;
 mod children;
 mod commands;
 mod failover;
+mod families;
 mod format_level;
 mod give_ups;
 mod heartbeats;

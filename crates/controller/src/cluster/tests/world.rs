@@ -322,7 +322,7 @@ impl World {
                         self.node(&name).retired.extend(all);
                     }
                     AnchorOrder::Child(_, answer) => self.node(&name).child_answer = Some(answer),
-                    AnchorOrder::Access(_) => {}
+                    AnchorOrder::Access(some) => self.node(&name).accesses.extend(some),
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }

@@ -147,8 +147,12 @@ mod tests {
     #[test]
     fn an_ending_closes_no_connection_until_a_new_entry_is_durable_and_a_divergence_never_does() {
         for diverges in [true, false] {
-            let assignment =
-                Assignment { spec: Arc::default(), epoch: Epoch(2), history: History::default() };
+            let assignment = Assignment {
+                spec: Arc::default(),
+                epoch: Epoch(2),
+                history: History::default(),
+                permit: Default::default(),
+            };
             let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
             let (limits, anchors) =
                 (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
@@ -174,8 +178,12 @@ mod tests {
 
     #[test]
     fn anchors_are_told_that_a_program_has_left() {
-        let assignment =
-            Assignment { spec: Arc::default(), epoch: Epoch(2), history: History::default() };
+        let assignment = Assignment {
+            spec: Arc::default(),
+            epoch: Epoch(2),
+            history: History::default(),
+            permit: Default::default(),
+        };
         let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
         let (limits, anchors) = (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
         let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);

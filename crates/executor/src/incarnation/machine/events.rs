@@ -20,7 +20,8 @@ impl Incarnation {
             (Event::Console(from, bytes), State::Ending(..)) => self.handle_last_words(from, bytes),
             (_, State::Ending(..)) => {}
             (Event::Attach(anchor, link, holdings), _) => {
-                let attach = ToAnchor::attach(&self.spec, self.id.epoch, holdings);
+                let attach =
+                    ToAnchor::attach(&self.spec, self.id.epoch, self.permit.access, holdings);
                 self.actions.push_back(Action::Send(anchor, link, attach, Urgency::AtOnce));
             }
             (Event::Agreed, _) => self.go_live(now),
@@ -166,8 +167,12 @@ mod tests {
 
     #[test]
     fn a_guest_is_starved_while_it_computes_with_a_sliver_of_a_core_and_at_no_other_time() {
-        let assignment =
-            Assignment { spec: Arc::default(), epoch: Epoch(1), history: History::default() };
+        let assignment = Assignment {
+            spec: Arc::default(),
+            epoch: Epoch(1),
+            history: History::default(),
+            permit: Default::default(),
+        };
         let (limits, anchors) = (CheckpointLimits::default(), Anchors::default());
         let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
         let (mut now, mut cpu) = (Duration::ZERO, Duration::ZERO);

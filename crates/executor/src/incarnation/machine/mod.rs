@@ -13,6 +13,7 @@
 
 mod ending;
 mod events;
+mod permit;
 mod restoring;
 mod upgrading;
 
@@ -22,8 +23,9 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{self, Assignment, Memory, Outcome, Recovery, Report};
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
+use driftwood_protocol::permit::Permit;
 use driftwood_protocol::{Boot, ClockShift, FormatLevel, Frame, Layer, Position, Spec, StreamId};
-use driftwood_worker::{Activity, Anchors, Command};
+use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
 use self::ending::Step;
 use self::upgrading::Upgrade;
@@ -95,6 +97,9 @@ pub struct Usage {
 pub struct Incarnation {
     id: control::Incarnation,
     spec: Arc<Spec>,
+    permit: Permit,
+    /// The links on which anchors have yet to answer the latest version of its access.
+    uninformed: BTreeMap<Boot, LinkId>,
     limits: CheckpointLimits,
     state: State,
     anchors: Anchors,
@@ -131,6 +136,8 @@ impl Incarnation {
         Self {
             id,
             spec: assignment.spec,
+            permit: assignment.permit,
+            uninformed: BTreeMap::new(),
             limits,
             actions: [Action::Restore(attempts.source())].into(),
             state: State::Restoring(Origin::Assignment(attempts)),
@@ -260,6 +267,8 @@ impl Incarnation {
             // It was meant for an earlier incarnation.
             Mail::Attached { .. } => {}
             Mail::Anchors(anchors) => self.handle_anchors(anchors),
+            Mail::Permit(permit) => self.handle_permit(permit),
+            Mail::AccessKnown(anchor, version) => self.handle_access_known(anchor, version),
             Mail::FormatLevel(level) => {
                 self.format_level = level;
                 self.command(Command::FormatLevel(level));
@@ -323,11 +332,12 @@ impl Incarnation {
 
     fn handle_anchors(&mut self, anchors: Anchors) {
         let old = std::mem::replace(&mut self.anchors, anchors);
+        self.forget_broken_links();
         match &mut self.state {
             State::Asleep(asleep) if asleep.is_affected_by(&self.anchors) => self.wake(),
             State::Asleep(asleep) => {
                 asleep.attach(
-                    (&self.spec, self.id.epoch),
+                    (&self.spec, self.id.epoch, self.permit.access),
                     (&old, &self.anchors),
                     &mut self.actions,
                 );

@@ -195,8 +195,10 @@ impl Incarnation {
     }
 
     fn fall_asleep(&mut self, mut asleep: Asleep) {
-        let (sender, anchors) =
-            ((&*self.spec, self.id.epoch), (&Anchors::default(), &self.anchors));
+        let (sender, anchors) = (
+            (&*self.spec, self.id.epoch, self.permit.access),
+            (&Anchors::default(), &self.anchors),
+        );
         asleep.attach(sender, anchors, &mut self.actions);
         self.state = State::Asleep(asleep);
         self.tell(News::Status(self.id, Status::Sleeping));
@@ -254,7 +256,12 @@ mod tests {
     fn anchors_are_told_that_a_sleeper_answers_nobody_while_it_is_woken() {
         let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
         let mut incarnation = Incarnation::new(
-            Assignment { spec: Arc::default(), epoch: Epoch(1), history: History::default() },
+            Assignment {
+                spec: Arc::default(),
+                epoch: Epoch(1),
+                history: History::default(),
+                permit: Default::default(),
+            },
             CheckpointLimits::default(),
             Arc::new([(ANCHOR, anchor)].into()),
             FormatLevel::V1,
@@ -273,7 +280,7 @@ mod tests {
             let (spec, history) = (Arc::default(), History::default());
             let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
             let mut incarnation = Incarnation::new(
-                Assignment { spec, epoch: Epoch(1), history },
+                Assignment { spec, epoch: Epoch(1), history, permit: Default::default() },
                 CheckpointLimits::default(),
                 Arc::new([(ANCHOR, anchor)].into()),
                 FormatLevel::V1,

@@ -1,0 +1,161 @@
+//! What anchors must know of single programs: which URL is theirs, and their own secrets.
+//!
+//! Most programs have neither, and no record. A child has a copy of each of its parent's secrets that
+//! it has none of its own for. A program that must do without another's secret has a blank one in its
+//! place, so that it never falls back on the cluster's.
+
+use std::collections::BTreeMap;
+
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::control::{Access, Binding, BoundSecret, Secret};
+use driftwood_protocol::permit::AccessVersion;
+
+use crate::records::to_json;
+use crate::view::Refusal;
+use crate::view::RefusalKind::Invalid;
+
+/// Room for a few OAuth tokens.
+const ACCESS_BYTES_MAX: usize = 32 << 10;
+
+/// A program whose secrets follow its parent's.
+pub struct Heir {
+    pub id: ProgramId,
+    pub app: String,
+    pub parent: Option<ProgramId>,
+}
+
+/// The methods that change anything return the programs whose records must be saved.
+pub struct Accesses {
+    wanted: BTreeMap<ProgramId, Access>,
+    saved: BTreeMap<ProgramId, Access>,
+    /// The version that no anchor can act for the program without knowing of.
+    in_force: BTreeMap<ProgramId, AccessVersion>,
+}
+
+type Changes = BTreeMap<ProgramId, Access>;
+
+impl Accesses {
+    pub fn new(saved: BTreeMap<ProgramId, Access>) -> Self {
+        Self { wanted: saved.clone(), saved, in_force: BTreeMap::new() }
+    }
+
+    pub fn wanted(&self) -> &BTreeMap<ProgramId, Access> {
+        &self.wanted
+    }
+
+    /// Nodes are told only this, so that no URL is ever shown that a later leader would not know.
+    pub fn saved(&self) -> &BTreeMap<ProgramId, Access> {
+        &self.saved
+    }
+
+    pub fn saved_version(&self, id: ProgramId) -> AccessVersion {
+        self.saved.get(&id).map(Access::version).unwrap_or_default()
+    }
+
+    pub fn is_saved(&self, id: ProgramId) -> bool {
+        self.saved.get(&id) == self.wanted.get(&id)
+    }
+
+    pub fn is_in_force(&self, id: ProgramId) -> bool {
+        self.in_force.get(&id).copied().unwrap_or_default() == self.saved_version(id)
+    }
+
+    /// Gives `id` this `access`. `heirs` are it and its descendants, each after its parent.
+    pub fn change(
+        &mut self,
+        id: ProgramId,
+        access: Access,
+        heirs: &[Heir],
+    ) -> Result<Vec<ProgramId>, Refusal> {
+        let changes = self.with_inheritance([(id, access)].into(), heirs);
+        let size = |access: &Access| to_json(&access.secrets).len();
+        let is_too_large = |(id, new): (&ProgramId, &Access)| {
+            size(new) > self.wanted.get(id).map_or(0, size).max(ACCESS_BYTES_MAX)
+        };
+        if changes.iter().any(is_too_large) {
+            return Err(Invalid.because(format!(
+                "one program's secrets, with those that it inherits, may take {ACCESS_BYTES_MAX} \
+                 bytes in all"
+            )));
+        }
+        Ok(self.apply(changes))
+    }
+
+    /// Brings each of `heirs`, which come after their parents, into line with its parent.
+    pub fn pass_down(&mut self, heirs: &[Heir]) -> Vec<ProgramId> {
+        self.apply(self.with_inheritance(Changes::new(), heirs))
+    }
+
+    /// Gives a fork a blank secret for each of its parent's.
+    pub fn handle_fork(&mut self, parent: ProgramId, fork: ProgramId) -> Vec<ProgramId> {
+        let names = self.wanted.get(&parent).into_iter().flat_map(|it| it.secrets.keys());
+        let secrets = names.map(|name| (name.clone(), blank())).collect();
+        self.apply([(fork, Access { secrets, ..Access::default() })].into())
+    }
+
+    pub fn handle_removal(&mut self, id: ProgramId) -> Vec<ProgramId> {
+        self.in_force.remove(&id);
+        Vec::from_iter(self.wanted.remove(&id).map(|_| id))
+    }
+
+    pub fn handle_saved(&mut self, id: ProgramId, access: Option<Access>) {
+        match access {
+            Some(access) => self.saved.insert(id, access),
+            None => self.saved.remove(&id),
+        };
+    }
+
+    /// The program's executor has told every anchor of `version`, or will as it attaches.
+    pub fn handle_in_force(&mut self, id: ProgramId, version: AccessVersion) {
+        if self.saved.get(&id).map(Access::version) == Some(version) {
+            self.in_force.insert(id, version);
+        }
+    }
+
+    fn with_inheritance(&self, mut changes: Changes, heirs: &[Heir]) -> Changes {
+        for heir in heirs {
+            let latest = |id| changes.get(&id).or_else(|| self.wanted.get(&id));
+            let mut access = latest(heir.id).cloned().unwrap_or_default();
+            match heir.parent {
+                Some(parent) => inherit(&mut access, &heir.app, latest(parent)),
+                // A secret is deleted with the program that it was set for.
+                None => {
+                    access.secrets.extend(access.inherited.iter().map(|it| (it.clone(), blank())))
+                }
+            }
+            changes.insert(heir.id, access);
+        }
+        changes
+    }
+
+    fn apply(&mut self, changes: Changes) -> Vec<ProgramId> {
+        let (none, mut changed) = (Access::default(), Vec::new());
+        for (id, mut new) in changes {
+            let old = self.wanted.get(&id).unwrap_or(&none);
+            if new != *old {
+                new.secrets_version += u64::from(new.secrets != old.secrets);
+                self.wanted.insert(id, new);
+                changed.push(id);
+            }
+        }
+        changed
+    }
+}
+
+/// A secret keeps its hosts, whichever app the child is of.
+fn inherit(child: &mut Access, app: &str, parent: Option<&Access>) {
+    let former = std::mem::take(&mut child.inherited);
+    child.secrets.retain(|name, _| !former.contains(name));
+    for (name, secret) in parent.into_iter().flat_map(|it| &it.secrets) {
+        if !child.secrets.contains_key(name) {
+            let binding = Binding { apps: [app.to_owned()].into(), ..secret.binding.clone() };
+            child.secrets.insert(name.clone(), BoundSecret { binding, ..secret.clone() });
+            child.inherited.insert(name.clone());
+        }
+    }
+}
+
+/// A secret that may go nowhere.
+fn blank() -> BoundSecret {
+    BoundSecret { value: Secret(String::new()), binding: Binding::default() }
+}

@@ -1,0 +1,92 @@
+//! Passes a program's permit on: the version of its access to the anchors, and its hold to its host.
+
+use driftwood_protocol::Boot;
+use driftwood_protocol::control::Report;
+use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::permit::{AccessVersion, Permit};
+
+use super::Incarnation;
+use crate::incarnation::action::Action;
+use crate::mail::Urgency;
+
+impl Incarnation {
+    /// The same permit comes again whenever the executor finds a leader.
+    pub(super) fn handle_permit(&mut self, permit: Permit) {
+        let old = std::mem::replace(&mut self.permit, permit);
+        if old.access != self.permit.access {
+            // On a later link, the program attaches with the new version.
+            let links = self.anchors.iter().filter_map(|(boot, it)| Some((*boot, it.link?)));
+            self.uninformed = links.collect();
+            for (&anchor, &link) in &self.uninformed {
+                let notice = ToAnchor::Access(self.id.program, self.permit.access);
+                self.actions.push_back(Action::Send(anchor, link, notice, Urgency::AtOnce));
+            }
+        }
+        self.report_access();
+    }
+
+    pub(super) fn handle_access_known(&mut self, anchor: Boot, version: AccessVersion) {
+        if version == self.permit.access && self.uninformed.remove(&anchor).is_some() {
+            self.report_access();
+        }
+    }
+
+    /// Nothing more comes from an anchor on a link that has gone.
+    pub(super) fn forget_broken_links(&mut self) {
+        let (anchors, before) = (&self.anchors, self.uninformed.len());
+        self.uninformed
+            .retain(|boot, link| anchors.get(boot).and_then(|it| it.link) == Some(*link));
+        if self.uninformed.len() < before {
+            self.report_access();
+        }
+    }
+
+    fn report_access(&mut self) {
+        if self.uninformed.is_empty() && self.permit.access != AccessVersion::default() {
+            self.actions
+                .push_back(Action::Answer(Report::AccessKnown(self.id, self.permit.access)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use driftwood_protocol::control::Assignment;
+    use driftwood_protocol::{Epoch, FormatLevel};
+    use driftwood_worker::{Anchor, LinkId};
+
+    use super::*;
+    use crate::incarnation::CheckpointLimits;
+    use crate::incarnation::action::Input;
+    use crate::mail::Mail;
+
+    #[test]
+    fn a_new_access_is_reported_only_once_every_link_has_answered_or_broken() {
+        let anchors = |links: [u64; 2]| {
+            let anchor = |link| Anchor { link: Some(LinkId(link)), ..Anchor::default() };
+            Arc::new([(Boot(1), anchor(links[0])), (Boot(2), anchor(links[1]))].into())
+        };
+        let (spec, history, permit) = Default::default();
+        let assignment = Assignment { spec, epoch: Epoch(1), history, permit };
+        let limits = CheckpointLimits::default();
+        let mut incarnation =
+            Incarnation::new(assignment, limits, anchors([1, 2]), FormatLevel::NEWEST);
+        let mut is_reported_after = |mail| {
+            incarnation.handle(Duration::ZERO, Input::Mail(mail));
+            let actions = Vec::from_iter(std::iter::from_fn(|| incarnation.poll_action()));
+            actions.iter().any(|it| matches!(it, Action::Answer(Report::AccessKnown(..))))
+        };
+        let [first, second] = [1, 2].map(|secrets| AccessVersion { url_generation: 0, secrets });
+        let permit = |access| Mail::Permit(Permit { access, ..Permit::default() });
+
+        assert!(!is_reported_after(permit(first)));
+        assert!(!is_reported_after(permit(second)));
+        assert!(!is_reported_after(Mail::AccessKnown(Boot(1), first)));
+        assert!(!is_reported_after(Mail::Anchors(anchors([1, 3]))));
+        assert!(is_reported_after(Mail::AccessKnown(Boot(1), second)));
+        assert!(is_reported_after(permit(second)), "the next leader is not told");
+    }
+}
