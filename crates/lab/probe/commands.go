@@ -78,6 +78,15 @@ func carryOut(verb, argument string) (answer string, err error) {
 				piece[i] = 'a' + piece[i]%16
 			}
 		}
+	case "note":
+		return appendNote(argument)
+	case "found":
+		answer = string(foundAtStart)
+	case "save":
+		err = os.WriteFile("/tmp/hoard", bytes.Join(hoard, nil), 0o644)
+	case "compare":
+		saved, err := os.ReadFile("/tmp/hoard")
+		return fmt.Sprint(bytes.Equal(saved, bytes.Join(hoard, nil))), err
 	case "trap":
 		trap()
 	case "post":

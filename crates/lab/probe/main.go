@@ -18,6 +18,7 @@ func main() {
 	if behaviour := os.Getenv("BEHAVIOUR"); behaviour != "" {
 		behaviours[behaviour]()
 	}
+	openNotes()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		log.Fatal(err)

@@ -22,6 +22,9 @@ func serveState(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodGet && busy:
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.Method == http.MethodGet:
+		if note := os.Getenv("NOTE_AT_END"); note != "" {
+			appendNote(note)
+		}
 		fmt.Fprintln(w, count)
 		w.Write(bytes.Join(hoard, nil))
 	case mode == "refuses":

@@ -45,6 +45,11 @@ pub(crate) enum Record<'a> {
     Egress(&'a [u8]),
     /// What new code keeps of the old apart from its streams, encoded.
     Predecessor(&'a [u8]),
+    /// A piece of the old code's `/tmp`, encoded. New code gets them all before it first runs.
+    Files {
+        piece: &'a [u8],
+        more: bool,
+    },
 }
 
 /// Arrivals are stored as records in their own right, which saves a byte on every event.
@@ -78,6 +83,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
             Self::Egress(rules) => Stored::Egress(rules),
             Self::Predecessor(bytes) => Stored::Predecessor(bytes),
+            Self::Files { piece, more } => Stored::Files { piece, more },
         }
     }
 
@@ -100,6 +106,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
             Stored::Egress(rules) => return Ok(Self::Egress(rules)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),
+            Stored::Files { piece, more } => return Ok(Self::Files { piece, more }),
             Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),
             Stored::Waiting { after_us } => return Ok(Self::Waiting { after_us }),
             Stored::WallJump { ns } => return Ok(Self::WallJump { ns }),

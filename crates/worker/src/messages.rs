@@ -81,14 +81,14 @@ pub enum Command {
     ReadConsole(Offset),
     /// Answer with the program's connections and effects.
     ListStreams,
-    /// Answer with the guest's clock.
+    /// Answer with the guest's files, and then its clock.
     ReadClock,
     /// Get the guest's state once it is between turns, if that is before this time, and freeze it.
     HandOver(Duration),
     /// The upgrade is off.
     GoOn,
-    /// Run the program with no anchors. A new one's clock goes on from this reading.
-    Try(Option<ClockReading>),
+    /// Run the program with no anchors. New code begins with what it inherits.
+    Try(Option<Inheritance>),
     /// Give it the pieces of what old code has handed over.
     TakeOver(Vec<Bytes>),
     /// The program that has been replayed so far becomes this fork of it.
@@ -97,6 +97,15 @@ pub enum Command {
     ListEffects,
     /// Answer with `Turn`.
     CheckTurn,
+}
+
+/// What new code has of the old before it first runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// Its monotonic clock goes on from here.
+    pub clock: ClockReading,
+    /// The pieces of `/tmp`.
+    pub files: Vec<Bytes>,
 }
 
 /// What a guest's monotonic clock read at some uptime.
@@ -162,6 +171,8 @@ pub enum Event {
     Streams(Vec<Summary>),
     /// The answer to `ReadClock`.
     Clock(ClockReading),
+    /// A piece of the guest's `/tmp`. All come just before `Clock`, and again before `HandedOver`.
+    Files(Bytes),
     /// A piece of what the guest hands over.
     Legacy(Bytes),
     /// The answer to `HandOver`, after all the pieces.

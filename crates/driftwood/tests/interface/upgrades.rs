@@ -267,3 +267,29 @@ fn no_user_can_ask_for_a_programs_state() -> Result<()> {
     assert!(response.starts_with("HTTP/1.1 502"), "{response}");
     Ok(())
 }
+
+#[test]
+fn new_code_starts_with_the_files_as_the_old_code_left_them_and_a_refusal_changes_none()
+-> Result<()> {
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    for command in ["note one", "hoard 30", "fill", "save"] {
+        assert!(!user.ask(command)?.starts_with("error"), "{command}");
+    }
+    deploy(&cluster, "env = { NOTE_AT_START = ',spoilt', STATE = 'refuses' }")?;
+    assert!(refusal(&cluster, &["upgrade", "a"]).contains("not today"));
+    assert_eq!(user.ask("note ")?, "one");
+
+    deploy(&cluster, "env = { NOTE_AT_START = ',two', NOTE_AT_END = ',last' }")?;
+    cluster.cli(&["upgrade", "a"])?;
+    assert_eq!([user.ask("found")?, user.ask("note ")?], ["one", "one,two"]);
+
+    // This code changes a file after its successor has first been started.
+    deploy(&cluster, "env.NOTE_AT_START = ',three'")?;
+    cluster.cli(&["upgrade", "a"])?;
+    cluster.cli(&["replay", "a"])?;
+    move_then_crash(&cluster, "a")?;
+    assert_eq!([user.ask("found")?, user.ask("note ")?], ["one,two,last", "one,two,last,three"]);
+    assert_eq!(user.ask("compare")?, "true");
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! What an incarnation asks its driver to do, and what the driver tells it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image as image;
@@ -9,7 +10,7 @@ use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Offset, Position, Spec};
 use driftwood_runtime::Sleeper;
-use driftwood_worker::{ClockReading, Command, Event, LinkId};
+use driftwood_worker::{Command, Event, Inheritance, LinkId};
 
 use super::eviction::Eviction;
 use crate::drafts::Draft;
@@ -69,8 +70,8 @@ pub enum Action {
 /// What is done with new code, in this order. Each but the last is answered with [`Input::Successor`].
 #[derive(Debug)]
 pub enum SuccessorAction {
-    /// Run it on trial until it listens.
-    Start(Arc<Spec>, ClockReading),
+    /// Run it on trial, in place of any earlier trial, until it listens. That may take so long.
+    Start(Arc<Spec>, Inheritance, Duration),
     TakeOver(Vec<Bytes>),
     /// Append its chunks under the next epoch, and leave its worker for the next incarnation.
     Journal,

@@ -389,8 +389,9 @@ impl Driver {
     fn drive_successor(&mut self, action: SuccessorAction) {
         let ports = self.ports.clone();
         match (action, self.successor.take()) {
-            (SuccessorAction::Start(spec, reading), _) => self.spawn(async move {
-                let trial = ports.restorer.start_successor(&spec, reading, ports.clock.clone());
+            (SuccessorAction::Start(spec, inheritance, within), _) => self.spawn(async move {
+                let trial =
+                    ports.restorer.start_successor(&spec, inheritance, within, ports.clock.clone());
                 Done::Trial(trial.await.map(Box::new))
             }),
             (SuccessorAction::TakeOver(legacy), Some(trial)) => {

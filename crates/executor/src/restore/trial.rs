@@ -7,7 +7,7 @@ use bytes::Bytes;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX};
 use driftwood_protocol::{Checkpoint, Position, Spec};
-use driftwood_worker::{Activity, ClockReading, Command, Event, FailureKind};
+use driftwood_worker::{Activity, Command, Event, FailureKind, Inheritance};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Cost, Replica, RestoreError, Restorer};
@@ -15,12 +15,10 @@ use crate::log::Log;
 use crate::platform::Clock;
 use crate::scheduled_worker::ScheduledWorker;
 
-/// Nobody is waiting meanwhile.
-const START_WITHIN: Duration = Duration::from_secs(60);
-/// Users are.
+/// Users are waiting meanwhile.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(10);
-/// Its records stay in memory until it has passed.
-const RECORD_BYTES_MAX: usize = 2 * STATE_BYTES_MAX;
+/// Its records stay in memory until it has passed. They hold the state, the streams and `/tmp`.
+const RECORD_BYTES_MAX: usize = 3 * STATE_BYTES_MAX;
 /// The log's other programs wait behind at most this much of a large state.
 const INSTALMENT_BYTES: usize = 2 << 20;
 /// A fork has survived if it waits, and has not failed, once its timers have had this long.
@@ -40,7 +38,8 @@ impl Restorer {
     pub async fn start_successor(
         &self,
         spec: &Arc<Spec>,
-        reading: ClockReading,
+        inheritance: Inheritance,
+        within: Duration,
         clock: Arc<Clock>,
     ) -> Result<Trial, NotUpgraded> {
         let loaded = self.load(spec, Checkpoint::default(), Vec::new(), Vec::new(), 0).await;
@@ -48,9 +47,9 @@ impl Restorer {
             RestoreError::WorkerLost(why) => NotUpgraded::Interrupted(why),
             error => NotUpgraded::Refused(format!("the new code cannot be started: {error}")),
         })?;
-        let mut trial = Trial::begin(replica, Some(reading), clock);
+        let mut trial = Trial::begin(replica, Some(inheritance), clock);
         let late = "does not listen. It gets no network until it has taken over";
-        trial.run_until(START_WITHIN, late, |event| matches!(event, Event::Listening)).await?;
+        trial.run_until(within, late, |event| matches!(event, Event::Listening)).await?;
         Ok(trial)
     }
 }
@@ -58,13 +57,13 @@ impl Restorer {
 impl Trial {
     pub(super) fn begin(
         replica: Replica,
-        reading: Option<ClockReading>,
+        inheritance: Option<Inheritance>,
         clock: Arc<Clock>,
     ) -> Self {
         let level = clock.format_level();
         let mut trial = Self { replica, clock, chunks: Vec::new(), timer: None };
         trial.worker().send(Command::FormatLevel(level));
-        trial.worker().send(Command::Try(reading));
+        trial.worker().send(Command::Try(inheritance));
         trial
     }
 

@@ -117,6 +117,7 @@ impl Host {
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
             Record::Egress(rules) => self.grant(rules)?,
             Record::Predecessor(bytes) => self.succeed(bytes)?,
+            Record::Files { piece, more } => self.fs.import(piece, more)?,
         }
         Ok(())
     }

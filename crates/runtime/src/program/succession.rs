@@ -6,6 +6,10 @@ use driftwood_protocol::Spec;
 use driftwood_protocol::fork::SentEffect;
 
 use super::Program;
+use crate::record::Record;
+
+/// How much of `/tmp` goes into one chunk.
+const FILES_PIECE_BYTES: usize = 512 << 10;
 
 impl Program {
     /// What the guest's monotonic clock reads at `uptime`. A program that has never run starts its own
@@ -13,6 +17,23 @@ impl Program {
     pub fn clock_at(&self, uptime: Duration) -> Duration {
         let uptime_ns = u64::try_from(uptime.as_nanos()).unwrap_or(u64::MAX);
         Duration::from_nanos(self.recorder.lock().state.host.clock.at(uptime_ns))
+    }
+
+    /// Its `/tmp`, for new code to [inherit](Self::inherit_files). Nothing if that is empty.
+    pub fn export_files(&self) -> Vec<u8> {
+        self.recorder.lock().state.host.fs.export()
+    }
+
+    /// Gives a live program that has not run yet a copy of the old code's `/tmp`. Returns the chunks
+    /// that this makes, or `None` if `files` is no export.
+    pub fn inherit_files(&mut self, files: &[u8]) -> Option<Vec<Vec<u8>>> {
+        let (mut recorder, mut chunks) = (self.recorder.lock(), Vec::new());
+        let mut pieces = files.chunks(FILES_PIECE_BYTES).peekable();
+        while let Some(piece) = pieces.next() {
+            recorder.admit(Record::Files { piece, more: pieces.peek().is_some() }).ok()?;
+            chunks.extend(recorder.take_chunk());
+        }
+        Some(chunks)
     }
 
     /// Makes a live program what a replay of its chunks would be, so that it can go live again.

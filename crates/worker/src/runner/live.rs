@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
@@ -86,6 +87,7 @@ impl Live {
             Command::ReadClock => {
                 let uptime = world.uptime();
                 let guest = program.clock_at(uptime);
+                send_files(program, outbox);
                 outbox.events.push_back(Event::Clock(ClockReading { guest, uptime }));
             }
             Command::HandOver(until) => self.handover = Some(Box::new(Handover::new(until))),
@@ -238,6 +240,7 @@ impl Live {
         match handover.advance(program, is_blocked, world.uptime()) {
             Ok(None) => {}
             Ok(Some(legacy)) => {
+                send_files(program, outbox);
                 let pieces = legacy.chunks(LEGACY_PIECE_BYTES).map(|piece| legacy.slice_ref(piece));
                 outbox.events.extend(pieces.map(Event::Legacy).chain([Event::HandedOver(Ok(()))]));
                 self.phase = Phase::Frozen;
@@ -323,4 +326,10 @@ impl Live {
         }
         Ok(())
     }
+}
+
+fn send_files(program: &Program, outbox: &mut Outbox) {
+    let files = Bytes::from(program.export_files());
+    let pieces = files.chunks(LEGACY_PIECE_BYTES).map(|piece| files.slice_ref(piece));
+    outbox.events.extend(pieces.map(Event::Files));
 }

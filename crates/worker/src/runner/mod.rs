@@ -20,7 +20,7 @@ use driftwood_runtime::{Code, Fault, Program, World};
 use self::live::Live;
 use self::replay::Replay;
 use self::trial::Trial;
-use crate::{Activity, Command, Depth, Event, Failure, Status};
+use crate::{Activity, Command, Depth, Event, Failure, Inheritance, Status};
 
 /// How often a guest that is busy, and has nothing else to say, reports the CPU time that it used.
 const STATUS_EVERY: Duration = Duration::from_millis(25);
@@ -205,13 +205,7 @@ impl Runner {
                 let unlisted = effects.drain(effects.len().min(EFFECTS_LISTED_MAX)..).len();
                 outbox.events.push_back(Event::Effects(effects, unlisted as u64));
             }
-            (Command::Try(clock), Stage::Replaying(..)) => {
-                let mut program = self.take_program().expect("it is replaying");
-                let now = self.world.uptime();
-                let clock = clock.map(|it| it.guest + now.saturating_sub(it.uptime));
-                program.go_live(self.world.clone(), clock);
-                self.stage = Stage::OnTrial(program, Box::default());
-            }
+            (Command::Try(inheritance), Stage::Replaying(..)) => self.begin_trial(inheritance)?,
             (Command::CheckTurn, Stage::OnTrial(program, _)) => {
                 let has_server = program.streams().iter().any(|stream| stream.to.is_some());
                 let is_over = program.is_between_turns();
@@ -252,6 +246,20 @@ impl Runner {
             (_, Stage::Failed(_)) => {}
             (command, _) => unreachable!("{command:?} came out of turn"),
         }
+        Ok(())
+    }
+
+    fn begin_trial(&mut self, inheritance: Option<Inheritance>) -> Result<(), Failure> {
+        let mut program = self.take_program().expect("it is replaying");
+        let (clock, files) = inheritance.map(|it| (it.clock, it.files.concat())).unzip();
+        let now = self.world.uptime();
+        program
+            .go_live(self.world.clone(), clock.map(|it| it.guest + now.saturating_sub(it.uptime)));
+        let chunks = program.inherit_files(&files.unwrap_or_default());
+        let chunks =
+            chunks.ok_or_else(|| trial::refusal(&program, "the old code's files are malformed"))?;
+        self.outbox.events.extend(chunks.into_iter().map(|chunk| Event::Chunk(chunk.into())));
+        self.stage = Stage::OnTrial(program, Box::default());
         Ok(())
     }
 

@@ -5,6 +5,9 @@
 //!                              └──────────┴───────────┴──▶ `NotUpgraded`, and the old code goes on
 //! ```
 //!
+//! New code is started early, with a copy of `/tmp`, so that users do not wait for that. If the old code
+//! has changed its files by the time that it hands over, the new code is started again with those.
+//!
 //! Nothing here is durable. If the incarnation ends in any other way, the upgrade has not happened.
 
 use std::sync::Arc;
@@ -14,18 +17,25 @@ use bytes::Bytes;
 use driftwood_protocol::control::Report;
 use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX, Successor};
 use driftwood_protocol::{Position, Spec};
-use driftwood_worker::{Command, Event};
+use driftwood_worker::{Command, Event, Inheritance};
 
 use super::{Incarnation, State, ending};
 use crate::incarnation::action::{Action, End, SuccessorAction};
 
-/// The state, and the unacknowledged output of every stream.
+/// For the state with the unacknowledged output of every stream, and likewise for the files.
 const LEGACY_BYTES_MAX: usize = 3 * STATE_BYTES_MAX;
+/// Nobody is waiting meanwhile.
+const START_WITHIN: Duration = Duration::from_secs(60);
+/// Users are.
+const START_AGAIN_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Upgrade {
     spec: Arc<Spec>,
     give_up_at: Duration,
     step: Step,
+    /// What the old code has handed over so far.
+    files: Vec<Bytes>,
+    legacy: Vec<Bytes>,
 }
 
 enum Step {
@@ -33,16 +43,18 @@ enum Step {
     Due,
     /// The new code's monotonic clock goes on from the old one's.
     ReadingClock,
-    Starting,
-    /// With what the old code has handed over so far.
-    Asking(Vec<Bytes>),
+    /// With what the new code has been started with.
+    Starting(Inheritance),
+    Asking(Inheritance),
+    StartingAgain,
     TakingOver,
 }
 
 impl Incarnation {
     pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, give_up_at: Duration) {
         if self.upgrade.is_none() {
-            self.upgrade = Some(Box::new(Upgrade { spec, give_up_at, step: Step::Due }));
+            let (step, files, legacy) = (Step::Due, Vec::new(), Vec::new());
+            self.upgrade = Some(Box::new(Upgrade { spec, give_up_at, step, files, legacy }));
             self.wake();
             self.begin_upgrade();
         }
@@ -58,20 +70,33 @@ impl Incarnation {
     }
 
     pub(super) fn handle_upgrade_event(&mut self, now: Duration, event: Event) {
-        let Some(Upgrade { spec, step, .. }) = self.upgrade.as_deref_mut() else { return };
-        let (next, action) = match (&mut *step, event) {
-            (Step::ReadingClock, Event::Clock(reading)) => {
-                (Step::Starting, SuccessorAction::Start(spec.clone(), reading))
+        let Some(Upgrade { spec, step, files, legacy, .. }) = self.upgrade.as_deref_mut() else {
+            return;
+        };
+        let (next, action) = match (&*step, event) {
+            (Step::ReadingClock | Step::Asking(_), Event::Files(piece)) if has_room(files) => {
+                return files.push(piece);
             }
-            (Step::Asking(pieces), Event::Legacy(piece)) => {
-                pieces.push(piece);
-                if pieces.iter().map(Bytes::len).sum::<usize>() > LEGACY_BYTES_MAX {
-                    self.handle_worker_lost(now, "its worker hands over too much".into());
-                }
-                return;
+            (Step::Asking(_), Event::Legacy(piece)) if has_room(legacy) => {
+                return legacy.push(piece);
             }
-            (Step::Asking(pieces), Event::HandedOver(Ok(()))) => {
-                (Step::TakingOver, SuccessorAction::TakeOver(std::mem::take(pieces)))
+            (Step::ReadingClock | Step::Asking(_), Event::Files(_) | Event::Legacy(_)) => {
+                return self.handle_worker_lost(now, "its worker hands over too much".into());
+            }
+            (Step::ReadingClock, Event::Clock(clock)) => {
+                let given = Inheritance { clock, files: std::mem::take(files) };
+                let start = SuccessorAction::Start(spec.clone(), given.clone(), START_WITHIN);
+                (Step::Starting(given), start)
+            }
+            (Step::Asking(given), Event::HandedOver(Ok(()))) if given.files == *files => {
+                (Step::TakingOver, SuccessorAction::TakeOver(std::mem::take(legacy)))
+            }
+            (Step::Asking(given), Event::HandedOver(Ok(()))) => {
+                let given = Inheritance { clock: given.clock, files: std::mem::take(files) };
+                (
+                    Step::StartingAgain,
+                    SuccessorAction::Start(spec.clone(), given, START_AGAIN_WITHIN),
+                )
             }
             (Step::Asking(_), Event::HandedOver(Err(why))) => return self.call_off_upgrade(why),
             _ => return,
@@ -94,15 +119,21 @@ impl Incarnation {
                 self.usage.chunks += 1;
                 self.actions.push_back(Action::Successor(SuccessorAction::Journal));
             }
-            (Step::TakingOver, Err(why)) => {
+            (Step::StartingAgain, Ok(_)) => {
+                upgrade.step = Step::TakingOver;
+                let take_over = SuccessorAction::TakeOver(std::mem::take(&mut upgrade.legacy));
+                self.actions.push_back(Action::Successor(take_over));
+            }
+            (Step::StartingAgain | Step::TakingOver, Err(why)) => {
                 self.command(Command::GoOn);
                 self.call_off_upgrade(why);
             }
-            (_, Ok(_)) => {
+            (Step::Starting(given), Ok(_)) => {
                 let until = upgrade.give_up_at;
-                upgrade.step = Step::Asking(Vec::new());
+                upgrade.step = Step::Asking(given.clone());
                 self.command(Command::HandOver(until));
             }
+            (_, Ok(_)) => unreachable!("new code has done a step that it was not given"),
             (_, Err(why)) => self.call_off_upgrade(why),
         }
     }
@@ -112,4 +143,8 @@ impl Incarnation {
         let report = Report::NotUpgraded(self.id, upgrade.spec.uid.clone(), why);
         self.actions.extend([Action::Successor(SuccessorAction::Drop), Action::Answer(report)]);
     }
+}
+
+fn has_room(pieces: &[Bytes]) -> bool {
+    pieces.iter().map(Bytes::len).sum::<usize>() <= LEGACY_BYTES_MAX
 }

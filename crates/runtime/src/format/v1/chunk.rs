@@ -14,6 +14,7 @@ pub(crate) struct Summary {
 
 /// Borrows its bytes, because one is made for every event.
 #[derive(Serialize, Deserialize)]
+#[cfg_attr(not(test), expect(dead_code, reason = "its chunks are read as level 2's records"))]
 pub(crate) enum Record<'a> {
     Data {
         stream: u64,

@@ -6,10 +6,12 @@
 //! Chunks of both levels are read as `Record`s of this one. So level 1's variants keep their places
 //! and their contents, the types inside their bytes included, and new ones go at the end.
 
+mod chunk;
 mod host;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::chunk::Record;
 pub(crate) use self::host::Host;
 use super::v1;
 pub(crate) use super::v1::*;

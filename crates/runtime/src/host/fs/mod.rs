@@ -3,6 +3,7 @@
 //! No host file is behind any of it, so paths need no confinement: `..` stops at the root.
 
 mod bundle;
+mod inheritance;
 mod node;
 mod tree;
 
@@ -29,6 +30,8 @@ pub(crate) struct FileSystem {
     tmp: BTreeMap<Inode, Node>,
     next_inode: Inode,
     used_bytes: usize,
+    /// The start of an [import](Self::import). No checkpoint is taken before that is whole.
+    arriving: Vec<u8>,
 }
 
 /// One line of a directory's listing.
@@ -43,7 +46,7 @@ pub(crate) struct Listed<'a> {
 impl FileSystem {
     pub fn new(bundle: Arc<Bundle>) -> Self {
         let tmp = [(Inode::TMP, Node::new(Content::directory_in(Inode::ROOT), 0))].into();
-        Self { next_inode: bundle.next_inode(), bundle, tmp, used_bytes: 0 }
+        Self { next_inode: bundle.next_inode(), bundle, tmp, used_bytes: 0, arriving: Vec::new() }
     }
 
     /// Supplies what a checkpoint leaves out.
@@ -199,7 +202,7 @@ impl FileSystem {
 
 convert!(struct FileSystem as stored::FileSystem {
     tmp, next_inode,
-} without { bundle, used_bytes } then Self::recounted);
+} without { bundle, used_bytes, arriving } then Self::recounted);
 
 impl FileSystem {
     /// Checks that `/tmp` is a tree whose link counts are right, and works out what it uses.

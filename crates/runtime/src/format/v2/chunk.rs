@@ -1,0 +1,83 @@
+//! What the journal holds.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ending, Failure};
+
+/// Borrows its bytes, because one is made for every event.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    Data {
+        stream: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    End {
+        stream: u64,
+        ending: Ending,
+    },
+    Ack {
+        stream: u64,
+        offset: u64,
+    },
+    Stop {
+        stream: u64,
+    },
+    Reset {
+        stream: u64,
+        failure: Failure,
+    },
+    Connection {
+        anchor: u64,
+        serial: u64,
+    },
+    Route {
+        anchor: Option<u64>,
+    },
+    AnchorLost {
+        anchor: u64,
+    },
+    Elapsed {
+        us: u64,
+    },
+    Waiting {
+        after_us: u64,
+    },
+    WallJump {
+        ns: i64,
+    },
+    Incarnation {
+        elapsed_ns: u64,
+        uptime_ns: u64,
+        wall_ns: u64,
+        seed: [u8; 32],
+    },
+    Stdin {
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+        more: bool,
+    },
+    MemoryLimit {
+        bytes: u64,
+    },
+    /// Holds a `Vec<EgressRule>`.
+    Egress(#[serde(with = "serde_bytes")] &'a [u8]),
+    Call,
+    HangUp {
+        stream: u64,
+    },
+    /// `carried` holds a `Stream`.
+    Inherit {
+        call: Option<u64>,
+        #[serde(with = "serde_bytes")]
+        carried: &'a [u8],
+    },
+    /// Holds a `Predecessor`.
+    Predecessor(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The pieces together hold the `tmp` of a `FileSystem`.
+    Files {
+        #[serde(with = "serde_bytes")]
+        piece: &'a [u8],
+        more: bool,
+    },
+}
