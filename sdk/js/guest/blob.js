@@ -11,7 +11,7 @@ const decoder = new TextDecoder();
 export let contentOf;
 
 /** `structuredClone` throws on such an object. It would copy an ordinary one without its private fields. */
-function Uncloneable() {
+export function Uncloneable() {
   return Reflect.construct(WeakSet, [], new.target);
 }
 

@@ -10,6 +10,7 @@ import { URL, URLSearchParams } from "whatwg-url-minimum";
 import { AbortController, AbortSignal } from "./abort.js";
 import { Blob, File } from "./blob.js";
 import { CompressionStream, DecompressionStream } from "./compression.js";
+import { CryptoKey } from "./crypto/web.js";
 import { fetch } from "./fetch.js";
 import { FormData } from "./form-data.js";
 import { Headers } from "./headers.js";
@@ -27,7 +28,7 @@ Object.assign(globalThis, { CloseEvent, ErrorEvent, MessageEvent, TextDecoderStr
 // The engine's own implementation leaks memory on each use.
 Object.assign(globalThis, { AbortController, AbortSignal, Request, URL, URLSearchParams, fetch });
 // The engine's own give wrong bytes, leak, or end the program. Each file says how.
-Object.assign(globalThis, streams, { Blob, CompressionStream, DecompressionStream, File, FormData, Headers, Response });
+Object.assign(globalThis, streams, { Blob, CompressionStream, CryptoKey, DecompressionStream, File, FormData, Headers, Response });
 // Libraries take this as the sign of a browser, and reading it throws.
 delete globalThis.location;
 

@@ -1,19 +1,22 @@
-// `node:crypto`: random numbers, hashes and key derivation. It has no ciphers and no signatures.
+// `node:crypto`: random numbers, hashes, key derivation, keys and signatures. It has no ciphers.
 
 import { Buffer } from "node:buffer";
 import { Transform } from "node:stream";
 
 import { hkdf as deriveHkdf } from "@noble/hashes/hkdf.js";
 import { hmac } from "@noble/hashes/hmac.js";
-import { md5, ripemd160, sha1 } from "@noble/hashes/legacy.js";
 import { pbkdf2 as derivePbkdf2 } from "@noble/hashes/pbkdf2.js";
 import { scrypt as deriveScrypt } from "@noble/hashes/scrypt.js";
-import { sha224, sha256, sha384, sha512 } from "@noble/hashes/sha2.js";
-import { sha3_256, sha3_384, sha3_512 } from "@noble/hashes/sha3.js";
 
 import { viewOf } from "../bytes.js";
+import { HASHES, hashNamed } from "../crypto/hashes.js";
+import { CryptoKey } from "../crypto/web.js";
+import { KeyObject, readKeyOf } from "./keys.js";
+import * as signatures from "./signatures.js";
 
-const HASHES = { md5, ripemd160, sha1, sha224, sha256, sha384, sha512, "sha3-256": sha3_256, "sha3-384": sha3_384, "sha3-512": sha3_512 };
+export { createPrivateKey, createPublicKey, createSecretKey, generateKeyPair, generateKeyPairSync, KeyObject } from "./keys.js";
+export { createSign, createVerify, diffieHellman, privateDecrypt, publicEncrypt, Sign, Verify } from "./signatures.js";
+
 /** The most that `getRandomValues` gives at once. */
 const DRAW_BYTES = 65536;
 
@@ -23,13 +26,9 @@ export const getRandomValues = (array) => webcrypto.getRandomValues(array);
 export const randomUUID = () => webcrypto.randomUUID();
 export const getHashes = () => Object.keys(HASHES);
 
-function hashNamed(name) {
-  const found = HASHES[name.toLowerCase().replace(/^(rsa-)?sha-?(?=1|2|384|512)/, "sha")];
-  if (!found) throw new Error(`the hash ${name} is not supported on Driftwood, which has ${getHashes().join(", ")}`);
-  return found;
-}
-
 const bytesOf = (data, encoding) => (typeof data === "string" ? Buffer.from(data, encoding) : viewOf(data));
+
+const secretOf = (key, encoding) => (key instanceof KeyObject || key instanceof CryptoKey ? readKeyOf(key, "secret").bytes : bytesOf(key, encoding));
 
 /** The form of `compute` that takes a callback as its last argument. */
 const withCallback = (compute) => (...args) => {
@@ -39,6 +38,8 @@ const withCallback = (compute) => (...args) => {
 
 /** For the functions whose callback may be left out. */
 const withOptionalCallback = (compute) => (...args) => (typeof args.at(-1) === "function" ? withCallback(compute) : compute)(...args);
+
+export const [sign, verify] = [signatures.sign, signatures.verify].map(withOptionalCallback);
 
 export class Hash extends Transform {
   #state;
@@ -73,7 +74,7 @@ export class Hash extends Transform {
 }
 
 export const createHash = (name) => new Hash(hashNamed(name).create());
-export const createHmac = (name, key, options) => new Hash(hmac.create(hashNamed(name), bytesOf(key, options?.encoding)));
+export const createHmac = (name, key, options) => new Hash(hmac.create(hashNamed(name), secretOf(key, options?.encoding)));
 export const hash = (name, data, encoding = "hex") => createHash(name).update(data).digest(encoding);
 
 export function randomFillSync(target, offset = 0, count = undefined) {
@@ -108,7 +109,7 @@ export const pbkdf2Sync = (password, salt, iterations, length, name) =>
   Buffer.from(derivePbkdf2(hashNamed(name), bytesOf(password), bytesOf(salt), { c: iterations, dkLen: length }));
 
 export const hkdfSync = (name, key, salt, info, length) =>
-  deriveHkdf(hashNamed(name), bytesOf(key), bytesOf(salt), bytesOf(info), length).slice().buffer;
+  deriveHkdf(hashNamed(name), secretOf(key), bytesOf(salt), bytesOf(info), length).slice().buffer;
 
 export function scryptSync(password, salt, length, options = {}) {
   const { cost = 16384, blockSize = 8, parallelization = 1, N = cost, r = blockSize, p = parallelization } = options;

@@ -8,6 +8,8 @@ const PROMISIFIED = Symbol.for("nodejs.util.promisify.custom");
 
 const promisify = (original) => original[PROMISIFIED] ?? util.promisify(original);
 
+const hasTag = (tag) => (value) => value?.[Symbol.toStringTag] === tag;
+
 export default {
   ...util,
   format,
@@ -21,5 +23,5 @@ export default {
   TextDecoder,
   TextEncoder,
   toUSVString: (text) => String(text).toWellFormed(),
-  types: { ...util.types, isNativeError: Error.isError, isPromise: (value) => value instanceof Promise },
+  types: { ...util.types, isCryptoKey: hasTag("CryptoKey"), isKeyObject: hasTag("KeyObject"), isNativeError: Error.isError, isPromise: (value) => value instanceof Promise },
 };
