@@ -4,9 +4,10 @@
 import { mkdir, writeFile } from "node:fs/promises";
 
 import { prepareEngine } from "./build/engine.js";
-import { bundleRuntime } from "./build/runtime.js";
+import { bundleRuntime, stubNames } from "./build/runtime.js";
 import { PREPARED } from "./build/snapshot.js";
 
 await mkdir(PREPARED.dir, { recursive: true });
 await writeFile(PREPARED.runtime, await bundleRuntime());
+await writeFile(PREPARED.stubNames, stubNames());
 await prepareEngine();

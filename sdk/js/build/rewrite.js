@@ -7,8 +7,11 @@
 // - A regular expression that may have `\p{…}` in it is made by guest/regexp.js.
 // - The bundler gives every function its original name with a call, which few need.
 // - An `import()` that the bundler could not follow goes to the table of built-in modules.
+// - A check for a feature does not see a stub. See features.js.
 
 import { parse } from "acorn";
+
+import { FeatureChecks } from "./features.js";
 
 /** The last arguments of `suspend`. */
 const SAVE = "__saved = __driftwood.context, __outer, __outer = null";
@@ -20,14 +23,16 @@ const LEAVE = "if (__outer) __driftwood.context = __outer;";
 const ITERATING = "() => __saved = __driftwood.resumedContext(__saved)";
 
 /** Returns `{ at, removed, text }`s, in order. */
-export function findEdits(source, { usesContext }) {
+export function findEdits(source, { usesContext, stubNames = [] }) {
   const edits = [];
+  const checks = new FeatureChecks(new Set(stubNames));
   const insert = (at, text, removed = 0) => void edits.push({ at, removed, text });
   const surround = (start, before, inner, end, after) => (insert(start, before), inner(), insert(end, after));
 
   /** `owner` is the async function whose own code this is, if any. `labelled` is where the labels of a statement start. */
   function visit(node, owner, labelled) {
     const children = () => visitChildren(node, owner, node.type === "LabeledStatement" ? (labelled ?? node.start) : undefined);
+    checks.visit(node);
     switch (node.type) {
       case "ArrowFunctionExpression":
       case "FunctionDeclaration":
@@ -142,10 +147,10 @@ export function findEdits(source, { usesContext }) {
 
   /** Likewise. Returns the statement that binds the loop's pattern, if it has one. */
   function moveLoopPattern(left, owner) {
-    const first = edits.length;
+    const [first, firstCheck] = [edits.length, checks.openings.length];
     visit(left, owner);
     if ((left.declarations?.[0].id ?? left).type === "Identifier") return "";
-    const inner = edits.splice(first).map((edit) => ({ ...edit, at: edit.at - left.start }));
+    const inner = [...checks.closings.splice(firstCheck), ...edits.splice(first), ...checks.openings.splice(firstCheck)].map((edit) => ({ ...edit, at: edit.at - left.start }));
     const pattern = applyEdits(source.slice(left.start, left.end), inner.sort(byPlace));
     insert(left.start, "const __item ", left.end - left.start);
     return left.declarations ? `${pattern} = __item; ` : `(${pattern} = __item); `;
@@ -163,7 +168,7 @@ export function findEdits(source, { usesContext }) {
 
   visit(parse(source, { ecmaVersion: "latest", sourceType: "module", preserveParens: true }), null);
   // The sort is stable, which keeps edits at one place properly nested.
-  return edits.sort(byPlace);
+  return [...checks.closings, ...edits, ...checks.openings].sort(byPlace);
 }
 
 const byPlace = (one, other) => one.at - other.at;

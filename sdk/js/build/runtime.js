@@ -9,6 +9,7 @@ import { builtins } from "./builtins.js";
 import { editedPackages } from "./packages.js";
 import { applyEdits, findEdits } from "./rewrite.js";
 import { collationRanks, unicodeProperties } from "./unicode.js";
+import { timeZones } from "./zones.js";
 
 const require = createRequire(import.meta.url);
 
@@ -17,6 +18,7 @@ const GENERATED = {
   collation: collationRanks,
   "node-outline": () => JSON.stringify(nodeOutline()),
   properties: unicodeProperties,
+  zones: timeZones,
 };
 
 export async function bundleRuntime() {
@@ -50,13 +52,19 @@ const generated = {
   },
 };
 
+/** We have nearly all of these, and they get no stubs. Their names are so common that features.js would edit most tests. */
+const WITHOUT_STUBS = /^(assert|buffer|console|events|path|punycode|querystring|stream|string_decoder|timers|url)(?!\/win32)\b/;
+
+/** As JSON, the names that a stub may have. */
+export const stubNames = () => JSON.stringify([...new Set(Object.values(nodeOutline()).flatMap((outline) => JSON.parse(outline).functions))]);
+
 /** For each of Node's modules, as JSON: the names of its functions, and its tables of constants. */
 function nodeOutline() {
   const outline = (name) => {
     const module = require(name);
     const entries = Object.entries(module);
     const isTable = ([key]) => name === "constants" || ["constants", "METHODS", "STATUS_CODES"].includes(key);
-    const functions = entries.filter(([, value]) => typeof value === "function").map(([key]) => key);
+    const functions = entries.filter(([, value]) => typeof value === "function" && !WITHOUT_STUBS.test(name)).map(([key]) => key);
     return JSON.stringify({ functions, constants: Object.fromEntries(entries.filter(isTable)) });
   };
   const names = builtinModules.filter((name) => !/^(_|node:)/.test(name));

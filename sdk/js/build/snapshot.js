@@ -18,6 +18,8 @@ export const PREPARED = {
   dir,
   /** The SDK's guest code, bundled. It imports ./project.js. */
   runtime: join(dir, "runtime.js"),
+  /** See features.js. */
+  stubNames: join(dir, "stub-names.json"),
   /** The engine with our imports and exports spliced in, before it has run. */
   engine: join(dir, "engine.wasm"),
   /** The script that connects those to JavaScript. */

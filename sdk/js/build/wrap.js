@@ -1,7 +1,10 @@
 // Gives the two parts of a bundle (see split.js) the forms in which the guest loads them.
 
+import { readFileSync } from "node:fs";
+
 import { positionTable } from "./positions.js";
 import { applyEdits, findEdits } from "./rewrite.js";
+import { PREPARED } from "./snapshot.js";
 
 /**
  * The module ./project.js. As a function, the code runs when the program starts, and not during
@@ -19,6 +22,6 @@ export function scriptFile({ script, files, usesContext }) {
 
 function rewrite(firstLine, { text, lines }, lastLine, files, usesContext) {
   const source = `${firstLine}\n${text}\n${lastLine}`;
-  const edits = findEdits(source, { usesContext });
+  const edits = findEdits(source, { usesContext, stubNames: JSON.parse(readFileSync(PREPARED.stubNames, "utf8")) });
   return { code: applyEdits(source, edits), positions: positionTable([[], ...lines], files, source, edits) };
 }

@@ -1,5 +1,6 @@
 // What ordinary code expects to find in the global scope, and the engine lacks or does badly.
 
+import "./date.js";
 import "./listeners.js";
 import "./locale.js";
 import "./stack.js";

@@ -1,8 +1,10 @@
 // The methods that depend on a locale. The engine has no locale data, and ignores their arguments.
 //
-// Here each gives what Node.js would in `en-US` and UTC, or throws.
+// Here each gives what Node.js would in `en-US`, or throws.
 
 import { compare } from "./collation.js";
+import { shownIn } from "./date.js";
+import { Zone } from "./zones.js";
 
 const ADVICE = "a harness has no locale data; use toISOString or toFixed, or a package such as @formatjs/intl-datetimeformat";
 
@@ -32,8 +34,8 @@ function time(date) {
 const DATE_FORMATS = { toLocaleDateString: day, toLocaleTimeString: time, toLocaleString: (date) => `${day(date)}, ${time(date)}` };
 for (const [name, format] of Object.entries(DATE_FORMATS)) {
   define(Date.prototype, name, function (locales, options) {
-    accept(name, locales, options, { timeZone: ["UTC", "Etc/UTC"], hour12: [true] });
-    return Number.isNaN(this.getTime()) ? "Invalid Date" : format(this);
+    const { timeZone } = accept(name, locales, options, { timeZone: [options?.timeZone], hour12: [true] });
+    return Number.isNaN(this.getTime()) ? "Invalid Date" : format(shownIn(this, timeZone === undefined ? undefined : Zone.named(`${timeZone}`)));
   });
 }
 

@@ -1,7 +1,7 @@
 // The built-in modules. Each is loaded when a program first asks for it.
 //
 // Every module of Node's can be imported, since libraries import much that they never call. Each
-// function that is not implemented here throws when it is called.
+// function that is not implemented here throws when it is called, and is absent to code that checks for it.
 
 import OUTLINES from "generated:node-outline";
 
@@ -49,16 +49,25 @@ const IMPLEMENTATIONS = {
 /** See `nodeOutline` in build/runtime.js. */
 const outlines = JSON.parse(OUTLINES);
 const loaded = new Map();
+const stubs = new WeakSet();
 
 const isWebStreamClass = (name) => /Stream|QueuingStrategy/.test(name);
 const isBuiltin = (name) => name.startsWith("node:") || Object.hasOwn(outlines, name);
 
 /** A function that throws. It can also be the base of a class that is never used. */
 export function unsupported(name) {
-  return function () {
+  function stub() {
     throw Object.assign(new Error(`${name} is not supported on Driftwood`), { code: "ERR_METHOD_NOT_IMPLEMENTED" });
-  };
+  }
+  stubs.add(stub);
+  return stub;
 }
+
+/** What a check for a feature sees. See build/features.js. */
+const real = (value) => (typeof value === "function" && stubs.has(value) ? undefined : value);
+
+/** A module's getters are the bundler's. Those of an instance of a class are not ours to call. */
+const realOwner = (owner, name) => (Object(owner) === owner && Object.hasOwn(owner, name) && stubs.has(owner[name]) ? {} : owner);
 
 export function findModule(specifier) {
   const name = specifier.replace(/^node:/, "");
@@ -89,4 +98,4 @@ async function importModule(specifier) {
   return { ...module, default: module };
 }
 
-Object.assign(__driftwood, { import: importModule, require: requireModule });
+Object.assign(__driftwood, { import: importModule, real, realOwner, require: requireModule });
