@@ -1,6 +1,8 @@
 // What a harness has besides the web's standard APIs. `driftwood build` supplies the code.
 
 declare module "driftwood" {
+  export type Handshake = Response | { protocol?: string; headers?: HeadersInit } | void;
+
   export interface Handlers {
     /**
      * Called for each user who opens a WebSocket to one of the program's URLs. The socket is open
@@ -8,7 +10,12 @@ declare module "driftwood" {
      * messages arrive as `ArrayBuffer`s unless `binaryType` is changed.
      */
     websocket?(socket: WebSocket, request: Request): void | Promise<void>;
-    /** Answers every other HTTP request. `request.signal` is aborted if the user leaves first. */
+    /**
+     * Decides about each WebSocket before it opens. Return a `Response` to refuse it. Otherwise it gets
+     * `protocol`, which is the first of those `offered` unless you name another, or "" for none.
+     */
+    handshake?(request: Request, offered: string[]): Handshake | Promise<Handshake>;
+    /** Answers every other HTTP request. If the user leaves first, `request.signal` is aborted and the answer's stream cancelled. */
     fetch?(request: Request): Response | Promise<Response>;
     /** For `driftwood upgrade`: all that new code needs to go on, or `null` in the middle of a turn. */
     saveState?(): string | Uint8Array | null;

@@ -7,6 +7,7 @@ import { replace } from "./repairs.js";
 const EDITS = {
   "assert/build/internal/util/comparisons.js": compareHiddenState,
   "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),
+  "unenv/dist/runtime/node/url.mjs": (source) => replace(source, /let urlParseWarned = false/, "let urlParseWarned = true", "the warning about `parse`"),
   "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(source)),
   "whatwg-url-minimum/dist/whatwg-url-minimum.mjs": decodeAroundBadBytes,
 };

@@ -1,5 +1,7 @@
 // Bytes, in the many forms in which they are passed.
 
+const MAX_ARGUMENTS = 8192;
+
 const encoder = new TextEncoder();
 
 export const isBinary = (value) => ArrayBuffer.isView(value) || value instanceof ArrayBuffer;
@@ -13,6 +15,17 @@ export function viewOf(value) {
 
 /** A copy of binary data. Anything else is taken as text. */
 export const copyOf = (value) => (isBinary(value) ? viewOf(value).slice() : encoder.encode(`${value}`));
+
+export function latin1Bytes(text) {
+  const bytes = encoder.encode(text);
+  return bytes.length === text.length ? bytes : Uint8Array.from(text.split(""), (character) => character.charCodeAt(0));
+}
+
+export function latin1Of(bytes) {
+  let text = "";
+  for (let at = 0; at < bytes.length; at += MAX_ARGUMENTS) text += String.fromCharCode.apply(null, bytes.subarray(at, at + MAX_ARGUMENTS));
+  return text;
+}
 
 /** A single part is returned as it is. */
 export function concat(parts) {

@@ -10,6 +10,9 @@ function codecStream(format, isDecoding, mayBeEmpty) {
   const { FORMATS, openCodec, Z_FINISH, Z_NO_FLUSH } = require("./codec.js");
   let push;
   let needsEnd = !mayBeEmpty;
+  const open = (name, output) => {
+    push = openCodec(FORMATS[FORMAT_NAMES[name][Number(isDecoding)]], {}, (bytes) => output.enqueue(bytes));
+  };
   const feed = (bytes, flush) => {
     try {
       push(bytes, flush);
@@ -18,11 +21,11 @@ function codecStream(format, isDecoding, mayBeEmpty) {
     }
   };
   const { readable, writable } = new TransformStream({
-    start(output) {
-      push = openCodec(FORMATS[FORMAT_NAMES[format][Number(isDecoding)]], {}, (bytes) => output.enqueue(bytes));
-    },
-    transform(chunk) {
+    start: (output) => open(format, output),
+    transform(chunk, output) {
       const bytes = typeof chunk === "string" ? new TextEncoder().encode(chunk) : viewOf(chunk);
+      // Some servers send `deflate` without zlib's header, whose first byte ends in 8.
+      if (!needsEnd && format === "deflate" && bytes.length > 0 && (bytes[0] & 0xf) !== 8) open("deflate-raw", output);
       needsEnd ||= bytes.length > 0;
       feed(bytes, Z_NO_FLUSH);
     },

@@ -1,5 +1,6 @@
 // A connection as a stream of bytes, with promises over the host's calls that never block.
 
+import { encrypts } from "driftwood:host/egress@0.1.0";
 import * as ingress from "driftwood:host/ingress@0.1.0";
 
 import { concat } from "./bytes.js";
@@ -7,6 +8,8 @@ import { cancelTask, scheduleTask } from "./lifetime.js";
 
 const PIECE_BYTES = 64 << 10;
 const MAX_LINE_BYTES = 64 << 10;
+/** The end of a connection comes after its bytes. So much is read ahead in order to see it. */
+const MAX_AHEAD_BYTES = 1 << 20;
 
 /** Returns the id of a task. */
 export function when(event, callback) {
@@ -24,21 +27,28 @@ export class Connection {
   #isClosing = false;
   #reader;
   #flushed = [];
+  #handleProgress;
+  #watcher;
 
-  static async accept() {
-    for (;;) {
-      await new Promise((resolve) => when({ tag: "acceptable" }, resolve));
+  /** Returns a function that stops it. */
+  static acceptEach(callback) {
+    const accept = () => {
       const handle = ingress.accept();
-      if (handle !== undefined) return new Connection(handle);
-    }
+      task = when({ tag: "acceptable" }, accept);
+      if (handle !== undefined) callback(new Connection(handle));
+    };
+    let task = when({ tag: "acceptable" }, accept);
+    return () => cancelTask(task);
   }
 
   /** Throws if no rule allows it. A failure to reach the peer shows on a later read. */
-  static open(host, port) {
+  static open(host, port, needsTls) {
+    const address = /^[^[].*:|^:/.test(host) ? `[${host}]:${port}` : `${host}:${port}`;
     try {
-      return new Connection(ingress.connect(`${host}:${port}`));
+      if (needsTls && !encrypts(address)) throw new Error("no rule in driftwood.toml allows it with TLS, which takes https:// or tls://");
+      return new Connection(ingress.connect(address));
     } catch (error) {
-      throw new Error(`cannot connect to ${host}:${port}: ${error.message}`);
+      throw new Error(`cannot connect to ${address}: ${error.message}`);
     }
   }
 
@@ -74,9 +84,41 @@ export class Connection {
     return String.fromCharCode(...(await this.read(this.#unread.indexOf(10) + 1))).replace(/\r?\n$/, "");
   }
 
+  /** Receives until `find` makes something of the unread bytes, which stay unread, and returns that. */
+  async peekUntil(find) {
+    for (;;) {
+      const found = find(this.#unread);
+      if (found) return found;
+      if (this.#unread.length > MAX_AHEAD_BYTES) throw new RangeError("the head of a request is too long");
+      this.#unread = concat([this.#unread, await this.#receiveMore()]);
+    }
+  }
+
+  takeUnread() {
+    const bytes = this.#unread;
+    this.#unread = new Uint8Array();
+    return bytes;
+  }
+
+  /** Calls back if the peer goes away while nobody reads. Returns a function that must be called before the next read. */
+  watchForEnd(callback) {
+    const look = () => {
+      const bytes = this.#poll();
+      if (!bytes) return callback();
+      this.#unread = concat([this.#unread, bytes]);
+      wait();
+    };
+    const wait = () => {
+      if (!this.#isClosing && this.#unread.length < MAX_AHEAD_BYTES) this.#watcher = when({ tag: "readable", val: this.#handle }, look);
+    };
+    wait();
+    return () => cancelTask(this.#watcher);
+  }
+
   /** Keeps `bytes` until they are sent. Does nothing once the connection is closing or broken. */
-  write(bytes) {
-    if (this.#isClosing || this.isBroken) return;
+  write(bytes, handleProgress) {
+    if (this.#isClosing || this.isBroken || bytes.length === 0) return;
+    this.#handleProgress = handleProgress;
     const isWaiting = this.#unsent.length > 0;
     if (bytes.length <= PIECE_BYTES) this.#unsent.push(bytes);
     else {
@@ -100,6 +142,7 @@ export class Connection {
   async close() {
     if (this.#isClosing) return;
     this.#isClosing = true;
+    cancelTask(this.#watcher);
     if (this.#reader) {
       cancelTask(this.#reader.timer);
       this.#reader.resolve();
@@ -122,17 +165,21 @@ export class Connection {
       });
       this.#reader = undefined;
       if (this.#isClosing) break;
-      let bytes;
-      try {
-        bytes = ingress.read(this.#handle);
-      } catch {
-        this.isBroken = true;
-      }
+      const bytes = this.#poll();
       if (bytes === undefined) break;
       if (bytes.length > 0) return bytes;
     }
     if (this.isBroken) throw Object.assign(new Error("the connection has broken, or could not be made"), { code: "ECONNRESET" });
     return null;
+  }
+
+  /** What has arrived, or undefined at the end. */
+  #poll() {
+    try {
+      return ingress.read(this.#handle);
+    } catch {
+      this.isBroken = true;
+    }
   }
 
   #flush() {
@@ -145,7 +192,7 @@ export class Connection {
       this.#unsent = [];
       this.unsentBytes = 0;
     }
-    if (this.#unsent.length > 0) when({ tag: "writable", val: this.#handle }, () => this.#flush());
+    if (this.#unsent.length > 0) when({ tag: "writable", val: this.#handle }, () => (this.#handleProgress?.(), this.#flush()));
     else while (this.#flushed.length > 0) this.#flushed.pop()();
   }
 }

@@ -3,14 +3,17 @@
 import * as host from "driftwood:host/fetch@0.1.0";
 import { URL } from "whatwg-url-minimum";
 
+import { latin1Bytes } from "./bytes.js";
 import { when } from "./connection.js";
 import { decompress } from "./decompress.js";
-import { cancelTask } from "./lifetime.js";
+import { cancelTask, hold, isServer, release } from "./lifetime.js";
 import { Request } from "./request.js";
 import { BODILESS, describe, REDIRECTS, Response } from "./response.js";
 
 const MAX_REDIRECTS = 20;
-const BODY_HEADERS = ["content-type", "content-encoding", "content-language", "content-location"];
+const BODY_HEADERS = ["content-type", "content-encoding", "content-language", "content-location", "content-length"];
+/** What Node.js sends unless it is told otherwise. Many servers refuse a request without. */
+const USUAL_HEADERS = { accept: "*/*", "accept-language": "*", "user-agent": "node" };
 
 /** Reading this far ahead finishes most answers whose body the project never looks at. */
 const PIECES_AHEAD = 4;
@@ -30,14 +33,14 @@ export async function fetch(input, init) {
     }
     await response.body?.cancel();
     if (redirect === "error") break;
-    attempt = redirected(attempt, response.status, new URL(location, attempt.url.href));
+    attempt = redirected(attempt, response.status, new URL(new TextDecoder().decode(latin1Bytes(location)), attempt.url.href));
   }
   throw new TypeError(`cannot fetch ${request.url}: it redirects`);
 }
 
 function redirected({ method, url: from, headers: original, body }, status, url) {
   const headers = new Headers(original);
-  if (url.origin !== from.origin) for (const name of ["authorization", "cookie", "proxy-authorization"]) headers.delete(name);
+  if (url.origin !== from.origin) for (const name of ["authorization", "cookie", "host", "proxy-authorization"]) headers.delete(name);
   const becomesGet = status === 303 ? method !== "HEAD" : status < 303 && method === "POST";
   if (!becomesGet) return { method, url, headers, body };
   for (const name of BODY_HEADERS) headers.delete(name);
@@ -63,7 +66,8 @@ class Answer {
     this.#method = method;
     this.#origin = url.origin;
     const target = [url.protocol === "https:", url.host, url.pathname + url.search];
-    this.#handle = this.#attempt(() => host.send(method, target, [...headers], body));
+    const usual = Object.entries(USUAL_HEADERS).filter(([name]) => !headers.has(name));
+    this.#handle = this.#attempt(() => host.send(method, target, [...headers, ...usual], body));
     Answer.#open.add(this);
     this.#signal = signal;
     signal.addEventListener("abort", this.#handleAbort);
@@ -105,8 +109,10 @@ class Answer {
   #whenReadable(read) {
     return new Promise((resolve, reject) => {
       this.#reject = reject;
+      if (isServer) hold(this);
       this.#timer = when({ tag: "readable", val: this.#handle }, () => {
         this.#timer = undefined;
+        if (isServer) release(this);
         try {
           resolve(this.#attempt(read));
         } catch (error) {
@@ -134,6 +140,7 @@ class Answer {
   #close() {
     if (!Answer.#open.delete(this)) return;
     if (this.#timer !== undefined) cancelTask(this.#timer);
+    if (isServer) release(this);
     this.#signal.removeEventListener("abort", this.#handleAbort);
     host.close(this.#handle);
   }

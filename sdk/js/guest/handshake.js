@@ -11,8 +11,10 @@ async function proofFor(key) {
   return new Uint8Array(await crypto.subtle.digest("SHA-1", new TextEncoder().encode(key + GUID))).toBase64();
 }
 
-export async function acceptUpgrade(connection, key) {
-  writeHead(connection, "HTTP/1.1 101 Switching Protocols", [...UPGRADE, ["sec-websocket-accept", await proofFor(key)]]);
+export async function acceptUpgrade(connection, key, { protocol, headers }) {
+  const fields = [...UPGRADE, ["sec-websocket-accept", await proofFor(key)], ...headers];
+  if (protocol) fields.push(["sec-websocket-protocol", protocol]);
+  writeHead(connection, "HTTP/1.1 101 Switching Protocols", fields);
 }
 
 export function parseUrl(text) {

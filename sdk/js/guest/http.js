@@ -1,16 +1,15 @@
-// HTTP/1.1 on a connection, for `serve`, WebSocket handshakes and `node:http`.
+// HTTP/1.1 on a connection, for `serve` and WebSocket handshakes.
 
-import { concat } from "./bytes.js";
+import { concat, latin1Bytes as latin1 } from "./bytes.js";
 
 const MAX_FIELDS = 1000;
 
-const latin1 = (text) => Uint8Array.from(text, (character) => character.charCodeAt(0));
 /** `trim` would also take the byte 0xa0, in which many characters of UTF-8 end. */
 const trimmed = (text) => text.match(/[^ \t](.*[^ \t])?/s)?.[0] ?? "";
 const LINE_END = latin1("\r\n");
 export const LAST_CHUNK = latin1("0\r\n\r\n");
 
-/** Returns the first line's three parts, the fields as they were written, and those as `Headers`. */
+/** Returns the first line's three parts, and the headers. */
 export async function readHead(connection) {
   const [first, second, ...rest] = (await connection.readLine()).split(" ");
   const fields = [];
@@ -18,7 +17,7 @@ export async function readHead(connection) {
     const colon = line.indexOf(":");
     if (fields.push([line.slice(0, colon), trimmed(line.slice(colon + 1))]) > MAX_FIELDS) throw new RangeError("too many headers");
   }
-  return { line: [first, second, rest.join(" ")], fields, headers: new Headers(fields) };
+  return { line: [first, second, rest.join(" ")], headers: new Headers(fields) };
 }
 
 /** A client that asks whether to send its body would otherwise wait a second, and then send it. */
@@ -28,9 +27,8 @@ export async function readRequestHead(connection) {
   return head;
 }
 
-/** `unframedBytes` is the length of a body whose headers give none: 0, or Infinity to read to the end. */
-export async function* readBody(connection, headers, unframedBytes) {
-  if (!headers.has("transfer-encoding")) return yield* readPieces(connection, Number(headers.get("content-length") ?? unframedBytes));
+export async function* readBody(connection, headers) {
+  if (!headers.has("transfer-encoding")) return yield* readPieces(connection, Number(headers.get("content-length")));
   for (let count; (count = parseInt(await connection.readLine(), 16)) !== 0; await connection.readLine()) {
     yield* readPieces(connection, count);
   }
@@ -41,7 +39,6 @@ async function* readPieces(connection, count) {
   for (let piece; count > 0; count -= piece.length) {
     piece = await connection.readSome(count);
     if (piece) yield piece;
-    else if (count === Infinity) return;
     else throw new Error("the connection ended in the middle of an HTTP body");
   }
 }
@@ -55,9 +52,4 @@ export function writeHead(connection, line, fields) {
 
 export function writeChunk(connection, bytes) {
   if (bytes.length > 0) connection.write(concat([latin1(bytes.length.toString(16)), LINE_END, bytes, LINE_END]));
-}
-
-/** Resolves when a client that has sent its whole request goes away, or we close the connection. */
-export async function whenEnded(connection) {
-  while (await connection.readSome().catch(() => null));
 }

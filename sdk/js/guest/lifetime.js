@@ -73,7 +73,6 @@ export function release(work) {
   if (busy.size === 0) scheduleTask(() => busy.size === 0 && handleIdle?.(), 0);
 }
 
-/** Never resolves once `keepAliveForever` has been called. */
 export function whenIdle() {
   return new Promise((resolve) => {
     handleIdle = handleStuck = resolve;
@@ -81,12 +80,11 @@ export function whenIdle() {
   });
 }
 
-export let isForever = false;
+export let isServer = false;
 
-/** A server has no end, and so no need to pay for counting every read. */
-export function keepAliveForever() {
-  isForever = true;
-  hold("forever");
+/** A server does not pay for counting every read. In case it is closed, fetch.js counts its waits for the host. */
+export function becomeServer() {
+  isServer = true;
 }
 
 export function keepAliveWhileReading() {
@@ -100,7 +98,7 @@ function countCalls(owner, names) {
     const original = owner[name];
     owner[name] = function (...args) {
       const promise = original.apply(this, args);
-      if (isForever) return promise;
+      if (isServer) return promise;
       hold(promise);
       return promise.finally(() => release(promise));
     };

@@ -6,7 +6,7 @@ import { now } from "wasi:clocks/monotonic-clock@0.2.0";
 import { EventEmitter } from "node:events";
 
 import { print } from "./console.js";
-import { isForever } from "./lifetime.js";
+import { isServer } from "./lifetime.js";
 import { findModule, unsupported } from "./node/modules.js";
 import { hasFailed } from "./report.js";
 import { queueMicrotask } from "./timers.js";
@@ -35,6 +35,8 @@ export const process = Object.assign(new EventEmitter(), {
   cwd: () => "/",
   emitWarning: (warning) => console.error(`Warning: ${warning?.message ?? warning}`),
   getBuiltinModule: findModule,
+  getegid: () => 0,
+  geteuid: () => 0,
   getgid: () => 0,
   getuid: () => 0,
   hrtime: Object.assign(hrtime, { bigint: now }),
@@ -43,7 +45,7 @@ export const process = Object.assign(new EventEmitter(), {
 
   exit(code = process.exitCode) {
     // A server is meant to outlive its requests' errors, so its own word counts.
-    const isOverruled = hasFailed && !isForever && !(code & 0xff);
+    const isOverruled = hasFailed && !isServer && !(code & 0xff);
     if (isOverruled) console.error("The program exits with 1, since it left an error or a rejection uncaught.");
     process.exitCode = isOverruled ? 1 : code;
     if (!isExiting) {

@@ -140,7 +140,7 @@ export class WebSocket extends EventTarget {
       if (this.readyState !== CONNECTING) throw new Error("the WebSocket was closed before it opened");
     };
     checkWanted();
-    this.#connection = Connection.open(url.hostname, url.port || (url.protocol === "wss:" ? 443 : 80));
+    this.#connection = Connection.open(url.hostname, url.port || (url.protocol === "wss:" ? 443 : 80), url.protocol === "wss:");
     const isList = typeof options === "string" || Array.isArray(options);
     this.protocol = await requestUpgrade(this.#connection, url, isList ? { protocols: options } : options);
     checkWanted();

@@ -3,9 +3,10 @@
 
 import { Buffer } from "buffer";
 
-import { viewOf } from "../bytes.js";
+import { latin1Of, viewOf } from "../bytes.js";
 
 export { Buffer, INSPECT_MAX_BYTES, kMaxLength, SlowBuffer } from "buffer";
+export const kStringMaxLength = 2 ** 29 - 24;
 export { Blob, File } from "../blob.js";
 export const { atob, btoa } = globalThis;
 
@@ -23,7 +24,11 @@ function fromBase64(text) {
 /** Like Node.js, this stops at the first pair that is not two digits. */
 const fromHex = (text) => Uint8Array.fromHex(text.slice(0, text.search(/[^\da-f]|$/i) & ~1));
 
+const LATIN1 = { toBytes: () => undefined, toText: latin1Of };
+
 const CONVERTERS = {
+  binary: LATIN1,
+  latin1: LATIN1,
   utf8: UTF8,
   "utf-8": UTF8,
   hex: { toBytes: fromHex, toText: (bytes) => bytes.toHex() },
@@ -113,6 +118,24 @@ function placeOfNothing({ length }, offset, otherwise) {
   if (typeof offset !== "number" || Number.isNaN(offset)) return otherwise;
   return Math.min(Math.max(Math.trunc(offset < 0 ? length + offset : offset), 0), length);
 }
+
+// Node.js does not document these, but parsers call them, such as the one for forms under Express and Fastify.
+for (const encoding of ["ascii", "base64", "base64url", "hex", "latin1", "ucs2", "utf8"]) {
+  Buffer.prototype[`${encoding}Slice`] = function (start, end) {
+    return Buffer.prototype.toString.call(this, encoding, start, end);
+  };
+  Buffer.prototype[`${encoding}Write`] = function (text, offset = 0, length = undefined) {
+    return Buffer.prototype.write.call(this, text, offset, length, encoding);
+  };
+}
+
+Buffer.prototype.toLocaleString = Buffer.prototype.toString;
+
+for (const name of ["readBigUInt64BE", "readBigUInt64LE", "writeBigUInt64BE", "writeBigUInt64LE"]) Buffer.prototype[name.replace("UI", "Ui")] = Buffer.prototype[name];
+
+Buffer.copyBytesFrom = (view, offset = 0, length = view.length) => from(viewOf(view.subarray(offset, offset + length)));
+
+export const isAscii = (data) => viewOf(data).every((byte) => byte < 0x80);
 
 export function isUtf8(data) {
   const bytes = viewOf(data);

@@ -4,94 +4,218 @@ import { Buffer } from "node:buffer";
 import { EventEmitter } from "node:events";
 import { urlToHttpOptions } from "node:url";
 
-import { Connection } from "../connection.js";
-import { readBody, readHead } from "../http.js";
+import { callBack } from "../report.js";
+import { callable } from "./callable.js";
+import { coded } from "./errors.js";
 import { abortError } from "./events.js";
-import { IncomingMessage, OutgoingMessage, pairsOf } from "./http-message.js";
-import { Socket } from "./net.js";
+import { checkUnsent, FIELDS, fieldsIn, validateHeaderName } from "./http-headers.js";
+import { IncomingMessage, Next, readMessage, resetError } from "./http-incoming.js";
+import { attach, emitClose, OutgoingMessage } from "./http-outgoing.js";
+import { net, tls } from "./net.js";
+
+const DEFAULT_PORTS = { "http:": 80, "https:": 443 };
+const BODILESS_METHODS = ["GET", "HEAD", "DELETE", "OPTIONS", "TRACE", "CONNECT"];
+const FAILURE = Symbol("failure");
+const MODULES_AGENT = Symbol("agent");
 
 /** The anchor keeps the pool of connections, so there is nothing for an agent to do. */
-function Agent(options) {
-  EventEmitter.call(this);
-  this.options = { ...options };
+function agentFor(protocol) {
+  class Agent extends EventEmitter {
+    constructor(options) {
+      super();
+      const { keepAlive = false, maxSockets = Infinity, maxFreeSockets = 256 } = options ?? {};
+      Object.assign(this, { protocol, defaultPort: DEFAULT_PORTS[protocol], options: { ...options }, keepAlive, maxSockets, maxFreeSockets });
+      Object.assign(this, { requests: {}, sockets: {}, freeSockets: {} });
+    }
+
+    destroy() {}
+  }
+  return callable(Agent);
 }
-Object.setPrototypeOf(Agent.prototype, EventEmitter.prototype).destroy = () => {};
+
+/** Takes a URL, options and a callback, of which any may be left out. */
+function optionsIn(args) {
+  const callback = args.find((argument) => typeof argument === "function");
+  const parts = args.map((part) => (typeof part === "string" || part instanceof URL ? urlToHttpOptions(new URL(part)) : part));
+  const options = Object.assign({}, ...parts.filter((part) => part !== callback));
+  const usual = options[MODULES_AGENT]?.protocol ?? "http:";
+  const [protocol, agents] = [options.protocol || usual, options.agent?.protocol];
+  // An agent for proxies guesses its protocol from Node's own stack, and here always says `http:`.
+  const expected = agents === "https:" ? agents : usual;
+  if (protocol !== expected) throw coded(TypeError, "ERR_INVALID_PROTOCOL", `Protocol "${protocol}" not supported. Expected "${expected}"`);
+  if (options.socketPath) throw new Error("there are no Unix sockets on Driftwood");
+  if (/[^!-\xff]/.test(options.path ?? "")) throw coded(TypeError, "ERR_UNESCAPED_CHARACTERS", "Request path contains unescaped characters");
+  validateHeaderName(options.method || "GET", "Method");
+  const defaultPort = options.defaultPort || DEFAULT_PORTS[protocol];
+  const [port, host] = [Number(options.port || defaultPort), options.hostname || options.host || "localhost"];
+  return { ...options, protocol, defaultPort, callback, port, host, agent: options.agent || options[MODULES_AGENT] };
+}
 
 class ClientRequest extends OutgoingMessage {
-  #wasWrittenTo = false;
+  aborted = false;
+  res = null;
+  reusedSocket = false;
 
-  constructor({ protocol, hostname, host, port, method = "GET", path = "/", headers = {}, auth, signal, timeout }) {
-    const [name, defaultPort] = [hostname ?? host ?? "localhost", protocol === "https:" ? 443 : 80];
-    let [connection, failure] = [];
-    try {
-      connection = Connection.open(name, port || defaultPort);
-    } catch (error) {
-      failure = error;
-    }
-    super(connection);
-    Object.assign(this, { protocol, host: name, method: method.toUpperCase(), path, socket: Socket.over(connection).ref() });
-    this.setHeader("host", !port || Number(port) === defaultPort ? name : `${name}:${port}`);
-    if (auth) this.setHeader("authorization", `Basic ${Buffer.from(auth).toString("base64")}`);
-    try {
-      if (!Array.isArray(headers)) for (const [field, value] of Object.entries(headers)) this.setHeader(field, value);
-      else for (const [field, value] of pairsOf(headers)) this[/^host$/i.test(field) ? "setHeader" : "appendHeader"](field, value);
-    } catch (error) {
-      this.socket.destroy();
-      throw error;
-    }
+  constructor(...args) {
+    super();
+    const options = optionsIn(args);
+    const { protocol, host, port, defaultPort, agent, auth, headers, signal, callback, timeout = agent?.options?.timeout } = options;
+    Object.assign(this, { protocol, host, agent, method: (options.method || "GET").toUpperCase(), path: options.path || "/" });
+    if (callback) this.once("response", callback);
+    for (const [name, value] of fieldsIn(headers)) this[Array.isArray(headers) ? "appendHeader" : "setHeader"](name, value);
+    const name = net.isIPv6(host) ? `[${host}]` : host;
+    if (options.setHost !== false && !this.getHeader("host")) this.setHeader("Host", port === Number(defaultPort) ? name : `${name}:${port}`);
+    if (auth && !this.getHeader("authorization")) this.setHeader("Authorization", `Basic ${Buffer.from(auth).toString("base64")}`);
+    if (this.getHeader("expect")) this.flushHeaders();
     if (timeout) this.setTimeout(timeout);
 
-    if (failure || signal?.aborted) return this.destroy(failure ?? abortError(signal));
     const handleAbort = () => this.destroy(abortError(signal));
+    if (signal?.aborted) handleAbort();
     signal?.addEventListener("abort", handleAbort);
     this.once("close", () => signal?.removeEventListener("abort", handleAbort));
-    process.nextTick(() => this.emit("socket", this.socket));
-    this.#receive(connection).catch((error) => this.destroy(error));
+    process.nextTick(() => connect(this, options));
   }
 
   abort() {
+    if (!this.aborted) process.nextTick(() => this.emit("abort"));
     this.aborted = true;
     this.destroy();
+  }
+
+  destroy(error) {
+    if (this.destroyed) return this;
+    this.destroyed = true;
+    this[FAILURE] = error;
+    this.res?._dump();
+    this.socket?.destroy(error);
+    return this;
+  }
+
+  setTimeout(delayMs, callback) {
+    if (callback) this.once("timeout", callback);
+    return super.setTimeout(delayMs);
+  }
+
+  clearTimeout(callback) {
+    this.setTimeout(0, callback);
   }
 
   setNoDelay() {}
 
   setSocketKeepAlive() {}
 
-  _firstLine() {
-    return `${this.method} ${this.path} HTTP/1.1`;
+  flushHeaders() {
+    if (!this._header && BODILESS_METHODS.includes(this.method)) this._contentLength = 0;
+    super.flushHeaders();
   }
 
-  _hasBody() {
-    return this.#wasWrittenTo || !["GET", "HEAD", "DELETE", "OPTIONS"].includes(this.method);
+  /** Node.js sends the body of a GET or a DELETE with no length, and the server then takes it for another request. */
+  _implicitHeader() {
+    checkUnsent(this, "render");
+    this.useChunkedEncodingByDefault = !BODILESS_METHODS.includes(this.method) || this._contentLength !== 0;
+    this._storeHeader(`${this.method} ${this.path} HTTP/1.1\r\n`, [...this[FIELDS].values()]);
+  }
+}
+
+function connect(request, options) {
+  let isSettled = false;
+  const settle = (error, socket) => {
+    if (isSettled) return;
+    isSettled = true;
+    if (socket && !request.destroyed) return void new Call(request, socket);
+    socket?.destroy();
+    error ??= request[FAILURE] ?? (request.aborted ? undefined : resetError("socket hang up"));
+    if (error) callBack(request.emit, request, "error", error);
+    emitClose(request);
+  };
+  if (request.destroyed) return settle();
+  const { host, port, protocol, createConnection } = options;
+  let socket;
+  try {
+    socket = createConnection ? createConnection(options, settle) : (protocol === "https:" ? tls : net).connect({ host, port });
+  } catch (error) {
+    return settle(error);
+  }
+  if (socket) settle(undefined, socket);
+}
+
+/** A request on its socket, until the answer is whole or the socket is upgraded. */
+class Call {
+  #request;
+  #socket;
+  #hasFailed = false;
+  #listeners;
+
+  constructor(request, socket) {
+    [this.#request, this.#socket] = [request, socket];
+    const finishReading = readMessage(socket, "RESPONSE", this);
+    this.#listeners = [
+      ["close", () => this.#handleClose()],
+      ["end", () => (finishReading(), socket.destroy())],
+      ["error", (error) => this.handleMalformed(error)],
+      ["timeout", () => (request.emit("timeout"), request.res?.emit("timeout"))],
+    ];
+    for (const [event, listener] of this.#listeners) socket.on(event, listener);
+    attach(request, socket);
   }
 
-  _write(...args) {
-    this.#wasWrittenTo = true;
-    super._write(...args);
+  makeMessage() {
+    return new IncomingMessage(this.#socket);
   }
 
-  async #receive(connection) {
-    let head;
-    do head = await readHead(connection);
-    while (/^1(?!01)/.test(head.line[1]));
-    const statusCode = Number(head.line[1]);
-    const isBodiless = this.method === "HEAD" || [101, 204, 304].includes(statusCode);
-    const pieces = isBodiless ? readBody(connection, new Headers(), 0) : readBody(connection, head.headers, Infinity);
-    const response = Object.assign(new IncomingMessage(this.socket, head, pieces), { statusCode, statusMessage: head.line[2], req: this });
-    if (statusCode === 101) return process.nextTick(() => this.emit("upgrade", response, this.socket, Buffer.alloc(0)) || this.destroy());
-    response.once("close", () => this.destroy());
-    process.nextTick(() => this.emit("response", response) || response.resume());
+  handleHead(response) {
+    const request = this.#request;
+    const { statusCode, statusMessage, httpVersion, httpVersionMajor, httpVersionMinor, headers, rawHeaders } = response;
+    if (statusCode === 101 || request.method === "CONNECT") return Next.OTHER_PROTOCOL;
+    if (statusCode < 200) {
+      if (statusCode === 100) callBack(request.emit, request, "continue");
+      callBack(request.emit, request, "information", { statusCode, statusMessage, httpVersion, httpVersionMajor, httpVersionMinor, headers, rawHeaders });
+      return Next.NO_BODY;
+    }
+    request.res = Object.assign(response, { req: request });
+    callBack(() => void (request.emit("response", response) || response._dump()));
+    return request.method === "HEAD" || [204, 304].includes(statusCode) ? Next.NO_BODY : Next.BODY;
+  }
+
+  /** The connection is given back at once, whenever the body may be read. */
+  handleComplete() {
+    const close = () => this.#socket.destroy();
+    if (this.#request.writableFinished) close();
+    else this.#request.once("finish", close);
+  }
+
+  handleUpgrade(response, rest) {
+    const request = this.#request;
+    const event = request.method === "CONNECT" ? "connect" : "upgrade";
+    request.res = Object.assign(response, { req: request });
+    if (request.listenerCount(event) === 0) return void (response.resume(), this.#socket.destroy());
+    for (const [name, listener] of this.#listeners) this.#socket.removeListener(name, listener);
+    this.#socket._httpMessage = null;
+    request.emit(event, response, this.#socket, rest);
+    emitClose(request);
+  }
+
+  /** Takes a socket's errors too. */
+  handleMalformed(error) {
+    this.#hasFailed = true;
+    this.#socket.destroy();
+    callBack(this.#request.emit, this.#request, "error", error);
+  }
+
+  #handleClose() {
+    const request = this.#request;
+    const { res: response } = request;
+    if (response?.complete && !response.destroyed) return void response.once("close", () => emitClose(request));
+    request.destroyed = true;
+    if (response) response.destroy(resetError("aborted"));
+    else if (!this.#hasFailed) callBack(request.emit, request, "error", resetError("socket hang up"));
+    emitClose(request);
   }
 }
 
 export function clientFor(protocol) {
-  /** Takes a URL, options and a callback, of which any may be left out. */
-  function request(...args) {
-    const callback = typeof args.at(-1) === "function" ? args.pop() : undefined;
-    const parts = args.map((part) => (typeof part === "string" || part instanceof URL ? urlToHttpOptions(new URL(part)) : part));
-    const outgoing = new ClientRequest({ ...Object.assign({}, ...parts), protocol });
-    return callback ? outgoing.once("response", callback) : outgoing;
-  }
-  return { Agent, ClientRequest, get: (...args) => request(...args).end(), globalAgent: new Agent(), request };
+  const Agent = agentFor(protocol);
+  const globalAgent = new Agent({ keepAlive: true });
+  const request = (...args) => new ClientRequest(...args, { [MODULES_AGENT]: globalAgent });
+  return { Agent, ClientRequest, get: (...args) => request(...args).end(), globalAgent, request };
 }

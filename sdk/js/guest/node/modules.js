@@ -21,7 +21,7 @@ const IMPLEMENTATIONS = {
   http: () => ({ ...require("./http-client.js").clientFor("http:"), ...require("./http-server.js") }),
   https: () => require("./http-client.js").clientFor("https:"),
   module: () => ({ builtinModules: Object.keys(outlines), createRequire: () => requireModule, isBuiltin }),
-  net: () => require("./net.js").net,
+  net: () => ({ ...require("./net.js").net, ...require("./net-server.js") }),
   os: () => require("./os.js").default,
   path: () => require("./path.js").default,
   "path/posix": () => findModule("path"),

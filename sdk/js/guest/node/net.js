@@ -1,4 +1,4 @@
-// The clients of `node:net` and `node:tls`. They are the same, since the anchor adds TLS where the
+// The sockets of `node:net` and `node:tls`. They are the same, since the anchor adds TLS where the
 // manifest's rule says so.
 
 import { Buffer } from "node:buffer";
@@ -6,35 +6,52 @@ import { Duplex } from "node:stream";
 
 import { URL } from "whatwg-url-minimum";
 
+import { concat } from "../bytes.js";
 import { Connection } from "../connection.js";
+import { currentContext, inContext } from "../context.js";
 import { hold, release } from "../lifetime.js";
+import { callBack } from "../report.js";
+import { coded } from "./errors.js";
+import { abortError } from "./events.js";
+
+/** An event of a user's socket. Unlike `end`, it does not wait until all has been read. */
+export const LEFT = Symbol("left");
 
 export class Socket extends Duplex {
   connecting = false;
+  bytesRead = 0;
+  #sentBytes = 0;
   #connection;
+  #context;
   #idleTimer;
   #isReading = false;
+  #isUsers = false;
+  #isReferenced = true;
+  #stopWatching;
 
   constructor(options) {
-    super({ allowHalfOpen: options?.allowHalfOpen ?? false });
+    super({ allowHalfOpen: options?.allowHalfOpen ?? false, signal: options?.signal });
   }
 
-  /** For `node:http`, whose connections exist before their sockets. */
-  static over(connection) {
-    const socket = new Socket();
-    socket.#connection = connection;
-    return socket;
+  /** `addresses` has its `remoteAddress` and the like. */
+  static ofUser(connection, addresses) {
+    const socket = Object.assign(new Socket({ allowHalfOpen: true }), addresses);
+    [socket.#connection, socket.#context, socket.#isUsers] = [connection, currentContext(), true];
+    return socket.ref();
   }
 
   connect(...args) {
-    const { host, port, callback } = addressOf(args);
+    const { host, port, callback, timeout, signal } = addressOf(args);
     if (callback) this.once("connect", callback);
+    if (signal?.aborted) return this.destroy(abortError(signal));
     try {
-      this.#connection = Connection.open(host, port);
+      this.#connection = Connection.open(host, port, this.encrypted);
     } catch (error) {
       return this.destroy(error);
     }
+    this.#context = currentContext();
     Object.assign(this, { connecting: true, remoteAddress: host, remotePort: port });
+    if (timeout) this.setTimeout(timeout);
     setImmediate(() => {
       this.connecting = false;
       if (this.destroyed) return;
@@ -42,17 +59,33 @@ export class Socket extends Duplex {
       // Reading is what notices a failure to connect.
       this._read();
     });
-    return this.ref();
+    return this.#isReferenced ? this.ref() : this;
+  }
+
+  get pending() {
+    return !this.#connection || this.connecting || this.destroyed;
   }
 
   get readyState() {
-    return this.connecting ? "opening" : this.#connection && !this.destroyed ? "open" : "closed";
+    if (this.connecting) return "opening";
+    return this.readable ? (this.writable ? "open" : "readOnly") : this.writable ? "writeOnly" : "closed";
   }
 
+  get bufferSize() {
+    return this.writableLength;
+  }
+
+  get bytesWritten() {
+    return this.#sentBytes + this.writableLength;
+  }
+
+  /** It measures silence: each read and write starts it again. */
   setTimeout(delayMs, callback) {
+    if (this.destroyed) return this;
+    this.timeout = delayMs;
     this.#idleTimer?.close();
-    if (delayMs > 0) this.#idleTimer = setTimeout(() => this.emit("timeout"), delayMs).unref();
-    if (delayMs > 0 && callback) this.once("timeout", callback);
+    if (delayMs > 0) this.#idleTimer = setTimeout(() => this.emit("timeout"), Math.min(delayMs, 2 ** 31 - 1)).unref();
+    if (callback) this[delayMs > 0 ? "once" : "removeListener"]("timeout", callback);
     return this;
   }
 
@@ -66,34 +99,85 @@ export class Socket extends Duplex {
   }
 
   address() {
-    return {};
+    return this.localAddress ? { address: this.localAddress, family: this.localFamily, port: this.localPort } : {};
   }
 
   ref() {
+    this.#isReferenced = true;
     if (this.#connection && !this.destroyed) hold(this);
     return this;
   }
 
   unref() {
+    this.#isReferenced = false;
     release(this);
     return this;
   }
 
-  async _read() {
+  destroySoon() {
+    if (this.writable) this.end();
+    if (this.writableFinished) this.destroy();
+    else this.once("finish", () => this.destroy());
+  }
+
+  resetAndDestroy() {
+    return this.destroy();
+  }
+
+  _read() {
     if (!this.#connection || this.connecting || this.#isReading) return;
     this.#isReading = true;
-    const bytes = await this.#connection.readSome().catch((error) => void this.destroy(error));
+    this.#stopWatching?.();
+    this.#connection.readSome().then(this.#asEvent(this.#handleBytes), this.#asEvent(this.destroy));
+  }
+
+  /** Listeners run in the context in which the socket was connected, and their errors are uncaught ones. */
+  #asEvent(method) {
+    return (...args) => inContext(this.#context, callBack, undefined, [method, this, ...args]);
+  }
+
+  #handleBytes(bytes) {
     this.#isReading = false;
     if (this.destroyed) return;
+    if (!bytes) return this.#isUsers ? this.#handleDeparture() : this.#handleEnd();
     this.#idleTimer?.refresh();
-    this.push(bytes && Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length));
+    this.bytesRead += bytes.length;
+    const hasRoom = this.push(Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length));
+    if (!hasRoom && this.#isUsers && !this.#isReading) this.#stopWatching = this.#connection.watchForEnd(this.#asEvent(this.#handleDeparture));
+  }
+
+  #handleEnd() {
+    this.push(null);
+    this.read(0);
+  }
+
+  /** A user never closes only one half. What they have sent can still be read, if anybody has begun to. */
+  #handleDeparture() {
+    const rest = Buffer.from(this.#connection.takeUnread());
+    this.#isReading = true;
+    this.#connection.close();
+    if (rest.length > 0) this.push(rest);
+    this.#handleEnd();
+    this.emit(LEFT);
+    if (this.readableFlowing === null) this.destroy();
+    else this.once("end", () => process.nextTick(() => this.destroy()));
   }
 
   _write(bytes, _, done) {
-    if (!this.#connection) return done(new Error("the socket is not connected"));
-    this.#idleTimer?.refresh();
-    this.#connection.write(bytes);
-    this.#connection.flushed().then(() => done(this.#connection.isBroken ? Object.assign(new Error("write EPIPE"), { code: "EPIPE" }) : null));
+    const connection = this.#connection;
+    if (!connection) return done(coded(Error, "ERR_SOCKET_CLOSED", "the socket is not connected"));
+    const finish = () => {
+      this.#idleTimer?.refresh();
+      this.#sentBytes += bytes.length;
+      done(connection.isBroken ? coded(Error, "EPIPE", "write EPIPE") : null);
+    };
+    connection.write(bytes, () => this.#idleTimer?.refresh());
+    if (connection.unsentBytes === 0) finish();
+    else connection.flushed().then(() => callBack(finish));
+  }
+
+  _writev(parts, done) {
+    this._write(concat(parts.map(({ chunk }) => chunk)), null, done);
   }
 
   _final(done) {
@@ -102,9 +186,16 @@ export class Socket extends Duplex {
 
   _destroy(error, done) {
     this.#idleTimer?.close();
+    this.#stopWatching?.();
     this.#connection?.close();
+    this.connecting = false;
     release(this);
     done(error);
+  }
+
+  /** A socket's `close` says whether it failed. */
+  emit(name, ...args) {
+    return name === "close" && args.length === 0 ? super.emit(name, Boolean(this.errored)) : super.emit(name, ...args);
   }
 }
 
@@ -115,18 +206,23 @@ function addressOf(args) {
   const port = Number(typeof args[0] === "object" ? options.port : args[0]);
   if (options.socket) throw new Error("a connection cannot be switched to TLS on Driftwood; use a tls:// rule, and turn the client's own TLS off");
   if (!port) throw new Error("a connection needs a port: there are no Unix sockets on Driftwood");
-  return { host: find("string", args.slice(1)) ?? options.host ?? "localhost", port, callback: find("function") };
+  return { ...options, host: find("string", args.slice(1)) ?? options.host ?? "localhost", port, callback: find("function") };
 }
 
 class TLSSocket extends Socket {
   encrypted = true;
   authorized = true;
+
+  constructor(socket, options) {
+    if (socket) addressOf([{ socket }]);
+    super(options);
+  }
 }
 
 const isIPv4 = (text) => /^((25[0-5]|(2[0-4]|1\d|[1-9])?\d)(\.(?!$)|$)){4}$/.test(text);
 const isIPv6 = (text) => /^[\da-f:.]+(%.+)?$/i.test(text) && URL.canParse(`http://[${text.split("%")[0]}]`);
-const isIP = (text) => (isIPv4(text) ? 4 : isIPv6(text) ? 6 : 0);
+export const isIP = (text) => (isIPv4(text) ? 4 : isIPv6(text) ? 6 : 0);
 const connect = (...args) => new Socket(args[0]).connect(...args);
 
 export const net = { connect, createConnection: connect, isIP, isIPv4, isIPv6, Socket };
-export const tls = { connect: (...args) => new TLSSocket().connect(...args), TLSSocket };
+export const tls = { connect: (...args) => new TLSSocket(null, args[0]).connect(...args), TLSSocket };

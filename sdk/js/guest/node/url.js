@@ -1,8 +1,6 @@
-// `node:url`. The package's `parse` logs a warning, which Node.js spares the libraries that use it.
+// `node:url`.
 
 import url from "unenv/node/url";
-
-const parse = (text, ...options) => (text instanceof url.Url ? text : new url.Url().parse(text, ...options));
 
 /** A URL's parser would trim the spaces at its end. */
 function pathToFileURL(path, ...options) {
@@ -18,4 +16,4 @@ function format(target, options) {
   return text.replace(/(?<=^[^/]*\/\/(?:[^/@]*@)?)[^/@:]+(?=(:\d+)?(\/|$))/, toUnicode);
 }
 
-export default { ...url, format, parse, pathToFileURL, URL, URLSearchParams };
+export default { ...url, format, pathToFileURL, URL, URLSearchParams };

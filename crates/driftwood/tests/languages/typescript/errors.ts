@@ -7,7 +7,7 @@ import { createCipheriv } from "node:crypto";
 import { snap } from "fragile";
 
 const unsupported = [
-  () => new Date().toLocaleString("en-US", { timeZone: "Asia/Tokyo" }),
+  () => new Date().toLocaleString("en-US", { timeZone: "Asia/Atlantis" }),
   () => (1.5).toLocaleString("de-DE"),
   () => (1.5).toLocaleString("en-US", { style: "percent" }),
   () => "ä".localeCompare("z", "sv"),

@@ -1,5 +1,6 @@
 //! What TypeScript's frameworks need of the platform, and its errors.
 
+mod departures;
 mod frameworks;
 mod network;
 
@@ -60,6 +61,8 @@ fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<
         node
     };
 
+    // This installs the packages, which Node.js needs too.
+    project.build()?;
     let expected = output(&mut node())?;
     ensure!(expected.contains("\ndates: "), "Node.js ended before the last probe");
     let (printed, complaints) = run(&project)?;

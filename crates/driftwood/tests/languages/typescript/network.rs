@@ -8,8 +8,9 @@ use anyhow::{Context, Result};
 use driftwood_lab::{Cluster, wait};
 use tungstenite::protocol::CloseFrame;
 use tungstenite::protocol::frame::coding::CloseCode;
-use tungstenite::{Message, WebSocket};
+use tungstenite::{ClientRequestBuilder, Message, WebSocket};
 
+use super::departures;
 use crate::DRIFTWOOD;
 use crate::chat::get;
 use crate::project::Project;
@@ -20,7 +21,7 @@ fn with_timeout(socket: TcpStream) -> Result<TcpStream> {
 }
 
 /// Connects to the anchor, and returns the URL's path too.
-fn connect(url: &str) -> Result<(TcpStream, &str)> {
+pub fn connect(url: &str) -> Result<(TcpStream, &str)> {
     let (host, path) = url.trim_start_matches("ws://").split_once('/').context("no path")?;
     Ok((with_timeout(TcpStream::connect(host)?)?, path))
 }
@@ -39,6 +40,20 @@ fn send_head(method: &str, url: &str, headers: &str) -> Result<(String, BufReade
     let (mut line, mut rest) = (String::new(), BufReader::new(socket));
     rest.read_line(&mut line)?;
     Ok((line, rest))
+}
+
+fn agree_on_protocols(url: &str) -> Result<()> {
+    let open = |path: &str| -> Result<_> {
+        let request = ClientRequestBuilder::new(format!("{url}{path}").parse()?);
+        let request = request.with_sub_protocol("v1").with_sub_protocol("v2");
+        Ok(tungstenite::client(request, connect(url)?.0))
+    };
+    assert_eq!(open("first")??.0.read()?, "v1".into());
+    let (mut socket, answer) = open("last")??;
+    assert_eq!((socket.read()?, answer.headers()["x-room"].to_str()?), ("v2".into(), "1"));
+    let refusal = open("private")?.err().context("a refused WebSocket was opened")?;
+    assert!(refusal.to_string().contains("401"), "{refusal}");
+    Ok(())
 }
 
 fn relay_through_a_move_and_a_kill(cluster: &Cluster, url: &str, at: &TcpListener) -> Result<()> {
@@ -68,6 +83,7 @@ fn relay_through_a_move_and_a_kill(cluster: &Cluster, url: &str, at: &TcpListene
 #[test]
 fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", include_str!("server.ts"))?;
+    project.write("departures.ts", include_str!("departures.ts"))?;
     project.write("package.json", r#"{"dependencies": {"ws": "8.23.4"}}"#)?;
     project.build()?;
     // One port has both WebSockets and pages, as a realtime model's has.
@@ -81,6 +97,12 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
         project.path("agent.wasm")
     ))?;
     let url = cluster.start("app", "a", &[])?.urls["anchor-0"].clone();
+
+    // A connection that this made would be the first that `upstream` accepts, and spoil the relay.
+    let refusals = get(&format!("{url}tls"))?;
+    assert_eq!(refusals.matches("allows it with TLS").count(), 4, "{refusals}");
+    agree_on_protocols(&url)?;
+    departures::check(&cluster)?;
 
     for client in ["standard", "ws"] {
         relay_through_a_move_and_a_kill(&cluster, &format!("{url}{client}"), &upstream)?;

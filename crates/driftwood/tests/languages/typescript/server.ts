@@ -1,16 +1,35 @@
 // Relays a user's WebSocket to the one at UPSTREAM, and answers plain requests about themselves.
 
 import { get } from "node:http";
+import https from "node:https";
 import { text } from "node:stream/consumers";
+import tls from "node:tls";
 
 import { serve } from "driftwood";
 import NodeWebSocket from "ws";
 
+import { serveDepartures } from "./departures.ts";
+
 const upstreamUrl = process.env.UPSTREAM!;
 let departures = 0;
 
-serve({
+/** What becomes of each way to ask for TLS, where the rules give none. */
+function askForTls() {
+  const { host, hostname, port } = new URL(upstreamUrl);
+  const failureOf = (client) => new Promise((resolve) => (client.on ? client.on("error", resolve) : (client.onerror = resolve)));
+  const clients = [new WebSocket(`wss://${host}`), new NodeWebSocket(`wss://${host}`), https.get(`https://${host}`), tls.connect(Number(port), hostname).end("password")];
+  return Promise.all(clients.map(async (client) => (await failureOf(client)).message));
+}
+
+const start = process.env.KIND ? serveDepartures : serve;
+start({
+  handshake({ url }, offered) {
+    if (url.endsWith("/private")) return new Response("Who are you?", { status: 401 });
+    if (url.endsWith("/last")) return { protocol: offered.at(-1), headers: { "x-room": "1" } };
+  },
+
   websocket(user, { url }) {
+    if (user.protocol) return user.send(user.protocol);
     const Client = url.endsWith("/ws") ? NodeWebSocket : WebSocket;
     const upstream = new Client(url.endsWith("/unlisted") ? "wss://unlisted.example" : upstreamUrl);
     upstream.onopen = () => user.send("open");
@@ -25,6 +44,8 @@ serve({
     switch (new URL(request.url).pathname) {
       case "/endless":
         return new Response(new ReadableStream());
+      case "/tls":
+        return Response.json(await askForTls());
       case "/upload":
         return new Response(`${(await request.bytes()).length} bytes`);
       case "/proxy":

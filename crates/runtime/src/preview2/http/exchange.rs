@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_http::Body;
 
-use super::Fields;
 use super::peek::{self, Found};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Error, Host, Interest, SocketId};
@@ -154,7 +153,7 @@ impl Exchanges {
         &mut self,
         id: ExchangeId,
         host: &mut Host,
-    ) -> Result<(u16, Fields), Error> {
+    ) -> Result<peek::Head, Error> {
         match self.all.get(&id) {
             Some(Exchange::Writing(_)) => Err(Error::WouldBlock),
             Some(&Exchange::Awaiting { socket, bodiless }) => {

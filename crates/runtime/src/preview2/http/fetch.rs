@@ -4,6 +4,7 @@
 //! the TypeScript SDK brings its own `fetch`. The interface is defined in `sdk/js/wit/world.wit`.
 
 use driftwood_component::Value;
+use driftwood_protocol::FormatLevel;
 use http::StatusCode;
 
 use super::{ExchangeId, Fields, Future, Request};
@@ -51,12 +52,16 @@ impl Call<'_> {
     }
 
     fn head(&mut self, answer: Handle) -> Outcome<Value<'static>> {
-        let (status, fields) = self.exchanges.read_head(self.exchange(answer)?, self.host)?;
-        let reason = StatusCode::from_u16(status).ok().and_then(|code| code.canonical_reason());
+        let exchange = self.exchange(answer)?;
+        let (status, mut reason, fields) = self.exchanges.read_head(exchange, self.host)?;
+        if self.host.interface == FormatLevel::V1 {
+            let usual = StatusCode::from_u16(status).ok().and_then(|code| code.canonical_reason());
+            reason = usual.unwrap_or_default().to_owned();
+        }
         let headers = fields.iter().map(|(name, value)| {
             (name.to_owned(), String::from_iter(value.iter().copied().map(char::from)))
         });
-        Ok((status, reason.unwrap_or_default().to_owned(), Value::list(headers)).into())
+        Ok((status, reason, Value::list(headers)).into())
     }
 
     fn piece(&mut self, answer: Handle) -> Outcome<Option<Vec<u8>>> {

@@ -20,13 +20,15 @@ pub(super) struct Found<T> {
     pub next: Body,
 }
 
-/// The status and the headers.
-pub(super) fn head(bytes: &[u8], bodiless: bool) -> Result<Found<(u16, Fields)>, Error> {
+/// The status, the text that the server gave it, and the headers.
+pub(super) type Head = (u16, String, Fields);
+
+pub(super) fn head(bytes: &[u8], bodiless: bool) -> Result<Found<Head>, Error> {
     let parsed = Response::parse(bytes).map_err(|_| Error::Invalid)?;
     let (head, consumed) = parsed.ok_or(Error::WouldBlock)?;
     // An anchor never sends a body that is delimited by closing the connection.
     let next = head.body(bodiless).ok().filter(|body| *body != Body::UntilClose);
-    let item = (head.status, Fields::received(&head.headers));
+    let item = (head.status, head.reason, Fields::received(&head.headers));
     Ok(Found { item, consumed, next: next.ok_or(Error::Invalid)? })
 }
 

@@ -70,7 +70,7 @@ impl Call<'_> {
             Future::Taken => return Ok(Some(Err(()))),
             Future::Trailers(failure) => failure.map_or_else(|| Ok(None::<Handle>.into()), Err),
             Future::Response(exchange) => match self.exchanges.read_head(exchange, self.host) {
-                Ok((status, headers)) => {
+                Ok((status, _, headers)) => {
                     let response = Response { status, headers, body: Some(exchange) };
                     Ok(self.handles.insert(response)?.into())
                 }

@@ -4,8 +4,12 @@
 import "./bodies.js";
 import "./bytes.js";
 import "./context.js";
+import "./http.js";
+import "./keys.js";
 import "./modules.js";
 import "./order.js";
+import "./servers.js";
+import "./zones.js";
 import "./text.js";
 import { ENDINGS } from "./endings.js";
 import { runProbes } from "./probes.js";

@@ -1,0 +1,55 @@
+// Each kind of server, with handlers that wait for ever and never read. It counts the users who leave.
+
+import http from "node:http";
+import net from "node:net";
+
+import { serve } from "driftwood";
+
+let [arrived, left] = [0, 0];
+const count = () => `${arrived} came, ${left} left.`;
+const leave = () => void left++;
+const never = new Promise<never>(() => {});
+
+const KINDS = {
+  serve: () =>
+    serve({
+      fetch({ url, signal }) {
+        if (url.endsWith("/count")) return new Response(count());
+        arrived++;
+        if (url.endsWith("/events")) return new Response(new ReadableStream({ cancel: leave }));
+        signal.onabort = leave;
+        return never;
+      },
+    }),
+
+  http() {
+    const server = http.createServer(async (req, res) => {
+      if (req.url === "/count") return res.end(count());
+      if (req.url === "/address") return res.end(`${req.socket.remoteAddress}, ${await second}`);
+      if (req.url === "/flowing") return flow(res);
+      arrived++;
+      res.on("close", leave);
+      if (req.url === "/events") res.flushHeaders();
+    });
+    server.listen(80);
+    const second = new Promise((resolve) => http.createServer().listen(81).on("error", ({ code }) => resolve(code)));
+  },
+
+  net: () =>
+    net.createServer((socket) => {
+      socket.once("data", (head) => {
+        if (head.includes("/count")) return socket.end(`HTTP/1.1 200 OK\r\ncontent-length: ${count().length}\r\n\r\n${count()}`);
+        arrived++;
+        socket.on("error", () => {}).on("close", leave);
+      });
+    }).listen(80),
+};
+
+/** Writes for twice as long as the timeout, and then falls silent. Its timers fire in order, however slow the machine. */
+function flow(res: http.ServerResponse) {
+  let pieces = 0;
+  const writer = setInterval(() => (res.write("#"), ++pieces === 20 && clearInterval(writer)), 10);
+  res.setTimeout(100, () => (clearInterval(writer), res.end(`timed out after ${pieces}`)));
+}
+
+export const serveDepartures = () => KINDS[process.env.KIND!]();
