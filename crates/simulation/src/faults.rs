@@ -124,7 +124,7 @@ pub const ALL: [Fault; 30] = [
 
 impl Fault {
     /// What it is tallied as.
-    pub(crate) fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Kill => "fault: kill",
             PowerCut => "fault: power cut",

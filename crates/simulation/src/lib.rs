@@ -23,6 +23,7 @@ mod nemesis;
 mod operator;
 mod peers;
 mod scenario;
+mod short_links;
 mod stores;
 mod trials;
 mod world;

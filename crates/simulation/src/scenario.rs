@@ -8,7 +8,6 @@ use driftwood_controller::{Command, Handle};
 use driftwood_protocol::timeouts::{EVICT_IN_DOUBT_AFTER, KEEPALIVE, LAG_MAX, LINK_SILENCE_MAX};
 use futures::future::{join, join_all};
 
-use crate::changes;
 use crate::cluster::Cluster;
 use crate::faults::{self, Fault};
 use crate::guest::BUILD;
@@ -18,6 +17,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
+use crate::{changes, short_links};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -59,6 +59,8 @@ pub enum Scenario {
     MovesToUnknownExecutor,
     /// The same, where dozens of executors reach the anchor, and all but one of them reach no controller or store.
     OneGoodRelayAmongMany,
+    /// Executors' first two links to an anchor break early, and the anchor is back before effects may leave it.
+    TwoShortLinks,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
@@ -96,6 +98,7 @@ impl Scenario {
                 | Self::UnheardWithBadLinks
                 | Self::MovesToUnknownExecutor
                 | Self::OneGoodRelayAmongMany
+                | Self::TwoShortLinks
                 | Self::Trial(_)
         )
     }
@@ -132,6 +135,7 @@ impl FromStr for Scenario {
             Self::UnheardWithBadLinks,
             Self::MovesToUnknownExecutor,
             Self::OneGoodRelayAmongMany,
+            Self::TwoShortLinks,
             Self::TrapsAmidCorruption,
         ];
         let mut all = of_faults.chain(plain);
@@ -205,6 +209,10 @@ pub async fn play(scenario: Option<Scenario>) {
         }
         Scenario::OneGoodRelayAmongMany => {
             leave_one_good_relay(&operator).await;
+            false
+        }
+        Scenario::TwoShortLinks => {
+            short_links::play(&operator).await;
             false
         }
         Scenario::TrapsAmidCorruption => {
@@ -289,7 +297,26 @@ async fn move_out_of_reach(operator: &Operator) {
         operator.cluster.history().impairments.add(anchor, Impairment::CutOffFrom(executor), until);
     }
     migrate_all(operator, executors[1]).await;
-    sleep(until - now()).await;
+    tally_returns(operator, executors[1], until).await;
+}
+
+/// Notes whether programs are on `stranded`, and whether they have left it just before `until`.
+async fn tally_returns(operator: &Operator, stranded: Host, until: Duration) {
+    let is_there = async |name: &str| {
+        let inspect = async |leader: Handle| Ok(leader.inspect(name).await?.program.executor);
+        operator.retry("inspect a program", inspect).await.map(|it| it == stranded.to_string())
+    };
+    let mut names = Vec::new();
+    for (name, _) in operator.programs() {
+        names.extend((is_there(&name).await == Some(true)).then_some(name));
+    }
+    sleep((until - KEEPALIVE).saturating_sub(now())).await;
+    for name in names {
+        if is_there(&name).await == Some(false) {
+            tally("programs brought back within reach");
+        }
+    }
+    sleep(until.saturating_sub(now())).await;
 }
 
 async fn go_unheard_with_bad_links(operator: &Operator) {
@@ -306,7 +333,7 @@ async fn go_unheard_with_bad_links(operator: &Operator) {
         net::limit_packets(anchor, executor, 600, until);
         operator.cluster.history().impairments.add(anchor, Impairment::CutOffFrom(executor), until);
     }
-    sleep(until - now()).await;
+    tally_returns(operator, executors[1], until).await;
 }
 
 async fn move_to_unknown_executor(operator: &Operator) {
@@ -324,7 +351,7 @@ async fn move_to_unknown_executor(operator: &Operator) {
     }
     sleep(chance::millis(2_000..4_000)).await;
     migrate_all(operator, executors[1]).await;
-    sleep(until - now()).await;
+    tally_returns(operator, executors[1], until).await;
 }
 
 async fn leave_one_good_relay(operator: &Operator) {

@@ -82,10 +82,31 @@ fn anchors_are_replaced_in_place_among_other_faults_and_nobody_notices() {
     }
 }
 
+/// What a scenario tallies once it has got to the case that it is for.
+fn mark_of(scenario: Scenario) -> Option<&'static str> {
+    match scenario {
+        Scenario::RandomOf(it) | Scenario::Sustained(it) | Scenario::RandomDuringSustained(it) => {
+            Some(it.name())
+        }
+        Scenario::MovesOutOfReach
+        | Scenario::UnheardWithBadLinks
+        | Scenario::MovesToUnknownExecutor => Some("programs brought back within reach"),
+        Scenario::TwoShortLinks => Some("effects on a third link that had yet to last"),
+        _ => None,
+    }
+}
+
+/// No seed may break a promise, and a quarter of them must get to the scenario's case.
 fn assert_survived(scenario: Scenario, seeds: Range<u64>) {
     let play_one = |seed| simulate_scenario(scenario, seed);
-    for (seed, report) in play(seeds, play_one, |report| report.violation.is_some()) {
+    let reports = play(seeds, play_one, |report| report.violation.is_some());
+    for (seed, report) in &reports {
         assert_eq!(report.violation, None, "in seed {seed}");
+    }
+    if let Some(mark) = mark_of(scenario) {
+        let reached = reports.values().filter(|it| it.tally.contains_key(mark)).count();
+        println!("{reached} of {} seeds got to: {mark}", reports.len());
+        assert!(4 * reached >= reports.len(), "{scenario:?} has lost its aim");
     }
 }
 
@@ -130,13 +151,12 @@ fn traps_amid_corruption_harm_only_programs_of_which_no_good_copy_is_left() {
 
 #[test]
 fn a_program_that_has_moved_out_of_its_anchors_reach_moves_back() {
-    assert_eq!(simulate(43_010_248).violation, None);
     assert_survived(Scenario::MovesOutOfReach, 0..24);
 }
 
 #[test]
 fn an_effect_stays_on_an_anchor_that_has_come_back_after_two_short_links() {
-    assert_eq!(simulate(49_001_646).violation, None);
+    assert_survived(Scenario::TwoShortLinks, 0..24);
 }
 
 #[test]

@@ -184,6 +184,12 @@ impl History {
         self.attempts(id).iter().filter(|attempt| !attempt.is_stream)
     }
 
+    /// Whether a server got an effect through `anchor` during `time`.
+    pub fn had_effect_through(&self, anchor: Host, time: &Range<Duration>) -> bool {
+        let mut attempts = self.effects.arrived.values().flat_map(|effect| &effect.attempts);
+        attempts.any(|it| it.anchor.host == anchor && time.contains(&it.at))
+    }
+
     fn attempts(&self, id: EffectId) -> &[Attempt] {
         self.effects.arrived.get(&id).map_or(&[], |effect| &effect.attempts)
     }
