@@ -7,6 +7,9 @@
 //! that has been taken over cannot pass its work off as another module's. This crate must not know
 //! where modules come from or are kept.
 
+#[cfg(feature = "memo")]
+mod memo;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::process::Command;
@@ -76,6 +79,13 @@ impl Confined {
     }
 
     fn run(&self, request: &Request, input_bytes: usize) -> Result<Vec<u8>, LoadError> {
+        #[cfg(feature = "memo")]
+        return memo::recall_or(request, self.allowance, || self.spawn(request, input_bytes));
+        #[cfg(not(feature = "memo"))]
+        self.spawn(request, input_bytes)
+    }
+
+    fn spawn(&self, request: &Request, input_bytes: usize) -> Result<Vec<u8>, LoadError> {
         let mut command = (self.command)();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         command.env("RAYON_NUM_THREADS", cores.min(THREADS_MAX).to_string());

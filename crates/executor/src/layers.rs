@@ -8,6 +8,7 @@ use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error, Trust};
 use driftwood_image::{self as image, Corrupt, Merger, Source, Spool};
 use driftwood_protocol::audit::Object;
+use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
@@ -277,6 +278,7 @@ impl Layers {
             tracing::error!(%error, "the store refuses the checkpoint, or has not kept it");
             sleep(PAUSE_MAX).await;
         }
+        StopPoint::LayerStored.reach(&key);
         tracing::debug!(stored_kb = layer.bytes / 1000, "stored a layer");
         self.meters.checkpoint_bytes.add(layer.bytes);
         layers.push(layer);

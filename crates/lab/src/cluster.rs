@@ -17,11 +17,15 @@ use tempfile::TempDir;
 use crate::certificate::CERTIFICATE;
 use crate::client::{Client, Settings};
 use crate::cpus::Cpus;
+use crate::quiet_cores::QuietCores;
 use crate::revocations::{Damage, Revocation, Revocations};
 use crate::workload::Shape;
-use crate::{disk, guest, tree, wait};
+use crate::{disk, folders, stop_points, tree, wait};
 
 const LOG_LINES_SHOWN: usize = 40;
+/// Long enough that a busy machine gets no executor evicted. One that is killed is still replaced
+/// at once, since its connection closes.
+const PATIENT_EVICT_AFTER_MS: &str = "5000";
 
 /// A running cluster in a directory of its own. It has all the methods of a [`Client`] too.
 ///
@@ -40,6 +44,7 @@ pub struct Cluster {
     revocations: Mutex<Revocations>,
     /// Held while some copies of objects are being damaged, or are yet to be put back.
     pub(crate) damaging: Mutex<()>,
+    _cores: Option<QuietCores>,
 }
 
 /// An entry of `cluster.json`.
@@ -82,6 +87,9 @@ pub enum Role {
 }
 
 /// Says what cluster to start. The default has two executors in two racks, and two anchors.
+///
+/// So that a busy machine moves no program, it is slow to evict an executor and does not rebalance,
+/// unless it is [as shipped](Self::as_shipped).
 #[derive(Clone, Debug)]
 pub struct ClusterBuilder {
     binary: PathBuf,
@@ -90,6 +98,7 @@ pub struct ClusterBuilder {
     tls: bool,
     insecure: bool,
     outside_tls: bool,
+    as_shipped: bool,
     cpus: Option<Cpus>,
     settings: Settings,
 }
@@ -126,6 +135,12 @@ impl ClusterBuilder {
         Self { outside_tls, ..self }
     }
 
+    /// Keeps the timeouts and the rebalancing that users get, for a test of those. Such a cluster
+    /// waits for cores of its own, if some have been set aside.
+    pub fn as_shipped(self) -> Self {
+        Self { as_shipped: true, ..self }
+    }
+
     /// Confines every node to these cores.
     pub fn cpus(self, cpus: Option<Cpus>) -> Self {
         Self { cpus, ..self }
@@ -148,11 +163,23 @@ impl ClusterBuilder {
 
     /// Returns once the cluster serves.
     pub fn up(self) -> Result<Cluster> {
-        let Self { binary, shape, replicated, tls, insecure, outside_tls, cpus, mut settings } =
-            self;
+        let Self { binary, shape, replicated, tls, insecure, outside_tls, .. } = self;
         let Shape { executors, racks, anchors } = shape;
-        let mut dir = TempDir::with_prefix_in("cluster-", guest::scratch()?)?;
+        let mut dir = folders::temporary("cluster-")?;
         dir.disable_cleanup(std::env::var_os("DRIFTWOOD_LAB_KEEP").is_some());
+        let mut settings: Settings = vec![
+            ("DRIFTWOOD_TEST_COMPILER_MEMO", folders::compiler_memo(&binary)?.into()),
+            ("DRIFTWOOD_TEST_STOP_POINTS", stop_points::folder(dir.path()).into()),
+        ];
+        let mut cores = None;
+        if self.as_shipped {
+            cores = QuietCores::claim()?;
+        } else {
+            settings.push(("DRIFTWOOD_EVICT_AFTER_MS", PATIENT_EVICT_AFTER_MS.into()));
+            settings.push(("DRIFTWOOD_NO_REBALANCE", "true".into()));
+        }
+        settings.extend(self.settings);
+        let cpus = self.cpus.or(cores.as_ref().map(|it| it.cpus));
         if outside_tls {
             let file = dir.path().join("outside.pem");
             std::fs::write(&file, &CERTIFICATE.pem)?;
@@ -161,7 +188,15 @@ impl ClusterBuilder {
         }
         let client = Client::local(binary, dir.path(), cpus, settings);
         let (revocations, damaging) = Default::default();
-        let cluster = Cluster { client, dir, replicated, show_logs: true, revocations, damaging };
+        let cluster = Cluster {
+            client,
+            dir,
+            replicated,
+            show_logs: true,
+            revocations,
+            damaging,
+            _cores: cores,
+        };
         let up = format!("up --detach --executors {executors} --racks {racks} --anchors {anchors}");
         let flags =
             [(replicated, "--replicated"), (tls, "--tls"), (insecure && !tls, "--insecure")];
@@ -183,6 +218,7 @@ impl Cluster {
             tls: false,
             insecure: false,
             outside_tls: false,
+            as_shipped: false,
             cpus: None,
             settings: Vec::new(),
         }
@@ -249,7 +285,7 @@ impl Cluster {
     pub fn pause(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
         node.signal(Signal::STOP)?;
-        wait::until(&format!("{name} to stop"), || Ok(node.threads().all(|state| state == 'T')))
+        wait::until(&format!("{name} to stop"), || Ok(node.is_paused()))
     }
 
     /// `SIGCONT`.
@@ -304,7 +340,7 @@ impl Cluster {
 
     /// Copies the disk of a node that is paused or dead.
     pub fn snapshot(&self, name: &str) -> Result<TempDir> {
-        let snapshot = TempDir::with_prefix_in("snapshot-", guest::scratch()?)?;
+        let snapshot = folders::temporary("snapshot-")?;
         copy_tree(&self.node(name)?.dir, snapshot.path())?;
         Ok(snapshot)
     }
@@ -402,6 +438,10 @@ impl Node {
         // The kernel's count, since a listing of the threads skips some while others are ending.
         let has_ended = matches!((state, threads), ("Z" | "X", "0" | "1"));
         started == self.pid_started.to_string() && !has_ended
+    }
+
+    pub(crate) fn is_paused(&self) -> bool {
+        self.threads().all(|state| state == 'T')
     }
 
     /// The scheduler's state letter for each thread that has not ended.

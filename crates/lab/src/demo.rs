@@ -37,7 +37,7 @@ struct Event {
 pub fn demo(binary: &Path, linger: bool) -> Result<()> {
     say(FAINT, "Building examples/chat for Wasm, and starting a cluster with three executors...");
     let module = guest::build_wasm("examples/chat")?;
-    let cluster = Cluster::builder(binary).executors(3).anchors(1).up()?;
+    let cluster = Cluster::builder(binary).as_shipped().executors(3).anchors(1).up()?;
     let model = Storyteller::start()?;
     let model_url = model.url();
 

@@ -7,6 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 use crate::client::Client;
+use crate::once_per_run;
 
 /// What a harness is written in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
@@ -25,7 +26,7 @@ pub fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("crates/lab is two deep")
 }
 
-/// Where guests and clusters are kept: on a real disk, unlike `/tmp` on many machines.
+/// Where guests are kept, and by default clusters: on a real disk, unlike `/tmp` on many machines.
 pub(crate) fn scratch() -> Result<PathBuf> {
     let dir = repository().join("target/lab");
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -49,38 +50,42 @@ pub fn build_project(client: &Client, project: &str) -> Result<PathBuf> {
 
 /// Builds a Go package, given relative to the repository, as a WASI 0.1 module.
 pub fn build_wasm(package: &str) -> Result<PathBuf> {
-    let sdk = repository().join("sdk/go");
-    // One caller at a time puts the tool into Go's cache, where it cannot be run while it is written.
-    let lock = File::create(scratch()?.join("wasm-build.lock"))?;
-    lock.lock()?;
-    // The build reports what is wrong with Go.
-    _ = Command::new("go").current_dir(&sdk).args(["tool", "-n", "wasm-build"]).output();
-    drop(lock);
+    build(package, "wasm", || {
+        let sdk = repository().join("sdk/go");
+        // One caller at a time puts the tool into Go's cache, where it cannot be run while it is written.
+        let lock = File::create(scratch()?.join("wasm-build.lock"))?;
+        lock.lock()?;
+        // The build reports what is wrong with Go.
+        _ = Command::new("go").current_dir(&sdk).args(["tool", "-n", "wasm-build"]).output();
 
-    let mut go = Command::new("go");
-    go.current_dir(sdk);
-    build(go.args(["tool", "wasm-build"]).arg(repository().join(package)), package, "wasm")
+        let mut go = Command::new("go");
+        go.current_dir(sdk).args(["tool", "wasm-build"]).arg(repository().join(package));
+        Ok(go)
+    })
 }
 
 /// Builds a Go package, given relative to the repository, for this machine.
 pub fn build_native(package: &str) -> Result<PathBuf> {
-    let mut go = Command::new("go");
-    go.current_dir(repository().join(package)).env("CGO_ENABLED", "0");
-    build(go.args(["build", "-buildvcs=false", "-trimpath"]), package, "bin")
+    build(package, "bin", || {
+        let mut go = Command::new("go");
+        go.current_dir(repository().join(package)).env("CGO_ENABLED", "0");
+        go.args(["build", "-buildvcs=false", "-trimpath"]);
+        Ok(go)
+    })
 }
 
-fn build(go: &mut Command, package: &str, extension: &str) -> Result<PathBuf> {
-    let output = scratch()?.join(package.replace('/', "-")).with_extension(extension);
-    // Tests ask at the same time. Go leaves an output alone if it is up to date, so only the
-    // first of them writes.
-    let lock = File::create(output.with_added_extension("lock"))?;
-    lock.lock()?;
-    let built = go
-        .arg("-o")
-        .arg(&output)
-        .output()
-        .with_context(|| format!("cannot run `go build` in {package}; is Go installed?"))?;
-    let complaint = String::from_utf8_lossy(&built.stderr);
-    ensure!(built.status.success(), "cannot build {package}:\n{complaint}");
-    Ok(output)
+/// Even finding that there is nothing to do takes Go a second, for which every other test would wait.
+fn build(package: &str, extension: &str, go: impl FnOnce() -> Result<Command>) -> Result<PathBuf> {
+    let name = format!("{}.{extension}", package.replace('/', "-"));
+    once_per_run(&name, || {
+        let output = scratch()?.join(&name);
+        let built = go()?
+            .arg("-o")
+            .arg(&output)
+            .output()
+            .with_context(|| format!("cannot run `go build` in {package}; is Go installed?"))?;
+        let complaint = String::from_utf8_lossy(&built.stderr);
+        ensure!(built.status.success(), "cannot build {package}:\n{complaint}");
+        Ok(output)
+    })
 }

@@ -140,7 +140,11 @@ fn run(args: RunArgs, chaos_gap_ms: Option<NonZeroU32>) -> Result<ExitCode> {
         Some(api) => Target::Remote(Client::remote(binary()?, &api)),
         None if args.native => Target::Native(args.cpus),
         None => Target::Local(
-            Cluster::builder(binary()?).replicated(args.replicated).tls(args.tls).cpus(args.cpus),
+            Cluster::builder(binary()?)
+                .as_shipped()
+                .replicated(args.replicated)
+                .tls(args.tls)
+                .cpus(args.cpus),
         ),
     };
     let report = driftwood_lab::run(workload, target, &args.options)?;

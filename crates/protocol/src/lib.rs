@@ -24,6 +24,7 @@ pub mod permit;
 pub mod sabotage;
 mod secret;
 mod spec;
+pub mod stop_point;
 pub mod stream;
 pub mod text;
 pub mod timeouts;

@@ -1,13 +1,15 @@
-//! Executors and controllers killed, at the worst moments that can be found from outside.
+//! Executors and controllers killed, at the worst moments.
 
-use std::time::{Duration, Instant};
+use std::fs::{self, File};
+use std::path::Path;
 
 use anyhow::Result;
 use driftwood_controller::view::Inspection;
-use driftwood_lab::{Cluster, Load, Options, Role, Workload, wait};
+use driftwood_lab::{Load, Options, Role, Workload, wait};
+use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Layer, ProgramId};
 
-use crate::{cluster, inspect, listing, write_heavy};
+use crate::{cluster, inspect, write_heavy};
 
 #[test]
 fn streams_go_on_after_every_executor_is_killed_at_once_and_loses_its_disk() -> Result<()> {
@@ -43,46 +45,36 @@ fn a_program_survives_the_death_of_the_executor_that_is_replaying_it() -> Result
     let cluster = cluster().executors(3).up()?;
     let load = Load::start(&cluster, write_heavy())?;
     let program = load.program(0);
-    let mut caught_replaying = 0;
-    wait::until("three executors to be caught replaying", || {
+    for point in [StopPoint::Assigned, StopPoint::Replayed].repeat(2) {
+        let owner = cluster.executor_of(&program)?;
+        let mut others = cluster.names(Role::Executor)?;
+        others.retain(|name| *name != owner);
+        let (successor, spare) = (&others[0], &others[1]);
+        cluster.drain(spare)?;
         let turns = load.counts().turns;
         load.wait_until("a tail to replay", |counts| counts.turns > turns)?;
-        let owner = cluster.executor_of(&program)?;
+        let stop = cluster.stop_at(successor, point)?;
         cluster.kill(&owner)?;
-        let died = Instant::now();
-        let new_owner = wait::for_value("a new owner", wait::TIMEOUT, || {
-            Ok(cluster.program(&program)?.executor.filter(|new_owner| *new_owner != owner))
-        })?;
-        cluster.kill(&new_owner)?;
-        caught_replaying += usize::from(load.served_since(died) == 0);
+        stop.wait()?;
+        cluster.undrain(spare)?;
+        cluster.kill(successor)?;
         load.wait_until_served()?;
+        assert_eq!(cluster.executor_of(&program)?, *spare);
         cluster.restart(&owner)?;
-        cluster.restart(&new_owner)?;
-        Ok(caught_replaying == 3)
-    })?;
+        cluster.restart(successor)?;
+    }
     load.finish().map(drop)
 }
 
-#[test]
-fn a_program_survives_a_crash_that_leaves_half_a_checkpoint_in_the_store() -> Result<()> {
+/// Twice kills the program's owner as it stores a layer. `spoil` is given the layer's file.
+fn crash_while_storing(spoil: fn(&Path) -> Result<()>) -> Result<()> {
     let cluster = cluster().up()?;
     let load = Load::start(&cluster, write_heavy())?;
     for _ in 0..2 {
         load.wait_until_served()?;
         let owner = cluster.executor_of(&load.program(0))?;
-        let left_by_earlier_crashes = unfinished_objects(&cluster);
-        let is_uploading = || {
-            unfinished_objects(&cluster).iter().any(|new| !left_by_earlier_crashes.contains(new))
-        };
-        wait::until("the executor to be frozen during an upload", || {
-            // An upload is over sooner than the next poll.
-            let began = Instant::now();
-            while !is_uploading() && began.elapsed() < Duration::from_secs(1) {
-                std::thread::sleep(Duration::from_micros(200));
-            }
-            cluster.pause(&owner)?;
-            Ok(is_uploading() || cluster.resume(&owner).map(|()| false)?)
-        })?;
+        let key = cluster.stop_at(&owner, StopPoint::LayerStored)?.wait()?;
+        spoil(&cluster.dir().join("embedded/store").join(key))?;
         cluster.kill(&owner)?;
         load.wait_until_served()?;
         cluster.restart(&owner)?;
@@ -90,11 +82,19 @@ fn a_program_survives_a_crash_that_leaves_half_a_checkpoint_in_the_store() -> Re
     load.finish().map(drop)
 }
 
-/// The embedded store writes an object as `NAME#N`, and then renames it.
-fn unfinished_objects(cluster: &Cluster) -> Vec<String> {
-    let programs = cluster.dir().join("embedded/store/programs");
-    let objects = listing(&programs).into_iter().flat_map(|id| listing(&programs.join(id)));
-    objects.filter(|name| name.contains('#')).collect()
+#[test]
+fn a_program_survives_a_crash_that_leaves_half_a_checkpoint_in_the_store() -> Result<()> {
+    // The embedded store writes an object as `NAME#N`, and then renames it.
+    crash_while_storing(|layer| {
+        let file = File::options().write(true).open(layer)?;
+        fs::rename(layer, format!("{}#1", layer.display()))?;
+        Ok(file.set_len(file.metadata()?.len() / 2)?)
+    })
+}
+
+#[test]
+fn a_program_survives_a_crash_that_leaves_a_checkpoint_stored_and_unreported() -> Result<()> {
+    crash_while_storing(|_| Ok(()))
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_program_whose_checkpoint_the_store_loses_writes_a_whole_new_one() -> Result
         Ok(history.latest.checkpoint.layers.first().copied())
     };
     let lost = wait::for_value("a checkpoint", wait::TIMEOUT, base)?;
-    std::fs::remove_file(cluster.dir().join("embedded/store").join(lost.key(ProgramId(1))))?;
+    fs::remove_file(cluster.dir().join("embedded/store").join(lost.key(ProgramId(1))))?;
     wait::until("a checkpoint with another base", || Ok(base()? != Some(lost)))?;
 
     let executors = cluster.names(Role::Executor)?;

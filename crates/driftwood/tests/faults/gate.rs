@@ -9,7 +9,7 @@ use crate::cluster;
 
 #[test]
 fn with_the_journal_blocked_nothing_caused_by_new_input_gets_out() -> Result<()> {
-    let cluster = cluster().replicated(true).up()?;
+    let cluster = cluster().as_shipped().replicated(true).up()?;
     let load = Load::start(&cluster, Workload::light(4))?;
     load.wait_until("a few turns", |counts| counts.turns >= 4)?;
 

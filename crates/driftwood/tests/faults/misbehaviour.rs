@@ -45,7 +45,7 @@ fn models_that_break_off_and_users_who_stop_reading_or_vanish_break_no_promise()
 #[test]
 fn hostile_guests_harm_no_neighbour_through_a_failover_and_a_drain_and_can_be_stopped() -> Result<()>
 {
-    let cluster = cluster().up()?;
+    let cluster = cluster().as_shipped().up()?;
     let load = Load::start(&cluster, Workload::light(2))?;
     let hostiles = Hostiles::start(&cluster)?;
     load.wait_until("a few turns", |counts| counts.turns >= 8)?;

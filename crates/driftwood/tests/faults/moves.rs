@@ -63,7 +63,7 @@ fn an_executor_that_is_told_to_end_hands_its_programs_over_first() -> Result<()>
 
 #[test]
 fn an_executor_that_comes_back_empty_is_given_its_share() -> Result<()> {
-    let cluster = cluster().up()?;
+    let cluster = cluster().as_shipped().up()?;
     cluster.terminate("executor-0")?;
     let load = Load::start(&cluster, Workload { events_per_s: 20.0, ..Workload::light(6) })?;
     cluster.restart("executor-0")?;

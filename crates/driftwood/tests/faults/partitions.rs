@@ -108,7 +108,7 @@ fn status(cluster: &Cluster) -> Result<StatusView> {
 }
 
 fn loaded() -> Result<(Cluster, Island, Load)> {
-    let cluster = cluster().replicated(true).up()?;
+    let cluster = cluster().as_shipped().replicated(true).up()?;
     let load = Load::start(&cluster, Workload::light(2))?;
     load.wait_until_served()?;
     let island = Island::join(&cluster)?;

@@ -7,7 +7,7 @@ use crate::cluster;
 
 fn play_smoke(replicated: bool) -> Result<()> {
     let workload = Workload::read(guest::repository().join("workloads/smoke.json"))?;
-    let target = Target::Local(cluster().replicated(replicated).insecure(false));
+    let target = Target::Local(cluster().as_shipped().replicated(replicated).insecure(false));
     let report = driftwood_lab::run(workload, target, &Options::default())?;
     assert!(report.passed, "{report}");
     assert!(report.checked.tool_drops > 0 && report.checked.acks > 0, "{report}");

@@ -4,12 +4,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use driftwood_controller::view::StatusView;
-use driftwood_lab::{Cluster, Load, Role, Workload, wait};
+use driftwood_lab::{Cluster, ClusterBuilder, Load, Role, Workload, wait};
 
 use crate::cluster;
 
 fn loaded() -> Result<(Cluster, Load)> {
-    let cluster = cluster().replicated(true).up()?;
+    load_on(cluster())
+}
+
+fn load_on(cluster: ClusterBuilder) -> Result<(Cluster, Load)> {
+    let cluster = cluster.replicated(true).up()?;
     let load = Load::start(&cluster, Workload::light(3))?;
     load.wait_until_served()?;
     Ok((cluster, load))
@@ -32,7 +36,7 @@ fn fail_over(cluster: &Cluster, load: &Load) -> Result<()> {
 /// Only one node is harmed at a time, so whichever leads ZooKeeper has its turn.
 #[test]
 fn an_executor_fails_over_while_any_one_store_node_or_the_leader_is_paused_or_dead() -> Result<()> {
-    let (cluster, load) = loaded()?;
+    let (cluster, load) = load_on(cluster().as_shipped())?;
     let mut nodes = vec![cluster.names(Role::Journal)?.remove(0), leader(&cluster)?];
     nodes.extend(cluster.names(Role::Metadata)?);
     for node in &nodes {

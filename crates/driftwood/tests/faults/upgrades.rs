@@ -26,6 +26,10 @@ fn build_next() -> Result<PathBuf> {
         }
     }
     cargo.args(["build", "--workspace", "--locked", "--example", "next-format"]);
+    // Every crate of ours is compiled again, which takes far longer than they then run.
+    for setting in ["opt-level=0", "debug=false", "incremental=false"] {
+        cargo.arg(format!("--config=profile.dev.{setting}"));
+    }
     let built = cargo
         .args(["--features", "driftwood/next-format"])
         .current_dir(guest::repository())

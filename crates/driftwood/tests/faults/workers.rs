@@ -128,7 +128,7 @@ fn a_guest_that_cannot_be_interrupted_holds_up_no_neighbour_and_can_be_stopped()
                 (f64.store (i32.const 0) (f64.const 3))
                 (loop $again (call $down (i32.const 50_000)) (br $again))))"#
     ))?;
-    let cluster = cluster().executors(1).up()?;
+    let cluster = cluster().as_shipped().executors(1).up()?;
     deploy_wasm(&cluster, "stuck", &module, "")?;
     let names = ["a", "b", "c"];
     names.iter().try_for_each(|name| cluster.start("stuck", name, &[]).map(drop))?;

@@ -9,7 +9,7 @@ use crate::{cluster, listing, write_heavy};
 
 #[test]
 fn no_output_escapes_a_zombie_woken_after_its_programs_moved() -> Result<()> {
-    let cluster = cluster().up()?;
+    let cluster = cluster().as_shipped().up()?;
     let load = Load::start(&cluster, Workload::light(4))?;
     for _ in 0..2 {
         let zombie = freeze_owner(&cluster, &load)?;
@@ -20,7 +20,7 @@ fn no_output_escapes_a_zombie_woken_after_its_programs_moved() -> Result<()> {
 
 #[test]
 fn no_output_escapes_a_zombie_woken_after_its_log_was_deleted() -> Result<()> {
-    let cluster = cluster().up()?;
+    let cluster = cluster().as_shipped().up()?;
     let load = Load::start(&cluster, write_heavy())?;
     let logs = logs_with_ledgers(&cluster);
     assert_eq!(logs.len(), 2, "each executor has one log");

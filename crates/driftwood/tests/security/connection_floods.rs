@@ -34,7 +34,7 @@ fn descriptors(node: &Node) -> Result<usize> {
 
 /// Fills each of `ports` in turn with connections that send `opening`.
 fn flood(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
-    let cluster = cluster().tls(tls).up()?;
+    let cluster = cluster().as_shipped().tls(tls).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
     let file = file_of(&cluster)?;
     for &(role, port) in ports {

@@ -159,8 +159,7 @@ fn up_refuses_a_directory_or_a_key_that_another_user_has_planted() -> Result<()>
 #[test]
 fn no_command_acts_on_a_cluster_that_another_user_has_planted() -> Result<()> {
     if !has_other_users()? {
-        eprintln!("skipped: this needs root, to be another user");
-        return Ok(());
+        return driftwood_lab::skip("this needs root, to be another user");
     }
     let (planted, private) = (tempfile::tempdir()?, tempfile::NamedTempFile::new()?);
     fs::write(&private, "precious")?;
@@ -184,8 +183,7 @@ fn no_command_acts_on_a_cluster_that_another_user_has_planted() -> Result<()> {
 #[test]
 fn no_server_is_run_from_jars_that_another_user_has_planted_above_the_binary() -> Result<()> {
     if !has_other_users()? {
-        eprintln!("skipped: this needs root, to be another user");
-        return Ok(());
+        return driftwood_lab::skip("this needs root, to be another user");
     }
     let public = tempfile::tempdir_in("/tmp")?;
     fs::set_permissions(&public, Permissions::from_mode(0o1777))?;
@@ -213,8 +211,9 @@ fn ps_as(user: u32, api: &str, token: &str) -> Result<String> {
 #[test]
 fn a_local_clusters_token_is_worth_nothing_to_another_user() -> Result<()> {
     if !has_other_users()? || driftwood_net::socket_owner::own_user().is_err() {
-        eprintln!("skipped: this needs root, to be another user, and a kernel that names callers");
-        return Ok(());
+        return driftwood_lab::skip(
+            "this needs root, to be another user, and a kernel that names callers",
+        );
     }
     let cluster = cluster().replicated(true).executors(1).up()?;
     let file = file_of(&cluster)?;

@@ -18,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_image::Layer;
 use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, Status, micros};
+use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
 use driftwood_worker::{Command, Depth, Event, Failure, FailureKind, Worker};
 use futures::{Stream, StreamExt, stream};
@@ -127,9 +128,11 @@ impl Restorer {
         use_drafts: bool,
         preparation: Option<Preparation>,
     ) -> Result<Replica, RestoreError> {
+        StopPoint::Assigned.reach("");
         let earlier = Preparation::finish(preparation).await;
         let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.restored.recovery.total_us());
         let mut replica = self.build(spec, lineage, use_drafts, earlier).await?;
+        StopPoint::Replayed.reach("");
         self.layers.keep(spec.id, &lineage.checkpoint.layers, &replica.layers);
         let recovery = &mut replica.restored.recovery;
         recovery.ahead_us = ahead_us.min(recovery.total_us());

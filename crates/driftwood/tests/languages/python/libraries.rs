@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
+use driftwood_lab::once_per_run;
 
 use crate::project::{Project, output};
 
@@ -76,11 +77,15 @@ fn build() -> Result<Project> {
 }
 
 /// What each script printed, or its complaint, from one build. `entropy` is run twice.
-static OUTCOMES: LazyLock<Result<[Result<String>; 4]>> = LazyLock::new(|| {
+static OUTCOMES: LazyLock<Result<[Result<String, String>; 4]>> =
+    LazyLock::new(|| once_per_run("python-libraries", outcomes));
+
+fn outcomes() -> Result<[Result<String, String>; 4]> {
     let project = build()?;
     let run = |script| output(project.driftwood().args(["run", "agent/agent.wasm", "--", script]));
-    Ok(["extensions", "threads", "entropy", "entropy"].map(run))
-});
+    Ok(["extensions", "threads", "entropy", "entropy"]
+        .map(|it| run(it).map_err(|it| it.to_string())))
+}
 
 #[track_caller]
 fn printed(index: usize) -> &'static str {
