@@ -1,5 +1,7 @@
 # The format of an image
 
+[Level 2](layer-format-2.md) has since added to this format.
+
 ## The problem
 
 One format has to be small to write every few seconds, readable a page at a time, cheap to merge, and

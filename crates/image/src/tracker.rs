@@ -104,9 +104,9 @@ impl Tracker {
     /// Keeps copies of up to so many of the pages that change most often, and stores only the lines of
     /// those that have changed.
     ///
-    /// That makes an interpreter's layers several times smaller, and costs the copies' memory. It is off
-    /// until what it saves has been weighed against that in a cluster, on whole agents: turn it on for a
-    /// guest whose drafts are mostly pages with few changes. See `journal/layer-format-2.md`.
+    /// With 256, a Python agent's drafts are a third of the size. It is off because the copies cost
+    /// memory and comparing them lengthens the guest's pause, which spaces drafts out. Turn it on once
+    /// that is done after the pause. See `journal/layer-format-2.md`.
     ///
     /// # Panics
     ///
