@@ -44,7 +44,7 @@ impl Cluster {
             return Err(Invalid.because("a secret is either for apps or for one program"));
         }
         let id = self.program_named(program)?;
-        let spec = self.programs[&id].spec.clone();
+        let spec = self.fleet.programs()[&id].spec.clone();
         self.change_access(id, |access| {
             if hosts.is_empty() {
                 let named = secrets_named_by(&spec.egress).remove(&*name).unwrap_or_default();
@@ -71,7 +71,8 @@ impl Cluster {
         name: &str,
     ) -> Result<Goal, Refusal> {
         let id = self.program_named(program)?;
-        let parent = self.families.parent(id).map(|it| self.programs[&it].spec.name.clone());
+        let parent =
+            self.families.parent(id).map(|it| self.fleet.programs()[&it].spec.name.clone());
         self.change_access(id, |access| {
             if let (true, Some(parent)) = (access.inherited.remove(name), parent) {
                 return Err(Conflict
@@ -85,7 +86,8 @@ impl Cluster {
 
     pub(super) fn program_secrets(&self) -> impl Iterator<Item = SecretView> {
         let all = self.accesses.wanted().iter();
-        let all = all.filter_map(|(id, access)| Some((&self.programs.get(id)?.spec.name, access)));
+        let all = all
+            .filter_map(|(id, access)| Some((&self.fleet.programs().get(id)?.spec.name, access)));
         all.flat_map(|(program, access)| {
             access.secrets.iter().map(|(name, secret)| SecretView {
                 name: name.clone(),
@@ -100,7 +102,7 @@ impl Cluster {
         id: ProgramId,
         change: impl FnOnce(&mut Access) -> Result<(), Refusal>,
     ) -> Result<Goal, Refusal> {
-        if self.programs[&id].removed {
+        if self.fleet.programs()[&id].removed {
             return Err(NotFound.because("the program is being removed"));
         }
         let mut access = self.accesses.wanted().get(&id).cloned().unwrap_or_default();
@@ -119,7 +121,7 @@ impl Cluster {
     fn heirs(&self, root: ProgramId) -> Vec<Heir> {
         let heir = |id| Heir {
             id,
-            app: self.programs[&id].spec.app.clone(),
+            app: self.fleet.programs()[&id].spec.app.clone(),
             parent: self.families.parent(id),
         };
         self.families.subtree(root).into_iter().map(heir).collect()
@@ -133,7 +135,7 @@ impl Cluster {
     /// have died. Level 1 also stored children without their parents' secrets.
     pub(super) fn complete_accesses(&mut self) {
         for id in Vec::from_iter(self.accesses.wanted().keys().copied()) {
-            if self.programs.contains_key(&id) {
+            if self.fleet.programs().contains_key(&id) {
                 self.pass_secrets_down(id);
             } else if self.unreadable.is_empty() {
                 let changed = self.accesses.handle_removal(id);
@@ -148,7 +150,7 @@ impl Cluster {
         id: Incarnation,
         version: AccessVersion,
     ) {
-        if self.is_current(owner, id) {
+        if self.fleet.is_current(owner, id) {
             self.accesses.handle_in_force(id.program, version);
             self.progressed = true;
         }
@@ -158,7 +160,7 @@ impl Cluster {
         self.surviving(root)?;
         for id in self.families.subtree(root) {
             require(self.accesses.is_saved(id), || "the metadata store has not confirmed it")?;
-            let program = &self.programs[&id];
+            let program = &self.fleet.programs()[&id];
             let has_owner = program.saved.as_ref().is_some_and(|it| it.owner().is_some());
             require(!has_owner || self.accesses.is_in_force(id), || {
                 format!("the executor of `{}` has not told every anchor", program.spec.name)
@@ -184,7 +186,7 @@ impl Cluster {
 
     /// Tells the program's owner what has been saved.
     pub(super) fn send_permit(&mut self, id: ProgramId) {
-        let saved = self.programs.get(&id).and_then(|program| program.saved.as_ref());
+        let saved = self.fleet.program(id).and_then(|program| program.saved.as_ref());
         if let Some((saved, owner)) = saved.and_then(|it| Some((it, it.owner()?))) {
             self.order(owner, Order::Permit(saved.incarnation(id), self.permit(id, saved)));
         }

@@ -54,18 +54,18 @@ impl Absence {
 
 impl Cluster {
     pub(super) fn check_anchors(&mut self) {
-        let heard = self.executors.iter().filter(|(boot, it)| {
+        let heard = self.fleet.executors().iter().filter(|(boot, it)| {
             it.presence.session.is_some()
                 && self.since(self.detector.heard_at(**boot)) < REPORTED_WITHIN
         });
         let heard = Vec::from_iter(heard.map(|(_, executor)| executor));
-        if heard.len() * 2 <= self.executors.len() || self.metadata_outage().is_some() {
+        if heard.len() * 2 <= self.fleet.executors().len() || self.metadata_outage().is_some() {
             self.may_judge_anchors_at = self.now + REPORTED_WITHIN;
         }
 
         let mut dead = Vec::new();
         for (&boot, anchor) in &mut self.anchors {
-            let is_reached = self.executors.values().any(|executor| executor.reaches(boot));
+            let is_reached = self.fleet.executors().values().any(|executor| executor.reaches(boot));
             let is_just_missed = !is_reached && anchor.reached_ticks > 0;
             anchor.reached_ticks = consecutive_ticks(anchor.reached_ticks, is_reached);
             let is_absent = anchor.presence.session.is_none();

@@ -120,7 +120,7 @@ impl Cluster {
 
     fn anchor_settings(&self, anchor: &Anchor) -> AnchorSettings {
         let executors =
-            self.executors.iter().filter(|(_, it)| it.is_saved && it.eviction.is_none());
+            self.fleet.executors().iter().filter(|(_, it)| it.is_saved && it.eviction.is_none());
         let deadline_ms = self.settings.drained.get(&anchor.name);
         AnchorSettings {
             url_key: self.secrets.url_key.clone(),

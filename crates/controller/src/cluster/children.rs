@@ -9,7 +9,7 @@ use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{AnchorOrder, ChildAction, ChildAnswer, ChildRequest};
 
 use super::child_requests::{Request, Standing, Step};
-use super::program::Program;
+use super::fleet::Program;
 use super::{Cluster, Output, SessionId};
 use crate::manifest::check_name;
 use crate::records::{ChildName, ChildOf, Key, ProgramRecord};
@@ -38,7 +38,7 @@ impl Cluster {
     fn advance_child(&mut self, asked: &ChildRequest) -> Result<ChildAnswer, Refusal> {
         let ChildRequest { parent, key, action, .. } = asked;
         let (parent, child) = (*parent, self.authorize_child(asked)?);
-        let uid = self.programs[&parent].spec.uid.clone();
+        let uid = self.fleet.programs()[&parent].spec.uid.clone();
         let request = Request { child: &child, action, key, uid: &uid };
         match (self.decide(parent, &request, |it| Some(&it.record))?, action) {
             (Step::Start, ChildAction::Start(env)) => self.start_child(parent, &request, env)?,
@@ -74,11 +74,11 @@ impl Cluster {
         request: &Request,
         record: fn(&Program) -> Option<&ProgramRecord>,
     ) -> Result<Step, Refusal> {
-        let asker = record(&self.programs[&parent]).ok_or_else(unconfirmed)?;
+        let asker = record(&self.fleet.programs()[&parent]).ok_or_else(unconfirmed)?;
         let remembered = asker.remembered.iter().find(|(name, _)| name == request.child);
         let standing = match (self.families.child(parent, request.child), remembered) {
             (Some(id), _) => {
-                let child = &self.programs[&id];
+                let child = &self.fleet.programs()[&id];
                 let is_ours = |it: &&ProgramRecord| it.child_of == child.record.child_of;
                 let child = record(child).filter(is_ours).filter(|_| !child.removed);
                 Standing::Own(id, child.ok_or_else(unconfirmed)?)
@@ -99,7 +99,7 @@ impl Cluster {
         if key.len() > KEY_BYTES_MAX {
             return Err(Invalid.because("the effect's key is too long"));
         }
-        let parent = self.programs.get(parent).filter(|it| !it.removed);
+        let parent = self.fleet.programs().get(parent).filter(|it| !it.removed);
         if !parent.is_some_and(|it| it.spec.egress.iter().any(|rule| rule.to.app() == Some(app))) {
             return Err(Conflict.because(format!("no rule names app `{app}`")));
         }
@@ -116,8 +116,8 @@ impl Cluster {
         let other_case = || self.apps.keys().find(|it| it.eq_ignore_ascii_case(&child.app));
         let deployed = self.apps.get_key_value(&child.app).map(|(app, _)| app).or_else(other_case);
         let app = deployed.unwrap_or(&child.app).clone();
-        let mut name = format!("{}.{}", self.programs[&parent].spec.name, child.name);
-        if self.names.contains_key(&name) {
+        let mut name = format!("{}.{}", self.fleet.programs()[&parent].spec.name, child.name);
+        if self.fleet.names().contains_key(&name) {
             name = format!("{name:.79}-{}", self.next_id);
         }
         let id = self.start(Start { app, name, env: env.clone(), ..Start::default() })?;
@@ -128,7 +128,7 @@ impl Cluster {
 
     /// The children that a program only remembers count too, which bounds its record.
     fn check_room_in_family(&self, parent: ProgramId, more: usize) -> Result<(), Refusal> {
-        let remembered = self.programs[&parent].record.remembered.len();
+        let remembered = self.fleet.programs()[&parent].record.remembered.len();
         if self.families.size_of_family(parent) + remembered + more > DESCENDANTS_MAX {
             let error = format!("a program may have {DESCENDANTS_MAX} descendants; remove some");
             return Err(Overloaded.because(error));
@@ -138,7 +138,7 @@ impl Cluster {
 
     /// Whether the child has no parent but one that has `failed`.
     fn may_adopt(&self, id: ProgramId, failed: Option<ProgramId>) -> bool {
-        self.programs.get(&id).is_some_and(|it| !it.removed && !it.record.is_dismissed)
+        self.fleet.program(id).is_some_and(|it| !it.removed && !it.record.is_dismissed)
             && self.families.parent(id).is_none_or(|parent| Some(parent) == failed)
     }
 
@@ -146,7 +146,7 @@ impl Cluster {
         if let Some(former) = self.families.parent(child) {
             self.change_record(former, |it| it.remembered.push((name.clone(), child)));
         }
-        if self.programs[&parent].record.remembered.iter().any(|(it, _)| it == name) {
+        if self.fleet.programs()[&parent].record.remembered.iter().any(|(it, _)| it == name) {
             self.change_record(parent, |it| it.remembered.retain(|(it, _)| it != name));
         }
         let of = ChildOf { parent, name: name.clone() };
@@ -158,8 +158,8 @@ impl Cluster {
     /// A fork remembers its parent's children. It takes them over only from a parent that has failed.
     pub(super) fn fork_children(&mut self, parent: ProgramId, fork: ProgramId, has_failed: bool) {
         let owned = self.families.children(parent).map(|(name, id)| (name.clone(), id));
-        let owned = owned.filter(|(_, id)| !self.programs[id].record.is_dismissed);
-        let known = self.programs[&parent].record.remembered.iter().cloned().chain(owned);
+        let owned = owned.filter(|(_, id)| !self.fleet.programs()[id].record.is_dismissed);
+        let known = self.fleet.programs()[&parent].record.remembered.iter().cloned().chain(owned);
         let known = BTreeMap::from_iter(known);
         self.change_record(fork, |it| it.remembered = known.clone().into_iter().collect());
         for (name, id) in known {
@@ -173,7 +173,7 @@ impl Cluster {
     /// Children go before their parents, so that a change of leader leaves no orphan.
     pub(super) fn remove_dismissed(&mut self) {
         for id in self.families.doomed() {
-            let program = &self.programs[&id];
+            let program = &self.fleet.programs()[&id];
             let name = program.spec.name.clone();
             if program.record.outcome.is_none() && !program.record.stopping {
                 _ = self.stop(&name);
@@ -187,7 +187,7 @@ impl Cluster {
     /// Called once a new leader has every program.
     pub(super) fn find_orphans(&mut self) {
         for parent in self.families.parents() {
-            if !self.programs.contains_key(&parent) {
+            if !self.fleet.programs().contains_key(&parent) {
                 self.families.handle_removal(parent);
             }
         }

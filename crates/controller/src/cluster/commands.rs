@@ -11,9 +11,9 @@ use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
-use super::executors::Executor;
+use super::fleet::Executor;
+use super::fleet::Program;
 use super::goals::Goal;
-use super::program::Program;
 use super::{Cluster, Output, RequestId, millis};
 use crate::manifest::{check_env, check_name};
 use crate::records::{App, Key, ProgramRecord, to_json};
@@ -135,7 +135,7 @@ impl Cluster {
             Command::Start(start) => self.start(start).map(Goal::Live),
             Command::Migrate(name, Migrate { to, from_epoch }) => {
                 let id = self.program_named(&name)?;
-                let from_epoch = from_epoch.unwrap_or(self.programs[&id].record.epoch);
+                let from_epoch = from_epoch.unwrap_or(self.fleet.programs()[&id].record.epoch);
                 Ok(Goal::Moved { id, from_epoch, to })
             }
             Command::Upgrade(name, Upgrade { wait_ms }) => {
@@ -189,14 +189,14 @@ impl Cluster {
         // A fork that has been made needs its parent no more.
         let is_done = matches!(command, Command::Fork(_, Fork { name, request })
             if matches!(self.check_new_name(name, request.as_ref()), Ok(Some(_))));
-        match self.names.get(name) {
+        match self.fleet.names().get(name) {
             Some(&other) if other != id && !is_done => Err(Refusal::replaced(name)),
             _ => Ok(()),
         }
     }
 
     pub(super) fn program_named(&self, name: &str) -> Result<ProgramId, Refusal> {
-        self.names.get(name).copied().ok_or_else(|| {
+        self.fleet.named(name).map(Program::id).ok_or_else(|| {
             NotFound.because(format!("there is no program `{name}`")).help("see `driftwood ps`")
         })
     }
@@ -239,9 +239,10 @@ impl Cluster {
         if request.is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
             return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
         }
-        match self.names.get(name) {
+        match self.fleet.names().get(name) {
             Some(id)
-                if request.is_none() || self.programs[id].record.request.as_ref() != request =>
+                if request.is_none()
+                    || self.fleet.programs()[id].record.request.as_ref() != request =>
             {
                 Err(Conflict
                     .because(format!("there is already a program `{name}`"))
@@ -307,7 +308,7 @@ impl Cluster {
     }
 
     pub(super) fn why_no_room(&self) -> Refusal {
-        if self.executors.values().any(Executor::is_eligible) {
+        if self.fleet.executors().values().any(Executor::is_eligible) {
             Overloaded
                 .because("every executor is overloaded, so no program can be started")
                 .help("add executors, stop some programs, or try again later")
@@ -321,9 +322,9 @@ impl Cluster {
 
     pub(super) fn stop(&mut self, name: &str) -> Result<ProgramId, Refusal> {
         let id = self.program_named(name)?;
-        let program = self.program(id);
+        let program = &self.fleet.programs()[&id];
         if program.record.owner().is_some() {
-            program.record.stopping = true;
+            self.program(id).record.stopping = true;
             self.abandon_replica(id);
             self.unsaved.urgently(Key::Program(id));
         } else if program.record.outcome.is_none() {
@@ -334,7 +335,7 @@ impl Cluster {
 
     pub(super) fn remove(&mut self, name: &str) -> Result<ProgramId, Refusal> {
         let id = self.program_named(name)?;
-        let program = self.program(id);
+        let program = &self.fleet.programs()[&id];
         if program.record.outcome.is_none() {
             return Err(Conflict
                 .because(format!("`{name}` has not ended"))
@@ -343,7 +344,7 @@ impl Cluster {
         if !program.has_ended() && !program.removed {
             return Err(Pending.because(format!("`{name}` is still ending")));
         }
-        (program.removed, program.record.history) = (true, History::default());
+        self.fleet.change(id, |it| (it.removed, it.record.history) = (true, History::default()));
         self.set_standby(id, None);
         self.unsaved.urgently(Key::Program(id));
         Ok(id)
@@ -351,15 +352,15 @@ impl Cluster {
 
     fn retry(&mut self, name: &str, from_epoch: Option<Epoch>) -> Result<ProgramId, Refusal> {
         let id = self.program_named(name)?;
-        let is_unassigned = self.unassigned.contains_key(&id);
-        let program = self.program(id);
+        let is_unassigned = self.fleet.unassigned().contains(&id);
+        let program = &self.fleet.programs()[&id];
         if from_epoch.is_some_and(|seen| seen < program.record.epoch || is_unassigned) {
             return Ok(id);
         }
         if program.record.outcome.is_none() || !program.needs_module() || program.removed {
             return Err(Conflict.because(format!("`{name}` has neither failed nor diverged")));
         }
-        program.record.outcome = None;
+        self.program(id).record.outcome = None;
         self.raise_memory_limit(id);
         self.unsaved.urgently(Key::Program(id));
         self.reassign(id, None);
@@ -369,11 +370,11 @@ impl Cluster {
     /// Gives a program the `memory` of its app's latest deployment, if that is more. Its next
     /// incarnation journals the change.
     fn raise_memory_limit(&mut self, id: ProgramId) {
-        let spec = &self.programs[&id].spec;
+        let spec = &self.fleet.programs()[&id].spec;
         let deployed = self.apps.get(&spec.app).map(|app| app.manifest.memory_bytes);
         let Some(bytes) = deployed.filter(|bytes| *bytes > spec.memory_bytes) else { return };
         self.record_event(spec.name.clone(), format!("may now use {} MiB of memory", bytes >> 20));
-        let program = self.program(id);
+        let mut program = self.program(id);
         Arc::make_mut(&mut program.spec).memory_bytes = bytes;
         program.is_spec_dirty = true;
     }
@@ -389,7 +390,7 @@ impl Cluster {
     fn forget(&mut self, name: &str) -> Result<(), Refusal> {
         self.role_of(name)?;
         let is_down = self.nodes().iter().all(|it| it.name != name || it.state == NodeState::Down);
-        if !is_down || self.executors.values().any(|executor| executor.name == name) {
+        if !is_down || self.fleet.executors().values().any(|executor| executor.name == name) {
             return Err(Conflict
                 .because(format!("`{name}` has not left the cluster"))
                 .help("stop it, and wait until `driftwood nodes` shows it as down"));
@@ -423,9 +424,9 @@ impl Cluster {
 
     pub(super) fn check_somewhere_to_go(&self, name: &str) -> Result<(), Refusal> {
         let (named, mut others): (Vec<_>, Vec<_>) =
-            self.executors.values().partition(|executor| executor.name == name);
+            self.fleet.executors().values().partition(|executor| executor.name == name);
         others.retain(|other| other.eviction.is_none() && !other.is_retiring());
-        if others.is_empty() && named.iter().any(|executor| !executor.owned.is_empty()) {
+        if others.is_empty() && named.iter().any(|executor| !executor.owned().is_empty()) {
             return Err(Conflict
                 .because(format!("the programs on `{name}` have nowhere to go"))
                 .help("start or undrain another executor"));
@@ -435,7 +436,7 @@ impl Cluster {
 
     fn drain_changed(&mut self, name: &str, text: &str) {
         let is_drained = self.settings.drained.contains_key(name);
-        for executor in self.executors.values_mut().filter(|it| it.name == name) {
+        for executor in self.fleet.executors_mut().filter(|it| it.name == name) {
             executor.is_drained = is_drained;
             executor.departed.clear();
         }
@@ -457,7 +458,7 @@ impl Cluster {
         question: impl FnOnce(ProgramId) -> Order,
     ) -> Result<ProgramId, Refusal> {
         let id = self.program_named(name)?;
-        let program = &self.programs[&id];
+        let program = &self.fleet.programs()[&id];
         let asked = program.record.owner().filter(|_| program.is_live());
         if let Some(owner) = asked {
             self.order(owner, question(id));

@@ -10,8 +10,8 @@ use driftwood_protocol::control::Outcome;
 use driftwood_protocol::{Boot, Epoch, Position, ProgramId};
 
 use super::Cluster;
+use super::fleet::{Activity, Program};
 use super::problems::programs_wait;
-use super::program::{Activity, Program};
 use crate::records::Key;
 use crate::view::Ending;
 
@@ -40,8 +40,9 @@ impl Cluster {
     ) {
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
         let last_reason = why.replace('\n', "; ");
-        let text = format!("{} could not read it: {last_reason}", self.executors[&owner].name);
-        self.record_event(self.programs[&id].spec.name.clone(), text);
+        let text =
+            format!("{} could not read it: {last_reason}", self.fleet.executors()[&owner].name);
+        self.record_event(self.fleet.programs()[&id].spec.name.clone(), text);
         self.refuse(id, Refusals { by: [owner].into(), last_reason, remedy: "of another version" });
     }
 
@@ -56,7 +57,7 @@ impl Cluster {
     /// A program fails only if it asks for more than it has ever had, and no executor has had that much.
     /// One that merely cannot be restored has come from a larger executor, which may come back.
     pub(super) fn handle_no_room(&mut self, owner: Boot, id: ProgramId, at: Position, bytes: u64) {
-        let program = &self.programs[&id];
+        let program = &self.fleet.programs()[&id];
         let asks_for_more =
             program.activity == Activity::Running || program.record.epoch == Epoch(1);
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
@@ -71,24 +72,26 @@ impl Cluster {
             return self.end_program(id, Outcome::Failed(text));
         }
         // One that this leader has yet to hear from shows no room at all, and may have plenty.
-        let rooms = self.executors.iter().map(|(&boot, it)| (boot, it.vitals.memory.room_bytes()));
+        let rooms =
+            self.fleet.executors().iter().map(|(&boot, it)| (boot, it.vitals.memory.room_bytes()));
         let too_small = rooms.filter(|(_, room)| (1..bytes).contains(room)).map(|(boot, _)| boot);
         let by = too_small.chain([owner]).collect();
-        let text = format!("left {}, which is too small: {need}", self.executors[&owner].name);
-        self.record_event(self.programs[&id].spec.name.clone(), text);
+        let text =
+            format!("left {}, which is too small: {need}", self.fleet.executors()[&owner].name);
+        self.record_event(self.fleet.programs()[&id].spec.name.clone(), text);
         self.refuse(id, Refusals { by, last_reason: need, remedy: "with more memory" });
     }
 
     fn refuse(&mut self, id: ProgramId, mut refusals: Refusals) {
         let earlier = self.program(id).refusals.take().into_iter().flat_map(|it| it.by);
-        refusals.by.extend(earlier.filter(|boot| self.executors.contains_key(boot)));
+        refusals.by.extend(earlier.filter(|boot| self.fleet.executors().contains_key(boot)));
         self.program(id).refusals = Some(Box::new(refusals));
         self.reassign(id, None);
     }
 
     /// What `status` says of programs that wait because they have been refused.
     pub(super) fn compatibility_problem(&self) -> Option<String> {
-        let unassigned = self.unassigned.keys().map(|id| &self.programs[id]);
+        let unassigned = self.fleet.each(self.fleet.unassigned());
         let mut refused = unassigned.filter_map(|it| Some((&it.spec.name, it.refusals.as_ref()?)));
         let (name, refusals) = refused.next()?;
         Some(format!(

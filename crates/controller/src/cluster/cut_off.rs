@@ -13,7 +13,7 @@ use driftwood_protocol::timeouts::{INQUIRIES_SPAN, LAG_MAX, TICK};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::evacuation::MOVES_PER_DESTINATION_MAX;
-use super::executors::Executor;
+use super::fleet::Executor;
 use super::moves::Purpose;
 use super::strain::SHED_PERCENT;
 use super::{Cluster, consecutive_ticks};
@@ -69,8 +69,8 @@ impl Cluster {
 
     pub(super) fn find_the_cut_off(&mut self) {
         let is_minority = |is_down: fn(&Vitals) -> bool| {
-            let count = self.executors.values().filter(|it| is_down(&it.vitals)).count();
-            (1..=self.executors.len() / 2).contains(&count)
+            let count = self.fleet.executors().values().filter(|it| is_down(&it.vitals)).count();
+            (1..=self.fleet.executors().len() / 2).contains(&count)
         };
         let [few_lack_store, few_lack_metadata] =
             [is_minority(|it| it.store_down), is_minority(|it| it.metadata_down)];
@@ -79,9 +79,9 @@ impl Cluster {
             self.try_store();
         }
         let badly_connected = self.badly_connected_anchors();
-        let responsive = self.executors.values().filter(|it| it.presence.is_responsive());
+        let responsive = self.fleet.executors().values().filter(|it| it.presence.is_responsive());
         let steady = BTreeSet::from_iter(responsive.flat_map(|it| &it.vitals.steady).copied());
-        for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
+        for executor in self.fleet.executors_mut().filter(|it| it.eviction.is_none()) {
             executor.store.handle_tick(few_lack_store.then_some(self.store_written_at));
             executor.metadata.handle_tick(few_lack_metadata.then_some(self.unsaved.committed_at));
             executor.is_cut_off = executor.store.is_cut() || executor.metadata.is_cut();
@@ -101,15 +101,15 @@ impl Cluster {
     fn badly_connected_anchors(&self) -> BTreeSet<Boot> {
         let anchors = self.anchors.keys().copied().filter(|anchor| {
             let lacks = |it: &&Executor| it.lacks(*anchor);
-            self.executors.values().filter(lacks).count() * 2 > self.executors.len()
+            self.fleet.executors().values().filter(lacks).count() * 2 > self.fleet.executors().len()
         });
         anchors.collect()
     }
 
     pub(super) fn note_inquiry(&mut self, anchor: Boot, programs: &[ProgramId]) {
         for &id in programs {
-            let owner = self.programs.get(&id).and_then(|program| program.record.owner());
-            if owner.is_some_and(|it| self.executors[&it].lacks(anchor)) {
+            let owner = self.fleet.program(id).and_then(|program| program.record.owner());
+            if owner.is_some_and(|it| self.fleet.executors()[&it].lacks(anchor)) {
                 self.stranded.entry((id, anchor)).or_insert(self.now..self.now).end = self.now;
             }
         }
@@ -128,15 +128,15 @@ impl Cluster {
 
     /// It must lack no anchor that the owner has, or the program might have to move straight back.
     fn destination_with(&self, anchor: Boot, id: ProgramId) -> Option<Boot> {
-        let program = self.programs.get(&id)?;
-        let owner = &self.executors[&program.record.owner()?];
+        let program = self.fleet.program(id)?;
+        let owner = &self.fleet.executors()[&program.record.owner()?];
         if !owner.lacked_anchors.contains(&anchor) || !owner.is_healthy() || !self.may_move_now(id)
         {
             return None;
         }
         let avoid = program.placement_failure.as_ref().map(|failure| failure.executor);
         self.best_executor(&program.spec.module, avoid, |boot, it| {
-            it.replicas.len() < MOVES_PER_DESTINATION_MAX
+            it.replicas().len() < MOVES_PER_DESTINATION_MAX
                 && it.is_eligible()
                 && it.can_restore()
                 && it.reaches(anchor)

@@ -5,9 +5,9 @@ use std::time::Duration;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::{Boot, ProgramId};
 
-use super::executors::Departure;
+use super::fleet::Activity;
+use super::fleet::Departure;
 use super::moves::Purpose;
-use super::program::Activity;
 use super::{Cluster, millis};
 use crate::view::Ending;
 
@@ -42,31 +42,31 @@ impl Rebalancer {
 
 impl Cluster {
     pub(super) fn evacuate(&mut self) {
-        let unwanted = self.executors.iter().filter(|(_, it)| it.is_retiring() || it.is_cut_off);
+        let unwanted =
+            self.fleet.executors().iter().filter(|(_, it)| it.is_retiring() || it.is_cut_off);
         for boot in unwanted.map(|(&boot, _)| boot).collect::<Vec<_>>() {
             self.move_some_off(boot);
             self.release_blocked_restores(boot);
-            if self.executors[&boot].is_retiring() {
+            if self.fleet.executors()[&boot].is_retiring() {
                 self.remove_duties(boot);
             }
         }
     }
 
     fn move_some_off(&mut self, boot: Boot) {
-        let source = &self.executors[&boot];
+        let source = &self.fleet.executors()[&boot];
         if !source.is_healthy() {
             return;
         }
-        let under_way =
-            source.owned.iter().filter(|id| self.programs[id].replica.is_some()).count();
+        let under_way = source.replicated().len();
         let mut room = MOVES_PER_SOURCE_MAX.saturating_sub(under_way);
-        for id in source.owned.clone() {
+        for id in source.owned().clone() {
             if room == 0 || !self.may_move_now(id) {
                 continue;
             }
             // If one program has no destination then none has, and searching is expensive.
             let Some(to) = self.destination(id) else { return };
-            if self.executors[&to].replicas.len() < MOVES_PER_DESTINATION_MAX {
+            if self.fleet.executors()[&to].replicas().len() < MOVES_PER_DESTINATION_MAX {
                 self.build_replica(id, to, Purpose::Move(Ending::Evacuated));
                 room -= 1;
             }
@@ -76,12 +76,12 @@ impl Cluster {
     /// Takes back the programs that an executor is restoring while it is cut off. They would have to
     /// leave it anyway, and their restores may be waiting for something else that it cannot reach.
     fn release_blocked_restores(&mut self, boot: Boot) {
-        let source = &self.executors[&boot];
+        let source = &self.fleet.executors()[&boot];
         if !source.is_cut_off {
             return;
         }
-        for id in &source.owned & &source.assigned {
-            let program = &self.programs[&id];
+        for id in source.owned() & source.assigned() {
+            let program = &self.fleet.programs()[&id];
             let is_blocked = program.activity == Activity::NotLive && program.releasing.is_none();
             let has_had_time = self.since(program.assigned_at) > RESTORE_TRIED_FOR;
             // The executor would ignore a release that came ahead of the assignment.
@@ -97,26 +97,29 @@ impl Cluster {
     }
 
     pub(super) fn may_move_now(&self, id: ProgramId) -> bool {
-        let program = &self.programs[&id];
+        let program = &self.fleet.programs()[&id];
         program.is_movable()
             && !program.placement_failure.as_ref().is_some_and(|it| it.is_fresh(self.now))
     }
 
     /// Takes away an executor's standby duties and replicas, and dismisses it if it is leaving.
     fn remove_duties(&mut self, boot: Boot) {
-        for id in self.executors[&boot].standing_by.clone() {
+        for id in self.fleet.executors()[&boot].standing_by().clone() {
             self.set_standby(id, None);
             self.reviews.request(id);
         }
-        for id in self.executors[&boot].replicas.clone() {
+        for id in self.fleet.executors()[&boot].replicas().clone() {
             self.abandon_replica(id);
         }
         let mut departed = std::mem::take(&mut self.executor(boot).departed);
-        departed
-            .retain(|id| self.programs.get(id).is_some_and(|it| !it.is_live() && !it.has_ended()));
+        departed.retain(|id| {
+            self.fleet.programs().get(id).is_some_and(|it| !it.is_live() && !it.has_ended())
+        });
         self.executor(boot).departed = departed;
 
-        if self.executors[&boot].departure == Departure::Leaving && self.is_safe_to_remove(boot) {
+        if self.fleet.executors()[&boot].departure == Departure::Leaving
+            && self.is_safe_to_remove(boot)
+        {
             self.executor(boot).departure = Departure::Dismissed;
             self.order(boot, Order::Dismissed);
         }
@@ -124,8 +127,8 @@ impl Cluster {
 
     /// Whether killing this executor would stall nobody.
     pub(super) fn is_empty(&self, boot: Boot) -> bool {
-        let it = &self.executors[&boot];
-        [&it.owned, &it.assigned, &it.departed, &it.replicas, &it.standing_by]
+        let it = &self.fleet.executors()[&boot];
+        [it.owned(), it.assigned(), &it.departed, it.replicas(), it.standing_by()]
             .iter()
             .all(|programs| programs.is_empty())
     }
@@ -141,7 +144,7 @@ impl Cluster {
             return;
         }
         self.rebalancer.next_at = self.now + REBALANCE_EVERY;
-        let eligible = self.executors.iter().filter(|(_, it)| {
+        let eligible = self.fleet.executors().iter().filter(|(_, it)| {
             // One that has had to shed load has fewer programs than others for a reason.
             let is_connected = !it.is_cut_off && it.lacked_anchors.is_empty();
             it.is_eligible() && is_connected && !it.strain.is_recent(self.now)
@@ -158,10 +161,10 @@ impl Cluster {
                 break;
             }
             self.rebalancer.is_active = true;
-            let destination = &self.executors[&to];
+            let destination = &self.fleet.executors()[&to];
             if destination.accepts_new_programs()
-                && destination.memory_pressure() <= self.executors[&from].memory_pressure()
-                && destination.replicas.is_empty()
+                && destination.memory_pressure() <= self.fleet.executors()[&from].memory_pressure()
+                && destination.replicas().is_empty()
                 && let Some(id) = self.easiest_to_move(from, to)
             {
                 self.build_replica(id, to, Purpose::Move(Ending::Rebalanced));
@@ -171,15 +174,15 @@ impl Cluster {
 
     fn easiest_to_move(&self, from: Boot, to: Boot) -> Option<ProgramId> {
         let was_put_here = |id: &ProgramId| {
-            self.programs[id].record.past.last().is_some_and(|last| {
+            self.fleet.programs()[id].record.past.last().is_some_and(|last| {
                 let age_ms = self.now_ms().saturating_sub(last.ended_at_ms);
                 last.ending == Ending::Migrated && age_ms < millis(MIGRATION_HOLDS_FOR)
             })
         };
-        let owned = self.executors[&from].owned.iter().copied();
+        let owned = self.fleet.executors()[&from].owned().iter().copied();
         let free = owned.filter(|id| self.may_move_now(*id) && !was_put_here(id));
         free.min_by_key(|id| {
-            let program = &self.programs[id];
+            let program = &self.fleet.programs()[id];
             (program.placement_failure.is_some(), program.record.standby != Some(to))
         })
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use driftwood_protocol::{Boot, ProgramId};
 
-use super::executors::Departure;
+use super::fleet::Departure;
 use super::{Cluster, millis};
 use crate::view::{Cause, Event, Failover, Recovered};
 
@@ -40,7 +40,7 @@ impl Cluster {
     }
 
     pub(super) fn record_eviction(&mut self, boot: Boot, cause: Cause) -> u64 {
-        let executor = &self.executors[&boot];
+        let executor = &self.fleet.executors()[&boot];
         if executor.departure == Departure::Dismissed {
             return self.push_event(executor.name.clone(), "has shut down".to_owned(), None);
         }
@@ -50,7 +50,7 @@ impl Cluster {
             detected_ms: millis(self.since(heard_at)),
             sealed_ms: None,
             committed_ms: None,
-            programs: executor.owned.len(),
+            programs: executor.owned().len(),
             recovered: Vec::new(),
         };
         self.push_event(executor.name.clone(), format!("was evicted: {cause}"), Some(failover))
@@ -72,17 +72,18 @@ impl Cluster {
     }
 
     pub(super) fn record_committed(&mut self, id: ProgramId) {
-        let serial = self.programs[&id].failover;
+        let serial = self.fleet.programs()[&id].failover;
         if let Some((failover, elapsed_ms)) = serial.and_then(|serial| self.timeline(serial)) {
             failover.committed_ms = Some(elapsed_ms);
         }
     }
 
     pub(super) fn record_recovered(&mut self, owner: Boot, id: ProgramId) {
-        let executor = self.executors[&owner].name.clone();
-        let program = self.program(id);
+        let executor = self.fleet.executors()[&owner].name.clone();
+        let failover = self.program(id).failover.take();
+        let program = &self.fleet.programs()[&id];
         let (name, recovery) = (program.spec.name.clone(), program.recovery.unwrap_or_default());
-        match (program.failover.take(), program.record.past.last()) {
+        match (failover, program.record.past.last()) {
             (Some(serial), _) => {
                 if let Some((failover, running_ms)) = self.timeline(serial) {
                     failover.recovered.push(Recovered { name, executor, running_ms, recovery });

@@ -1,193 +1,23 @@
-//! What the leader knows of each executor, and the messages that it exchanges with it.
-
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+//! The messages that the leader exchanges with executors.
 
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{
-    ASSIGNMENTS_MAX, ClusterInfo, Hello, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
+    ASSIGNMENTS_MAX, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report,
 };
-use driftwood_protocol::timeouts::{LOG_EVICT_AFTER, STALLED_AFTER};
-use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
+use driftwood_protocol::{Boot, Page};
 
-use super::cut_off::Reachability;
-use super::heartbeats::Heartbeats;
-use super::presence::Presence;
-use super::program::Deferred;
-use super::strain::{FULL_PERCENT, Strain};
+use super::fleet::{Deferred, Departure, Executor, is_log_moving};
 use super::{Answer, Cluster, Output, RequestId, SessionId};
-use crate::view::Cause;
-
-pub struct Executor {
-    pub name: String,
-    pub rack: String,
-    pub presence: Presence,
-    /// When this leader first knew of it.
-    pub joined_at: Duration,
-    pub heartbeats: Heartbeats,
-    pub vitals: Vitals,
-    pub modules: BTreeSet<ModuleHash>,
-    module_pages: Pages<ModuleHash>,
-    /// Whether the metadata store knows this boot. No span may name it before.
-    pub is_saved: bool,
-    pub is_suspect: bool,
-    /// An operator wants it empty.
-    pub is_drained: bool,
-    /// It cannot reach an anchor or a store, while others can, or its disk hangs.
-    pub is_cut_off: bool,
-    /// The anchors that it has long been unable to reach, while some other executor can.
-    pub lacked_anchors: BTreeSet<Boot>,
-    pub store: Reachability,
-    pub metadata: Reachability,
-    pub strain: Strain,
-    pub departure: Departure,
-    /// Why it was evicted, and the event that tells of it.
-    pub eviction: Option<(Cause, u64)>,
-    /// What the last attempt to seal its log ran into.
-    pub why_unsealed: Option<String>,
-
-    /// Its programs according to the leader's latest decisions, which may not be saved yet.
-    pub owned: BTreeSet<ProgramId>,
-    /// Its programs according to the metadata store. It has been told only of these.
-    pub assigned: BTreeSet<ProgramId>,
-    /// Programs that were moved off it, and may not be live again yet.
-    pub departed: BTreeSet<ProgramId>,
-    /// Others' programs that it holds a replica of.
-    pub replicas: BTreeSet<ProgramId>,
-    /// Others' programs that it is the standby of.
-    pub standing_by: BTreeSet<ProgramId>,
-    /// Those of them whose checkpoints it has yet to download, is late with, or has failed to get, and since when.
-    pub backlog: BTreeMap<ProgramId, Duration>,
-    /// Programs whose checkpoints it failed to get as a candidate, and when it may be asked again.
-    pub failed_candidacies: BTreeMap<ProgramId, Duration>,
-    /// When one of its backlog was last given to another standby.
-    pub relieved_at: Option<Duration>,
-    /// How many of its programs each other executor is the standby of.
-    pub standbys: BTreeMap<Boot, usize>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Departure {
-    Staying,
-    Leaving,
-    Dismissed,
-}
-
-impl Executor {
-    pub fn new(hello: &Hello, heartbeat_key: [u8; 32], now: Duration) -> Self {
-        Self {
-            name: hello.name.clone(),
-            rack: hello.rack.clone(),
-            presence: Presence::default(),
-            joined_at: now,
-            heartbeats: Heartbeats::new(heartbeat_key),
-            vitals: Vitals::default(),
-            modules: BTreeSet::new(),
-            module_pages: Pages::default(),
-            is_saved: false,
-            is_suspect: false,
-            is_drained: false,
-            is_cut_off: false,
-            lacked_anchors: BTreeSet::new(),
-            store: Reachability::default(),
-            metadata: Reachability::default(),
-            strain: Strain::default(),
-            departure: Departure::Staying,
-            eviction: None,
-            why_unsealed: None,
-            owned: BTreeSet::new(),
-            assigned: BTreeSet::new(),
-            departed: BTreeSet::new(),
-            replicas: BTreeSet::new(),
-            standing_by: BTreeSet::new(),
-            backlog: BTreeMap::new(),
-            failed_candidacies: BTreeMap::new(),
-            relieved_at: None,
-            standbys: BTreeMap::new(),
-        }
-    }
-
-    /// Whether its heartbeats arrive and its log grows.
-    pub fn is_healthy(&self) -> bool {
-        self.presence.is_responsive() && is_log_moving(&self.vitals) && !self.is_stuck()
-    }
-
-    /// Whether it has stopped following orders.
-    pub fn is_stuck(&self) -> bool {
-        Duration::from_millis(self.vitals.orders_stalled_ms) >= STALLED_AFTER
-    }
-
-    pub fn reaches(&self, anchor: Boot) -> bool {
-        self.presence.is_responsive() && !self.lacks(anchor)
-    }
-
-    /// Whether it has no link to the anchor, or none that lasts.
-    pub fn lacks(&self, anchor: Boot) -> bool {
-        self.vitals.unreachable.contains_key(&anchor) || self.vitals.flapping.contains_key(&anchor)
-    }
-
-    /// Whether it has been, or is about to be, declared safe to kill.
-    pub fn is_retiring(&self) -> bool {
-        self.is_drained || self.departure != Departure::Staying
-    }
-
-    /// Whether a program that needs an owner may come here.
-    pub fn is_eligible(&self) -> bool {
-        self.is_saved && self.is_healthy() && !self.is_retiring()
-    }
-
-    /// Whether a program that could also stay where it is may come here.
-    pub fn accepts_new_programs(&self) -> bool {
-        self.is_eligible() && self.can_restore() && !self.is_overloaded()
-    }
-
-    pub fn is_overloaded(&self) -> bool {
-        self.vitals.overloaded || self.memory_percent_with(0) >= FULL_PERCENT
-    }
-
-    /// One that lacks the metadata store is avoided at once, since it can read no log.
-    pub fn can_restore(&self) -> bool {
-        !self.is_cut_off && !self.vitals.metadata_down
-    }
-
-    /// Whether it can be the standby of others' programs.
-    pub fn may_stand_by(&self) -> bool {
-        self.is_eligible() && !self.is_cut_off
-    }
-
-    pub fn load(&self) -> usize {
-        self.owned.len() + self.replicas.len()
-    }
-
-    /// By how many tenths its memory is more than half full. Up to half, only the number of programs
-    /// matters.
-    pub fn memory_pressure(&self) -> u64 {
-        (self.memory_percent_with(0) / 10).saturating_sub(5)
-    }
-
-    /// How full its memory is about to be, with `more_bytes`. Programs that it has been given since
-    /// it measured are taken to be like the others.
-    pub fn memory_percent_with(&self, more_bytes: u64) -> u64 {
-        let Vitals { memory, programs, .. } = self.vitals;
-        let each = memory.used_bytes / programs.max(1) as u64;
-        let unmeasured = each.saturating_mul(self.load().saturating_sub(programs.max(1)) as u64);
-        memory.percent_with(unmeasured.saturating_add(more_bytes))
-    }
-}
-
-fn is_log_moving(vitals: &Vitals) -> bool {
-    Duration::from_millis(vitals.stalled_ms) <= LOG_EVICT_AFTER
-}
 
 impl Cluster {
     /// For boots from the indexes, which hold only executors that exist.
     pub(super) fn executor(&mut self, boot: Boot) -> &mut Executor {
-        self.executors.get_mut(&boot).expect("an index named an executor that is gone")
+        self.fleet.executor_mut(boot).expect("an index named an executor that is gone")
     }
 
     /// An order to an executor that is not connected is dropped, because `Sync` will restate it.
     pub(super) fn order(&mut self, boot: Boot, order: Order) {
-        if let Some(session) = self.executors.get(&boot).and_then(|it| it.presence.session) {
+        if let Some(session) = self.fleet.executor(boot).and_then(|it| it.presence.session) {
             self.outputs.push_back(Output::Order(session, order));
         }
     }
@@ -210,31 +40,35 @@ impl Cluster {
         }
         match report.clipped() {
             Report::Vitals(vitals) => self.handle_vitals(boot, vitals),
-            Report::Status(incarnation, status) if self.is_current(boot, incarnation) => {
+            Report::Status(incarnation, status) if self.fleet.is_current(boot, incarnation) => {
                 self.handle_status(boot, incarnation.program, status);
             }
             Report::Checkpointed { incarnation, checkpoint, from }
-                if self.is_current(boot, incarnation) =>
+                if self.fleet.is_current(boot, incarnation) =>
             {
                 let checkpoint = Some((checkpoint, from));
                 self.program(incarnation.program).deferred =
                     Deferred { checkpoint, ..Deferred::default() };
                 self.advance_history(incarnation.program);
             }
-            Report::Adopted(incarnation, shift) if self.is_current(boot, incarnation) => {
+            Report::Adopted(incarnation, shift) if self.fleet.is_current(boot, incarnation) => {
                 self.program(incarnation.program).deferred.adoption = Some(shift);
                 self.advance_history(incarnation.program);
             }
-            Report::DropFallback(incarnation) if self.is_current(boot, incarnation) => {
+            Report::DropFallback(incarnation) if self.fleet.is_current(boot, incarnation) => {
                 self.handle_drop_fallback(incarnation);
             }
-            Report::LongComputation(incarnation, at) if self.is_current(boot, incarnation) => {
+            Report::LongComputation(incarnation, at)
+                if self.fleet.is_current(boot, incarnation) =>
+            {
                 self.split_span(incarnation.program, boot, at);
             }
-            Report::WroteNothing(incarnation) if self.is_current(boot, incarnation) => {
+            Report::WroteNothing(incarnation) if self.fleet.is_current(boot, incarnation) => {
                 self.program(incarnation.program).wrote_nothing = true;
             }
-            Report::NotUpgraded(incarnation, uid, why) if self.is_current(boot, incarnation) => {
+            Report::NotUpgraded(incarnation, uid, why)
+                if self.fleet.is_current(boot, incarnation) =>
+            {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
             Report::Awaited(anchor, programs) => self.note_inquiry(anchor, &programs),
@@ -252,33 +86,26 @@ impl Cluster {
                 self.handle_prepared(boot, incarnation, result)
             }
             Report::ReplicaStalled(incarnation) => {
-                let program = self.programs.get_mut(&incarnation.program);
-                let replica = program.and_then(|program| program.replica.as_mut());
-                replica
-                    .filter(|it| it.host == boot)
-                    .into_iter()
-                    .for_each(|it| it.has_stalled = true);
+                self.fleet.change(incarnation.program, |program| {
+                    let replica = program.replica.iter_mut().filter(|it| it.host == boot);
+                    replica.for_each(|it| it.has_stalled = true);
+                });
             }
             Report::Diverged(Incarnation { program, epoch }, text) => {
-                let name = self.programs.get(&program).map(|it| it.spec.name.clone());
-                let executor = &self.executors[&boot].name;
+                let name = self.fleet.program(program).map(|it| it.spec.name.clone());
+                let executor = &self.fleet.executors()[&boot].name;
                 let text = format!("had a replay revoked in epoch {epoch} on {executor}: {text}");
                 self.record_event(name.unwrap_or_else(|| program.to_string()), text);
             }
             Report::RefusedCode(module, why) => {
                 let text = format!("refused machine code for module {:.12}: {why}", module.0);
-                self.record_event(self.executors[&boot].name.clone(), text);
+                self.record_event(self.fleet.executors()[&boot].name.clone(), text);
             }
             Report::Warmed(id, is_warm) => self.handle_warmed(boot, id, is_warm),
             Report::Damaged(object) => self.handle_damaged(&[object]),
             Report::Audited(subject, findings) => self.handle_audited(boot, subject, findings),
             Report::Leftovers(programs) => self.handle_leftovers(boot, programs),
-            Report::Modules(page) => {
-                if let Some(modules) = self.executor(boot).module_pages.add(page) {
-                    self.executor(boot).modules = modules.into_iter().collect();
-                    self.progressed = true;
-                }
-            }
+            Report::Modules(page) => self.progressed |= self.executor(boot).handle_modules(page),
             Report::Console { request, from, bytes } => {
                 self.handle_reading(RequestId(request), Answer::Console(from, bytes));
             }
@@ -288,7 +115,7 @@ impl Cluster {
             }
             Report::Leaving => {
                 self.executor(boot).departure = Departure::Leaving;
-                self.record_event(self.executors[&boot].name.clone(), "is shutting down");
+                self.record_event(self.fleet.executors()[&boot].name.clone(), "is shutting down");
             }
         }
     }
@@ -297,13 +124,13 @@ impl Cluster {
     fn sync(&mut self, boot: Boot) {
         self.send_heartbeat_path(boot);
         self.audit.handle_hang_up(boot, self.now);
-        for id in self.executors[&boot].replicas.clone() {
+        for id in self.fleet.executors()[&boot].replicas().clone() {
             self.abandon_replica(id);
         }
         let mut assignments = Vec::new();
         let mut orders = Vec::new();
-        for id in &self.executors[&boot].assigned {
-            let program = &self.programs[id];
+        for id in self.fleet.executors()[&boot].assigned() {
+            let program = &self.fleet.programs()[id];
             let saved = program.saved.as_ref().expect("what is assigned has been saved");
             assignments.push(self.assignment(program, saved));
             if saved.stopping {
@@ -320,14 +147,16 @@ impl Cluster {
             self.order(boot, Order::Sync(page));
         }
         orders.into_iter().for_each(|order| self.order(boot, order));
-        self.reviews.forget_candidate(boot);
-        for id in self.executors[&boot].standing_by.clone() {
+        self.forget_candidate(boot);
+        for id in self.fleet.executors()[&boot].standing_by().clone() {
             self.warm(id);
         }
-        for id in &self.executors[&boot].standing_by | &self.executors[&boot].assigned {
+        for id in
+            self.fleet.executors()[&boot].standing_by() | self.fleet.executors()[&boot].assigned()
+        {
             self.send_standby_address(id);
         }
-        if self.executors[&boot].departure == Departure::Dismissed {
+        if self.fleet.executors()[&boot].departure == Departure::Dismissed {
             self.order(boot, Order::Dismissed);
         }
     }
@@ -358,7 +187,7 @@ impl Cluster {
     }
 
     fn order_all(&mut self, orders: &[Order]) {
-        for session in self.executors.values().filter_map(|it| it.presence.session) {
+        for session in self.fleet.executors().values().filter_map(|it| it.presence.session) {
             self.outputs.extend(orders.iter().map(|order| Output::Order(session, order.clone())));
         }
     }

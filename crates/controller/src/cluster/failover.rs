@@ -12,18 +12,18 @@ use std::ops::Range;
 
 use driftwood_protocol::{Boot, Position};
 
+use super::fleet::Activity;
 use super::moves::Purpose;
-use super::program::Activity;
 use super::{Cluster, Output};
 use crate::view::{Cause, Ending};
 
 impl Cluster {
     /// Has the slow part of recovery begin now, so that it overlaps the timeout and the seal.
     pub(super) fn suspect(&mut self, boot: Boot) {
-        let executor = &self.executors[&boot];
+        let executor = &self.fleet.executors()[&boot];
         tracing::warn!(executor = executor.name, "suspected; preparing its programs elsewhere");
-        for id in executor.owned.clone() {
-            let program = &self.programs[&id];
+        for id in executor.owned().clone() {
+            let program = &self.fleet.programs()[&id];
             // Nobody is waiting for a sleeper, and most suspicions come to nothing.
             if program.activity == Activity::Running
                 && program.is_movable()
@@ -36,9 +36,12 @@ impl Cluster {
     }
 
     pub(super) fn clear_suspicion(&mut self, boot: Boot) {
-        self.record_event(self.executors[&boot].name.clone(), "was silent or stalled for a moment");
-        for id in self.executors[&boot].owned.clone() {
-            let replica = self.programs[&id].replica.as_ref();
+        self.record_event(
+            self.fleet.executors()[&boot].name.clone(),
+            "was silent or stalled for a moment",
+        );
+        for id in self.fleet.executors()[&boot].owned().clone() {
+            let replica = self.fleet.programs()[&id].replica.as_ref();
             if replica.is_some_and(|replica| replica.purpose == Purpose::Suspicion) {
                 self.abandon_replica(id);
             }
@@ -53,21 +56,21 @@ impl Cluster {
         self.audit.handle_eviction(boot, self.now);
         let executor = self.executor(boot);
         executor.eviction = Some((cause, event));
-        let (owned, replicas) = (executor.owned.clone(), executor.replicas.clone());
-        let standing_by = executor.standing_by.clone();
+        let (owned, replicas) = (executor.owned().clone(), executor.replicas().clone());
+        let standing_by = executor.standing_by().clone();
 
         if !owned.is_empty() {
             self.reviews.hold_off(self.now);
         }
         for id in owned {
-            self.preparing.remove(&id);
-            let program = self.program(id);
+            let program = &mut *self.program(id);
+            program.pause_replica();
             (program.activity, program.failover) = (Activity::NotLive, Some(event));
         }
         for id in replicas {
             self.abandon_replica(id);
         }
-        self.reviews.forget_candidate(boot);
+        self.forget_candidate(boot);
         for id in standing_by {
             self.set_standby(id, None);
             self.reviews.request(id);
@@ -76,12 +79,13 @@ impl Cluster {
     }
 
     pub(super) fn handle_sealed(&mut self, boot: Boot, kept: Range<Position>) {
-        let (cause, event) = self.executors[&boot].eviction.expect("only the evicted are sealed");
+        let (cause, event) =
+            self.fleet.executors()[&boot].eviction.expect("only the evicted are sealed");
         self.record_sealed(event);
-        for id in self.executors[&boot].owned.clone() {
+        for id in self.fleet.executors()[&boot].owned().clone() {
             self.end_incarnation(id, kept.clone(), Ending::Lost(cause));
             self.reassign(id, None);
         }
-        self.executors.remove(&boot);
+        self.fleet.remove_executor(boot);
     }
 }

@@ -18,8 +18,8 @@ use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, ProgramId};
 use rand::Rng;
 
 use super::Cluster;
+use super::fleet::Program;
 use super::goals::Goal;
-use super::program::Program;
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Conflict, Pending, Unavailable};
 use crate::view::{Fork, Refusal};
@@ -58,7 +58,7 @@ impl Cluster {
         if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
             return Ok(Goal::Live(id));
         }
-        let program = &self.programs[&self.program_named(name)?];
+        let program = &self.fleet.programs()[&self.program_named(name)?];
         let cannot = |why: &str| Conflict.because(format!("cannot fork `{name}`: {why}"));
         let (parent, history) = (program.incarnation(), &program.record.history);
         let past = self.durable_past(program);
@@ -95,7 +95,7 @@ impl Cluster {
             && parent.record.outcome.is_some() == pending.is_rescue;
         let may_be_answered = match pending.asked {
             Some(asked) => {
-                self.executors.get(&asked).is_some_and(|it| it.presence.session.is_some())
+                self.fleet.executor(asked).is_some_and(|it| it.presence.session.is_some())
             }
             None => {
                 parent.record.owner().is_none() || parent.record.history.latest.parent.is_some()
@@ -109,11 +109,11 @@ impl Cluster {
 
     pub(super) fn handle_located(&mut self, owner: Boot, question: u64, durable: Position) {
         self.answer_fork(question, |this, pending| {
-            if !this.is_current(owner, pending.parent) {
+            if !this.fleet.is_current(owner, pending.parent) {
                 return Err(this.why_not_forked(pending));
             }
-            let mut history = this.programs[&pending.parent.program].record.history.clone();
-            let vitals = &this.executors[&owner].vitals;
+            let mut history = this.fleet.programs()[&pending.parent.program].record.history.clone();
+            let vitals = &this.fleet.executors()[&owner].vitals;
             history.close(Position(0)..durable.max(vitals.durable), vitals.watermarks);
             this.make_fork(pending, history.latest, None)
         });
@@ -149,10 +149,10 @@ impl Cluster {
         if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
             return Ok(id);
         }
-        let parent = &self.programs[&parent.program];
+        let parent = &self.fleet.programs()[&parent.program];
         let (parents, standby) = (parent.spec.clone(), parent.record.standby);
         // The parent's standby has its layers on disk, and its drafts.
-        let standby = standby.filter(|boot| self.executors[boot].accepts_new_programs());
+        let standby = standby.filter(|boot| self.fleet.executors()[boot].accepts_new_programs());
         let owner = standby.map_or_else(|| self.home_for(&parents.module), Ok)?;
 
         let spec = parents.for_program(self.next_id, self.leader.random_uid(), fork.name.clone());
@@ -169,13 +169,14 @@ impl Cluster {
 
     /// The programs that may need the layers of `id`: itself if it still exists, and its fresh forks.
     pub(super) fn dependants(&self, id: ProgramId) -> impl Iterator<Item = &Program> {
-        let forks = self.forks.0.get(&id).into_iter().flatten().map(|fork| &self.programs[fork]);
-        self.programs.get(&id).into_iter().chain(forks)
+        let forks =
+            self.forks.0.get(&id).into_iter().flatten().map(|fork| &self.fleet.programs()[fork]);
+        self.fleet.program(id).into_iter().chain(forks)
     }
 
     /// The layers of `id` that its forks need, whether or not it still exists.
     pub(super) fn inherited_layers(&self, id: ProgramId) -> Option<BTreeSet<Layer>> {
-        let forks = self.forks.0.get(&id)?.iter().map(|fork| &self.programs[fork]);
+        let forks = self.forks.0.get(&id)?.iter().map(|fork| &self.fleet.programs()[fork]);
         let records = forks.flat_map(Program::records);
         let parents = records.filter_map(|record| record.history.parent());
         Some(parents.flat_map(|parent| &parent.checkpoint.layers).copied().collect())

@@ -10,9 +10,9 @@ use std::time::Duration;
 use driftwood_protocol::{Boot, Position, ProgramId};
 
 use super::Cluster;
+use super::fleet::{Activity, Program};
 use super::moves::{BACK_OFF, PlacementFailure};
 use super::problems::Names;
-use super::program::{Activity, Program};
 use crate::view::Ending;
 
 const BACK_OFF_MAX: Duration = Duration::from_secs(8);
@@ -86,13 +86,13 @@ impl Program {
 
 impl Cluster {
     pub(super) fn handle_given_up(&mut self, owner: Boot, id: ProgramId, at: Position, why: &str) {
-        let (now, program) = (self.now, &self.programs[&id]);
+        let (now, program) = (self.now, &self.fleet.programs()[&id]);
         let has_failed_just_now = program.placement_failure.iter().any(|it| it.is_fresh(now));
         let has_run = program.activity == Activity::Running && !has_failed_just_now;
         let (name, is_stopping) = (program.spec.name.clone(), program.record.stopping);
         self.close_released(owner, id, at, Ending::GivenUp);
         // The audit reports that, and the program should go on as soon as the module is back.
-        if self.audit.lacks_module(&self.programs[&id].spec.module) && !is_stopping {
+        if self.audit.lacks_module(&self.fleet.programs()[&id].spec.module) && !is_stopping {
             return self.reassign_after(id, BACK_OFF);
         }
 
@@ -102,16 +102,22 @@ impl Cluster {
         }
         give_ups.back_off(now);
         give_ups.by.insert(owner);
-        if self.executors.iter().all(|(boot, it)| !it.is_eligible() || give_ups.by.contains(boot)) {
+        if self
+            .fleet
+            .executors()
+            .iter()
+            .all(|(boot, it)| !it.is_eligible() || give_ups.by.contains(boot))
+        {
             give_ups.by.clear();
         }
         let why = why.lines().next().unwrap_or_default();
-        let text = format!("{} could not run it: {why}", self.executors[&owner].name);
+        let text = format!("{} could not run it: {why}", self.fleet.executors()[&owner].name);
         (give_ups.count, give_ups.last_reason) = (give_ups.count.saturating_add(1), text.clone());
         self.record_event(name, text.clone());
-        let program = self.program(id);
-        program.give_ups = Some(give_ups);
-        program.placement_failure = Some(PlacementFailure { at: now, executor: owner, text });
+        self.fleet.change(id, |program| {
+            program.give_ups = Some(give_ups);
+            program.placement_failure = Some(PlacementFailure { at: now, executor: owner, text });
+        });
         self.reassign(id, Some(owner));
     }
 
@@ -131,7 +137,7 @@ impl Cluster {
     }
 
     pub(super) fn give_up_problem(&self) -> Option<String> {
-        let programs = self.programs.values();
+        let programs = self.fleet.programs().values();
         let mut given_up =
             programs.filter_map(|it| Some((&it.spec.name, it.why_given_up(self.now)?)));
         let (name, why) = given_up.next()?;
@@ -144,7 +150,7 @@ impl Cluster {
     }
 
     pub(super) fn long_history_problem(&self) -> Option<String> {
-        let unassigned = self.unassigned.keys().map(|id| &self.programs[id]);
+        let unassigned = self.fleet.each(self.fleet.unassigned());
         let mut waiting = unassigned
             .filter_map(|it| Some((&it.spec.name, it.next_span_at()?.checked_sub(self.now)?)));
         let (name, wait) = waiting.next()?;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use driftwood_protocol::{Epoch, KeyId, ModuleHash, ProgramId};
 
+use super::fleet::Program;
 use super::forks::PendingFork;
 use super::moves::Purpose;
-use super::program::Program;
 use super::{Answer, Cluster, Output, RequestId};
 use crate::records::Key;
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
@@ -142,7 +142,9 @@ impl Cluster {
             &Goal::Upgraded { id, wait_ms } => self.advance_upgrade(id, wait_ms, waiter.since)?,
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             &Goal::Ended(id) => self.check_ended(id)?,
-            Goal::Gone(id) => require(!self.programs.contains_key(id), || "it is being removed")?,
+            Goal::Gone(id) => {
+                require(!self.fleet.programs().contains_key(id), || "it is being removed")?
+            }
             Goal::Drained(name) => self.check_drained(name)?,
             Goal::Undrained(name) => self.check_undrained(name)?,
             &Goal::Rotated(key) => self.check_rotated(key)?,
@@ -162,7 +164,7 @@ impl Cluster {
     }
 
     pub(super) fn surviving(&self, id: ProgramId) -> Result<&Program, Refusal> {
-        self.programs.get(&id).ok_or_else(|| NotFound.because("the program was removed meanwhile"))
+        self.fleet.program(id).ok_or_else(|| NotFound.because("the program was removed meanwhile"))
     }
 
     pub(super) fn describe(&self, program: &Program) -> String {
@@ -185,7 +187,8 @@ impl Cluster {
         self.check_saved(&Key::Secrets)?;
         self.check_saved(&Key::App(app.to_owned()))?;
         let module = &self.apps[app].module;
-        let mut responsive = self.executors.values().filter(|it| it.presence.is_responsive());
+        let mut responsive =
+            self.fleet.executors().values().filter(|it| it.presence.is_responsive());
         match responsive.find(|executor| !executor.modules.contains(module)) {
             Some(slow) => Err(Pending.because(format!("{} has not loaded the module", slow.name))),
             None => Ok(()),
@@ -207,7 +210,7 @@ impl Cluster {
             return Err(cannot("it has ended"));
         }
         require(program.is_movable(), || self.describe(program))?;
-        let owner = program.record.owner().map(|owner| &self.executors[&owner]);
+        let owner = program.record.owner().map(|owner| &self.fleet.executors()[&owner]);
         if to.map_or(program.record.epoch > from_epoch, |to| owner.is_some_and(|it| it.name == to))
         {
             return Ok(());
@@ -219,14 +222,15 @@ impl Cluster {
         }
         let destination = match to {
             Some(to) => {
-                let boot = self.boot_named(to).filter(|boot| self.executors.contains_key(boot));
+                let boot =
+                    self.boot_named(to).filter(|boot| self.fleet.executors().contains_key(boot));
                 let boot = boot.ok_or_else(|| {
                     cannot(&format!("no executor `{to}` is up")).help("see `driftwood nodes`")
                 })?;
-                if self.executors[&boot].is_retiring() {
+                if self.fleet.executors()[&boot].is_retiring() {
                     return Err(cannot(&format!("`{to}` is drained")).help("undrain it first"));
                 }
-                Some(boot).filter(|boot| self.executors[boot].is_eligible())
+                Some(boot).filter(|boot| self.fleet.executors()[boot].is_eligible())
             }
             None => {
                 let check = owner.map_or(Ok(()), |owner| self.check_somewhere_to_go(&owner.name));
@@ -255,12 +259,14 @@ impl Cluster {
         }
         self.check_saved(&Key::Settings)?;
         self.check_somewhere_to_go(name)?;
-        for (&boot, executor) in self.executors.iter().filter(|(_, it)| it.name == name) {
+        for (&boot, executor) in self.fleet.executors().iter().filter(|(_, it)| it.name == name) {
             require(self.is_empty(boot), || {
-                let mut failures =
-                    executor.owned.iter().flat_map(|id| &self.programs[id].placement_failure);
+                let mut failures = executor
+                    .owned()
+                    .iter()
+                    .flat_map(|id| &self.fleet.programs()[id].placement_failure);
                 let why = failures.next().map(|it| format!("; {}", it.text)).unwrap_or_default();
-                format!("`{name}` still has {} programs{why}", executor.owned.len())
+                format!("`{name}` still has {} programs{why}", executor.owned().len())
             })?;
             require(self.is_safe_to_remove(boot), || {
                 format!("`{name}` keeps copies until those in the checkpoint store are verified")

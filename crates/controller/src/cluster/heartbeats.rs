@@ -6,7 +6,7 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::control::{Secret, Vitals};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath, HeartbeatVerifier, LogProgress};
 
-use super::executors::Executor;
+use super::fleet::Executor;
 use super::{Cluster, Output, consecutive_ticks};
 
 /// Ten seconds' worth.
@@ -41,7 +41,7 @@ impl Heartbeats {
 impl Cluster {
     pub(super) fn handle_heartbeat(&mut self, heartbeat: &Heartbeat) {
         let boot = heartbeat.boot();
-        let executor = self.executors.get_mut(&boot).filter(|it| it.eviction.is_none());
+        let executor = self.fleet.executor_mut(boot).filter(|it| it.eviction.is_none());
         let Some(executor) = executor else { return };
         let Some(progress) = executor.heartbeats.verifier.verify(heartbeat) else { return };
         executor.heartbeats.has_heartbeat = true;
@@ -70,10 +70,10 @@ impl Cluster {
     /// vitals in bursts, and must not answer its own overload by asking for ten times as many.
     pub(super) fn review_heartbeat_paths(&mut self) {
         let mut changed = Vec::new();
-        for (&boot, Executor { name, heartbeats, presence, .. }) in &mut self.executors {
+        for Executor { boot, name, heartbeats, presence, .. } in self.fleet.executors_mut() {
             let were_arriving = heartbeats.are_arriving();
             heartbeats.handle_tick();
-            changed.extend((heartbeats.are_arriving() != were_arriving).then_some(boot));
+            changed.extend((heartbeats.are_arriving() != were_arriving).then_some(*boot));
             if heartbeats.missed_ticks == MISSED_TICKS_UNTIL_WARNING && presence.is_responsive() {
                 tracing::warn!(
                     executor = name,
@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     pub(super) fn send_heartbeat_path(&mut self, boot: Boot) {
-        let executor = &self.executors[&boot];
+        let executor = &self.fleet.executors()[&boot];
         let key = executor.heartbeats.verifier.key().clone();
         let path = HeartbeatPath { key, are_arriving: executor.heartbeats.are_arriving() };
         self.outputs.extend(executor.presence.session.map(|it| Output::HeartbeatPath(it, path)));

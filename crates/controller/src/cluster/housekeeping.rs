@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId};
 
+use super::fleet::Program;
 use super::jobs::{Finding, Job, Layers};
-use super::program::Program;
 use super::{Cluster, Output};
 use crate::records::{BootRecord, Key, ProgramRecord};
 
@@ -176,7 +176,7 @@ impl Cluster {
             self.housekeeping.collecting.remove(&id);
             // It is cleaned up again whenever a fork has stopped naming its layers.
             let inherited = self.inherited_layers(id);
-            let program = match self.programs.get(&id) {
+            let program = match self.fleet.program(id) {
                 None if inherited.is_none() => return Some(Job::Purge(id)),
                 None => continue,
                 Some(program) => program,
@@ -197,7 +197,7 @@ impl Cluster {
     fn plan_logs(&mut self) {
         let mut closed = BTreeMap::<Boot, Vec<Range<Position>>>::new();
         let mut open = BTreeSet::new();
-        let records = self.programs.values().flat_map(Program::records);
+        let records = self.fleet.programs().values().flat_map(Program::records);
         for span in records.flat_map(|record| record.history.spans()) {
             match span.to {
                 Some(_) => closed.entry(span.log).or_default().push(span.range()),
@@ -234,7 +234,8 @@ impl Cluster {
     /// A watermark is saved one round before the log is trimmed to it. A leader that must close a
     /// span without a report from its executor then does not name entries that may be gone.
     fn raise_watermarks(&mut self) {
-        for (boot, executor) in self.executors.iter().filter(|(_, it)| it.presence.is_responsive())
+        for (boot, executor) in
+            self.fleet.executors().iter().filter(|(_, it)| it.presence.is_responsive())
         {
             let Some(record) = self.boots.get_mut(boot) else { continue };
             let mut watermarks = executor.vitals.watermarks;
@@ -303,7 +304,7 @@ impl Cluster {
                 *names.entry(&hello.name).and_modify(|count| *count += 1).or_insert(1)
             });
             let is_in_use = self.housekeeping.logs.contains_key(boot)
-                || self.executors.contains_key(boot)
+                || self.fleet.executors().contains_key(boot)
                 || self.anchors.contains_key(boot);
             if is_in_use || record.ended_at_ms.is_none() {
                 continue;
@@ -328,9 +329,9 @@ impl Cluster {
             (_, Some(Finding::Logs(logs))) => {
                 let logs = BTreeSet::from_iter(logs);
                 housekeeping.has_listed_logs = true;
-                housekeeping
-                    .logs
-                    .retain(|boot, _| logs.contains(boot) || self.executors.contains_key(boot));
+                housekeeping.logs.retain(|boot, _| {
+                    logs.contains(boot) || self.fleet.executors().contains_key(boot)
+                });
                 logs.into_iter().for_each(|boot| housekeeping.know_log(boot, self.now));
             }
             (_, Some(Finding::Objects(layers, modules))) => self.handle_store_scan(layers, modules),
@@ -364,7 +365,7 @@ impl Cluster {
         modules: BTreeSet<ModuleHash>,
     ) {
         for (id, stored) in layers {
-            let needs_cleanup = match self.programs.get(&id) {
+            let needs_cleanup = match self.fleet.program(id) {
                 Some(it) => stored > it.record.history.layers().collect::<BTreeSet<_>>().len(),
                 None => id < self.next_id,
             };

@@ -109,7 +109,8 @@ impl Cluster {
     }
 
     fn key_progress(&self) -> impl Iterator<Item = (&str, KeyProgress)> {
-        let executors = self.executors.values().filter(|executor| executor.eviction.is_none());
+        let executors =
+            self.fleet.executors().values().filter(|executor| executor.eviction.is_none());
         executors.map(|executor| (executor.name.as_str(), executor.vitals.keys))
     }
 
@@ -139,7 +140,7 @@ impl Cluster {
         if self.rotation.counting.is_none() {
             let written = self.key_progress().map(|(_, progress)| progress.writes);
             self.rotation.counting = Some(written.fold(saved.current, KeyId::min));
-            let writers = self.executors.iter().filter(|(_, it)| it.vitals.durable.0 > 0);
+            let writers = self.fleet.executors().iter().filter(|(_, it)| it.vitals.durable.0 > 0);
             let logs = writers.map(|(&boot, _)| boot).collect();
             let objects = self.subjects_after(None).flat_map(|it| self.named(&it)).collect();
             self.outputs.push_back(Output::TakeCensus(Expected { objects, logs }));

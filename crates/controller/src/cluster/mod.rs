@@ -25,6 +25,7 @@ mod events;
 mod executors;
 mod failover;
 mod families;
+mod fleet;
 mod forks;
 mod format_level;
 mod give_ups;
@@ -78,13 +79,12 @@ use self::audit::Audit;
 pub use self::commands::{Answer, Command};
 use self::evacuation::Rebalancer;
 use self::events::Events;
-use self::executors::Executor;
+use self::fleet::{Fleet, Program};
 use self::goals::Waiter;
 use self::housekeeping::Housekeeping;
 pub use self::jobs::{Finding, Job, Layers};
 use self::keys::Rotation;
 pub use self::keys::{Census, Expected};
-use self::program::Program;
 use self::resignation::Resignation;
 use self::retirements::Retirements;
 use self::saving::Unsaved;
@@ -235,15 +235,13 @@ pub struct Cluster {
     boots: BTreeMap<Boot, BootRecord>,
     saved_boots: BTreeMap<Boot, BootRecord>,
     apps: BTreeMap<String, App>,
-    programs: BTreeMap<ProgramId, Program>,
     unreadable: Vec<String>,
     /// Records whose saved copy is encrypted with the key file that is being replaced.
     under_old_key: BTreeSet<Key>,
     unsaved: Unsaved,
 
     sessions: BTreeMap<SessionId, Session>,
-    /// An evicted executor stays here until its log is sealed.
-    executors: BTreeMap<Boot, Executor>,
+    fleet: Fleet,
     /// A dead anchor stays here until the end of its boot is saved.
     anchors: BTreeMap<Boot, Anchor>,
     /// When each other controller was last heard.
@@ -251,17 +249,11 @@ pub struct Cluster {
     /// When each of the cluster's ports was last announced in this term.
     ports_heard: BTreeMap<String, Duration>,
 
-    names: BTreeMap<String, ProgramId>,
     module_users: BTreeMap<ModuleHash, usize>,
     families: families::Families,
     forks: forks::Forks,
-    rack_loads: BTreeMap<String, usize>,
-    /// Programs that have no owner, and when to look for one.
-    unassigned: BTreeMap<ProgramId, Duration>,
     /// Until then, more executors are expected to join.
     await_executors_until: Duration,
-    /// Programs whose move awaits a `Prepared`.
-    preparing: BTreeSet<ProgramId>,
     /// Programs that an anchor asks about, while their owners do not reach it.
     stranded: BTreeMap<(ProgramId, Boot), cut_off::Inquiries>,
     stalls: BTreeMap<ProgramId, stalls::Stall>,
@@ -319,23 +311,18 @@ impl Cluster {
             saved_boots: boots.clone(),
             boots,
             apps,
-            programs: BTreeMap::new(),
             unreadable,
             under_old_key,
             unsaved: Unsaved::new(now),
             sessions: BTreeMap::new(),
-            executors: BTreeMap::new(),
+            fleet: Fleet::default(),
             anchors: BTreeMap::new(),
             followers: BTreeMap::new(),
             ports_heard: BTreeMap::new(),
-            names: BTreeMap::new(),
             module_users: BTreeMap::new(),
             families: families::Families::default(),
             forks: forks::Forks::default(),
-            rack_loads: BTreeMap::new(),
-            unassigned: BTreeMap::new(),
             await_executors_until: now,
-            preparing: BTreeSet::new(),
             stranded: BTreeMap::new(),
             stalls: BTreeMap::new(),
             waiters: BTreeMap::new(),
@@ -375,7 +362,7 @@ impl Cluster {
         let mut half_evicted = BTreeSet::new();
         for program in programs {
             if let Some(owner) = program.record.owner()
-                && !self.executors.contains_key(&owner)
+                && !self.fleet.executors().contains_key(&owner)
             {
                 let record = self.boots.entry(owner).or_default();
                 let (name, rack) = (record.hello.clone())

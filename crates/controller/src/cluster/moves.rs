@@ -33,6 +33,8 @@ pub struct Replica {
     pub host: Boot,
     pub purpose: Purpose,
     pub has_stalled: bool,
+    /// Whether its next `Prepared` takes a move or a race a step further.
+    pub is_in_round: bool,
     rounds: u32,
     round_began_at: Duration,
     /// How long the round before this one took.
@@ -78,31 +80,29 @@ impl Cluster {
             host,
             purpose,
             has_stalled: false,
+            is_in_round: false,
             rounds: 0,
             round_began_at: self.now,
             previous_round: None,
         };
         self.program(id).replica = Some(replica);
-        self.executor(host).replicas.insert(id);
         self.begin_round(id);
     }
 
     fn begin_round(&mut self, id: ProgramId) {
-        let Some(program) = self.programs.get(&id).filter(|it| it.record.owner().is_some()) else {
+        let Some(program) = self.fleet.program(id).filter(|it| it.record.owner().is_some()) else {
             return;
         };
         let assignment = self.durable_past(program);
-        let Some(replica) = self.programs.get_mut(&id).and_then(|it| it.replica.as_mut()) else {
-            return;
-        };
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
+        let Some(replica) = &mut program.replica else { return };
         replica.previous_round =
             (replica.rounds > 0).then(|| self.now.saturating_sub(replica.round_began_at));
         replica.rounds += 1;
         replica.round_began_at = self.now;
-        if replica.purpose != Purpose::Suspicion {
-            self.preparing.insert(id);
-        }
+        replica.is_in_round = replica.purpose != Purpose::Suspicion;
         let host = replica.host;
+        drop(program);
         self.order(host, Order::Prepare(assignment));
     }
 
@@ -113,7 +113,7 @@ impl Cluster {
         result: Result<(), String>,
     ) {
         let id = incarnation.program;
-        let Some(program) = self.programs.get(&id) else { return };
+        let Some(program) = self.fleet.program(id) else { return };
         let (Some(owner), Some(replica)) = (program.record.owner(), &program.replica) else {
             return;
         };
@@ -124,7 +124,7 @@ impl Cluster {
         let (is_last, is_outrun) = (replica.is_ready_after(took), replica.is_outrun(took));
         match (result, replica.purpose) {
             (Err(text), _) => self.fail_replica(id, &text),
-            (Ok(()), Purpose::Move(why)) if self.preparing.remove(&id) => {
+            (Ok(()), Purpose::Move(why)) if self.program(id).pause_replica() => {
                 // The newest checkpoint is then a better start for the destination than its replica.
                 if is_outrun {
                     self.apply_deferred(id, owner);
@@ -136,7 +136,7 @@ impl Cluster {
                     self.begin_round(id);
                 }
             }
-            (Ok(()), Purpose::Race) if self.preparing.remove(&id) => {
+            (Ok(()), Purpose::Race) if self.program(id).pause_replica() => {
                 self.program(id).releasing.get_or_insert(Ending::Stalled);
                 self.order(owner, Order::Release(incarnation));
             }
@@ -146,7 +146,7 @@ impl Cluster {
 
     /// A release that this leader did not ask for was an earlier leader's order.
     pub(super) fn handle_released(&mut self, owner: Boot, id: ProgramId, at: Position) {
-        let asked = self.programs[&id].releasing;
+        let asked = self.fleet.programs()[&id].releasing;
         self.close_released(owner, id, at, asked.unwrap_or(Ending::GivenUp));
         self.program(id).placement_failure = None;
         self.reassign(id, Some(owner));
@@ -170,19 +170,21 @@ impl Cluster {
     /// A race has no limit, since the program waits for as long as neither side has finished.
     pub(super) fn time_out_moves(&mut self) {
         let is_overdue = |id: &ProgramId| {
-            let replica = self.programs[id].replica.as_ref();
+            let replica = self.fleet.programs()[id].replica.as_ref();
             replica.is_some_and(|replica| self.since(replica.round_began_at) > ROUND_TIMEOUT)
                 && !self.is_raced(*id)
         };
-        for id in self.preparing.iter().copied().filter(is_overdue).collect::<Vec<_>>() {
+        for id in self.fleet.preparing().iter().copied().filter(is_overdue).collect::<Vec<_>>() {
             self.fail_replica(id, &format!("it was not ready after {ROUND_TIMEOUT:?}"));
         }
     }
 
     fn fail_replica(&mut self, id: ProgramId, why: &str) {
-        let Some(host) = self.programs[&id].replica.as_ref().map(|it| it.host) else { return };
-        let text = format!("{} could not take it over: {why}", self.executors[&host].name);
-        self.record_event(self.programs[&id].spec.name.clone(), text.clone());
+        let Some(host) = self.fleet.programs()[&id].replica.as_ref().map(|it| it.host) else {
+            return;
+        };
+        let text = format!("{} could not take it over: {why}", self.fleet.executors()[&host].name);
+        self.record_event(self.fleet.programs()[&id].spec.name.clone(), text.clone());
         self.program(id).placement_failure =
             Some(PlacementFailure { at: self.now, executor: host, text });
         self.abandon_replica(id);
@@ -205,21 +207,19 @@ impl Cluster {
 
     fn unlink_replica(&mut self, id: ProgramId) -> Option<Boot> {
         let host = self.program(id).replica.take()?.host;
-        self.executor(host).replicas.remove(&id);
-        self.preparing.remove(&id);
         self.progressed = true;
         Some(host)
     }
 
     /// Where a program should go if it may go anywhere. Its standby has a head start.
     pub(super) fn destination(&self, id: ProgramId) -> Option<Boot> {
-        let program = &self.programs[&id];
+        let program = &self.fleet.programs()[&id];
         let avoid = program.placement_failure.as_ref().map(|failure| failure.executor);
         let owner = program.record.owner();
         let is_warm = |boot: &Boot| {
             Some(*boot) != avoid
                 && !program.is_refused_by(*boot)
-                && self.executors[boot].accepts_new_programs()
+                && self.fleet.executors()[boot].accepts_new_programs()
         };
         program.record.standby.filter(is_warm).or_else(|| {
             self.best_executor(&program.spec.module, avoid, |boot, it| {

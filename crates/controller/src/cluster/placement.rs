@@ -6,7 +6,7 @@ use driftwood_protocol::control::Outcome;
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::Cluster;
-use super::executors::{Departure, Executor};
+use super::fleet::{Departure, Executor};
 use super::strain::CRITICAL_PERCENT;
 
 impl Cluster {
@@ -28,8 +28,8 @@ impl Cluster {
             );
             (Some(boot) == avoid, !it.can_restore(), lacks_module, fullness)
         };
-        let rack_load = |executor: &Executor| self.rack_loads.get(&executor.rack);
-        let candidates = self.executors.iter().filter(|(boot, it)| eligible(**boot, it));
+        let rack_load = |executor: &Executor| self.fleet.rack_load(executor);
+        let candidates = self.fleet.executors().iter().filter(|(boot, it)| eligible(**boot, it));
         let ranked = candidates.map(|(&boot, it)| (rank(boot, it), boot, it));
         let best = ranked.min_by(|(a_rank, _, a), (b_rank, _, b)| {
             a_rank.cmp(b_rank).then_with(|| (rack_load(a), &a.name).cmp(&(rack_load(b), &b.name)))
@@ -39,14 +39,14 @@ impl Cluster {
 
     /// Who could run the program soonest: whoever has it in memory, else whoever has it on disk.
     pub(super) fn failover_target(&self, id: ProgramId, avoid: Option<Boot>) -> Option<Boot> {
-        let program = &self.programs[&id];
+        let program = &self.fleet.programs()[&id];
         let module = &program.spec.module;
         let is_able = |boot, it: &Executor| {
             it.is_eligible() && !program.is_refused_by(boot) && program.fits_after_shedding(it)
         };
         let may_take = |boot, it: &Executor| is_able(boot, it) && !program.was_given_up_by(boot);
         let is_ready = |boot: &Boot| {
-            let it = &self.executors[boot];
+            let it = &self.fleet.executors()[boot];
             Some(*boot) != avoid
                 && may_take(*boot, it)
                 && it.can_restore()
@@ -55,7 +55,7 @@ impl Cluster {
         };
         let replica = program.replica.as_ref().map(|replica| replica.host);
         // A move goes where it was sent, even to an executor that once gave the program up.
-        let replica = replica.filter(|host| is_able(*host, &self.executors[host]));
+        let replica = replica.filter(|host| is_able(*host, &self.fleet.executors()[host]));
         replica
             .or(program.record.standby.filter(is_ready))
             .or_else(|| self.best_executor(module, avoid, may_take))
@@ -64,10 +64,10 @@ impl Cluster {
 
     /// Finds an owner for a program that has none, now or as soon as there is one.
     pub(super) fn reassign(&mut self, id: ProgramId, avoid: Option<Boot>) {
-        if self.programs[&id].record.stopping {
+        if self.fleet.programs()[&id].record.stopping {
             return self.end_program(id, Outcome::Stopped);
         }
-        let wait = self.programs[&id].next_try_at().saturating_sub(self.now);
+        let wait = self.fleet.programs()[&id].next_try_at().saturating_sub(self.now);
         if !wait.is_zero() {
             return self.reassign_after(id, wait);
         }
@@ -83,14 +83,14 @@ impl Cluster {
     fn last_resort(&self, id: ProgramId) -> Option<Boot> {
         self.last_resorts()
             .find(|(boot, it)| {
-                let program = &self.programs[&id];
+                let program = &self.fleet.programs()[&id];
                 !program.is_refused_by(**boot) && program.fits_after_shedding(it)
             })
             .map(|(&boot, _)| boot)
     }
 
     pub(super) fn last_resorts(&self) -> impl Iterator<Item = (&Boot, &Executor)> {
-        self.executors.iter().filter(|(boot, it)| {
+        self.fleet.executors().iter().filter(|(boot, it)| {
             it.is_healthy() && it.departure != Departure::Dismissed && !self.is_empty(**boot)
         })
     }
@@ -101,17 +101,24 @@ impl Cluster {
     }
 
     pub(super) fn reassign_after(&mut self, id: ProgramId, delay: Duration) {
-        self.unassigned.insert(id, self.now + delay);
+        self.program(id).needs_owner_at = Some(self.now + delay);
     }
 
     pub(super) fn assign_waiting_programs(&mut self) {
-        if self.awaits_more_executors() || !self.executors.values().any(Executor::is_healthy) {
+        if self.awaits_more_executors()
+            || !self.fleet.executors().values().any(Executor::is_healthy)
+        {
             return;
         }
-        let due = self.unassigned.iter().filter(|(_, at)| **at <= self.now);
-        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let avoid =
-                self.programs[&id].placement_failure.as_ref().map(|failure| failure.executor);
+        let due = self
+            .fleet
+            .each(self.fleet.unassigned())
+            .filter(|it| it.needs_owner_at <= Some(self.now));
+        for id in due.map(|it| it.id()).collect::<Vec<_>>() {
+            let avoid = self.fleet.programs()[&id]
+                .placement_failure
+                .as_ref()
+                .map(|failure| failure.executor);
             self.reassign(id, avoid);
         }
     }

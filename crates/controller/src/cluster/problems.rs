@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Cluster;
-use super::executors::Executor;
-use super::program::Program;
+use super::fleet::Executor;
+use super::fleet::Program;
 use crate::view::{NodeState, NodeView, ProgramState};
 
 const NAMES_MAX: usize = 5;
@@ -54,7 +54,8 @@ impl Cluster {
     }
 
     fn executor_problems(&self) -> Vec<String> {
-        let responsive = || self.executors.values().filter(|it| it.presence.is_responsive());
+        let responsive =
+            || self.fleet.executors().values().filter(|it| it.presence.is_responsive());
         let those = |is_affected: fn(&Executor) -> bool, what: &str| {
             let names =
                 Names::from_iter(responsive().filter(|it| is_affected(it)).map(|it| &it.name));
@@ -70,7 +71,7 @@ impl Cluster {
                 it.vitals.unreachable.get(boot) > Some(&UNREACHED_MS)
                     || it.vitals.flapping.get(boot) > Some(&FLAPPING_MS)
             };
-            anchor.reached_ticks == 0 && self.executors.values().any(has_missed)
+            anchor.reached_ticks == 0 && self.fleet.executors().values().any(has_missed)
         });
         let unreached = Names::from_iter(unreached.map(|(_, anchor)| &anchor.name)).list();
         let sentences = [
@@ -106,13 +107,13 @@ impl Cluster {
     }
 
     fn journal_problems(&self) -> Vec<String> {
-        let evicted = || self.executors.values().filter(|it| it.eviction.is_some());
+        let evicted = || self.fleet.executors().values().filter(|it| it.eviction.is_some());
         let unsealed = Names::from_iter(evicted().map(|it| &it.name)).list().map(|names| {
             let why = evicted().find_map(|it| it.why_unsealed.as_ref());
             let why = why.map(|why| format!(": {why}")).unwrap_or_default();
             format!(
                 "{} for the journal to seal {names}'s log{why}",
-                programs_wait(evicted().map(|it| it.owned.len()).sum()),
+                programs_wait(evicted().map(|it| it.owned().len()).sum()),
             )
         });
         let degraded = match self.housekeeping.degraded_ledgers {
@@ -125,9 +126,9 @@ impl Cluster {
 
     fn program_problems(&self) -> Vec<String> {
         let (mut by_state, mut unprotected) = (BTreeMap::<_, Names>::new(), Names::default());
-        let standbys = self.executors.iter().filter(|(_, it)| it.may_stand_by());
+        let standbys = self.fleet.executors().iter().filter(|(_, it)| it.may_stand_by());
         let standbys: Vec<_> = standbys.map(|(boot, _)| *boot).take(2).collect();
-        for program in self.programs.values() {
+        for program in self.fleet.programs().values() {
             let Program { spec, record, .. } = program;
             by_state.entry(self.state(program)).or_default().push(&spec.name);
             let could_have_standby = standbys.iter().any(|boot| Some(*boot) != record.owner());
@@ -135,10 +136,10 @@ impl Cluster {
                 unprotected.push(&spec.name);
             }
         }
-        let unassigned = (!self.unassigned.is_empty()).then(|| {
+        let unassigned = (!self.fleet.unassigned().is_empty()).then(|| {
             format!(
                 "{} for an executor with room: start or undrain one",
-                programs_wait(self.unassigned.len())
+                programs_wait(self.fleet.unassigned().len())
             )
         });
         let unwell = by_state.into_iter().filter_map(|(state, names)| {
@@ -164,19 +165,19 @@ impl Cluster {
     }
 
     fn cold_standbys(&self) -> Option<String> {
-        let behind = self.executors.values().filter(|it| !it.backlog.is_empty());
+        let behind = self.fleet.executors().values().filter(|it| !it.backlog().is_empty());
         let names: BTreeSet<_> = behind.clone().map(|it| &it.name).collect();
         Some(format!(
             "{} for a standby to download the checkpoint: if that lasts, check the disk and \
              `--cache-gib` of {}",
-            programs_wait(behind.map(|it| it.backlog.len()).sum()),
+            programs_wait(behind.map(|it| it.backlog().len()).sum()),
             Names::from_iter(names).list()?
         ))
     }
 
     fn full_programs(&self) -> Option<String> {
         let named = self.anchors.values().flat_map(|it| it.turning_away(self.now));
-        let full = named.filter_map(|id| self.programs.get(id));
+        let full = named.filter_map(|id| self.fleet.programs().get(id));
         let full = full.filter(|it| it.record.outcome.is_none()).map(|it| &it.spec.name);
         Names::from_iter(BTreeSet::from_iter(full)).programs_are(
             "turning users away, with no room for another connection: see those that are open with \
@@ -185,7 +186,7 @@ impl Cluster {
     }
 
     fn slow_replays(&self) -> Option<String> {
-        let programs = self.programs.values();
+        let programs = self.fleet.programs().values();
         let mut slow = programs.filter_map(|it| Some((&it.spec.name, it.slow_replay.as_ref()?)));
         let (name, place) = slow.next()?;
         let others = Names::from_iter(slow.map(|(name, _)| name)).list();

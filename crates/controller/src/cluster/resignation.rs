@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_protocol::timeouts::{RESIGN_AFTER, RESIGN_AFTER_INHERITED};
 
-use super::executors::Executor;
+use super::fleet::Executor;
 use super::{Cluster, Output, TICK, consecutive_ticks};
 use crate::view::Cause;
 
@@ -36,7 +36,7 @@ impl Cluster {
         let cannot_fail_over = self.has_long_been_blocked();
         let has_other_controller = || {
             self.settings.controllers.len() > 1
-                || self.executors.values().any(|executor| executor.vitals.controllers > 1)
+                || self.fleet.executors().values().any(|executor| executor.vitals.controllers > 1)
         };
         if (is_alone || is_isolated || cannot_fail_over) && has_other_controller() {
             self.outputs.push_back(Output::Resign);
@@ -46,15 +46,15 @@ impl Cluster {
     /// A leader that hears no executor, or cannot seal a log though the journal works, can finish no
     /// failover. It cannot know whether another controller could, except by letting that one try.
     fn has_long_been_blocked(&mut self) -> bool {
-        let evictions = || self.executors.values().filter_map(|it| Some(it.eviction?.0));
+        let evictions = || self.fleet.executors().values().filter_map(|it| Some(it.eviction?.0));
         let (is_blocked, is_inherited) = if self.has_responsive_executor() {
             self.resignation.has_heard_executor = true;
-            let journal_works = self.executors.values().any(Executor::is_healthy);
+            let journal_works = self.fleet.executors().values().any(Executor::is_healthy);
             let is_unsealed = journal_works && evictions().next().is_some();
             (is_unsealed, evictions().all(|cause| cause == Cause::Inherited))
         } else {
             let has_heard_one = self.resignation.has_heard_executor;
-            (has_heard_one || !self.programs.is_empty(), !has_heard_one)
+            (has_heard_one || !self.fleet.programs().is_empty(), !has_heard_one)
         };
         let blocked_ticks = &mut self.resignation.blocked_ticks;
         *blocked_ticks = consecutive_ticks(*blocked_ticks, is_blocked);

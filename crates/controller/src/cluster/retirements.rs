@@ -12,7 +12,7 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::timeouts::RETIREMENT_RELAYED_FOR;
 use driftwood_protocol::{Epoch, ProgramId};
 
-use super::executors::Executor;
+use super::fleet::Executor;
 use super::{Cluster, Output, SessionId};
 
 const RECENT_MAX: usize = 10_000;
@@ -40,9 +40,11 @@ impl Cluster {
     /// The last leader may have died before it could tell anybody. A program that has been removed
     /// leaves only a gap among the ids, so the newest gaps are passed on too.
     pub(super) fn inherit_retirements(&mut self) {
-        let gaps =
-            (1..self.next_id.0).rev().map(ProgramId).filter(|id| !self.programs.contains_key(id));
-        let ids = gaps.take(RECENT_MAX / 2).chain(self.programs.keys().copied());
+        let gaps = (1..self.next_id.0)
+            .rev()
+            .map(ProgramId)
+            .filter(|id| !self.fleet.programs().contains_key(id));
+        let ids = gaps.take(RECENT_MAX / 2).chain(self.fleet.programs().keys().copied());
         let ended: Vec<_> = ids.filter_map(|id| self.retirement(id)).collect();
         self.retire(&ended);
     }
@@ -66,8 +68,12 @@ impl Cluster {
             let has_link = |(_, it): &(_, &Executor)| {
                 it.presence.is_responsive() && !it.vitals.unreachable.contains_key(&anchor)
             };
-            if let Some((&relay, _)) =
-                self.executors.iter().filter(has_link).min_by_key(|(_, it)| !it.reaches(anchor))
+            if let Some((&relay, _)) = self
+                .fleet
+                .executors()
+                .iter()
+                .filter(has_link)
+                .min_by_key(|(_, it)| !it.reaches(anchor))
             {
                 for ended in ended.chunks(LIST_ITEMS_MAX) {
                     self.order(relay, Order::Relay(anchor, ended.to_vec()));
@@ -82,7 +88,7 @@ impl Cluster {
     }
 
     fn retirement(&self, program: ProgramId) -> Option<Retirement> {
-        let epoch = match self.programs.get(&program) {
+        let epoch = match self.fleet.program(program) {
             Some(known) => known.saved.as_ref().filter(|saved| saved.outcome.is_some())?.epoch,
             // If we have been deposed without knowing it, a later id is our successor's.
             None if program < self.next_id && self.unreadable.is_empty() => Epoch(u64::MAX),

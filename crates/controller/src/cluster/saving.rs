@@ -170,7 +170,7 @@ impl Cluster {
     pub(super) fn lease_period(&self) -> Duration {
         let known = &self.settings.controllers;
         let is_absent = |name: &String| *name != self.leader.name && !self.is_in_contact(name);
-        let mut vitals = self.executors.values().map(|it| &it.vitals);
+        let mut vitals = self.fleet.executors().values().map(|it| &it.vitals);
         let is_watched = known.keys().any(is_absent)
             || self.anchors.values().any(|it| !it.presence.is_responsive())
             || vitals.any(|it| it.controllers > known.len() || it.metadata_down);
@@ -267,7 +267,8 @@ impl Cluster {
                 (record.map(|it| encode(format, it)), Copy::Boot(boot, record.cloned()))
             }
             &Key::Program(id) => {
-                let Some(program) = self.programs.get_mut(&id) else { return Copy::Unneeded };
+                let Some(mut program) = self.fleet.program_mut(id) else { return Copy::Unneeded };
+                let program = &mut *program;
                 let record = (!program.removed).then_some(&program.record);
                 if std::mem::take(&mut program.is_spec_dirty) || program.removed {
                     let value = record.map(|_| self.leader.encrypt(&program.spec));
@@ -298,7 +299,7 @@ impl Cluster {
             self.under_old_key.remove(&key);
             match copy {
                 Copy::Boot(boot, record) => membership_changed |= self.boot_saved(boot, record),
-                Copy::Program(id) => match self.program(id).saving.take() {
+                Copy::Program(id) => match self.fleet.change(id, |it| it.saving.take()).flatten() {
                     Some(record) => retirements.extend(self.program_saved(id, record)),
                     None => retirements.push(self.program_deleted(id)),
                 },
@@ -325,7 +326,7 @@ impl Cluster {
         if before.is_some_and(|before| before.ended_at_ms.is_none() == is_live) {
             return false;
         }
-        if let Some(executor) = self.executors.get_mut(&boot) {
+        if let Some(executor) = self.fleet.executor_mut(boot) {
             executor.is_saved = true;
         }
         if let Some(anchor) = self.anchors.get_mut(&boot) {
@@ -345,18 +346,12 @@ impl Cluster {
         let is_same_incarnation = (old.epoch, old.owner()) == (new.epoch, new.owner());
 
         if !is_same_incarnation && let Some(owner) = old.owner() {
-            if let Some(executor) = self.executors.get_mut(&owner) {
-                executor.assigned.remove(&id);
-            }
             self.order(owner, Order::Forget(old.incarnation(id)));
             self.discard_once_verified(owner, Subject::Program(id));
         }
         if let Some(owner) = new.owner() {
             if !is_same_incarnation {
-                if let Some(executor) = self.executors.get_mut(&owner) {
-                    executor.assigned.insert(id);
-                }
-                let assignment = self.assignment(&self.programs[&id], &new);
+                let assignment = self.assignment(&self.fleet.programs()[&id], &new);
                 self.accesses.handle_in_force(id, assignment.permit.access);
                 self.order(owner, Order::Assign(assignment));
                 self.record_committed(id);
@@ -380,8 +375,7 @@ impl Cluster {
     }
 
     fn program_deleted(&mut self, id: ProgramId) -> Retirement {
-        let program = self.programs.remove(&id).expect("a program is deleted once");
-        self.names.remove(&program.spec.name);
+        let program = self.fleet.remove_program(id).expect("a program is deleted once");
         if program.needs_module() {
             self.release_module(&program.spec.module);
         }

@@ -7,7 +7,7 @@ use driftwood_protocol::control::{AnchorOrder, Hello, Order, Role};
 use rand::Rng;
 
 use super::anchors::Anchor;
-use super::executors::Executor;
+use super::fleet::Executor;
 use super::presence::Presence;
 use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::detector::Kind;
@@ -137,7 +137,7 @@ impl Cluster {
         if self.presence(old).is_some_and(|presence| presence.is_responsive()) {
             return false;
         }
-        if self.executors.contains_key(&old) {
+        if self.fleet.executors().contains_key(&old) {
             self.evict(old, Cause::Rebooted);
         } else if matches!(&hello.role, Role::Anchor { link_address, .. } if *link_address == self.anchors[&old].link_address)
         {
@@ -167,7 +167,9 @@ impl Cluster {
     }
 
     fn register_boot(&mut self, hello: &Hello) {
-        if hello.role == Role::Executor && !self.executors.values().any(Executor::is_healthy) {
+        if hello.role == Role::Executor
+            && !self.fleet.executors().values().any(Executor::is_healthy)
+        {
             self.await_executors_until =
                 self.await_executors_until.max(self.now + AWAIT_EXECUTORS_FOR);
         }
@@ -189,7 +191,7 @@ impl Cluster {
                 (executor.is_saved, executor.is_drained) = (saved.is_some(), is_drained);
                 executor.vitals.watermarks =
                     saved.map(|saved| saved.watermarks).unwrap_or_default();
-                self.executors.insert(hello.boot, executor);
+                self.fleet.add_executor(executor);
                 self.detector.watch(hello.boot, Kind::Executor { rack: hello.rack.clone() });
                 self.housekeeping.know_log(hello.boot, self.now);
             }
@@ -239,13 +241,14 @@ impl Cluster {
     }
 
     pub(super) fn presence(&mut self, boot: Boot) -> Option<&mut Presence> {
-        let executor = self.executors.get_mut(&boot).map(|executor| &mut executor.presence);
+        let executor = self.fleet.executor_mut(boot).map(|executor| &mut executor.presence);
         executor.or_else(|| self.anchors.get_mut(&boot).map(|anchor| &mut anchor.presence))
     }
 
     /// The boot of this name that has not ended.
     pub(super) fn boot_named(&self, name: &str) -> Option<Boot> {
-        let executors = self.executors.iter().map(|(boot, executor)| (boot, &executor.name));
+        let executors =
+            self.fleet.executors().iter().map(|(boot, executor)| (boot, &executor.name));
         let anchors = self.anchors.iter().map(|(boot, anchor)| (boot, &anchor.name));
         let mut nodes = executors.chain(anchors);
         let found =

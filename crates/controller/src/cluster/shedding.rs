@@ -9,9 +9,9 @@ use driftwood_protocol::control::Order;
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::evacuation::MOVES_PER_DESTINATION_MAX;
-use super::executors::Executor;
+use super::fleet::Executor;
+use super::fleet::{Activity, Program};
 use super::moves::Purpose;
-use super::program::{Activity, Program};
 use super::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
 use super::{Cluster, millis};
 use crate::view::Ending;
@@ -41,7 +41,8 @@ impl Executor {
 impl Cluster {
     pub(super) fn shed_load(&mut self) {
         let mut strained = Vec::new();
-        for (&boot, it) in &mut self.executors {
+        for it in self.fleet.executors_mut() {
+            let boot = it.boot;
             it.strain.handle_tick(&it.vitals, self.now);
             let is_strained = it.vitals.memory.percent_with(0) >= SHED_PERCENT
                 || (it.strain.is_short_of_cpu() && self.leader.policy.rebalance);
@@ -49,12 +50,13 @@ impl Cluster {
             strained.extend((is_strained && is_measured && it.is_healthy()).then_some(boot));
         }
         for boot in strained {
-            let source = &self.executors[&boot];
+            let source = &self.fleet.executors()[&boot];
             let percent = source.vitals.memory.percent_with(0);
-            let is_leaving = |id| self.programs[id].is_live() && !self.programs[id].is_movable();
+            let is_leaving =
+                |id| self.fleet.programs()[id].is_live() && !self.fleet.programs()[id].is_movable();
             let has_shed = if percent >= CRITICAL_PERCENT {
                 self.stop_the_largest(boot)
-            } else if source.owned.iter().any(is_leaving) {
+            } else if source.owned().iter().any(is_leaving) {
                 source.strain.is_recent(self.now)
             } else if percent >= SHED_PERCENT {
                 self.move_the_largest(boot)
@@ -69,7 +71,8 @@ impl Cluster {
 
     /// The largest programs of an executor, and how many bytes it is above `percent`.
     fn largest_and_excess(&self, boot: Boot, percent: u64) -> (Vec<(ProgramId, u64)>, u64) {
-        let Executor { vitals, owned, .. } = &self.executors[&boot];
+        let (vitals, owned) =
+            (&self.fleet.executors()[&boot].vitals, self.fleet.executors()[&boot].owned());
         let largest = vitals.largest.iter().filter(|(id, _)| owned.contains(id));
         let allowed = vitals.memory.capacity_bytes / 100 * percent;
         (largest.copied().collect(), vitals.memory.used_bytes.saturating_sub(allowed))
@@ -81,7 +84,7 @@ impl Cluster {
         let (largest, excess) = self.largest_and_excess(boot, SHED_PERCENT);
         let mut freed = 0;
         for (id, bytes) in largest {
-            let program = self.program(id);
+            let mut program = self.program(id);
             if freed >= excess || program.activity != Activity::Running {
                 continue;
             }
@@ -91,10 +94,11 @@ impl Cluster {
                 program.shed_bytes = program.replica.is_none().then_some(bytes);
                 let (name, release) =
                     (program.spec.name.clone(), Order::Release(program.incarnation()));
+                drop(program);
                 self.order(boot, release);
                 let text = format!(
                     "must leave {} at once, whose memory is full",
-                    self.executors[&boot].name
+                    self.fleet.executors()[&boot].name
                 );
                 self.record_event(name, text);
             }
@@ -115,14 +119,17 @@ impl Cluster {
 
     fn move_some_that_run(&mut self, boot: Boot) -> bool {
         if !self
-            .executors
+            .fleet
+            .executors()
             .values()
             .any(|it| it.strain.has_cpu_to_spare() && it.accepts_new_programs())
         {
             return false;
         }
-        let Executor { owned, vitals, .. } = &self.executors[&boot];
-        let running = owned.iter().filter(|id| self.programs[id].activity == Activity::Running);
+        let (vitals, owned) =
+            (&self.fleet.executors()[&boot].vitals, self.fleet.executors()[&boot].owned());
+        let running =
+            owned.iter().filter(|id| self.fleet.programs()[id].activity == Activity::Running);
         let running: Vec<_> = running.copied().collect();
         let (most, bytes) = (
             running.len().div_ceil(CPU_ROUND_ONE_IN),
@@ -130,7 +137,7 @@ impl Cluster {
         );
         let mut moved = 0;
         for id in running {
-            let was_shed = self.programs[&id].record.past.last().is_some_and(|last| {
+            let was_shed = self.fleet.programs()[&id].record.past.last().is_some_and(|last| {
                 let age_ms = self.now_ms().saturating_sub(last.ended_at_ms);
                 last.ending == Ending::Shed && age_ms < millis(SHED_FOR_CPU_AT_MOST_EVERY)
             });
@@ -143,16 +150,17 @@ impl Cluster {
 
     /// Begins to move a program of so many `bytes`, if some executor has room and `is_suitable`.
     fn shed(&mut self, id: ProgramId, bytes: u64, is_suitable: fn(&Executor) -> bool) -> bool {
-        let program = &self.programs[&id];
+        let program = &self.fleet.programs()[&id];
         let may_take = |boot: Boot, it: &Executor| {
             Some(boot) != program.record.owner()
                 && it.accepts_new_programs()
-                && it.replicas.len() < MOVES_PER_DESTINATION_MAX
+                && it.replicas().len() < MOVES_PER_DESTINATION_MAX
                 && it.has_room_for(bytes, ROOMY_PERCENT)
                 && is_suitable(it)
                 && !program.is_refused_by(boot)
         };
-        let standby = program.record.standby.filter(|it| may_take(*it, &self.executors[it]));
+        let standby =
+            program.record.standby.filter(|it| may_take(*it, &self.fleet.executors()[it]));
         let avoid = program.placement_failure.as_ref().map(|failure| failure.executor);
         let standby = standby.filter(|it| Some(*it) != avoid);
         let Some(to) =

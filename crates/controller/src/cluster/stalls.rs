@@ -13,7 +13,7 @@ use driftwood_protocol::{Boot, ProgramId};
 
 use super::Cluster;
 use super::evacuation::MOVES_PER_DESTINATION_MAX;
-use super::executors::Executor;
+use super::fleet::Executor;
 use super::moves::Purpose;
 use super::problems::Names;
 
@@ -45,28 +45,28 @@ impl Cluster {
                 Stall { waits_for, since, tried, patience: PATIENCE_MIN, next_race_at: since };
             self.stalls.insert(id, stall);
             let why = self.why_stalled(id).expect("it has just stalled");
-            self.record_event(self.programs[&id].spec.name.clone(), why);
+            self.record_event(self.fleet.programs()[&id].spec.name.clone(), why);
         }
     }
 
     /// The owner has won.
     pub(super) fn end_stall(&mut self, id: ProgramId) {
-        let is_leaving = self.programs[&id].releasing.is_some();
+        let is_leaving = self.fleet.programs()[&id].releasing.is_some();
         if self.stalls.remove(&id).is_some() && self.is_raced(id) && !is_leaving {
             self.abandon_replica(id);
         }
     }
 
     pub(super) fn is_raced(&self, id: ProgramId) -> bool {
-        self.programs[&id].replica.as_ref().is_some_and(|it| it.purpose == Purpose::Race)
+        self.fleet.programs()[&id].replica.as_ref().is_some_and(|it| it.purpose == Purpose::Race)
     }
 
     pub(super) fn race_stalled_restores(&mut self) {
         let due = self.stalls.iter().filter(|(_, it)| it.next_race_at <= self.now);
         let due = due.filter(|(_, it)| it.waits_for.is_some()).map(|(&id, _)| id);
         for id in Vec::from_iter(due) {
-            let program = &self.programs[&id];
-            let owner = program.record.owner().map(|owner| &self.executors[&owner]);
+            let program = &self.fleet.programs()[&id];
+            let owner = program.record.owner().map(|owner| &self.fleet.executors()[&owner]);
             if program.replica.as_ref().is_none_or(|replica| replica.has_stalled)
                 && program.releasing.is_none()
                 && !program.record.stopping
@@ -94,29 +94,30 @@ impl Cluster {
 
     /// One that is overloaded or cut off itself is asked only if the stall goes on.
     fn next_rival(&self, id: ProgramId) -> Option<Boot> {
-        let (program, stall) = (&self.programs[&id], &self.stalls[&id]);
+        let (program, stall) = (&self.fleet.programs()[&id], &self.stalls[&id]);
         let will_any_do = self.since(stall.since) >= STALLED_AFTER;
         let (owner, host) = (program.record.owner(), program.replica.as_ref().map(|it| it.host));
         let may_race = |boot: Boot, it: &Executor| {
-            it.replicas.len() < RACES_PER_DESTINATION_MAX
+            it.replicas().len() < RACES_PER_DESTINATION_MAX
                 && ![owner, host].contains(&Some(boot))
                 && (it.accepts_new_programs() || will_any_do && it.is_eligible())
                 && !stall.tried.contains(&boot)
                 && !program.is_refused_by(boot)
         };
-        let standby = program.record.standby.filter(|it| may_race(*it, &self.executors[it]));
+        let standby =
+            program.record.standby.filter(|it| may_race(*it, &self.fleet.executors()[it]));
         standby.or_else(|| self.best_executor(&program.spec.module, None, may_race))
     }
 
     pub(super) fn why_stalled(&self, id: ProgramId) -> Option<String> {
         let waits_for = self.stalls.get(&id)?.waits_for.as_ref()?;
-        let owner = &self.executors[&self.programs[&id].record.owner()?].name;
+        let owner = &self.fleet.executors()[&self.fleet.programs()[&id].record.owner()?].name;
         Some(format!("makes no progress on {owner}, where it waits for {waits_for}"))
     }
 
     pub(super) fn stall_problem(&self) -> Option<String> {
         let mut stalled = self.stalls.iter().filter(|(_, it)| it.waits_for.is_some());
-        let name = |id| &self.programs[id].spec.name;
+        let name = |id| &self.fleet.programs()[id].spec.name;
         let (first, _) = stalled.next()?;
         let others = Names::from_iter(stalled.map(|(id, _)| name(id))).list();
         Some(format!(

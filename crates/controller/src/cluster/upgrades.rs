@@ -17,8 +17,8 @@ use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, History, Position, ProgramId, Span, Spec};
 
 use super::Cluster;
+use super::fleet::Program;
 use super::goals::require;
-use super::program::Program;
 use crate::records::Key;
 use crate::view::RefusalKind::{Conflict, NoHandler, Pending};
 use crate::view::{Ending, Refusal};
@@ -97,12 +97,13 @@ impl Cluster {
             // Effect keys are made from it, and the new code counts its own from one.
             spec.uid = self.leader.random_uid();
         }
-        let program = self.program(id);
+        let mut program = self.program(id);
         program.upgrade = Some(Box::new(Upgrade::Ordered { spec: Arc::new(spec), wait_ms }));
         let order = program.upgrade_order().unwrap_or_else(|| {
             program.releasing = Some(Ending::Upgraded);
             Order::Release(program.incarnation())
         });
+        drop(program);
         self.order(owner, order);
         Err(Pending.because("the upgrade has begun"))
     }
@@ -110,8 +111,10 @@ impl Cluster {
     /// Called as an incarnation ends, however it does. New limits and rules need only a new incarnation,
     /// which journals them.
     pub(super) fn settle_upgrade(&mut self, id: ProgramId, owner: Boot) {
-        match self.program(id).take_ordered_spec() {
-            Some(spec) if spec.uid == self.programs[&id].spec.uid => self.adopt_spec(id, spec),
+        match self.fleet.change(id, Program::take_ordered_spec).flatten() {
+            Some(spec) if spec.uid == self.fleet.programs()[&id].spec.uid => {
+                self.adopt_spec(id, spec)
+            }
             Some(_) => self.order(owner, Order::Abandon(id)),
             None => {}
         }
@@ -124,12 +127,13 @@ impl Cluster {
         at: Position,
         successor: Successor,
     ) {
-        let program = self.program(id);
+        let mut program = self.program(id);
         let is_ordered = matches!(
             program.upgrade.as_deref(),
             Some(Upgrade::Ordered { spec, .. }) if spec.uid == successor.uid
         );
         let spec = if is_ordered { program.take_ordered_spec() } else { None };
+        drop(program);
         self.close_released(
             owner,
             id,
@@ -138,16 +142,19 @@ impl Cluster {
         );
         self.abandon_replica(id);
         // The log has records of that epoch, which no other incarnation must take for its own.
-        let record = &mut self.program(id).record;
-        record.epoch = record.epoch.next();
+        self.fleet.change(id, |it| it.record.epoch = it.record.epoch.next());
         let Some(spec) = spec else {
             self.order(owner, Order::Abandon(id));
             return self.reassign(id, None);
         };
+        let mut program = self.program(id);
+        let record = &mut program.record;
         record.history = History::default();
         let trial = Span { epoch: record.epoch, log: owner, from: successor.from, to: Some(at) };
         record.history.latest.spans.push(trial);
-        let may_stay = !record.stopping && self.executors[&owner].is_eligible();
+        let is_stopping = record.stopping;
+        drop(program);
+        let may_stay = !is_stopping && self.fleet.executors()[&owner].is_eligible();
         self.adopt_spec(id, spec);
         if may_stay {
             self.begin_incarnation(id, owner);
@@ -165,7 +172,7 @@ impl Cluster {
         why: &NotUpgraded,
     ) {
         let (id, now) = (incarnation.program, self.now);
-        let program = self.program(id);
+        let mut program = self.program(id);
         if program.upgrade_order().is_none() {
             return;
         }
@@ -185,6 +192,7 @@ impl Cluster {
             NotUpgraded::Refused(_) => Some(Conflict.because(error)),
         };
         program.upgrade = refusal.map(|refusal| Box::new(Upgrade::Refused(now, refusal)));
+        drop(program);
         self.order(owner, Order::Abandon(id));
         let why = why.to_string();
         self.record_event(
@@ -196,9 +204,10 @@ impl Cluster {
 
     fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {
         self.use_module(&spec.module);
-        let program = self.program(id);
+        let mut program = self.program(id);
         let old = std::mem::replace(&mut program.spec, spec.clone());
         program.is_spec_dirty = true;
+        drop(program);
         self.release_module(&old.module);
         self.unsaved.urgently(Key::Program(id));
         let text = match spec.uid == old.uid {

@@ -2,7 +2,7 @@
 
 use driftwood_protocol::Boot;
 
-use super::executors::Executor;
+use super::fleet::Executor;
 use super::{Cluster, DisconnectReason, Output};
 use crate::detector::Verdict;
 use crate::view::Cause;
@@ -40,14 +40,14 @@ impl Cluster {
     }
 
     pub(super) fn has_responsive_executor(&self) -> bool {
-        self.executors.values().any(|executor| executor.presence.is_responsive())
+        self.fleet.executors().values().any(|executor| executor.presence.is_responsive())
     }
 
     pub(super) fn detect_failures(&mut self) {
         self.detector.handle_tick();
-        let executors = self.executors.iter_mut().map(|(boot, it)| (boot, &mut it.presence));
-        let anchors = self.anchors.iter_mut().map(|(boot, it)| (boot, &mut it.presence));
-        for (&boot, presence) in executors.chain(anchors) {
+        let executors = self.fleet.executors_mut().map(|it| (it.boot, &mut it.presence));
+        let anchors = self.anchors.iter_mut().map(|(&boot, it)| (boot, &mut it.presence));
+        for (boot, presence) in executors.chain(anchors) {
             presence.is_on_time = self.detector.is_responsive(boot);
         }
         let hears_nobody = self.detector.hears_nobody();
@@ -60,14 +60,15 @@ impl Cluster {
     }
 
     fn check_executors(&mut self) {
-        let has_successor = self.executors.values().any(Executor::is_eligible)
+        let has_successor = self.fleet.executors().values().any(Executor::is_eligible)
             || self.last_resorts().any(|(&boot, _)| self.detector.verdict(boot) == Verdict::Alive);
         let (mut failed, mut suspects) = (Vec::new(), Vec::new());
-        for (&boot, executor) in &mut self.executors {
+        for executor in self.fleet.executors_mut() {
+            let boot = executor.boot;
             match self.detector.verdict(boot) {
                 Verdict::Alive => {}
                 // With nowhere to go, its programs' best hope is that it comes back.
-                Verdict::Failed(cause) if has_successor || executor.owned.is_empty() => {
+                Verdict::Failed(cause) if has_successor || executor.owned().is_empty() => {
                     failed.push((boot, cause));
                 }
                 _ if std::mem::replace(&mut executor.is_suspect, true) => {}

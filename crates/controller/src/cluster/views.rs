@@ -9,9 +9,9 @@ use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, FormatRange};
 
 use super::Cluster;
-use super::executors::Executor;
+use super::fleet::Executor;
+use super::fleet::{Activity, Program};
 use super::moves::Purpose;
-use super::program::{Activity, Program};
 use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView, SecretView};
 use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
 use crate::view::{StreamKind, StreamView};
@@ -36,7 +36,7 @@ impl UrlBuilder {
 impl Cluster {
     /// Whether the nodes have had their chance to tell a new leader how they are.
     pub fn knows_node_states(&self) -> bool {
-        let executors = self.executors.values().filter(|it| it.eviction.is_none());
+        let executors = self.fleet.executors().values().filter(|it| it.eviction.is_none());
         let executors = executors.map(|executor| &executor.presence);
         let mut all = executors.chain(self.anchors.values().map(|anchor| &anchor.presence));
         self.since(self.elected_at) >= NODES_RECONNECT_WITHIN || all.all(|it| it.session.is_some())
@@ -54,11 +54,11 @@ impl Cluster {
 
     /// By name, and without their URLs.
     pub fn programs(&self) -> Vec<ProgramView> {
-        self.names.values().filter_map(|id| self.view(&self.programs[id])).collect()
+        self.fleet.names().values().filter_map(|id| self.view(&self.fleet.programs()[id])).collect()
     }
 
     pub fn inspect(&self, name: &str) -> Result<Inspection, Refusal> {
-        let program = &self.programs[&self.program_named(name)?];
+        let program = &self.fleet.programs()[&self.program_named(name)?];
         let (view, saved) = (self.view(program).zip(program.saved.as_ref()))
             .ok_or_else(|| RefusalKind::Pending.because(format!("`{name}` is being started")))?;
         Ok(Inspection {
@@ -75,7 +75,7 @@ impl Cluster {
 
     /// What it takes to replay the program so far.
     pub fn past(&self, name: &str) -> Result<Assignment, Refusal> {
-        let program = &self.programs[&self.program_named(name)?];
+        let program = &self.fleet.programs()[&self.program_named(name)?];
         if !program.needs_module() || program.removed {
             return Err(RefusalKind::Conflict
                 .because(format!("`{name}` has exited, so its checkpoints and journal are gone"))
@@ -118,7 +118,7 @@ impl Cluster {
     pub(super) fn state(&self, program: &Program) -> ProgramState {
         let is_moving = program.releasing.is_some()
             || program.replica.as_ref().is_some_and(|it| matches!(it.purpose, Purpose::Move(_)));
-        let owner = program.record.owner().map(|owner| &self.executors[&owner]);
+        let owner = self.fleet.owner_of(program);
         let ending = program.record.past.last().map(|last| last.ending);
         match program.saved.as_ref().and_then(|saved| saved.outcome.as_ref()) {
             Some(Outcome::Exited(_) | Outcome::Stopped) => return ProgramState::Exited,
@@ -193,8 +193,8 @@ impl Cluster {
             boot: Some(*boot),
             ..absent(name, role, *formats)
         };
-        let (presence, is_retiring, is_empty) = if let Some(it) = self.executors.get(boot) {
-            (node.programs, node.standby_for) = (it.owned.len(), it.standing_by.len());
+        let (presence, is_retiring, is_empty) = if let Some(it) = self.fleet.executors().get(boot) {
+            (node.programs, node.standby_for) = (it.owned().len(), it.standing_by().len());
             node.vitals = Some(it.vitals.clone());
             (&it.presence, it.is_retiring(), self.is_safe_to_remove(*boot))
         } else if let Some(it) = self.anchors.get(boot) {
@@ -219,7 +219,7 @@ impl Cluster {
         let up =
             |role| nodes.iter().filter(|it| (it.role, it.state) == (role, NodeState::Up)).count();
         let mut programs = BTreeMap::new();
-        for program in self.programs.values() {
+        for program in self.fleet.programs().values() {
             *programs.entry(self.state(program)).or_default() += 1;
         }
         StatusView {

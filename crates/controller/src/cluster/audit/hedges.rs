@@ -94,12 +94,12 @@ impl Cluster {
         candidates.retain(|boot| {
             (task.states.is_damaged() || !task.states.is_read())
                 && self.audit.asked.contains_key(boot)
-                && self.executors[boot].presence.is_responsive()
+                && self.fleet.executors()[boot].presence.is_responsive()
                 && !task.hedging.asked.contains(boot)
                 && self.no_hedge_since(*boot, subject).is_none_or(|at| self.now < at + HEDGE_AFTER)
         });
         let free = candidates.iter().filter(|it| self.no_hedge_since(**it, subject).is_none());
-        let next = free.min_by_key(|boot| self.executors[boot].is_cut_off).copied();
+        let next = free.min_by_key(|boot| self.fleet.executors()[boot].is_cut_off).copied();
 
         let jitter = self.leader.rng.random_range(TICK..RETRY_WITHIN);
         let task = self.audit_task(subject);
@@ -131,7 +131,7 @@ impl Cluster {
 
     /// No hedge has repaired the store, but the program's memory or its other lineage may do.
     fn do_without_the_overdue(&mut self, id: ProgramId) {
-        let Some(program) = self.programs.get(&id) else { return };
+        let Some(program) = self.fleet.program(id) else { return };
         let has_good_lineage =
             program.record.history.lineages().any(|it| !self.audit.is_damaged(id, &it.checkpoint));
         let subject = Subject::Program(id);
@@ -159,7 +159,7 @@ impl Cluster {
     /// Whether a new checkpoint would displace a damaged fallback in favour of a checkpoint that
     /// would still be damaged if the fallback were repaired.
     pub(super) fn may_lose_better_fallback(&self, id: ProgramId) -> bool {
-        let History { latest, fallback } = &self.programs[&id].record.history;
+        let History { latest, fallback } = &self.fleet.programs()[&id].record.history;
         fallback.as_ref().is_some_and(|fallback| {
             let mut own = latest.checkpoint.clone();
             own.layers.retain(|it| !fallback.checkpoint.layers.contains(it));
@@ -170,7 +170,7 @@ impl Cluster {
     /// Whether the program waits for an audit, and all its layers have been read since.
     fn may_restore_again(&self, id: ProgramId) -> bool {
         let subject = Subject::Program(id);
-        self.programs.contains_key(&id)
+        self.fleet.programs().contains_key(&id)
             && self.is_unrestorable(id)
             && self.audit.tasks[&subject].states.is_read()
             && !self.awaits_parents_layers(&subject)

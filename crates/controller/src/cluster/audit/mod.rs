@@ -30,8 +30,8 @@ use self::hedges::Hedging;
 use self::object_states::ObjectStates;
 use self::schedule::Schedule;
 use super::Cluster;
-use super::executors::Executor;
-use super::program::Program;
+use super::fleet::Executor;
+use super::fleet::Program;
 use crate::records::Key;
 use crate::view::Ending;
 
@@ -195,7 +195,7 @@ impl Cluster {
                 named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
             }
             Subject::Program(id) => {
-                let records = self.programs.get(id).into_iter().flat_map(Program::records);
+                let records = self.fleet.programs().get(id).into_iter().flat_map(Program::records);
                 let mut layers = self.inherited_layers(*id).unwrap_or_default();
                 layers.extend(records.flat_map(|record| record.history.layers()));
                 layers.into_iter().map(|layer| Object::Layer(*id, layer)).collect()
@@ -219,9 +219,11 @@ impl Cluster {
                     .chain(task.into_iter().flat_map(|it| it.states.former_holders().clone()))
                     .collect()
             }
-            _ => self.executors.keys().copied().collect(),
+            _ => self.fleet.executors().keys().copied().collect(),
         };
-        holders.retain(|boot| self.executors.get(boot).is_some_and(|it| it.eviction.is_none()));
+        holders.retain(|boot| {
+            self.fleet.executors().get(boot).is_some_and(|it| it.eviction.is_none())
+        });
         holders
     }
 
@@ -231,12 +233,12 @@ impl Cluster {
         let record = self.program_of(subject).map(|program| &program.record);
         let keepers = record.into_iter().flat_map(|it| [it.owner(), it.standby]).flatten();
         let is_able = |it: &Executor| it.presence.is_responsive() && !it.is_cut_off;
-        keepers.filter(|boot| self.executors.get(boot).is_some_and(is_able)).collect()
+        keepers.filter(|boot| self.fleet.executors().get(boot).is_some_and(is_able)).collect()
     }
 
     fn program_of(&self, subject: &Subject) -> Option<&Program> {
         let Subject::Program(id) = subject else { return None };
-        self.programs.get(id)
+        self.fleet.programs().get(id)
     }
 
     /// Those of a program and its forks whose histories name a layer of it that is damaged.
@@ -254,7 +256,7 @@ impl Cluster {
 
     /// The layers of another program that a fork without a checkpoint of its own begins with.
     fn parents_layers(&self, id: ProgramId) -> Vec<Object> {
-        let parent = self.programs.get(&id).and_then(|it| it.record.history.latest.parent.as_ref());
+        let parent = self.fleet.program(id).and_then(|it| it.record.history.latest.parent.as_ref());
         let layers =
             parent.iter().flat_map(|it| it.checkpoint.layers.iter().map(|layer| (it.id, *layer)));
         layers.map(|(parent, layer)| Object::Layer(parent, layer)).collect()
@@ -263,7 +265,7 @@ impl Cluster {
     /// `executor` no longer needs its copies of `subject`. It may delete them once a keeper has
     /// verified the store's.
     pub(super) fn discard_once_verified(&mut self, executor: Boot, subject: Subject) {
-        if self.executors.get(&executor).is_some_and(|it| it.eviction.is_none()) {
+        if self.fleet.executor(executor).is_some_and(|it| it.eviction.is_none()) {
             let named = self.named(&subject).into_iter().collect();
             let task = self.audit.open(subject, self.now);
             task.has_asked_keeper &= task.states.awaited() != Some(executor);
@@ -274,12 +276,13 @@ impl Cluster {
     pub(super) fn handle_leftovers(&mut self, executor: Boot, programs: Vec<ProgramId>) {
         self.audit.asked.entry(executor).or_default();
         for id in programs {
-            let (it, subject) = (&self.executors[&executor], Subject::Program(id));
-            let has_duty = it.assigned.contains(&id) || it.standing_by.contains(&id);
+            let (it, subject) = (&self.fleet.executors()[&executor], Subject::Program(id));
+            let has_duty = it.assigned().contains(&id) || it.standing_by().contains(&id);
             let task = self.audit.tasks.get(&subject);
             let is_known = task.is_some_and(|it| it.states.former_holders().contains(&executor));
             // What an unreadable record names is unknown, so it cannot be verified.
-            let may_be_unreadable = !self.unreadable.is_empty() && !self.programs.contains_key(&id);
+            let may_be_unreadable =
+                !self.unreadable.is_empty() && !self.fleet.programs().contains_key(&id);
             if !(has_duty || is_known || may_be_unreadable) {
                 self.discard_once_verified(executor, subject);
             }
@@ -289,7 +292,7 @@ impl Cluster {
     }
 
     fn verify_modules_of_the_retiring(&mut self) {
-        let retiring = self.executors.iter().filter(|(_, it)| it.is_retiring());
+        let retiring = self.fleet.executors().iter().filter(|(_, it)| it.is_retiring());
         let retiring: BTreeSet<_> = retiring.map(|(&boot, _)| boot).collect();
         for executor in &retiring - &self.audit.retiring {
             for module in self.module_users.keys().cloned().collect::<Vec<_>>() {
@@ -302,7 +305,7 @@ impl Cluster {
     /// The fallback is dropped once the layers that replace its part of the journal are verified.
     pub(super) fn handle_drop_fallback(&mut self, incarnation: Incarnation) {
         let id = incarnation.program;
-        let history = &self.programs[&id].record.history;
+        let history = &self.fleet.programs()[&id].record.history;
         let shared = history.fallback.as_ref().map(|fallback| &fallback.checkpoint.layers);
         let latest = &history.latest.checkpoint;
         let new = latest.layers.iter().filter(|it| shared.is_some_and(|old| !old.contains(it)));
@@ -313,9 +316,9 @@ impl Cluster {
 
     /// The program waits, without an owner, until its layers are repaired.
     pub(super) fn handle_unrestorable(&mut self, id: ProgramId, at: Position, why: String) {
-        let owner = self.programs[&id].record.owner();
+        let owner = self.fleet.programs()[&id].record.owner();
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
-        if self.programs[&id].record.stopping {
+        if self.fleet.programs()[&id].record.stopping {
             return self.reassign(id, owner);
         }
         // The audit may find nothing wrong, time after time.

@@ -68,7 +68,7 @@ impl Cluster {
 
     /// Whether a program that is not being restored has a keeper, or is about to be given one.
     fn can_be_kept(&self, subject: &Subject) -> bool {
-        let has_candidate = || self.executors.values().any(|it| it.may_stand_by());
+        let has_candidate = || self.fleet.executors().values().any(|it| it.may_stand_by());
         self.program_of(subject).is_some_and(|program| match program.record.outcome {
             None => program.is_live() && !self.keepers(subject).is_empty(),
             Some(_) => program.wants_standby() && has_candidate(),
@@ -163,24 +163,25 @@ impl Cluster {
 
     fn is_being_restored(&self, subject: &Subject) -> bool {
         let Subject::Program(id) = subject else { return false };
-        self.programs.get(id).is_some_and(|it| it.record.owner().is_some() && !it.is_live())
+        self.fleet.programs().get(id).is_some_and(|it| it.record.owner().is_some() && !it.is_live())
     }
 
     /// Holders go first, since they can repair what they find. But anybody can verify.
     fn next_to_ask(&self, subject: &Subject) -> Option<Boot> {
         let AuditTask { states, first, .. } = &self.audit.tasks[subject];
         let may_ask = |boot: &Boot| {
-            let is_able = |boot| self.executors[boot].presence.is_responsive();
+            let is_able = |boot| self.fleet.executors()[boot].presence.is_responsive();
             self.audit.asked.contains_key(boot) && is_able(boot) && !states.asked().contains(boot)
         };
         let holders = self.holders(subject);
         let holder = first.iter().chain(&holders).copied().filter(may_ask);
-        holder.min_by_key(|boot| self.executors[boot].is_cut_off).or_else(|| {
+        holder.min_by_key(|boot| self.fleet.executors()[boot].is_cut_off).or_else(|| {
             let has_asked_other = states.asked().iter().any(|boot| !holders.contains(boot));
             let is_needed =
                 !has_asked_other && (states.asked().is_empty() || !states.is_verified());
             let others = self.audit.asked.iter().filter(|(boot, _)| is_needed && may_ask(boot));
-            let best = others.min_by_key(|(boot, it)| (self.executors[boot].is_cut_off, it.len()));
+            let best =
+                others.min_by_key(|(boot, it)| (self.fleet.executors()[boot].is_cut_off, it.len()));
             best.map(|(&boot, _)| boot)
         })
     }
@@ -203,17 +204,17 @@ impl Cluster {
             let mut layers = it.history.latest.checkpoint.layers.iter();
             layers.any(|layer| states.is_pending(&Object::Layer(id, *layer)))
         };
-        if self.programs.get(&id).is_some_and(|it| it.records().any(is_harmed)) {
+        if self.fleet.program(id).is_some_and(|it| it.records().any(is_harmed)) {
             return;
         }
         let task = self.audit_task(subject);
         let (dropping_fallback, unrestorable) =
             (task.dropping_fallback.take(), task.unrestorable.take());
         task.has_retried_fallback = false;
-        let Some(program) = self.programs.get_mut(&id) else { return };
+        let Some(program) = self.fleet.program(id) else { return };
         let latest = (program.incarnation(), program.record.history.latest.checkpoint.clone());
         if dropping_fallback == Some(latest) && program.deferred.checkpoint.is_none() {
-            program.deferred.drop_fallback = true;
+            self.program(id).deferred.drop_fallback = true;
             self.advance_history(id);
         }
         if unrestorable.is_some() && self.awaits_repair(id) {
@@ -228,8 +229,10 @@ impl Cluster {
 
     /// An operator may have stopped it, and even retried it, since it was found to be unrestorable.
     fn awaits_repair(&self, id: ProgramId) -> bool {
-        let record = &self.programs[&id].record;
-        record.owner().is_none() && record.outcome.is_none() && !self.unassigned.contains_key(&id)
+        let record = &self.fleet.programs()[&id].record;
+        record.owner().is_none()
+            && record.outcome.is_none()
+            && !self.fleet.unassigned().contains(&id)
     }
 
     /// Everybody who could help has been asked, and something is still in doubt.
@@ -255,7 +258,7 @@ impl Cluster {
 
     /// No file has repaired the store, but the program's memory or its other lineage may.
     fn do_without_files(&mut self, id: ProgramId, is_lost: bool, is_disputed: bool) {
-        let Some(program) = self.programs.get(&id) else { return };
+        let Some(program) = self.fleet.program(id) else { return };
         let subject = Subject::Program(id);
         let History { fallback, .. } = &program.record.history;
         let has_good_fallback =
@@ -289,7 +292,7 @@ impl Cluster {
 
     /// The last of the damaged layers of the program's latest checkpoint.
     pub(super) fn newest_damaged(&self, id: ProgramId) -> Option<Layer> {
-        let latest = &self.programs.get(&id)?.record.history.latest;
+        let latest = &self.fleet.program(id)?.record.history.latest;
         let mut damaged = self.audit.tasks[&Subject::Program(id)].states.damaged().rev();
         damaged.find_map(|object| match object {
             Object::Layer(_, layer) => latest.checkpoint.layers.contains(layer).then_some(*layer),

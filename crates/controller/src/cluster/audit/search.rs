@@ -29,7 +29,7 @@ impl Cluster {
         let modules =
             modules.into_iter().flat_map(|from| self.module_users.range((from, Unbounded)));
         let first_with_layers = |from| {
-            let mut programs = self.programs.range((from, Unbounded));
+            let mut programs = self.fleet.programs().range((from, Unbounded));
             let own = programs.find(|(_, it)| it.record.history.layers().next().is_some());
             own.map(|(&id, _)| id)
                 .into_iter()
@@ -91,7 +91,7 @@ impl Cluster {
         scrubbing.retain(|subject, until| {
             self.now < *until && tasks.get(subject).is_some_and(|it| !it.states.is_verified())
         });
-        let is_behind = scrubbing.len() > self.executors.len() / EXECUTORS_PER_SCRUB;
+        let is_behind = scrubbing.len() > self.fleet.executors().len() / EXECUTORS_PER_SCRUB;
         if is_behind || !schedule.is_scrub_due(self.now) {
             return;
         }
@@ -105,7 +105,12 @@ impl Cluster {
             Object::Module(_) => MODULE_BYTES,
         });
         let bytes = sizes.fold(0, u64::saturating_add);
-        self.audit.schedule.handle_scrub(self.now, subject.clone(), bytes, self.executors.len());
+        self.audit.schedule.handle_scrub(
+            self.now,
+            subject.clone(),
+            bytes,
+            self.fleet.executors().len(),
+        );
         self.audit.scrubbing.insert(subject.clone(), self.now + SCRUB_WAIT_MAX);
         // Whoever reads the store's copy reads its own too, so the holders take turns.
         let turn = self.audit.schedule.passes.checked_rem(holders.len());

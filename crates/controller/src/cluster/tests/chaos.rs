@@ -1,6 +1,6 @@
 //! Random commands and faults at every step, and then a calm in which all must come right.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::control::{Outcome, Report};
 use rand::rngs::StdRng;
@@ -57,7 +57,7 @@ fn calm(world: &mut World) {
         world.pass(secs(3));
         for name in NODES {
             let is_leaving = |it: &super::node::Node| {
-                world.cluster.executors.get(&it.hello.boot).is_some_and(|it| it.is_retiring())
+                world.cluster.fleet.executor(it.hello.boot).is_some_and(|it| it.is_retiring())
             };
             if world.nodes.get(name).is_none_or(|it| it.is_evicted || is_leaving(it)) {
                 world.kill(&Vec::from_iter(world.nodes.contains_key(name).then_some(name)));
@@ -106,8 +106,21 @@ fn every_program_runs_exactly_once_after_any_storm() {
             .flat_map(|(name, it)| it.programs.keys().map(|&id| (name.clone(), id)));
         assert_eq!(held.collect::<BTreeSet<_>>(), expected);
         assert!(world.nodes.values().all(|node| node.replicas.is_empty()));
-        let counted = world.cluster.executors.values().flat_map(|it| it.standbys.values());
+        let counted =
+            world.cluster.fleet.executors().values().flat_map(|it| it.standbys().values());
         assert_eq!(counted.sum::<usize>(), expected.len());
-        assert_eq!(world.cluster.rack_loads.values().sum::<usize>(), expected.len());
+        assert_eq!(
+            BTreeMap::from_iter(
+                world
+                    .cluster
+                    .fleet
+                    .executors()
+                    .values()
+                    .map(|it| (&it.rack, world.cluster.fleet.rack_load(it)))
+            )
+            .values()
+            .sum::<usize>(),
+            expected.len()
+        );
     }
 }

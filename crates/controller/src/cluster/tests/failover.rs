@@ -279,10 +279,13 @@ fn a_failover_overtakes_a_backlog_of_checkpoints() {
 #[test]
 fn standbys_are_few_even_and_in_another_rack_and_keep_the_latest_checkpoint() {
     let mut world = World::with_programs(40, 4, 40 * 36);
-    for executor in world.cluster.executors.values() {
-        assert_eq!(Vec::from_iter(executor.standbys.values()), [&3; 12]);
+    for executor in world.cluster.fleet.executors().values() {
+        assert_eq!(Vec::from_iter(executor.standbys().values()), [&3; 12]);
         assert!(
-            executor.standbys.keys().all(|it| world.cluster.executors[it].rack != executor.rack)
+            executor
+                .standbys()
+                .keys()
+                .all(|it| world.cluster.fleet.executors()[it].rack != executor.rack)
         );
     }
     let (id, standby) = (world.incarnation("p0").program, world.inspect("p0").standby.unwrap());

@@ -76,6 +76,6 @@ fn vitals_that_a_heartbeat_has_overtaken_do_not_take_the_log_back() {
     world.node("e0").vitals.durable = Position(1_000);
     world.input(Input::Heartbeat(heartbeat(&world, "e0", 1)));
     world.report("e0", Report::Vitals(late));
-    let known = world.cluster.executors[&boot].vitals.log_progress();
+    let known = world.cluster.fleet.executors()[&boot].vitals.log_progress();
     assert_eq!(known, LogProgress { durable: Position(1_000), ..LogProgress::default() });
 }

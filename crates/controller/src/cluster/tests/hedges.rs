@@ -252,7 +252,7 @@ impl Trial {
 
     fn snapshot(&self, program: usize) -> Snapshot {
         let id = self.ids[program];
-        let record = &self.world.cluster.programs[&id].record;
+        let record = &self.world.cluster.fleet.programs()[&id].record;
         let layers = |it: &Lineage| {
             Vec::from_iter(it.checkpoint.layers.iter().map(|layer| Object::Layer(id, *layer)))
         };

@@ -1,0 +1,169 @@
+//! All that the leader knows of one executor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use driftwood_protocol::control::{Hello, Vitals};
+use driftwood_protocol::timeouts::{LOG_EVICT_AFTER, STALLED_AFTER};
+use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
+
+use super::indexes::Duties;
+use crate::cluster::cut_off::Reachability;
+use crate::cluster::heartbeats::Heartbeats;
+use crate::cluster::presence::Presence;
+use crate::cluster::strain::{FULL_PERCENT, Strain};
+use crate::view::Cause;
+
+pub struct Executor {
+    pub boot: Boot,
+    pub name: String,
+    pub rack: String,
+    pub presence: Presence,
+    /// When this leader first knew of it.
+    pub joined_at: Duration,
+    pub heartbeats: Heartbeats,
+    pub vitals: Vitals,
+    pub modules: BTreeSet<ModuleHash>,
+    module_pages: Pages<ModuleHash>,
+    /// Whether the metadata store knows this boot. No span may name it before.
+    pub is_saved: bool,
+    pub is_suspect: bool,
+    /// An operator wants it empty.
+    pub is_drained: bool,
+    /// It cannot reach an anchor or a store, while others can, or its disk hangs.
+    pub is_cut_off: bool,
+    /// The anchors that it has long been unable to reach, while some other executor can.
+    pub lacked_anchors: BTreeSet<Boot>,
+    pub store: Reachability,
+    pub metadata: Reachability,
+    pub strain: Strain,
+    pub departure: Departure,
+    /// Why it was evicted, and the event that tells of it.
+    pub eviction: Option<(Cause, u64)>,
+    /// What the last attempt to seal its log ran into.
+    pub why_unsealed: Option<String>,
+
+    /// Programs that were moved off it, and may not be live again yet.
+    pub departed: BTreeSet<ProgramId>,
+    /// Programs whose checkpoints it failed to get as a candidate, and when it may be asked again.
+    pub failed_candidacies: BTreeMap<ProgramId, Duration>,
+    /// When one of its backlog was last given to another standby.
+    pub relieved_at: Option<Duration>,
+    pub(super) duties: Duties,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Departure {
+    Staying,
+    Leaving,
+    Dismissed,
+}
+
+impl Executor {
+    pub fn new(hello: &Hello, heartbeat_key: [u8; 32], now: Duration) -> Self {
+        Self {
+            boot: hello.boot,
+            name: hello.name.clone(),
+            rack: hello.rack.clone(),
+            presence: Presence::default(),
+            joined_at: now,
+            heartbeats: Heartbeats::new(heartbeat_key),
+            vitals: Vitals::default(),
+            modules: BTreeSet::new(),
+            module_pages: Pages::default(),
+            is_saved: false,
+            is_suspect: false,
+            is_drained: false,
+            is_cut_off: false,
+            lacked_anchors: BTreeSet::new(),
+            store: Reachability::default(),
+            metadata: Reachability::default(),
+            strain: Strain::default(),
+            departure: Departure::Staying,
+            eviction: None,
+            why_unsealed: None,
+            departed: BTreeSet::new(),
+            failed_candidacies: BTreeMap::new(),
+            relieved_at: None,
+            duties: Duties::default(),
+        }
+    }
+
+    /// Takes a page of the modules that it has loaded. Returns whether that was the last.
+    pub fn handle_modules(&mut self, page: Page<ModuleHash>) -> bool {
+        let Some(modules) = self.module_pages.add(page) else { return false };
+        self.modules = modules.into_iter().collect();
+        true
+    }
+
+    /// Whether its heartbeats arrive and its log grows.
+    pub fn is_healthy(&self) -> bool {
+        self.presence.is_responsive() && is_log_moving(&self.vitals) && !self.is_stuck()
+    }
+
+    /// Whether it has stopped following orders.
+    pub fn is_stuck(&self) -> bool {
+        Duration::from_millis(self.vitals.orders_stalled_ms) >= STALLED_AFTER
+    }
+
+    pub fn reaches(&self, anchor: Boot) -> bool {
+        self.presence.is_responsive() && !self.lacks(anchor)
+    }
+
+    /// Whether it has no link to the anchor, or none that lasts.
+    pub fn lacks(&self, anchor: Boot) -> bool {
+        self.vitals.unreachable.contains_key(&anchor) || self.vitals.flapping.contains_key(&anchor)
+    }
+
+    /// Whether it has been, or is about to be, declared safe to kill.
+    pub fn is_retiring(&self) -> bool {
+        self.is_drained || self.departure != Departure::Staying
+    }
+
+    /// Whether a program that needs an owner may come here.
+    pub fn is_eligible(&self) -> bool {
+        self.is_saved && self.is_healthy() && !self.is_retiring()
+    }
+
+    /// Whether a program that could also stay where it is may come here.
+    pub fn accepts_new_programs(&self) -> bool {
+        self.is_eligible() && self.can_restore() && !self.is_overloaded()
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.vitals.overloaded || self.memory_percent_with(0) >= FULL_PERCENT
+    }
+
+    /// One that lacks the metadata store is avoided at once, since it can read no log.
+    pub fn can_restore(&self) -> bool {
+        !self.is_cut_off && !self.vitals.metadata_down
+    }
+
+    /// Whether it can be the standby of others' programs.
+    pub fn may_stand_by(&self) -> bool {
+        self.is_eligible() && !self.is_cut_off
+    }
+
+    pub fn load(&self) -> usize {
+        self.owned().len() + self.replicas().len()
+    }
+
+    /// By how many tenths its memory is more than half full. Up to half, only the number of programs
+    /// matters.
+    pub fn memory_pressure(&self) -> u64 {
+        (self.memory_percent_with(0) / 10).saturating_sub(5)
+    }
+
+    /// How full its memory is about to be, with `more_bytes`. Programs that it has been given since
+    /// it measured are taken to be like the others.
+    pub fn memory_percent_with(&self, more_bytes: u64) -> u64 {
+        let Vitals { memory, programs, .. } = self.vitals;
+        let each = memory.used_bytes / programs.max(1) as u64;
+        let unmeasured = each.saturating_mul(self.load().saturating_sub(programs.max(1)) as u64);
+        memory.percent_with(unmeasured.saturating_add(more_bytes))
+    }
+}
+
+pub fn is_log_moving(vitals: &Vitals) -> bool {
+    Duration::from_millis(vitals.stalled_ms) <= LOG_EVICT_AFTER
+}
