@@ -5,11 +5,13 @@ sockets and the model's half-finished answer carry on somewhere else.
 """
 
 import asyncio
+import contextlib
 import json
 import os
 
 from openai import AsyncOpenAI, OpenAIError
 from websockets.asyncio.server import serve
+from websockets.exceptions import ConnectionClosed
 
 MODEL = os.environ.get("MODEL", "gpt-4o-mini")
 
@@ -32,7 +34,9 @@ async def answer(question, say):
 
 async def talk(socket):
     async def say(kind, text=""):
-        await socket.send(json.dumps({"kind": kind, "text": text}))
+        # If the user leaves or reloads, the answer still goes into the conversation.
+        with contextlib.suppress(ConnectionClosed):
+            await socket.send(json.dumps({"kind": kind, "text": text}))
 
     async for question in socket:
         async with one_at_a_time:

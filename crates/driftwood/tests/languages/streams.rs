@@ -106,12 +106,34 @@ fn stream_through_faults(project: &Project, provider: &Provider) -> Result<(Clus
     Ok((cluster, reader.user))
 }
 
+fn reload_during_an_answer(cluster: &Cluster, provider: &Provider) -> Result<()> {
+    let program = cluster.program(PROGRAM)?;
+    provider.begin_again();
+    let mut leaving = User::connect(&program)?;
+    leaving.0.send("Count on.".into())?;
+    leaving.receive()?;
+    drop(leaving);
+    let later = provider.words() + 50;
+    wait::until("the answer goes on without its user", || Ok(provider.words() > later))?;
+    provider.finish();
+
+    let mut back = User::connect(&program)?;
+    back.0.send("Where were we?".into())?;
+    assert_eq!(back.receive()?.kind, "done");
+    let prompt = provider.last_prompt();
+    ensure!(prompt.contains(&format!("{} ", provider.words() - 1)), "it has forgotten: {prompt}");
+    Ok(())
+}
+
 /// The template, with only the address in its manifest changed.
 fn stream_from_openai(language: &str) -> Result<()> {
     let (project, provider) = (Project::new(language)?, Provider::start()?);
     let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
     project.write("driftwood.toml", &manifest.replace("https://api.openai.com", provider.url()))?;
     let (cluster, user) = stream_through_faults(&project, &provider)?;
+    if language == "python" {
+        reload_during_an_answer(&cluster, &provider)?;
+    }
     upgrade_and_fork(language, &project, &provider, &cluster, user)
 }
 

@@ -100,6 +100,11 @@ impl Provider {
         self.tally.words.load(SeqCst)
     }
 
+    /// Has the next answer go on until [`Self::finish`] too.
+    pub fn begin_again(&self) {
+        self.tally.is_ending.store(false, SeqCst);
+    }
+
     /// Brings the answer to a proper end.
     pub fn finish(&self) {
         self.tally.is_ending.store(true, SeqCst);
