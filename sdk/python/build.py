@@ -107,6 +107,8 @@ def main(project, work):
         return
     stamp.unlink(missing_ok=True)
     copy(SDK / "guest", root / "1")
+    zones = TOOLCHAIN / "packages/tzdata/zoneinfo"
+    shutil.copytree(zones, root / "1/zoneinfo-data", ignore=shutil.ignore_patterns("__*", "*.zi"))
     kept = renew(work / "kept")
     if earlier:
         (root / "python").rename(kept / "python")

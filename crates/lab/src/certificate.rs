@@ -16,7 +16,8 @@ pub struct Certificate {
     pub pem: String,
     /// Trusts it, and nothing else.
     pub client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    /// Shows it.
+    pub server: Arc<ServerConfig>,
 }
 
 impl Certificate {

@@ -26,7 +26,8 @@ import _driftwood.absent
 import _driftwood.adapt
 import _driftwood.extensions
 import _driftwood.pairs
-from _driftwood import clocks, draws, entropy, finalizers, preload, scheduler, share, upgrade
+import _driftwood.transports
+from _driftwood import clocks, draws, entropy, finalizers, local_time, preload, scheduler, share, upgrade
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
@@ -40,6 +41,7 @@ FLUSH_FAILED = 120
 class Run(exports.Run):
     def run(self):
         clocks.start()
+        local_time.start()
         entropy.renew()
         draws.from_host()
         upgrade.answer_in_front()

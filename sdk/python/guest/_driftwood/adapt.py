@@ -1,18 +1,25 @@
 """Makes up for what the interpreter lacks in WebAssembly. Importing this module applies it all."""
 
 import sys
+import types
 
 from . import plaintext
 
-# Before anything imports them. `truststore` offers a subclass of the same context.
-sys.modules["ssl"] = sys.modules["truststore"] = plaintext
+# Before anything imports `ssl`.
+sys.modules["_ssl"] = plaintext
 
 import asyncio
 import errno
 import os
 import selectors
 import socket
+import ssl
 import sysconfig
+
+# It offers a context that asks the operating system about certificates.
+truststore = sys.modules["truststore"] = types.ModuleType("truststore")
+truststore.SSLContext = ssl.SSLContext
+truststore.inject_into_ssl = truststore.extract_from_ssl = lambda: None
 
 # An event loop keeps a pair of sockets with which signals and other threads wake it. There are no
 # signals here, and the scheduler wakes it for less.

@@ -13,6 +13,8 @@ from . import builtin
 READINGS = [f"{name}{unit}" for name in ("clock_gettime", "monotonic", "perf_counter", "time") for unit in ("", "_ns")]
 # Those that read the calendar unless they are given a time, and its place among their arguments.
 CALENDAR = {"asctime": 0, "ctime": 0, "gmtime": 0, "localtime": 0, "strftime": 1}
+# The program's own `TZ` decides these.
+ZONE = ("altzone", "daylight", "timezone", "tzname")
 METHODS = {datetime.date: ["today"], datetime.datetime: ["now", "utcnow"]}
 
 _monotonic_ns = time.monotonic_ns
@@ -52,10 +54,23 @@ def watched(note_reading):
     methods = {owner: {name: vars(owner)[name] for name in names} for owner, names in METHODS.items()}
     for owner, members in methods.items():
         builtin.set_members(owner, {name: classmethod(watching(method)) for name, method in members.items()})
+    zone = {name: vars(time).pop(name) for name in ZONE}
+
+    def read_zone(name):
+        if name not in zone:
+            raise AttributeError(f"module 'time' has no attribute '{name}'")
+        # These two look again whenever they are used.
+        if sys._getframe(1).f_globals.get("__name__") not in ("_strptime", "_driftwood.local_time"):
+            note_reading()
+        return zone[name]
+
+    time.__getattr__ = read_zone
     try:
         yield
     finally:
         note_reading = None
+        del time.__getattr__
+        vars(time).update(zone | vars(time))
         for owner, members in methods.items():
             builtin.set_members(owner, members)
         replaced = {id(getattr(time, name)): original for name, original in originals.items()}

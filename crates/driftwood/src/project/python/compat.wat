@@ -13,6 +13,7 @@
   (import "env" "__wasilibc_random" (func $random (param i32 i32) (result i32)))
   (import "env" "clock_gettime" (func $clock_gettime (param i32 i32) (result i32)))
   (import "env" "free" (func $free (param i32)))
+  (import "env" "gmtime_r" (func $gmtime_r (param i32 i32) (result i32)))
   (import "env" "malloc" (func $malloc (param i32) (result i32)))
   (import "env" "localtime_r" (func $localtime_r (param i32 i32) (result i32)))
   (import "env" "vfprintf" (func $vfprintf (param i32 i32 i32) (result i32)))
@@ -76,12 +77,14 @@
       (i32.mul (i32.load offset=624 (global.get $base)) (i32.const 1_000_000))
       (i32.div_u (i32.load offset=632 (global.get $base)) (i32.const 1000))))
 
-  ;; wasi-libc's `struct tm` has one more field, which would overrun the caller's. Local time is UTC.
-  (func (export "__compat_localtime_r") (export "__compat_gmtime_r")
-    (param $time i32) (param $tm i32) (result i32)
-    (if (i32.eqz (call $localtime_r (local.get $time) (call $at (i32.const 624))))
-      (then (return (i32.const 0))))
-    (memory.copy (local.get $tm) (call $at (i32.const 624)) (i32.const 44))
+  ;; wasi-libc's `struct tm` has one more field, which would overrun the caller's.
+  (func (export "__compat_localtime_r") (param $time i32) (param $tm i32) (result i32)
+    (call $copy_tm (call $localtime_r (local.get $time) (call $at (i32.const 624))) (local.get $tm)))
+  (func (export "__compat_gmtime_r") (param $time i32) (param $tm i32) (result i32)
+    (call $copy_tm (call $gmtime_r (local.get $time) (call $at (i32.const 624))) (local.get $tm)))
+  (func $copy_tm (param $from i32) (param $tm i32) (result i32)
+    (if (i32.eqz (local.get $from)) (then (return (i32.const 0))))
+    (memory.copy (local.get $tm) (local.get $from) (i32.const 44))
     (local.get $tm))
 
   ;; Emscripten's variants for formats with fewer kinds of float. Variable arguments are passed as a `va_list`.

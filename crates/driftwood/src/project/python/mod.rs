@@ -4,12 +4,14 @@
 //! install.py   dependencies, resolved for WebAssembly     skipped if they have not changed
 //! extension    each compiled module, made fit to link     skipped once done
 //! build.py     the interpreter, with libraries loaded     skipped if no import has changed
+//! c_library    its local time and its errors, corrected
 //! interpreter  its checks of recursion, made to work
 //! arity        its calls of extensions, made to fit
 //! here         the files that the program may read
 //! ```
 
 mod arity;
+mod c_library;
 mod compat;
 mod extension;
 mod interpreter;
@@ -51,7 +53,8 @@ pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     }
     script("build.py")?;
 
-    let component = interpreter::correct(&fs::read(work.join("interpreter.wasm"))?)?;
+    let component = c_library::correct(&fs::read(work.join("interpreter.wasm"))?)?;
+    let component = interpreter::correct(&component)?;
     let mut component = arity::adapt_calls(&component)?;
     attach_files(&mut component, &read_files(&work.join("root"))?);
     let output = work.join("component.wasm");

@@ -1,13 +1,15 @@
 //! What the SDK writes by hand gives the same results as the real CPython, and nothing ends the program.
 
 use std::collections::BTreeMap;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::{Command, Output};
 use std::sync::LazyLock;
 use std::{fs, thread};
 
 use anyhow::Result;
+use driftwood_lab::certificate::CERTIFICATE;
+use rustls::{ServerConnection, StreamOwned};
 
 use crate::project::Project;
 
@@ -45,26 +47,56 @@ fn echo_server() -> Result<u16> {
     Ok(port)
 }
 
+/// Echoes each line, over TLS.
+fn secure_echo_server() -> Result<u16> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let port = listener.local_addr()?.port();
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            thread::spawn(move || {
+                let tls = ServerConnection::new(CERTIFICATE.server.clone())?;
+                let (mut peer, mut line) = (BufReader::new(StreamOwned::new(tls, socket)), vec![]);
+                while peer.read_until(b'\n', &mut line)? > 0 {
+                    peer.get_mut().write_all(&std::mem::take(&mut line))?;
+                }
+                anyhow::Ok(())
+            });
+        }
+    });
+    Ok(port)
+}
+
 /// One build serves every test.
 static OUTCOMES: LazyLock<Result<BTreeMap<(&str, Place), Outcome>>> = LazyLock::new(|| {
     let project = Project::copy_of("crates/driftwood/tests/languages/python/differential")?;
-    let port = echo_server()?;
+    let (port, tls_port) = (echo_server()?.to_string(), secure_echo_server()?.to_string());
+    let variables = [("PORT", &*port), ("TLS_PORT", &tls_port), ("TZ", "America/New_York")];
+    let authority = project.path(".authority.pem");
+    fs::write(&authority, &CERTIFICATE.pem)?;
     let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
-    let network = format!("[env]\nPORT = '{port}'\n[[egress]]\nto = 'tcp://127.0.0.1:{port}'");
+    let network = format!(
+        "egress = [{{ to = 'tcp://127.0.0.1:{port}' }}, {{ to = 'tls://localhost:{tls_port}' }}]\n[env]\n{}",
+        variables.map(|(name, value)| format!("{name} = '{value}'\n")).concat()
+    );
     project.write("driftwood.toml", &(manifest + &network))?;
     project.build()?;
     let mut outcomes = BTreeMap::new();
-    for cases in ["connections", "modules", "nesting", "threads"] {
-        let here = outcome(project.driftwood().args(["run", "agent", "--", cases]))?;
+    for cases in
+        ["connections", "differences", "modules", "nesting", "threads", "times", "transports"]
+    {
+        let mut program = project.driftwood();
+        let here =
+            outcome(program.args(["run", "agent", "--", cases]).env("SSL_CERT_FILE", &authority))?;
         outcomes.insert((cases, Place::Program), here);
-        if cases != "nesting" {
+        if !["differences", "nesting"].contains(&cases) {
             // A shell's background job ignores SIGINT, and Python then raises no `KeyboardInterrupt`.
             let mut python = Command::new("env");
             python
                 .args(["--default-signal=INT", "python3", "-B"])
                 .arg(project.path("main.py"))
                 .arg(cases)
-                .env("PORT", port.to_string());
+                .envs(variables)
+                .env("SSL_CERT_FILE", &authority);
             outcomes.insert((cases, Place::Native), outcome(&mut python)?);
         }
     }
@@ -100,6 +132,21 @@ fn threads_locks_queues_and_pools_do_what_they_do_in_cpython() {
 #[test]
 fn sockets_selectors_buffers_clocks_and_random_do_what_they_do_in_cpython() {
     assert_same("modules");
+}
+
+#[test]
+fn local_time_zones_and_strftime_are_as_on_linux() {
+    assert_same("times");
+}
+
+#[test]
+fn files_and_buffers_arrive_whole_and_tls_works_as_in_cpython() {
+    assert_same("transports");
+}
+
+#[test]
+fn tls_that_no_anchor_adds_raises_a_full_tmp_has_no_space_and_words_have_32_bits() {
+    assert_eq!(finished("differences", Place::Program).status, Some(0));
 }
 
 #[test]
