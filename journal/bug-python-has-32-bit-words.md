@@ -1,4 +1,4 @@
-# Python has the words of a 32-bit machine (open)
+# Python has the words of a 32-bit machine (a limit)
 
 **How it shows.** `min(sys.maxsize, 1_700_000_000_000)` is 2147483647, so a search for the earliest time that starts from `sys.maxsize` finds none.
 `struct.pack("l", 1)` and `array("l")` have four bytes to a number, where Linux and macOS have eight.
@@ -11,6 +11,7 @@
 **Why the rest has no fix.** The native codes of `struct` and `array` describe C's own types, and extensions read those buffers by them. The whole fix is 64-bit
 memory, for which componentize-py has no CPython.
 
-**Test.** [`python_has_the_words_of_a_32_bit_machine.py`](../known-issues/python_has_the_words_of_a_32_bit_machine.py), which is expected to fail.
+**It is a documented limit,** and covers `hash()` too. A script that was expected to fail took 220 s to show it. `case_words_have_32_bits_as_documented` now asserts
+the sizes in a guest that is built anyway.
 
 **Meanwhile,** use `math.inf`, and the code `q`.

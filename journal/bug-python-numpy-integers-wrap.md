@@ -1,4 +1,4 @@
-# NumPy's default integer has 32 bits (open)
+# NumPy's default integer has 32 bits (a limit)
 
 **How it shows.** `numpy.arange(100_000).sum()` was 704982704, not 4999950000, with no error and no warning. Nor was there one when `numpy.array(wide, dtype=int)`,
 `narrow += wide` or `narrow[:] = wide` cut a number short. All those now raise, but `tobytes` still gives half as many bytes, and `frombuffer` twice as many numbers.

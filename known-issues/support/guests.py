@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import sys
 
-from .paths import BIN, BUILT, GUESTS, REPOSITORY, WORK
+from .paths import BIN, BUILT, GUESTS, REPOSITORY
 from .verdict import unsure
 
 
@@ -30,35 +30,6 @@ def guest(name):
                 manifest.write('name = "guest"\nmodule = "guest.wasm"\n')
             _build([BIN, "build", folder])
     return module
-
-
-def project(files, manifest="", app="app"):
-    """Builds a Python or TypeScript project from its files' names and text. Returns its folder."""
-    folder = f"{WORK}/{app}"
-    os.makedirs(folder, exist_ok=True)
-    files = {**files, "driftwood.toml": f'name = "{app}"\nmodule = "app.wasm"\n{manifest}\n'}
-    if "main.js" in files:
-        files["package.json"] = '{"type": "module"}'
-    for name, text in files.items():
-        with open(f"{folder}/{name}", "w") as file:
-            file.write(text)
-    _build([BIN, "build", folder])
-    return folder
-
-
-def run_alone(folder, *flags):
-    """What `driftwood run` prints."""
-    done = subprocess.run([BIN, "run", folder, *flags], capture_output=True, text=True)
-    return (done.stdout + done.stderr).strip()
-
-
-def compare(folder, expected, *flags):
-    """Runs a program that prints `name value` lines. Describes those that are not as `expected`."""
-    output = run_alone(folder, *flags)
-    got = dict(line.split(" ", 1) for line in output.splitlines() if " " in line)
-    if missing := [name for name in expected if name not in got]:
-        unsure(f"the program did not report {missing}: {output[-600:]}")
-    return [f"{name} is {got[name]}, not {it}" for name, it in expected.items() if got[name] != it]
 
 
 def _build(command, env=None):
