@@ -254,6 +254,7 @@ impl Anchor {
             cluster: *cluster.borrow(),
             name,
             rack,
+            zone: None,
             boot: self.hub.boot,
             role,
             formats: FormatRange::SUPPORTED,

@@ -43,6 +43,9 @@ pub struct Node {
     pub role: Role,
     /// The rack that it pretends to be in.
     pub rack: String,
+    /// The zone that an executor pretends to be in, if the cluster has several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// The process that was last started for it, which may since have ended.
     pub pid: u32,
     /// When that process started, in the kernel's ticks: distinguishes it from a later process with

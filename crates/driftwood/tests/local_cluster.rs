@@ -99,10 +99,12 @@ fn ports(nodes: Vec<Node>) -> Vec<u16> {
 #[test]
 fn down_ends_even_paused_nodes_and_up_resumes_on_the_same_ports() {
     let cluster = Cluster::new();
-    cluster.run("up --detach --executors 3 --racks 2");
+    cluster.run("up --detach --executors 3 --racks 2 --zones 2");
     let before = cluster.nodes();
     let executors = before.iter().filter(|node| node.role == Role::Executor);
     assert!(executors.map(|node| &node.rack).eq(["rack-0", "rack-1", "rack-0"]));
+    let listed = cluster.command("nodes").output().unwrap().stdout;
+    assert!(String::from_utf8(listed).unwrap().contains("zone-1/rack-1"));
     assert!(before.iter().all(|node| node.dir.starts_with(cluster.0.path()) && node.dir.is_dir()));
 
     signal(cluster.node("executor-1").pid, Signal::STOP);

@@ -149,6 +149,7 @@ impl Node {
                 cluster: Some(executor.cluster),
                 name,
                 rack,
+                zone: executor.zone.clone(),
                 boot,
                 role: Role::Executor,
                 formats: FormatRange::SUPPORTED,

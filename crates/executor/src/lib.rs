@@ -85,6 +85,8 @@ pub struct Executor {
     pub name: String,
     /// The machines that tend to fail with it.
     pub rack: String,
+    /// The racks that may fail with its own.
+    pub zone: Option<String>,
     /// The control address of every controller.
     pub controllers: Vec<String>,
     /// Where to keep compiled modules from one run to the next, if anywhere.

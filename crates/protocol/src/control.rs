@@ -73,12 +73,12 @@ impl Greeting {
     /// Whether all its texts are [labels](is_label). The leader sifts ports by itself.
     pub fn is_bounded(&self) -> bool {
         match self {
-            Self::Node(Hello { name, rack, role, .. }) => {
+            Self::Node(Hello { name, rack, zone, role, .. }) => {
                 let addresses = match role {
                     Role::Executor => Vec::new(),
                     Role::Anchor { link_address, url } => vec![link_address, url],
                 };
-                [name, rack].into_iter().chain(addresses).all(|text| is_label(text))
+                [name, rack].into_iter().chain(zone).chain(addresses).all(|text| is_label(text))
             }
             Self::Follower(_, name, _) => is_label(name),
             Self::Successor(..) | Self::Ports(_) => true,
@@ -105,6 +105,9 @@ pub struct Hello {
     pub name: String,
     /// The machines that tend to fail with it.
     pub rack: String,
+    /// The racks that may fail with its own. Only executors name one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// This life of the node. An executor has created its log by now.
     pub boot: Boot,
     /// What it does.

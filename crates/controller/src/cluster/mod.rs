@@ -372,6 +372,7 @@ impl Cluster {
                     cluster: None,
                     name,
                     rack,
+                    zone: None,
                     boot: owner,
                     role: Role::Executor,
                     formats,

@@ -192,7 +192,9 @@ impl Cluster {
                 executor.vitals.watermarks =
                     saved.map(|saved| saved.watermarks).unwrap_or_default();
                 self.fleet.add_executor(executor);
-                self.detector.watch(hello.boot, Kind::Executor { rack: hello.rack.clone() });
+                // Racks of the same name in different zones do not fail together.
+                let rack = format!("{}\n{}", hello.zone.as_deref().unwrap_or_default(), hello.rack);
+                self.detector.watch(hello.boot, Kind::Executor { rack });
                 self.housekeeping.know_log(hello.boot, self.now);
             }
             Role::Anchor { link_address, url } => {

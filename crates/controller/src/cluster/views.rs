@@ -190,6 +190,7 @@ impl Cluster {
         let role = if *role == Role::Executor { NodeRole::Executor } else { NodeRole::Anchor };
         let mut node = NodeView {
             rack: Some(rack.clone()),
+            zone: hello.zone.clone(),
             boot: Some(*boot),
             ..absent(name, role, *formats)
         };
@@ -241,6 +242,7 @@ fn absent(name: &str, role: NodeRole, formats: FormatRange) -> NodeView {
         state: NodeState::Down,
         formats,
         rack: None,
+        zone: None,
         boot: None,
         programs: 0,
         standby_for: 0,

@@ -53,6 +53,8 @@ pub struct NodeView {
     pub formats: FormatRange,
     /// Its rack. Controllers have none.
     pub rack: Option<String>,
+    /// An executor's zone, if it names one.
+    pub zone: Option<String>,
     /// Its latest life. Controllers have none.
     pub boot: Option<Boot>,
     /// How many programs an executor owns.

@@ -34,6 +34,7 @@ async fn a_heartbeat_reaches_the_leader_on_its_control_port_whatever_else_is_sen
         cluster: Some(CLUSTER),
         name: "e0".into(),
         rack: "r0".into(),
+        zone: None,
         boot,
         role: Role::Executor,
         formats,

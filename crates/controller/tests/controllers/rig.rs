@@ -106,6 +106,7 @@ impl Rig {
             hello: Hello {
                 cluster: Some(cluster),
                 rack: name.clone(),
+                zone: None,
                 name,
                 boot: Boot(boot),
                 role: Role::Executor,

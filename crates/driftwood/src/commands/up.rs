@@ -37,6 +37,9 @@ pub struct Args {
     /// How many racks to deal the executors over [default: 3]
     #[arg(long, value_name = "N", value_parser = count())]
     racks: Option<usize>,
+    /// How many zones to deal those racks over [default: 1]
+    #[arg(long, value_name = "N", value_parser = count())]
+    zones: Option<usize>,
     /// How many anchors [default: 2]
     #[arg(long, value_name = "N", value_parser = count())]
     anchors: Option<usize>,
@@ -118,7 +121,8 @@ impl Args {
         };
         let has = Shape::of(&cluster);
         let wants = self.shape(has);
-        if (Shape { racks: wants.racks.min(wants.executors), ..wants }) != has {
+        let racks = wants.racks.min(wants.executors);
+        if (Shape { racks, zones: wants.zones.min(racks), ..wants }) != has {
             return Err(failure(
                 format!("{} holds a cluster of another shape: {}", dir.display(), describe(has)),
                 "resume it with a plain `driftwood up`, or choose another --dir",
@@ -136,6 +140,7 @@ impl Args {
             insecure: (self.insecure && replicated) || otherwise.insecure,
             executors: self.executors.unwrap_or(otherwise.executors),
             racks: self.racks.unwrap_or(otherwise.racks),
+            zones: self.zones.unwrap_or(otherwise.zones),
             anchors: self.anchors.unwrap_or(otherwise.anchors),
         }
     }
@@ -221,9 +226,12 @@ fn summary(cluster: &ClusterFile, dir: &Path) -> String {
     )
 }
 
-fn describe(Shape { replicated, tls, insecure, executors, racks, anchors }: Shape) -> String {
+fn describe(
+    Shape { replicated, tls, insecure, executors, racks, zones, anchors }: Shape,
+) -> String {
+    let zones = if zones > 1 { format!(" and {zones} zones") } else { String::new() };
     format!(
-        "{} in {}, {}, {} stores{}",
+        "{} in {}{zones}, {}, {} stores{}",
         counted(executors, "executor"),
         counted(racks, "rack"),
         counted(anchors, "anchor"),

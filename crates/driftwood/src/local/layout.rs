@@ -25,13 +25,23 @@ pub struct Shape {
     pub executors: usize,
     /// How many racks the executors are dealt over.
     pub racks: usize,
+    /// How many zones those racks are dealt over.
+    pub zones: usize,
     /// How many anchors.
     pub anchors: usize,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { replicated: false, tls: false, insecure: false, executors: 3, racks: 3, anchors: 2 }
+        Self {
+            replicated: false,
+            tls: false,
+            insecure: false,
+            executors: 3,
+            racks: 3,
+            zones: 1,
+            anchors: 2,
+        }
     }
 }
 
@@ -39,6 +49,7 @@ impl Shape {
     /// The shape that `cluster` has.
     pub fn of(cluster: &ClusterFile) -> Self {
         let racks: BTreeSet<_> = cluster.with_role(Role::Executor).map(|node| &node.rack).collect();
+        let zones: BTreeSet<_> = cluster.with_role(Role::Executor).map(|node| &node.zone).collect();
         let replicated = cluster.with_role(Role::Metadata).next().is_some();
         Self {
             replicated,
@@ -46,6 +57,7 @@ impl Shape {
             insecure: replicated && !cluster.has_tls() && !cluster.tls_for_stores_only,
             executors: cluster.with_role(Role::Executor).count(),
             racks: racks.len(),
+            zones: zones.len(),
             anchors: cluster.with_role(Role::Anchor).count(),
         }
     }
@@ -82,6 +94,8 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
                 name: format!("{role}-{index}"),
                 role,
                 rack: format!("rack-{}", index % shape.racks),
+                zone: (role == Role::Executor && shape.zones > 1)
+                    .then(|| format!("zone-{}", index % shape.racks % shape.zones)),
                 pid: 0,
                 pid_started: 0,
                 dir: PathBuf::new(),
@@ -132,6 +146,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
     let mut command = Command::new(std::env::current_exe().context("cannot find this binary")?);
     command.args(["node", &node.role.to_string(), "--name", &node.name]);
     command.args(["--rack", &node.rack, "--dir"]).arg(&node.dir);
+    command.args(node.zone.iter().flat_map(|zone| ["--zone", zone]));
     command.args(["--listen", &node.address(0)]);
     if let Some((_, address)) = node.metrics.as_ref().and_then(|url| url.split_once("://")) {
         command.args(["--metrics-listen", address]);

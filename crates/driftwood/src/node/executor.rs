@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use super::compiler::CompileLimits;
-use super::flags::{Controllers, Identity, Stores, public_host};
+use super::flags::{Controllers, Identity, Stores, label, public_host};
 use super::membership::Joining;
 use crate::logging::Logging;
 use crate::metrics::Metrics;
@@ -36,6 +36,9 @@ pub struct Args {
     stores: Stores,
     #[command(flatten)]
     compile_limits: CompileLimits,
+    /// The racks that may fail together with this one's. Standbys go to another zone, if there is one
+    #[arg(long, value_parser = label)]
+    zone: Option<String>,
     /// Where other executors send drafts of the programs that would fail over to this one.
     /// Without this, failovers take about three times as long
     #[arg(long, value_name = "HOST:PORT")]
@@ -106,6 +109,7 @@ impl Args {
                 cluster,
                 name: self.identity.name.clone(),
                 rack: self.identity.rack.clone(),
+                zone: self.zone.clone(),
                 controllers: self.controllers.controllers.clone(),
                 module_dir: Some(dir.join("modules")),
                 limits: CheckpointLimits {

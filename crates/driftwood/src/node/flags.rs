@@ -30,7 +30,8 @@ pub struct Identity {
     pub dir: PathBuf,
 }
 
-fn label(text: &str) -> Result<String, String> {
+/// Parses the name of a node, a rack or a zone.
+pub fn label(text: &str) -> Result<String, String> {
     let problem = || format!("use 1 to {LABEL_BYTES_MAX} bytes, and no control characters");
     is_label(text).then(|| text.to_owned()).ok_or_else(problem)
 }

@@ -46,7 +46,16 @@ impl Thief {
             control::Role::Anchor { link_address: link_address.into(), url: "ws://x".into() };
         let (boot, formats) = (Boot(rand::random()), FormatRange::SUPPORTED);
         let (name, rack) = (name.into(), "r".into());
-        self.greet(Greeting::Node(Hello { cluster: None, name, rack, boot, role, formats })).await
+        self.greet(Greeting::Node(Hello {
+            cluster: None,
+            name,
+            rack,
+            zone: None,
+            boot,
+            role,
+            formats,
+        }))
+        .await
     }
 
     /// The ports that it is told to keep programs from, if it is admitted within some heartbeats.

@@ -55,6 +55,7 @@ async fn pose_as_anchor(network: &dyn Network, controller: &str) -> Option<Secre
         cluster: None,
         name: "impostor".into(),
         rack: "r".into(),
+        zone: None,
         boot: Boot(rand::random()),
         role,
         formats: FormatRange::SUPPORTED,

@@ -65,6 +65,7 @@ impl Cluster {
             cluster: CLUSTER,
             name: host.to_string(),
             rack: rack(host),
+            zone: None,
             controllers: self.control_addresses(),
             module_dir: None,
             limits: self.limits,

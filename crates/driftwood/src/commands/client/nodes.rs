@@ -76,10 +76,11 @@ fn format_level(FormatView { level, newest, held_back_by }: &FormatView) -> Stri
 pub fn table(nodes: &[NodeView]) -> String {
     let row = |node: &NodeView| {
         let vitals = node.vitals.as_ref();
+        let zone = node.zone.as_ref().map(|zone| format!("{zone}/")).unwrap_or_default();
         [
             node.name.clone(),
             node.role.to_string(),
-            or_dash(node.rack.as_ref()),
+            format!("{zone}{}", or_dash(node.rack.as_ref())),
             node.state.to_string(),
             or_dash(vitals.map(|_| node.programs)),
             or_dash(vitals.map(|_| node.standby_for)),
