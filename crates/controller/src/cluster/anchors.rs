@@ -89,7 +89,7 @@ impl Cluster {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);
             }
             AnchorReport::Inquire(programs) => {
-                self.note_inquiry(boot, &programs);
+                self.policies.stranded.handle_inquiry(boot, &programs, &self.fleet, self.now);
                 self.handle_inquiry(session, &programs);
             }
             AnchorReport::Known(programs) => self.handle_inquiry(session, &programs),

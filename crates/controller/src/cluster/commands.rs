@@ -11,13 +11,12 @@ use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
-use super::fleet::Executor;
 use super::fleet::Program;
 use super::goals::Goal;
 use super::{Cluster, Output, RequestId, millis};
 use crate::manifest::{check_env, check_name};
 use crate::records::{App, Key, ProgramRecord, to_json};
-use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending, Unavailable};
+use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
 use crate::view::{StreamView, Upgrade};
 
@@ -223,7 +222,7 @@ impl Cluster {
         start.env.insert(Spec::NAME_VARIABLE.into(), start.name.clone());
         check_env(&start.env)?;
         let spec = self.specify(&start)?;
-        let owner = self.home_for(&spec.module)?;
+        let owner = self.home_for(&spec.module, None)?;
         let spec = Spec { id: self.next_id, uid: self.leader.random_uid(), ..spec };
         let record = ProgramRecord { request: start.request, ..ProgramRecord::default() };
         Ok(self.launch(spec, record, owner))
@@ -250,11 +249,6 @@ impl Cluster {
             }
             id => Ok(id.copied()),
         }
-    }
-
-    pub(super) fn home_for(&self, module: &ModuleHash) -> Result<Boot, Refusal> {
-        let owner = self.best_executor(module, None, |_, it| it.accepts_new_programs());
-        owner.ok_or_else(|| self.why_no_room())
     }
 
     /// Adds a program, whose spec has the next id.
@@ -305,19 +299,6 @@ impl Cluster {
             return Err(Invalid.because(error).help(help));
         }
         Ok(spec)
-    }
-
-    pub(super) fn why_no_room(&self) -> Refusal {
-        if self.fleet.executors().values().any(Executor::is_eligible) {
-            Overloaded
-                .because("every executor is overloaded, so no program can be started")
-                .help("add executors, stop some programs, or try again later")
-        } else {
-            // One that was evicted has been forgotten, and may be about to join again.
-            Unavailable
-                .because("no executor can take it")
-                .help("see `driftwood status`, and start or undrain one")
-        }
     }
 
     pub(super) fn stop(&mut self, name: &str) -> Result<ProgramId, Refusal> {
@@ -447,7 +428,7 @@ impl Cluster {
             self.send_cluster_info();
             self.send_anchor_settings();
         }
-        self.rebalancer.restart_wait(self.now);
+        self.policies.rebalancer.restart_wait(self.now);
         self.unsaved.urgently(Key::Settings);
         self.record_event(name.to_owned(), text);
     }

@@ -27,6 +27,11 @@ impl Cluster {
         self.push_event(subject, text.into(), None);
     }
 
+    pub(super) fn record_event_of(&mut self, id: ProgramId, text: String) {
+        let name = self.fleet.program(id).map(|program| program.spec.name.clone());
+        self.record_event(name.unwrap_or_else(|| id.to_string()), text);
+    }
+
     fn push_event(&mut self, subject: String, mut text: String, failover: Option<Failover>) -> u64 {
         text.truncate(text.floor_char_boundary(TEXT_BYTES_MAX));
         tracing::info!("{subject} {text}");

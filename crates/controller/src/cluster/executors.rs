@@ -1,24 +1,62 @@
 //! The messages that the leader exchanges with executors.
 
+use std::time::Duration;
+
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{
-    ASSIGNMENTS_MAX, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report,
+    ASSIGNMENTS_MAX, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
 };
+use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
 use driftwood_protocol::{Boot, Page};
 
 use super::fleet::{Deferred, Departure, Executor, is_log_moving};
 use super::{Answer, Cluster, Output, RequestId, SessionId};
+use crate::records::Key;
 
 impl Cluster {
-    /// For boots from the indexes, which hold only executors that exist.
-    pub(super) fn executor(&mut self, boot: Boot) -> &mut Executor {
-        self.fleet.executor_mut(boot).expect("an index named an executor that is gone")
-    }
-
     /// An order to an executor that is not connected is dropped, because `Sync` will restate it.
     pub(super) fn order(&mut self, boot: Boot, order: Order) {
         if let Some(session) = self.fleet.executor(boot).and_then(|it| it.presence.session) {
             self.outputs.push_back(Output::Order(session, order));
+        }
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, heartbeat: &Heartbeat) {
+        let executor = self.fleet.executor_mut(heartbeat.boot()).filter(|it| it.eviction.is_none());
+        if let Some(progress) = executor.and_then(|it| it.heartbeats.handle_heartbeat(heartbeat)) {
+            self.handle_log_progress(heartbeat.boot(), progress);
+        }
+    }
+
+    fn handle_vitals(&mut self, boot: Boot, vitals: Vitals) {
+        // It is saved and never lowered, since a machine that is down looks like one that has gone for good.
+        if vitals.memory.room_bytes() > self.settings.largest_room_bytes {
+            self.settings.largest_room_bytes = vitals.memory.room_bytes();
+            self.unsaved.urgently(Key::Settings);
+        }
+        self.detector.handle_orders_stall(boot, Duration::from_millis(vitals.orders_stalled_ms));
+        if let Some(earlier) = self.fleet.handle_vitals(boot, vitals, self.now) {
+            self.handle_log_progress(boot, earlier.log_progress());
+        }
+    }
+
+    /// Heartbeats and vitals overtake each other, so the later of their two accounts is kept.
+    fn handle_log_progress(&mut self, boot: Boot, progress: LogProgress) {
+        let Some(Executor { vitals, .. }) = self.fleet.executor_mut(boot) else { return };
+        let latest = progress.max(vitals.log_progress());
+        vitals.set_log_progress(latest);
+        self.detector.handle_heartbeat(boot, latest);
+        self.handle_sign_of_life(boot);
+    }
+
+    pub(super) fn review_executors(&mut self) {
+        for executor in self.fleet.executors_mut() {
+            executor.strain.handle_tick(&executor.vitals, self.now);
+            if let Some((path, session)) =
+                executor.review_heartbeats().zip(executor.presence.session)
+            {
+                self.outputs.push_back(Output::HeartbeatPath(session, path));
+            }
         }
     }
 
@@ -47,12 +85,13 @@ impl Cluster {
                 if self.fleet.is_current(boot, incarnation) =>
             {
                 let checkpoint = Some((checkpoint, from));
-                self.program(incarnation.program).deferred =
-                    Deferred { checkpoint, ..Deferred::default() };
+                self.fleet.change(incarnation.program, |it| {
+                    it.deferred = Deferred { checkpoint, ..Deferred::default() }
+                });
                 self.advance_history(incarnation.program);
             }
             Report::Adopted(incarnation, shift) if self.fleet.is_current(boot, incarnation) => {
-                self.program(incarnation.program).deferred.adoption = Some(shift);
+                self.fleet.change(incarnation.program, |it| it.deferred.adoption = Some(shift));
                 self.advance_history(incarnation.program);
             }
             Report::DropFallback(incarnation) if self.fleet.is_current(boot, incarnation) => {
@@ -64,14 +103,16 @@ impl Cluster {
                 self.split_span(incarnation.program, boot, at);
             }
             Report::WroteNothing(incarnation) if self.fleet.is_current(boot, incarnation) => {
-                self.program(incarnation.program).wrote_nothing = true;
+                self.fleet.change(incarnation.program, |it| it.wrote_nothing = true);
             }
             Report::NotUpgraded(incarnation, uid, why)
                 if self.fleet.is_current(boot, incarnation) =>
             {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
-            Report::Awaited(anchor, programs) => self.note_inquiry(anchor, &programs),
+            Report::Awaited(anchor, programs) => {
+                self.policies.stranded.handle_inquiry(anchor, &programs, &self.fleet, self.now)
+            }
             Report::AccessKnown(id, version) => self.handle_access_known(boot, id, version),
             Report::Located(question, durable) => self.handle_located(boot, question, durable),
             Report::Rescued(question, rescued) => self.handle_rescued(question, rescued),
@@ -85,27 +126,24 @@ impl Cluster {
             Report::Prepared(incarnation, result) => {
                 self.handle_prepared(boot, incarnation, result)
             }
-            Report::ReplicaStalled(incarnation) => {
-                self.fleet.change(incarnation.program, |program| {
-                    let replica = program.replica.iter_mut().filter(|it| it.host == boot);
-                    replica.for_each(|it| it.has_stalled = true);
-                });
-            }
+            Report::ReplicaStalled(id) => self.handle_replica_stalled(boot, id.program),
             Report::Diverged(Incarnation { program, epoch }, text) => {
-                let name = self.fleet.program(program).map(|it| it.spec.name.clone());
-                let executor = &self.fleet.executors()[&boot].name;
+                let executor = self.name_of(boot);
                 let text = format!("had a replay revoked in epoch {epoch} on {executor}: {text}");
-                self.record_event(name.unwrap_or_else(|| program.to_string()), text);
+                self.record_event_of(program, text);
             }
             Report::RefusedCode(module, why) => {
                 let text = format!("refused machine code for module {:.12}: {why}", module.0);
-                self.record_event(self.fleet.executors()[&boot].name.clone(), text);
+                self.record_event(self.name_of(boot), text);
             }
             Report::Warmed(id, is_warm) => self.handle_warmed(boot, id, is_warm),
             Report::Damaged(object) => self.handle_damaged(&[object]),
             Report::Audited(subject, findings) => self.handle_audited(boot, subject, findings),
             Report::Leftovers(programs) => self.handle_leftovers(boot, programs),
-            Report::Modules(page) => self.progressed |= self.executor(boot).handle_modules(page),
+            Report::Modules(page) => {
+                self.progressed |=
+                    self.fleet.executor_mut(boot).is_some_and(|it| it.handle_modules(page))
+            }
             Report::Console { request, from, bytes } => {
                 self.handle_reading(RequestId(request), Answer::Console(from, bytes));
             }
@@ -114,24 +152,29 @@ impl Cluster {
                 self.handle_reading(RequestId(request), Answer::Streams(streams));
             }
             Report::Leaving => {
-                self.executor(boot).departure = Departure::Leaving;
-                self.record_event(self.fleet.executors()[&boot].name.clone(), "is shutting down");
+                self.fleet
+                    .executor_mut(boot)
+                    .into_iter()
+                    .for_each(|it| it.departure = Departure::Leaving);
+                self.record_event(self.name_of(boot), "is shutting down");
             }
         }
     }
 
     /// States all that a newly connected executor should be doing.
     fn sync(&mut self, boot: Boot) {
-        self.send_heartbeat_path(boot);
+        let Some(executor) = self.fleet.executor(boot) else { return };
+        let (path, departure) = (executor.heartbeats.path(), executor.departure);
+        let (assigned, standing_by) = (executor.assigned().clone(), executor.standing_by().clone());
+        self.outputs.extend(executor.presence.session.map(|it| Output::HeartbeatPath(it, path)));
         self.audit.handle_hang_up(boot, self.now);
-        for id in self.fleet.executors()[&boot].replicas().clone() {
+        for id in self.fleet.duties(boot, Executor::replicas) {
             self.abandon_replica(id);
         }
         let mut assignments = Vec::new();
         let mut orders = Vec::new();
-        for id in self.fleet.executors()[&boot].assigned() {
-            let program = &self.fleet.programs()[id];
-            let saved = program.saved.as_ref().expect("what is assigned has been saved");
+        for program in self.fleet.each(&assigned) {
+            let (id, Some(saved)) = (&program.spec.id, &program.saved) else { continue };
             assignments.push(self.assignment(program, saved));
             if saved.stopping {
                 orders.push(Order::Stop(saved.incarnation(*id)));
@@ -147,16 +190,10 @@ impl Cluster {
             self.order(boot, Order::Sync(page));
         }
         orders.into_iter().for_each(|order| self.order(boot, order));
-        self.forget_candidate(boot);
-        for id in self.fleet.executors()[&boot].standing_by().clone() {
-            self.warm(id);
-        }
-        for id in
-            self.fleet.executors()[&boot].standing_by() | self.fleet.executors()[&boot].assigned()
-        {
-            self.send_standby_address(id);
-        }
-        if self.fleet.executors()[&boot].departure == Departure::Dismissed {
+        self.fleet.forget_candidacies(boot);
+        standing_by.iter().for_each(|&id| self.warm(id));
+        standing_by.union(&assigned).for_each(|&id| self.send_standby_address(id));
+        if departure == Departure::Dismissed {
             self.order(boot, Order::Dismissed);
         }
     }

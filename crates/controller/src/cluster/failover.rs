@@ -10,38 +10,104 @@
 
 use std::ops::Range;
 
+use driftwood_protocol::timeouts::TICK;
 use driftwood_protocol::{Boot, Position};
 
-use super::fleet::Activity;
-use super::moves::Purpose;
-use super::{Cluster, Output};
+use super::fleet::{Executor, Fitness, Purpose};
+use super::policies::recovery;
+use super::{Cluster, DisconnectReason, Output};
+use crate::detector::Verdict;
 use crate::view::{Cause, Ending};
 
+/// Acting on the [failure detector](crate::detector)'s verdicts, where that would do any good.
 impl Cluster {
-    /// Has the slow part of recovery begin now, so that it overlaps the timeout and the seal.
-    pub(super) fn suspect(&mut self, boot: Boot) {
-        let executor = &self.fleet.executors()[&boot];
-        tracing::warn!(executor = executor.name, "suspected; preparing its programs elsewhere");
-        for id in executor.owned().clone() {
-            let program = &self.fleet.programs()[&id];
-            // Nobody is waiting for a sleeper, and most suspicions come to nothing.
-            if program.activity == Activity::Running
-                && program.is_movable()
-                && let Some(target) =
-                    self.failover_target(id, Some(boot)).filter(|&target| target != boot)
-            {
-                self.build_replica(id, target, Purpose::Suspicion);
+    /// Call it after telling the detector of a message from this executor.
+    pub(super) fn handle_sign_of_life(&mut self, boot: Boot) {
+        let Some(executor) = self.fleet.executor_mut(boot) else { return };
+        executor.presence.is_on_time = self.detector.is_responsive(boot);
+        if self.detector.verdict(boot) == Verdict::Alive && std::mem::take(&mut executor.is_suspect)
+        {
+            self.clear_suspicion(boot);
+        }
+    }
+
+    pub(super) fn lose_connection(&mut self, boot: Boot, reason: DisconnectReason) {
+        let Some(presence) = self.presence(boot) else { return };
+        presence.session = None;
+        self.detector.handle_disconnected(boot);
+        if reason == DisconnectReason::Deliberate || !self.detector.trusts_connection(boot) {
+            return;
+        }
+        match self.anchors.get_mut(&boot) {
+            Some(anchor) => {
+                anchor.has_dropped = true;
+                self.outputs.push_back(Output::Probe(boot, anchor.link_address.clone()));
+            }
+            None => {
+                // The standbys can restore while the log is being sealed.
+                self.suspect(boot);
+                self.evict(boot, Cause::Dropped);
             }
         }
     }
 
-    pub(super) fn clear_suspicion(&mut self, boot: Boot) {
-        self.record_event(
-            self.fleet.executors()[&boot].name.clone(),
-            "was silent or stalled for a moment",
-        );
-        for id in self.fleet.executors()[&boot].owned().clone() {
-            let replica = self.fleet.programs()[&id].replica.as_ref();
+    pub(super) fn detect_failures(&mut self) {
+        self.detector.handle_tick();
+        let executors = self.fleet.executors_mut().map(|it| (it.boot, &mut it.presence));
+        let anchors = self.anchors.iter_mut().map(|(&boot, it)| (boot, &mut it.presence));
+        for (boot, presence) in executors.chain(anchors) {
+            presence.is_on_time = self.detector.is_responsive(boot);
+        }
+        let hears_nobody = self.detector.hears_nobody();
+        self.check_anchors();
+        if !hears_nobody {
+            // In a quiet cluster, no checkpoint would show that the store is up.
+            if self.fleet.few_lack_store() {
+                self.try_store();
+            }
+            let reached = self.anchors.iter().map(|(&boot, it)| (boot, TICK * it.reached_ticks));
+            self.fleet.find_the_cut_off(self.unsaved.committed_at, &reached.collect());
+            self.check_executors();
+        }
+        self.consider_resigning(hears_nobody);
+    }
+
+    fn check_executors(&mut self) {
+        let has_successor = self.fleet.executors().values().any(|it| match it.fitness() {
+            Fitness::Draining => self.detector.verdict(it.boot) == Verdict::Alive,
+            _ => it.is_eligible(),
+        });
+        let (mut failed, mut suspects) = (Vec::new(), Vec::new());
+        for executor in self.fleet.executors_mut() {
+            let boot = executor.boot;
+            match self.detector.verdict(boot) {
+                Verdict::Alive => {}
+                // With nowhere to go, its programs' best hope is that it comes back.
+                Verdict::Failed(cause) if has_successor || executor.owned().is_empty() => {
+                    failed.push((boot, cause));
+                }
+                _ if std::mem::replace(&mut executor.is_suspect, true) => {}
+                _ => suspects.push(boot),
+            }
+        }
+        failed.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
+        suspects.into_iter().for_each(|boot| self.suspect(boot));
+    }
+}
+
+impl Cluster {
+    fn suspect(&mut self, boot: Boot) {
+        let Some(executor) = self.fleet.executor(boot) else { return };
+        tracing::warn!(executor = executor.name, "suspected; preparing its programs elsewhere");
+        for wish in recovery::on_suspicion(executor, &self.fleet) {
+            _ = self.grant(&wish);
+        }
+    }
+
+    fn clear_suspicion(&mut self, boot: Boot) {
+        self.record_event(self.name_of(boot), "was silent or stalled for a moment");
+        for id in self.fleet.duties(boot, Executor::owned) {
+            let replica = self.fleet.program(id).and_then(|program| program.replica.as_ref());
             if replica.is_some_and(|replica| replica.purpose == Purpose::Suspicion) {
                 self.abandon_replica(id);
             }
@@ -54,35 +120,19 @@ impl Cluster {
         let event = self.record_eviction(boot, cause);
         self.end_boot(boot);
         self.audit.handle_eviction(boot, self.now);
-        let executor = self.executor(boot);
-        executor.eviction = Some((cause, event));
-        let (owned, replicas) = (executor.owned().clone(), executor.replicas().clone());
-        let standing_by = executor.standing_by().clone();
-
-        if !owned.is_empty() {
-            self.reviews.hold_off(self.now);
+        self.fleet.handle_eviction(boot, cause, event);
+        if self.fleet.executor(boot).is_some_and(|it| !it.owned().is_empty()) {
+            self.policies.standbys.handle_failover(self.now);
         }
-        for id in owned {
-            let program = &mut *self.program(id);
-            program.pause_replica();
-            (program.activity, program.failover) = (Activity::NotLive, Some(event));
-        }
-        for id in replicas {
-            self.abandon_replica(id);
-        }
-        self.forget_candidate(boot);
-        for id in standing_by {
-            self.set_standby(id, None);
-            self.reviews.request(id);
-        }
-        self.rebalancer.restart_wait(self.now);
+        self.relieve(boot);
+        self.policies.rebalancer.restart_wait(self.now);
     }
 
     pub(super) fn handle_sealed(&mut self, boot: Boot, kept: Range<Position>) {
-        let (cause, event) =
-            self.fleet.executors()[&boot].eviction.expect("only the evicted are sealed");
+        let eviction = self.fleet.executor(boot).and_then(|it| it.eviction);
+        let (cause, event) = eviction.expect("only the evicted are sealed");
         self.record_sealed(event);
-        for id in self.fleet.executors()[&boot].owned().clone() {
+        for id in self.fleet.duties(boot, Executor::owned) {
             self.end_incarnation(id, kept.clone(), Ending::Lost(cause));
             self.reassign(id, None);
         }

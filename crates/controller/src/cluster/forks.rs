@@ -20,6 +20,7 @@ use rand::Rng;
 use super::Cluster;
 use super::fleet::Program;
 use super::goals::Goal;
+use super::policies::recovery;
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Conflict, Pending, Unavailable};
 use crate::view::{Fork, Refusal};
@@ -70,8 +71,7 @@ impl Cluster {
                 return Err(cannot("it is a fork that failed at once").help("fork its parent"));
             }
             (Some(_), _) => {
-                let target = self.failover_target(parent.program, None);
-                (Some(target.ok_or_else(|| self.why_no_room())?), Order::Rescue(question, past))
+                (Some(self.place(&recovery::rescuer(program))?), Order::Rescue(question, past))
             }
             // It soon will have, and so no history ever names more than one other program.
             (None, owner) => {
@@ -149,11 +149,8 @@ impl Cluster {
         if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
             return Ok(id);
         }
-        let parent = &self.fleet.programs()[&parent.program];
-        let (parents, standby) = (parent.spec.clone(), parent.record.standby);
-        // The parent's standby has its layers on disk, and its drafts.
-        let standby = standby.filter(|boot| self.fleet.executors()[boot].accepts_new_programs());
-        let owner = standby.map_or_else(|| self.home_for(&parents.module), Ok)?;
+        let parents = self.surviving(parent.program)?.spec.clone();
+        let owner = self.home_for(&parents.module, Some(parents.id))?;
 
         let spec = parents.for_program(self.next_id, self.leader.random_uid(), fork.name.clone());
         let mut record =

@@ -6,11 +6,11 @@ use driftwood_protocol::{Epoch, KeyId, ModuleHash, ProgramId};
 
 use super::fleet::Program;
 use super::forks::PendingFork;
-use super::moves::Purpose;
+use super::policies::{evacuation, requests};
 use super::{Answer, Cluster, Output, RequestId};
 use crate::records::Key;
+use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
-use crate::view::{Ending, Refusal};
 
 const WAITERS_MAX: usize = 1_024;
 /// How long a command waits before it is answered with `Pending`. Callers then ask again, so one
@@ -168,9 +168,15 @@ impl Cluster {
     }
 
     pub(super) fn describe(&self, program: &Program) -> String {
-        let stalled = self.why_stalled(program.spec.id).map(|why| format!("; it {why}"));
+        let stalled = self
+            .policies
+            .races
+            .why_stalled(program.id(), &self.fleet)
+            .map(|why| format!("; it {why}"));
         let given_up = program.why_given_up(self.now).map(|why| format!("; {why}"));
-        let why = stalled.or(given_up).unwrap_or_default();
+        let unplaced =
+            self.why_unassigned(program).map(|why| format!("; no executor can take it: {why}"));
+        let why = stalled.or(given_up).or(unplaced).unwrap_or_default();
         format!("`{}` is still {}{why}", program.spec.name, self.state(program))
     }
 
@@ -210,7 +216,7 @@ impl Cluster {
             return Err(cannot("it has ended"));
         }
         require(program.is_movable(), || self.describe(program))?;
-        let owner = program.record.owner().map(|owner| &self.fleet.executors()[&owner]);
+        let owner = self.fleet.owner_of(program);
         if to.map_or(program.record.epoch > from_epoch, |to| owner.is_some_and(|it| it.name == to))
         {
             return Ok(());
@@ -222,25 +228,23 @@ impl Cluster {
         }
         let destination = match to {
             Some(to) => {
-                let boot =
-                    self.boot_named(to).filter(|boot| self.fleet.executors().contains_key(boot));
-                let boot = boot.ok_or_else(|| {
+                let named = self.boot_named(to).and_then(|boot| self.fleet.executor(boot));
+                let named = named.ok_or_else(|| {
                     cannot(&format!("no executor `{to}` is up")).help("see `driftwood nodes`")
                 })?;
-                if self.fleet.executors()[&boot].is_retiring() {
+                if named.is_retiring() {
                     return Err(cannot(&format!("`{to}` is drained")).help("undrain it first"));
                 }
-                Some(boot).filter(|boot| self.fleet.executors()[boot].is_eligible())
+                Some(named.boot)
             }
             None => {
                 let check = owner.map_or(Ok(()), |owner| self.check_somewhere_to_go(&owner.name));
                 check.map_err(|_| cannot("there is no other executor"))?;
-                self.destination(id)
+                None
             }
         };
-        let to =
-            destination.ok_or_else(|| Pending.because("no destination is in working order"))?;
-        self.build_replica(id, to, Purpose::Move(Ending::Migrated));
+        let wish = requests::migration(program, destination);
+        self.grant(&wish).map_err(|why| Pending.because(format!("the move waits, since {why}")))?;
         Err(Pending.because("the move has begun"))
     }
 
@@ -260,12 +264,15 @@ impl Cluster {
         self.check_saved(&Key::Settings)?;
         self.check_somewhere_to_go(name)?;
         for (&boot, executor) in self.fleet.executors().iter().filter(|(_, it)| it.name == name) {
-            require(self.is_empty(boot), || {
-                let mut failures = executor
-                    .owned()
-                    .iter()
-                    .flat_map(|id| &self.fleet.programs()[id].placement_failure);
-                let why = failures.next().map(|it| format!("; {}", it.text)).unwrap_or_default();
+            require(executor.is_empty(), || {
+                let owned = || self.fleet.each(executor.owned());
+                let failure =
+                    owned().find_map(|it| Some(it.placement_failure.as_ref()?.text.clone()));
+                let why = failure.or_else(|| {
+                    let next = owned().find(|it| it.is_movable())?;
+                    Some(self.place(&evacuation::wish(next)).err()?.to_string())
+                });
+                let why = why.map(|why| format!("; {why}")).unwrap_or_default();
                 format!("`{name}` still has {} programs{why}", executor.owned().len())
             })?;
             require(self.is_safe_to_remove(boot), || {

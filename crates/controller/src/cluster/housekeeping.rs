@@ -342,7 +342,7 @@ impl Cluster {
                     .entry(*boot)
                     .and_modify(|log| log.trimmed_to = Some(keep.clone()));
             }
-            (Job::TryStore, Some(_)) => self.store_written_at = self.now,
+            (Job::TryStore, Some(_)) => self.fleet.handle_store_written(self.now),
             (Job::DeleteLog(boot), Some(_)) => _ = housekeeping.logs.remove(boot),
             (Job::ForgetLog(boot), Some(_)) => {
                 self.boots.remove(boot);

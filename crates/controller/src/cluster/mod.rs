@@ -18,9 +18,6 @@ mod audit;
 mod child_requests;
 mod children;
 mod commands;
-mod compatibility;
-mod cut_off;
-mod evacuation;
 mod events;
 mod executors;
 mod failover;
@@ -28,14 +25,15 @@ mod families;
 mod fleet;
 mod forks;
 mod format_level;
-mod give_ups;
 mod goals;
-mod heartbeats;
+mod holders;
 mod housekeeping;
 mod jobs;
 mod keys;
-mod moves;
+mod names;
 mod placement;
+mod placer;
+mod policies;
 mod ports;
 mod presence;
 mod problems;
@@ -45,14 +43,9 @@ mod retirements;
 mod saving;
 mod secrets;
 mod sessions;
-mod shedding;
-mod stalls;
-mod standbys;
-mod strain;
 #[cfg(test)]
 mod tests;
 mod upgrades;
-mod verdicts;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -77,7 +70,6 @@ use serde::Serialize;
 use self::anchors::Anchor;
 use self::audit::Audit;
 pub use self::commands::{Answer, Command};
-use self::evacuation::Rebalancer;
 use self::events::Events;
 use self::fleet::{Fleet, Program};
 use self::goals::Waiter;
@@ -85,11 +77,11 @@ use self::housekeeping::Housekeeping;
 pub use self::jobs::{Finding, Job, Layers};
 use self::keys::Rotation;
 pub use self::keys::{Census, Expected};
+use self::policies::Policies;
 use self::resignation::Resignation;
 use self::retirements::Retirements;
 use self::saving::Unsaved;
 use self::sessions::Session;
-use self::standbys::Reviews;
 use crate::Vault;
 use crate::detector::Detector;
 use crate::records::{App, BootRecord, Key, Records, Secrets, Settings, Write, encrypt};
@@ -252,23 +244,15 @@ pub struct Cluster {
     module_users: BTreeMap<ModuleHash, usize>,
     families: families::Families,
     forks: forks::Forks,
-    /// Until then, more executors are expected to join.
-    await_executors_until: Duration,
-    /// Programs that an anchor asks about, while their owners do not reach it.
-    stranded: BTreeMap<(ProgramId, Boot), cut_off::Inquiries>,
-    stalls: BTreeMap<ProgramId, stalls::Stall>,
     waiters: BTreeMap<RequestId, Waiter>,
     /// Whether a waiter's goal may have been reached.
     progressed: bool,
-    /// When we or some executor last wrote to the checkpoint store.
-    store_written_at: Duration,
 
     detector: Detector,
     /// Until then, the leader's own troubles may explain an anchor's absence.
     may_judge_anchors_at: Duration,
     resignation: Resignation,
-    reviews: Reviews,
-    rebalancer: Rebalancer,
+    policies: Policies,
     housekeeping: Housekeeping,
     audit: Audit,
     retirements: Retirements,
@@ -322,16 +306,11 @@ impl Cluster {
             module_users: BTreeMap::new(),
             families: families::Families::default(),
             forks: forks::Forks::default(),
-            await_executors_until: now,
-            stranded: BTreeMap::new(),
-            stalls: BTreeMap::new(),
             waiters: BTreeMap::new(),
             progressed: false,
-            store_written_at: Duration::ZERO,
             may_judge_anchors_at: now,
             resignation: Resignation::default(),
-            reviews: Reviews::default(),
-            rebalancer: Rebalancer::new(now),
+            policies: Policies::new(now),
             housekeeping: Housekeeping::new(now),
             audit: Audit::new(now, scrubbed),
             retirements: Retirements::default(),
@@ -406,7 +385,11 @@ impl Cluster {
             Input::Command(request, command) => self.handle_command(request, command),
             Input::Committed => self.handle_committed(),
             Input::Sealed(boot, kept) => self.handle_sealed(boot, kept),
-            Input::NotSealed(boot, why) => self.executor(boot).why_unsealed = Some(why),
+            Input::NotSealed(boot, why) => {
+                if let Some(executor) = self.fleet.executor_mut(boot) {
+                    executor.why_unsealed = Some(why);
+                }
+            }
             Input::Refused(boot) => self.handle_refused(boot),
             Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),
@@ -428,17 +411,10 @@ impl Cluster {
 
     fn tick(&mut self) {
         self.detect_failures();
-        self.review_heartbeat_paths();
+        self.review_executors();
         self.relay_retirements();
-        self.assign_waiting_programs();
         self.remove_dismissed();
-        self.time_out_moves();
-        self.race_stalled_restores();
-        self.move_stranded_programs();
-        self.evacuate();
-        self.shed_load();
-        self.rebalance();
-        self.review_standbys();
+        self.run_policies();
         self.run_housekeeping();
         self.audit_store();
         self.advance_rotation();

@@ -1,125 +1,202 @@
-//! Chooses a program's next owner.
+//! Carries each policy's wishes to the placer, and begins what that grants.
 
 use std::time::Duration;
 
-use driftwood_protocol::control::Outcome;
+use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::Cluster;
-use super::fleet::{Departure, Executor};
-use super::strain::CRITICAL_PERCENT;
+use super::fleet::{Departure, Program};
+use super::placer::{self, Duty, WhyNot, Wish};
+use super::policies::shedding::{self, Round};
+use super::policies::standbys::{self, Change};
+use super::policies::{Proposal, evacuation, recovery, requests};
+use crate::view::RefusalKind::{Overloaded, Unavailable};
+use crate::view::{Ending, Refusal};
 
 impl Cluster {
-    /// The best executor of those that are `eligible`: one that is in good order, then the one with the
-    /// most memory to spare, then the least loaded, then the one in the least loaded rack.
-    pub(super) fn best_executor(
-        &self,
-        module: &ModuleHash,
-        avoid: Option<Boot>,
-        eligible: impl Fn(Boot, &Executor) -> bool,
-    ) -> Option<Boot> {
-        let rank = |boot: Boot, it: &Executor| {
-            let lacks_module = !it.modules.contains(module);
-            let fullness = (
-                it.is_overloaded(),
-                it.strain.is_recent(self.now),
-                it.memory_pressure(),
-                it.load(),
-            );
-            (Some(boot) == avoid, !it.can_restore(), lacks_module, fullness)
-        };
-        let rack_load = |executor: &Executor| self.fleet.rack_load(executor);
-        let candidates = self.fleet.executors().iter().filter(|(boot, it)| eligible(**boot, it));
-        let ranked = candidates.map(|(&boot, it)| (rank(boot, it), boot, it));
-        let best = ranked.min_by(|(a_rank, _, a), (b_rank, _, b)| {
-            a_rank.cmp(b_rank).then_with(|| (rack_load(a), &a.name).cmp(&(rack_load(b), &b.name)))
-        });
-        best.map(|(_, boot, _)| boot)
+    /// The most urgent go first, since all share the limit on moves.
+    pub(super) fn run_policies(&mut self) {
+        let now = self.now;
+        if !self.awaits_more_executors() {
+            let due = recovery::due(&self.fleet, now);
+            due.into_iter().for_each(|(id, avoid)| self.reassign(id, avoid));
+        }
+        self.time_out_moves();
+        for wish in self.policies.races.wishes(&self.fleet, now) {
+            let rival = self.grant(&wish).ok();
+            wish.program()
+                .into_iter()
+                .for_each(|id| self.policies.races.handle_rival(id, rival, now));
+        }
+        for wish in self.policies.stranded.poll(&self.fleet, now) {
+            _ = self.grant(&wish);
+        }
+        for source in evacuation::sources(&self.fleet) {
+            self.evacuate(source);
+        }
+        let may_rebalance = self.leader.policy.rebalance;
+        for source in shedding::sources(&self.fleet, may_rebalance, now) {
+            self.shed_load(source);
+        }
+        if may_rebalance {
+            for proposal in self.policies.rebalancer.poll(&self.fleet, now) {
+                self.grant_some(proposal);
+            }
+        }
+        if self.knows_node_states() {
+            for id in self.policies.standbys.poll_due(&self.fleet, now) {
+                self.review_standby(id);
+            }
+        }
     }
 
-    /// Who could run the program soonest: whoever has it in memory, else whoever has it on disk.
-    pub(super) fn failover_target(&self, id: ProgramId, avoid: Option<Boot>) -> Option<Boot> {
-        let program = &self.fleet.programs()[&id];
-        let module = &program.spec.module;
-        let is_able = |boot, it: &Executor| {
-            it.is_eligible() && !program.is_refused_by(boot) && program.fits_after_shedding(it)
-        };
-        let may_take = |boot, it: &Executor| is_able(boot, it) && !program.was_given_up_by(boot);
-        let is_ready = |boot: &Boot| {
-            let it = &self.fleet.executors()[boot];
-            Some(*boot) != avoid
-                && may_take(*boot, it)
-                && it.can_restore()
-                && it.vitals.memory.percent_with(0) < CRITICAL_PERCENT
-                && it.modules.contains(module)
-        };
-        let replica = program.replica.as_ref().map(|replica| replica.host);
-        // A move goes where it was sent, even to an executor that once gave the program up.
-        let replica = replica.filter(|host| is_able(*host, &self.fleet.executors()[host]));
-        replica
-            .or(program.record.standby.filter(is_ready))
-            .or_else(|| self.best_executor(module, avoid, may_take))
-            .or_else(|| self.best_executor(module, avoid, is_able))
+    pub(super) fn place(&self, wish: &Wish) -> Result<Boot, WhyNot> {
+        placer::place(wish, &self.fleet, self.now)
+    }
+
+    /// Places a wish for a replica, and has that built in place of any other.
+    pub(super) fn grant(&mut self, wish: &Wish) -> Result<Boot, WhyNot> {
+        let host = self.place(wish)?;
+        if let (Some(id), Duty::Replica(purpose)) = (wish.program(), wish.duty) {
+            if let Some((room, host)) = wish.needs.room.zip(self.fleet.executor_mut(host)) {
+                host.strain.expect_arrival(room.bytes, self.now);
+            }
+            self.abandon_replica(id);
+            self.build_replica(id, host, purpose);
+        }
+        Ok(host)
+    }
+
+    /// Returns whether any was granted.
+    fn grant_some(&mut self, Proposal { wishes, enough }: Proposal) -> bool {
+        let mut granted = 0_u64;
+        for (wish, worth) in wishes {
+            if granted >= enough {
+                break;
+            }
+            match self.grant(&wish) {
+                Ok(_) => granted = granted.saturating_add(worth),
+                Err(why) if why.holds_for_all() => break,
+                Err(_) => {}
+            }
+        }
+        granted > 0
+    }
+
+    /// The first owner of a new program, or of a fork of `parent`.
+    pub(super) fn home_for(
+        &self,
+        module: &ModuleHash,
+        parent: Option<ProgramId>,
+    ) -> Result<Boot, Refusal> {
+        Ok(self.place(&requests::start(module, parent))?)
     }
 
     /// Finds an owner for a program that has none, now or as soon as there is one.
     pub(super) fn reassign(&mut self, id: ProgramId, avoid: Option<Boot>) {
-        if self.fleet.programs()[&id].record.stopping {
+        let Some(program) = self.fleet.program(id) else { return };
+        if program.record.stopping {
             return self.end_program(id, Outcome::Stopped);
         }
-        let wait = self.fleet.programs()[&id].next_try_at().saturating_sub(self.now);
-        if !wait.is_zero() {
-            return self.reassign_after(id, wait);
-        }
-        let target = self.failover_target(id, avoid).or_else(|| self.last_resort(id));
-        match target.filter(|_| !self.awaits_more_executors()) {
-            Some(target) => self.begin_incarnation(id, target),
-            None => self.reassign_after(id, Duration::ZERO),
+        let wait = program.next_try_at().saturating_sub(self.now);
+        let is_due = wait.is_zero() && !self.awaits_more_executors();
+        match is_due.then(|| self.place(&recovery::owner(program, avoid))) {
+            Some(Ok(owner)) => self.begin_incarnation(id, owner),
+            _ => self.reassign_after(id, wait),
         }
     }
 
-    /// An executor that is retiring, but has not been declared safe to kill. It cannot leave until
-    /// another is eligible for its programs, so until then it may as well run one more.
-    fn last_resort(&self, id: ProgramId) -> Option<Boot> {
-        self.last_resorts()
-            .find(|(boot, it)| {
-                let program = &self.fleet.programs()[&id];
-                !program.is_refused_by(**boot) && program.fits_after_shedding(it)
-            })
-            .map(|(&boot, _)| boot)
+    /// Why no executor can take a program that waits for one, if none can.
+    pub(super) fn why_unassigned(&self, program: &Program) -> Option<WhyNot> {
+        program.needs_owner_at?;
+        self.place(&recovery::owner(program, None)).err()
     }
 
-    pub(super) fn last_resorts(&self) -> impl Iterator<Item = (&Boot, &Executor)> {
-        self.fleet.executors().iter().filter(|(boot, it)| {
-            it.is_healthy() && it.departure != Departure::Dismissed && !self.is_empty(**boot)
-        })
+    pub(super) fn reassign_after(&mut self, id: ProgramId, delay: Duration) {
+        self.fleet.change(id, |program| program.needs_owner_at = Some(self.now + delay));
     }
 
     /// Whether executors are still arriving, so that the first would get more than its share.
     fn awaits_more_executors(&self) -> bool {
-        self.now < self.await_executors_until || !self.knows_node_states()
+        self.policies.recovery.awaits_executors(self.now) || !self.knows_node_states()
     }
 
-    pub(super) fn reassign_after(&mut self, id: ProgramId, delay: Duration) {
-        self.program(id).needs_owner_at = Some(self.now + delay);
-    }
-
-    pub(super) fn assign_waiting_programs(&mut self) {
-        if self.awaits_more_executors()
-            || !self.fleet.executors().values().any(Executor::is_healthy)
-        {
-            return;
+    fn evacuate(&mut self, boot: Boot) {
+        let Some(source) = self.fleet.executor(boot) else { return };
+        let (blocked, is_retiring) =
+            (evacuation::blocked_restores(source, &self.fleet, self.now), source.is_retiring());
+        self.grant_some(evacuation::moves(source, &self.fleet, self.now));
+        for wish in blocked {
+            if let (Some(id), Ok(_)) = (wish.program(), self.place(&wish)) {
+                // It may have come here because all others had, and would then come straight back.
+                self.fleet.change(id, |program| program.forget_who_gave_up());
+                self.release(id, Ending::Evacuated);
+            }
         }
-        let due = self
-            .fleet
-            .each(self.fleet.unassigned())
-            .filter(|it| it.needs_owner_at <= Some(self.now));
-        for id in due.map(|it| it.id()).collect::<Vec<_>>() {
-            let avoid = self.fleet.programs()[&id]
-                .placement_failure
-                .as_ref()
-                .map(|failure| failure.executor);
-            self.reassign(id, avoid);
+        if is_retiring {
+            self.relieve(boot);
+            self.fleet.forget_settled_departures(boot);
+            if self.is_safe_to_remove(boot)
+                && let Some(it) =
+                    self.fleet.executor_mut(boot).filter(|it| it.departure == Departure::Leaving)
+            {
+                it.departure = Departure::Dismissed;
+                self.order(boot, Order::Dismissed);
+            }
+        }
+    }
+
+    /// Whether a retiring executor is empty, and its disk has nothing that the store may lack.
+    pub(super) fn is_safe_to_remove(&self, boot: Boot) -> bool {
+        self.fleet.executor(boot).is_some_and(|it| it.is_empty()) && self.audit.can_do_without(boot)
+    }
+
+    fn shed_load(&mut self, boot: Boot) {
+        let Some(source) = self.fleet.executor(boot) else { return };
+        let has_shed = match shedding::round(source, &self.fleet, self.now) {
+            Round::Wait => source.strain.is_recent(self.now),
+            Round::Move(proposal) => self.grant_some(proposal),
+            Round::Stop(programs) => {
+                let text = format!("must leave {} at once, whose memory is full", source.name);
+                for &(id, bytes) in &programs {
+                    if self.fleet.change(id, |program| program.shed(bytes)) == Some(true) {
+                        self.release(id, Ending::Shed);
+                        self.record_event_of(id, text.clone());
+                    }
+                }
+                !programs.is_empty()
+            }
+        };
+        if let Some(source) = self.fleet.executor_mut(boot).filter(|_| has_shed) {
+            source.strain.shed_at = Some(self.now);
+        }
+    }
+
+    fn review_standby(&mut self, id: ProgramId) {
+        let Some(program) = self.fleet.program(id) else { return };
+        let wish = self.policies.standbys.wish(program, &self.fleet, self.now);
+        let best = wish.and_then(|wish| self.fleet.executor(self.place(&wish).ok()?));
+        let Some(best) = best else { return };
+        match standbys::change(program, best, &self.fleet, self.now) {
+            Some(Change::Appoint) => self.set_standby(id, Some(best.boot)),
+            Some(Change::Nominate) => self.nominate(id, best.boot),
+            None => {}
+        }
+    }
+}
+
+impl From<WhyNot> for Refusal {
+    fn from(why: WhyNot) -> Self {
+        let error = format!("no executor can take it: {why}");
+        match why.is_for_lack_of_room() {
+            true => Overloaded
+                .because(error)
+                .help("add executors, stop some programs, or try again later"),
+            // One that was evicted has been forgotten, and may be about to join again.
+            false => {
+                Unavailable.because(error).help("see `driftwood status`, and start or undrain one")
+            }
         }
     }
 }

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Cluster;
 use super::fleet::Executor;
 use super::fleet::Program;
+use super::names::{Names, programs_wait};
 use crate::view::{NodeState, NodeView, ProgramState};
 
-const NAMES_MAX: usize = 5;
 /// Longer than it takes to dial an anchor that has just joined.
 const UNREACHED_MS: u64 = 2_000;
 /// Longer, since a few replacements of an anchor in a row look the same.
@@ -136,21 +136,15 @@ impl Cluster {
                 unprotected.push(&spec.name);
             }
         }
-        let unassigned = (!self.fleet.unassigned().is_empty()).then(|| {
-            format!(
-                "{} for an executor with room: start or undrain one",
-                programs_wait(self.fleet.unassigned().len())
-            )
-        });
         let unwell = by_state.into_iter().filter_map(|(state, names)| {
             names.programs_are(&format!("{state}: {}", advice(state)?))
         });
         let causes = [
-            unassigned,
-            self.compatibility_problem(),
-            self.stall_problem(),
-            self.give_up_problem(),
-            self.long_history_problem(),
+            self.unassigned_problem(),
+            self.fleet.refusal_problem(),
+            self.policies.races.problem(&self.fleet),
+            self.fleet.give_up_problem(self.now),
+            self.fleet.long_history_problem(self.now),
             self.slow_replays(),
             self.full_programs(),
         ];
@@ -162,6 +156,17 @@ impl Cluster {
             .chain(unprotected)
             .chain(self.cold_standbys())
             .collect()
+    }
+
+    fn unassigned_problem(&self) -> Option<String> {
+        let unassigned = self.fleet.unassigned();
+        let first = self.fleet.each(unassigned).next()?;
+        let why = self.why_unassigned(first);
+        Some(format!(
+            "{} for an executor with room: start or undrain one{}",
+            programs_wait(unassigned.len()),
+            why.map(|why| format!("; for {}, {why}", first.spec.name)).unwrap_or_default()
+        ))
     }
 
     fn cold_standbys(&self) -> Option<String> {
@@ -219,50 +224,5 @@ fn advice(state: ProgramState) -> Option<&'static str> {
         ProgramState::Failed | ProgramState::Diverged => {
             Some("see `driftwood inspect NAME`, and then `retry` or `rm`")
         }
-    }
-}
-
-pub(super) fn programs_wait(count: usize) -> String {
-    if count == 1 { "1 program waits".into() } else { format!("{count} programs wait") }
-}
-
-/// The first few of any number of names.
-#[derive(Default)]
-pub(super) struct Names<'a> {
-    first: Vec<&'a str>,
-    count: usize,
-}
-
-impl<'a> Names<'a> {
-    pub fn push(&mut self, name: &'a str) {
-        self.count += 1;
-        if self.first.len() < NAMES_MAX {
-            self.first.push(name);
-        }
-    }
-
-    /// Such as "a, b and 7 more". Like the sentences below, it is `None` if there are no names.
-    pub fn list(&self) -> Option<String> {
-        Some(match (self.first.split_last()?, self.count - self.first.len()) {
-            ((only, []), _) => (*only).to_owned(),
-            ((last, others), 0) => format!("{} and {last}", others.join(", ")),
-            (_, more) => format!("{} and {more} more", self.first.join(", ")),
-        })
-    }
-
-    fn are(&self, what: &str) -> Option<String> {
-        Some(format!("{} {} {what}", self.list()?, if self.count == 1 { "is" } else { "are" }))
-    }
-
-    fn programs_are(&self, what: &str) -> Option<String> {
-        Some(format!("program{} {}", if self.count == 1 { "" } else { "s" }, self.are(what)?))
-    }
-}
-
-impl<'a> FromIterator<&'a String> for Names<'a> {
-    fn from_iter<I: IntoIterator<Item = &'a String>>(all: I) -> Self {
-        let mut names = Self::default();
-        all.into_iter().for_each(|name| names.push(name));
-        names
     }
 }

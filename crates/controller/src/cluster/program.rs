@@ -4,14 +4,13 @@ use std::ops::Range;
 
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Assignment, Order, Outcome, Status};
-use driftwood_protocol::{Boot, History, Lineage, ModuleHash, Position, ProgramId};
+use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
 
-use super::fleet::{Activity, Deferred, Program, ProgramMut};
+use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, ProgramMut, Purpose};
 use super::{Cluster, count_down};
 use crate::records::{Key, ProgramRecord};
-use crate::view::{Ending, PastIncarnation};
+use crate::view::Ending;
 
-const PAST_INCARNATIONS_MAX: usize = 8;
 /// Only a checkpoint undoes splits, and there is none while the store is down.
 const SPANS_TO_SPLIT_MAX: usize = 128;
 
@@ -35,52 +34,49 @@ impl Cluster {
         }
         let is_unassigned = program.record.owner().is_none() && program.record.outcome.is_none();
         program.needs_owner_at = is_unassigned.then_some(self.now);
-        let standby = program.record.standby.take();
+        let is_up = |it: &Boot| {
+            self.boots.get(it).is_some_and(|it| it.ended_at_ms.is_none())
+                && self.fleet.executor(*it).is_some()
+        };
+        program.replace_standby(program.record.standby.filter(is_up), self.now);
         self.fleet.add_program(program);
-        self.inherit_standby(id, standby);
     }
 
     /// Opens the next epoch on `owner`.
     pub(super) fn begin_incarnation(&mut self, id: ProgramId, owner: Boot) {
-        let from = self.fleet.executors()[&owner].vitals.durable;
-        self.hand_over_replica(id, owner);
-        self.hand_over_standby(id, owner);
-        let shed_bytes = self.fleet.change(id, |program| {
-            (program.assigned_at, program.needs_owner_at) = (self.now, None);
-            program.record.epoch = program.record.epoch.next();
-            program.record.history.open(program.record.epoch, owner, from);
-            program.shed_bytes.take()
-        });
-        if let Some(bytes) = shed_bytes.flatten() {
-            self.expect_arrival(owner, bytes);
-        }
+        self.hand_over(id, owner);
+        let shed_bytes = self.fleet.change(id, |program| program.shed_bytes.take()).flatten();
+        let Some(executor) = self.fleet.executor_mut(owner) else { return };
+        shed_bytes.into_iter().for_each(|bytes| executor.strain.expect_arrival(bytes, self.now));
+        let from = executor.vitals.durable;
+        self.fleet.change(id, |program| program.begin_incarnation(owner, from, self.now));
         self.unsaved.urgently(Key::Program(id));
     }
 
     /// Closes the open span. `kept` comes from a seal, or from the durable position in the owner's
     /// final status.
     pub(super) fn end_incarnation(&mut self, id: ProgramId, kept: Range<Position>, ending: Ending) {
-        let owner =
-            self.fleet.programs()[&id].record.owner().expect("only an owner ends an incarnation");
-        let (ended_at_ms, executor) = (self.now_ms(), &self.fleet.executors()[&owner]);
-        let (name, watermarks) = (executor.name.clone(), executor.vitals.watermarks);
-        self.stalls.remove(&id);
-        self.settle_upgrade(id, owner);
-        self.note_sleep(id, false);
-
+        let owner = self.fleet.program(id).and_then(|program| self.fleet.owner_of(program));
+        let owner = owner.expect("only an owner ends an incarnation");
+        let (boot, log) = (owner.boot, (owner.name.clone(), owner.vitals.watermarks));
+        self.policies.races.handle_end(id);
+        self.settle_upgrade(id, boot);
+        self.fleet.change(id, |program| program.end_incarnation(log, kept, ending, self.now));
         self.unsaved.urgently(Key::Program(id));
-        let program = &mut *self.program(id);
-        program.pause_replica();
-        program.activity = Activity::NotLive;
-        (program.recovery, program.slow_replay, program.releasing) = (None, None, None);
-        program.deferred = Deferred::default();
-        let ProgramRecord { epoch, history, past, .. } = &mut program.record;
-        history.close(kept, watermarks);
-        if std::mem::take(&mut program.wrote_nothing) {
-            history.drop_empty_span(*epoch);
+    }
+
+    /// Ends an incarnation that its owner has let go of, with all its records before `at`.
+    pub(super) fn close_released(
+        &mut self,
+        owner: Boot,
+        id: ProgramId,
+        at: Position,
+        ending: Ending,
+    ) {
+        self.end_incarnation(id, Position(0)..at, ending);
+        if let Some(executor) = self.fleet.executor_mut(owner).filter(|it| it.is_retiring()) {
+            executor.departed.insert(id);
         }
-        past.push(PastIncarnation { epoch: *epoch, executor: name, ended_at_ms, ending });
-        past.drain(..past.len().saturating_sub(PAST_INCARNATIONS_MAX));
     }
 
     /// Ends a program that has no owner.
@@ -94,22 +90,16 @@ impl Cluster {
             Outcome::Failed(text) => format!("failed: {}", first_line(text)),
             Outcome::Diverged(text) => format!("diverged: {}", first_line(text)),
         };
-        let mut program = self.program(id);
-        (program.record.outcome, program.record.stopping) = (Some(outcome), false);
-        (program.failover, program.placement_failure, program.give_ups) = (None, None, None);
-        program.needs_owner_at = None;
-        let (spec, is_over) = (program.spec.clone(), !program.needs_module());
-        if is_over {
-            program.record.history = History::default();
-        }
-        drop(program);
-        if is_over {
+        self.fleet.change(id, |program| program.end(outcome));
+        let Some(program) = self.fleet.program(id) else { return };
+        let (spec, wants_standby) = (program.spec.clone(), program.wants_standby());
+        if !program.needs_module() {
             self.release_module(&spec.module);
         }
-        if !self.fleet.programs()[&id].wants_standby() {
+        if !wants_standby {
             self.set_standby(id, None);
         }
-        self.reviews.request(id);
+        self.policies.standbys.request(id);
         self.record_event(spec.name.clone(), text);
         self.unsaved.urgently(Key::Program(id));
     }
@@ -122,8 +112,7 @@ impl Cluster {
     /// The program as decided, with a history that ends at the last position known to be durable.
     pub(super) fn durable_past(&self, program: &Program) -> Assignment {
         let mut past = self.assignment(program, &program.record);
-        if let Some(owner) = program.record.owner() {
-            let vitals = &self.fleet.executors()[&owner].vitals;
+        if let Some(vitals) = self.fleet.owner_of(program).map(|it| &it.vitals) {
             past.history.close(Position(0)..vitals.durable, vitals.watermarks);
         }
         past
@@ -131,19 +120,19 @@ impl Cluster {
 
     pub(super) fn handle_status(&mut self, owner: Boot, id: ProgramId, status: Status) {
         self.progressed = true;
-        self.program(id).slow_replay = None;
-        self.note_sleep(id, status == Status::Sleeping);
+        self.fleet.change(id, |program| {
+            program.note_sleep(status == Status::Sleeping, self.now);
+            program.slow_replay = None;
+            match &status {
+                Status::SlowReplay(place) => program.slow_replay = Some(place.clone()),
+                Status::Running(recovery) => program.recovery = Some(*recovery),
+                _ => {}
+            }
+        });
         match status {
-            Status::Restoring => self.note_restoring(id, None),
+            Status::Restoring | Status::SlowReplay(_) => self.note_restoring(id, None),
             Status::Stalled(waits_for) => self.note_restoring(id, Some(waits_for)),
-            Status::SlowReplay(place) => {
-                self.note_restoring(id, None);
-                self.program(id).slow_replay = Some(place);
-            }
-            Status::Running(recovery) => {
-                self.program(id).recovery = Some(recovery);
-                self.went_live(owner, id, Activity::Running);
-            }
+            Status::Running(_) => self.went_live(owner, id, Activity::Running),
             Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),
             Status::Upgraded(at, successor) => self.handle_upgraded(owner, id, at, successor),
@@ -164,59 +153,133 @@ impl Cluster {
     }
 
     fn note_restoring(&mut self, id: ProgramId, waits_for: Option<String>) {
-        self.program(id).activity = Activity::NotLive;
-        self.note_stall(id, waits_for);
+        self.fleet.change(id, |program| program.activity = Activity::NotLive);
+        if self.policies.races.handle_restoring(id, waits_for, self.now)
+            && let Some(why) = self.policies.races.why_stalled(id, &self.fleet)
+        {
+            self.record_event_of(id, why);
+        }
     }
 
     fn went_live(&mut self, owner: Boot, id: ProgramId, activity: Activity) {
-        self.end_stall(id);
-        if std::mem::replace(&mut self.program(id).activity, activity) == Activity::NotLive {
+        let has_won_race = self.fleet.program(id).is_some_and(|it| {
+            it.releasing.is_none()
+                && it.replica.as_ref().is_some_and(|it| it.purpose == Purpose::Race)
+        });
+        if self.policies.races.handle_end(id) && has_won_race {
+            self.abandon_replica(id);
+        }
+        let before = self.fleet.change(id, |it| std::mem::replace(&mut it.activity, activity));
+        if before == Some(Activity::NotLive) {
             self.record_recovered(owner, id);
-            self.reviews.request(id);
+            self.policies.standbys.request(id);
             self.send_standby_address(id);
         }
     }
 
+    /// A release that this leader did not ask for was an earlier leader's order.
+    fn handle_released(&mut self, owner: Boot, id: ProgramId, at: Position) {
+        let asked = self.fleet.program(id).and_then(|program| program.releasing);
+        self.close_released(owner, id, at, asked.unwrap_or(Ending::GivenUp));
+        self.fleet.change(id, |program| program.placement_failure = None);
+        self.reassign(id, Some(owner));
+    }
+
+    fn handle_given_up(&mut self, owner: Boot, id: ProgramId, at: Position, why: &str) {
+        let had_run = self.fleet.program(id).is_some_and(|program| program.has_run(self.now));
+        self.close_released(owner, id, at, Ending::GivenUp);
+        // The audit reports that, and the program should go on as soon as the module is back.
+        let lacks_module =
+            |it: &Program| self.audit.lacks_module(&it.spec.module) && !it.record.stopping;
+        if self.fleet.program(id).is_some_and(lacks_module) {
+            return self.reassign_after(id, BACK_OFF);
+        }
+        let why = why.lines().next().unwrap_or_default();
+        let text = format!("{} could not run it: {why}", self.name_of(owner));
+        self.record_event_of(id, text.clone());
+        self.fleet.handle_given_up(
+            id,
+            PlacementFailure { at: self.now, executor: owner, text },
+            had_run,
+        );
+        self.reassign(id, Some(owner));
+    }
+
+    fn handle_unreadable(&mut self, owner: Boot, id: ProgramId, at: Position, why: String) {
+        self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
+        let why = why.replace('\n', "; ");
+        self.record_event_of(id, format!("{} could not read it: {why}", self.name_of(owner)));
+        self.fleet.handle_unreadable(id, owner, why);
+        self.reassign(id, None);
+    }
+
+    /// A program fails only if it asks for more than it has ever had, and no executor has had that much.
+    /// One that merely cannot be restored has come from a larger executor, which may come back.
+    fn handle_no_room(&mut self, owner: Boot, id: ProgramId, at: Position, bytes: u64) {
+        let is_growing =
+            |it: &Program| it.activity == Activity::Running || it.record.epoch == Epoch(1);
+        let asks_for_more = self.fleet.program(id).is_some_and(is_growing);
+        self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
+        let most = self.settings.largest_room_bytes;
+        let need = format!("it needs {} MiB of memory", bytes.div_ceil(1 << 20));
+        if asks_for_more && most < bytes {
+            let text = format!(
+                "{need}, and no executor has room for more than {} MiB, a quarter of its own; \
+                 start a larger executor, and `driftwood retry` it",
+                most >> 20
+            );
+            return self.end_program(id, Outcome::Failed(text));
+        }
+        self.record_event_of(
+            id,
+            format!("left {}, which is too small: {need}", self.name_of(owner)),
+        );
+        self.fleet.handle_too_large(id, owner, bytes, need);
+        self.reassign(id, None);
+    }
+
     /// Adopts what the owner has reported of its checkpoints, unless a replica needs the old one.
     pub(super) fn advance_history(&mut self, id: ProgramId) {
-        let program = &self.fleet.programs()[&id];
-        if let (Some(owner), None) = (program.record.owner(), &program.replica) {
+        let free = self.fleet.program(id).filter(|program| program.replica.is_none());
+        if let Some(owner) = free.and_then(|program| program.record.owner()) {
             self.apply_deferred(id, owner);
         }
     }
 
     /// No replica may be in the middle of a round, as what it reads may then be deleted.
     pub(super) fn apply_deferred(&mut self, id: ProgramId, owner: Boot) {
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
         let Deferred { checkpoint, adoption, drop_fallback } =
-            std::mem::take(&mut self.program(id).deferred);
+            std::mem::take(&mut program.deferred);
         if checkpoint.is_none() && adoption.is_none() && !drop_fallback {
             return;
         }
-        let History { latest, fallback } = &self.fleet.programs()[&id].record.history;
+        let History { latest, fallback } = &program.record.history;
         let is_damaged = |lineage: &Lineage| self.audit.is_damaged(id, &lineage.checkpoint);
         // A damaged checkpoint must not take a good one's place as the fallback.
         let spared = fallback.as_ref().filter(|it| is_damaged(latest) && !is_damaged(it)).cloned();
         let may_drop_fallback = drop_fallback && !is_damaged(latest);
-        let is_new = self.fleet.change(id, |program| {
-            let history = &mut program.record.history;
-            adoption.into_iter().for_each(|shift| history.adopt(shift));
-            let is_new =
-                checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
-            if may_drop_fallback || spared.is_some() {
-                history.fallback = spared;
-            }
-            is_new
-        }) == Some(true);
+        let history = &mut program.record.history;
+        adoption.into_iter().for_each(|shift| history.adopt(shift));
+        let is_new = checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
+        if may_drop_fallback || spared.is_some() {
+            history.fallback = spared;
+        }
+        if is_new {
+            program.forget_give_ups();
+        }
+        drop(program);
         self.save_history(id, owner);
         if is_new {
-            self.program(id).give_ups = None;
             self.warm(id);
         }
     }
 
     /// A split that is refused only keeps the owner's log from being trimmed.
     pub(super) fn split_span(&mut self, id: ProgramId, owner: Boot, at: Position) {
-        let watermarks = self.fleet.executors()[&owner].vitals.watermarks;
+        let Some(watermarks) = self.fleet.executor(owner).map(|it| it.vitals.watermarks) else {
+            return;
+        };
         self.fleet.change(id, |program| {
             if program.record.history.spans().count() < SPANS_TO_SPLIT_MAX {
                 program.record.history.split(at, watermarks);
@@ -227,7 +290,7 @@ impl Cluster {
 
     /// The owner is sent `Saved` even if nothing has changed.
     pub(super) fn save_history(&mut self, id: ProgramId, owner: Boot) {
-        let program = &self.fleet.programs()[&id];
+        let Some(program) = self.fleet.program(id) else { return };
         if program.saved.as_ref().is_some_and(|saved| saved.history == program.record.history) {
             let order = Order::Saved(program.incarnation(), program.record.history.clone());
             self.order(owner, order);

@@ -47,15 +47,16 @@ impl Cluster {
     /// failover. It cannot know whether another controller could, except by letting that one try.
     fn has_long_been_blocked(&mut self) -> bool {
         let evictions = || self.fleet.executors().values().filter_map(|it| Some(it.eviction?.0));
-        let (is_blocked, is_inherited) = if self.has_responsive_executor() {
-            self.resignation.has_heard_executor = true;
-            let journal_works = self.fleet.executors().values().any(Executor::is_healthy);
-            let is_unsealed = journal_works && evictions().next().is_some();
-            (is_unsealed, evictions().all(|cause| cause == Cause::Inherited))
-        } else {
-            let has_heard_one = self.resignation.has_heard_executor;
-            (has_heard_one || !self.fleet.programs().is_empty(), !has_heard_one)
-        };
+        let (is_blocked, is_inherited) =
+            if self.fleet.executors().values().any(|it| it.presence.is_responsive()) {
+                self.resignation.has_heard_executor = true;
+                let journal_works = self.fleet.executors().values().any(Executor::is_healthy);
+                let is_unsealed = journal_works && evictions().next().is_some();
+                (is_unsealed, evictions().all(|cause| cause == Cause::Inherited))
+            } else {
+                let has_heard_one = self.resignation.has_heard_executor;
+                (has_heard_one || !self.fleet.programs().is_empty(), !has_heard_one)
+            };
         let blocked_ticks = &mut self.resignation.blocked_ticks;
         *blocked_ticks = consecutive_ticks(*blocked_ticks, is_blocked);
         TICK * *blocked_ticks > if is_inherited { RESIGN_AFTER_INHERITED } else { RESIGN_AFTER }

@@ -13,7 +13,7 @@ use driftwood_protocol::link::Retirement;
 use driftwood_protocol::timeouts::{FOLLOWER_CONTACT_MAX, LEASE_CONFIRM_EVERY, LEASE_RENEW_EVERY};
 use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
 
-use super::problems::Names;
+use super::names::Names;
 use super::{Cluster, Output};
 use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, spec_path};
 use crate::view::Refusal;

@@ -1,7 +1,5 @@
 //! Control connections, and which boot may join through one.
 
-use std::time::Duration;
-
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorOrder, Hello, Order, Role};
 use rand::Rng;
@@ -13,9 +11,6 @@ use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::detector::Kind;
 use crate::records::{BootRecord, Key};
 use crate::view::Cause;
-
-/// When a whole fleet restarts, the first executor back must not be given everything.
-const AWAIT_EXECUTORS_FOR: Duration = Duration::from_millis(500);
 
 /// Every executor is sent a list of them all, in one message.
 const ANCHORS_MAX: usize = 1_024;
@@ -167,18 +162,15 @@ impl Cluster {
     }
 
     fn register_boot(&mut self, hello: &Hello) {
-        if hello.role == Role::Executor
-            && !self.fleet.executors().values().any(Executor::is_healthy)
-        {
-            self.await_executors_until =
-                self.await_executors_until.max(self.now + AWAIT_EXECUTORS_FOR);
+        if hello.role == Role::Executor {
+            self.policies.recovery.handle_executor_joining(&self.fleet, self.now);
         }
         let is_anchor = hello.role != Role::Executor;
         let record = BootRecord { hello: Some(hello.clone()), is_anchor, ..BootRecord::default() };
         self.boots.insert(hello.boot, record);
         self.unsaved.urgently(Key::Boot(hello.boot));
         self.add_node(hello);
-        self.rebalancer.restart_wait(self.now);
+        self.policies.rebalancer.restart_wait(self.now);
         self.record_event(hello.name.clone(), format!("joined as boot {}", hello.boot));
     }
 

@@ -10,8 +10,8 @@ use driftwood_protocol::{Boot, FormatRange};
 
 use super::Cluster;
 use super::fleet::Executor;
+use super::fleet::Purpose;
 use super::fleet::{Activity, Program};
-use super::moves::Purpose;
 use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView, SecretView};
 use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
 use crate::view::{StreamKind, StreamView};
@@ -110,7 +110,7 @@ impl Cluster {
         })
     }
 
-    fn name_of(&self, boot: Boot) -> String {
+    pub(super) fn name_of(&self, boot: Boot) -> String {
         let hello = self.boots.get(&boot).and_then(|record| record.hello.as_ref());
         hello.map_or_else(|| boot.to_string(), |hello| hello.name.clone())
     }

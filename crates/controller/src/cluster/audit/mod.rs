@@ -322,7 +322,7 @@ impl Cluster {
             return self.reassign(id, owner);
         }
         // The audit may find nothing wrong, time after time.
-        self.back_off(id);
+        self.fleet.change(id, |program| program.back_off(self.now));
         let subject = Subject::Program(id);
         let named = self.named(&subject);
         let task = self.audit.open(subject, self.now);

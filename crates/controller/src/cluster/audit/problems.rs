@@ -6,7 +6,7 @@ use driftwood_protocol::ModuleHash;
 use driftwood_protocol::audit::Subject;
 
 use crate::cluster::Cluster;
-use crate::cluster::problems::Names;
+use crate::cluster::names::Names;
 use crate::view::{NodeRole, NodeView};
 
 const STORE: &str = "the checkpoint store";

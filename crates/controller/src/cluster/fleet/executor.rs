@@ -1,23 +1,27 @@
 //! All that the leader knows of one executor.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Hello, Vitals};
 use driftwood_protocol::timeouts::{LOG_EVICT_AFTER, STALLED_AFTER};
 use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
+use super::heartbeats::Heartbeats;
 use super::indexes::Duties;
-use crate::cluster::cut_off::Reachability;
-use crate::cluster::heartbeats::Heartbeats;
+use super::reachability::Reachability;
+use super::site::Site;
+use super::strain::{FULL_PERCENT, Strain};
 use crate::cluster::presence::Presence;
-use crate::cluster::strain::{FULL_PERCENT, Strain};
 use crate::view::Cause;
+
+/// For this long, a standby that has fallen behind is not given its fair share back.
+const RELIEVED_FOR: Duration = Duration::from_secs(600);
 
 pub struct Executor {
     pub boot: Boot,
     pub name: String,
-    pub rack: String,
+    pub site: Site,
     pub presence: Presence,
     /// When this leader first knew of it.
     pub joined_at: Duration,
@@ -34,8 +38,8 @@ pub struct Executor {
     pub is_cut_off: bool,
     /// The anchors that it has long been unable to reach, while some other executor can.
     pub lacked_anchors: BTreeSet<Boot>,
-    pub store: Reachability,
-    pub metadata: Reachability,
+    pub(super) store: Reachability,
+    pub(super) metadata: Reachability,
     pub strain: Strain,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
@@ -45,8 +49,6 @@ pub struct Executor {
 
     /// Programs that were moved off it, and may not be live again yet.
     pub departed: BTreeSet<ProgramId>,
-    /// Programs whose checkpoints it failed to get as a candidate, and when it may be asked again.
-    pub failed_candidacies: BTreeMap<ProgramId, Duration>,
     /// When one of its backlog was last given to another standby.
     pub relieved_at: Option<Duration>,
     pub(super) duties: Duties,
@@ -64,7 +66,7 @@ impl Executor {
         Self {
             boot: hello.boot,
             name: hello.name.clone(),
-            rack: hello.rack.clone(),
+            site: Site::of(hello),
             presence: Presence::default(),
             joined_at: now,
             heartbeats: Heartbeats::new(heartbeat_key),
@@ -83,7 +85,6 @@ impl Executor {
             eviction: None,
             why_unsealed: None,
             departed: BTreeSet::new(),
-            failed_candidacies: BTreeMap::new(),
             relieved_at: None,
             duties: Duties::default(),
         }
@@ -120,28 +121,23 @@ impl Executor {
         self.is_drained || self.departure != Departure::Staying
     }
 
-    /// Whether a program that needs an owner may come here.
-    pub fn is_eligible(&self) -> bool {
-        self.is_saved && self.is_healthy() && !self.is_retiring()
-    }
-
-    /// Whether a program that could also stay where it is may come here.
-    pub fn accepts_new_programs(&self) -> bool {
-        self.is_eligible() && self.can_restore() && !self.is_overloaded()
-    }
-
     pub fn is_overloaded(&self) -> bool {
         self.vitals.overloaded || self.memory_percent_with(0) >= FULL_PERCENT
     }
 
-    /// One that lacks the metadata store is avoided at once, since it can read no log.
-    pub fn can_restore(&self) -> bool {
-        !self.is_cut_off && !self.vitals.metadata_down
+    /// Whether killing it would stall nobody.
+    pub fn is_empty(&self) -> bool {
+        let all =
+            [self.owned(), self.assigned(), &self.departed, self.replicas(), self.standing_by()];
+        all.iter().all(|programs| programs.is_empty())
     }
 
-    /// Whether it can be the standby of others' programs.
-    pub fn may_stand_by(&self) -> bool {
-        self.is_eligible() && !self.is_cut_off
+    pub fn was_relieved(&self, now: Duration) -> bool {
+        self.relieved_at.is_some_and(|at| now < at + RELIEVED_FOR)
+    }
+
+    pub fn has_room_for(&self, bytes: u64, percent: u64) -> bool {
+        self.memory_percent_with(bytes.saturating_add(self.strain.arriving_bytes())) < percent
     }
 
     pub fn load(&self) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftwood_protocol::{Boot, ProgramId};
 
-use super::{Executor, Program};
+use super::{Executor, Program, Site};
 
 /// All of a program that any index depends on.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -18,6 +18,7 @@ pub struct Links {
     standby_cold_since: Option<Duration>,
     candidate: Option<Boot>,
     replica: Option<Boot>,
+    is_moving: bool,
     is_preparing: bool,
     is_unassigned: bool,
 }
@@ -31,7 +32,8 @@ impl Links {
             standby_cold_since: program.standby_cold_since,
             candidate: program.candidate,
             replica: program.replica.as_ref().map(|it| it.host),
-            is_preparing: program.replica.as_ref().is_some_and(|it| it.is_in_round),
+            is_moving: program.replica.as_ref().is_some_and(|it| it.is_move()),
+            is_preparing: program.replica.as_ref().is_some_and(|it| it.is_in_round()),
             is_unassigned: program.needs_owner_at.is_some(),
         }
     }
@@ -46,7 +48,7 @@ pub struct Duties {
     standing_by: BTreeSet<ProgramId>,
     backlog: BTreeSet<ProgramId>,
     candidacies: BTreeSet<ProgramId>,
-    replicated: BTreeSet<ProgramId>,
+    moving: BTreeSet<ProgramId>,
     changing_standby: BTreeSet<ProgramId>,
     standbys: BTreeMap<Boot, usize>,
 }
@@ -82,9 +84,9 @@ impl Executor {
         &self.duties.candidacies
     }
 
-    /// Its programs that have a replica elsewhere.
-    pub fn replicated(&self) -> &BTreeSet<ProgramId> {
-        &self.duties.replicated
+    /// Its programs whose planned moves are under way.
+    pub fn moving(&self) -> &BTreeSet<ProgramId> {
+        &self.duties.moving
     }
 
     /// Its programs that have a candidate for their standby's place.
@@ -103,7 +105,8 @@ impl Executor {
 pub struct Indexes {
     pub unassigned: BTreeSet<ProgramId>,
     pub preparing: BTreeSet<ProgramId>,
-    pub rack_loads: BTreeMap<String, usize>,
+    pub zone_loads: BTreeMap<Option<String>, usize>,
+    pub rack_loads: BTreeMap<Site, usize>,
 }
 
 /// Adds one program to indexes, or takes it out.
@@ -149,9 +152,10 @@ impl Indexes {
         edit.mark(&mut self.unassigned, links.is_unassigned);
         edit.mark(&mut self.preparing, links.is_preparing);
         if let Some(owner) = links.owner.and_then(|it| executors.get_mut(&it)) {
-            edit.count(&mut self.rack_loads, &owner.rack);
+            edit.count(&mut self.zone_loads, &owner.site.zone);
+            edit.count(&mut self.rack_loads, &owner.site);
             edit.mark(&mut owner.duties.owned, true);
-            edit.mark(&mut owner.duties.replicated, links.replica.is_some());
+            edit.mark(&mut owner.duties.moving, links.is_moving);
             edit.mark(&mut owner.duties.changing_standby, links.candidate.is_some());
             links.standby.inspect(|standby| edit.count(&mut owner.duties.standbys, standby));
         }

@@ -6,18 +6,33 @@
 //! its lookups return the programs themselves.
 
 mod executor;
+mod fitness;
+mod give_ups;
+mod heartbeats;
 mod indexes;
 mod program;
+mod reachability;
+mod refusals;
+mod replica;
+mod site;
+mod strain;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{Boot, ProgramId};
 
 pub use self::executor::{Departure, Executor, is_log_moving};
+pub use self::fitness::Fitness;
+pub use self::give_ups::{BACK_OFF, PlacementFailure};
 use self::indexes::{Indexes, Links};
 pub use self::program::{Activity, Deferred, Program};
+pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
+pub use self::site::{Nearness, Site};
+pub use self::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
+use crate::view::Cause;
 
 #[derive(Default)]
 pub struct Fleet {
@@ -26,6 +41,8 @@ pub struct Fleet {
     programs: BTreeMap<ProgramId, Program>,
     names: BTreeMap<String, ProgramId>,
     indexes: Indexes,
+    /// When the leader or some executor last wrote to the checkpoint store.
+    store_written_at: Duration,
 }
 
 /// The executors.
@@ -61,9 +78,52 @@ impl Fleet {
         self.executor(program.record.owner()?)
     }
 
-    /// How many programs the executors of its rack own.
-    pub fn rack_load(&self, executor: &Executor) -> usize {
-        self.indexes.rack_loads.get(&executor.rack).copied().unwrap_or(0)
+    pub fn standby_of(&self, program: &Program) -> Option<&Executor> {
+        self.executor(program.record.standby?)
+    }
+
+    /// A copy of one of an executor's indexes, for a caller that changes those programs one by one.
+    pub fn duties(
+        &self,
+        boot: Boot,
+        index: fn(&Executor) -> &BTreeSet<ProgramId>,
+    ) -> Vec<ProgramId> {
+        self.executor(boot).into_iter().flat_map(index).copied().collect()
+    }
+
+    /// How many programs the executors of this rack own.
+    pub fn rack_load(&self, site: &Site) -> usize {
+        self.indexes.rack_loads.get(site).copied().unwrap_or(0)
+    }
+
+    pub fn zone_load(&self, site: &Site) -> usize {
+        self.indexes.zone_loads.get(&site.zone).copied().unwrap_or(0)
+    }
+
+    /// `event` tells of it. Its programs stay its own until its log is sealed.
+    pub fn handle_eviction(&mut self, boot: Boot, cause: Cause, event: u64) {
+        self.executors.entry(boot).and_modify(|it| it.eviction = Some((cause, event)));
+        for id in self.duties(boot, Executor::owned) {
+            self.change(id, |program| {
+                program.lose_owner();
+                program.failover = Some(event);
+            });
+        }
+        self.forget_candidacies(boot);
+    }
+
+    /// The executor has been told afresh what to keep, or has gone.
+    pub fn forget_candidacies(&mut self, boot: Boot) {
+        for id in self.duties(boot, Executor::candidacies) {
+            self.change(id, |program| program.candidate = None);
+        }
+    }
+
+    /// Forgets those of the programs that have left an executor which are live again, or have ended.
+    pub fn forget_settled_departures(&mut self, boot: Boot) {
+        let Some(executor) = self.executors.get_mut(&boot) else { return };
+        let is_unsettled = |it: &Program| !it.is_live() && !it.has_ended();
+        executor.departed.retain(|id| self.programs.get(id).is_some_and(is_unsettled));
     }
 }
 

@@ -1,17 +1,22 @@
 //! All that the leader knows of one program.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Incarnation, Outcome, Recovery};
-use driftwood_protocol::{Boot, Checkpoint, ClockShift, Position, ProgramId, Spec};
+use driftwood_protocol::control::{Incarnation, Outcome, Recovery, millis};
+use driftwood_protocol::{
+    Boot, Checkpoint, ClockShift, History, Position, ProgramId, Spec, Watermarks,
+};
 
-use crate::cluster::compatibility::Refusals;
-use crate::cluster::give_ups::GiveUps;
-use crate::cluster::moves::{PlacementFailure, Replica};
+use super::give_ups::{GiveUps, PlacementFailure};
+use super::refusals::Refusals;
+use super::replica::Replica;
 use crate::cluster::upgrades::Upgrade;
 use crate::records::ProgramRecord;
-use crate::view::Ending;
+use crate::view::{Ending, PastIncarnation};
+
+const PAST_INCARNATIONS_MAX: usize = 8;
 
 pub struct Program {
     pub spec: Arc<Spec>,
@@ -46,8 +51,8 @@ pub struct Program {
     /// useless.
     pub deferred: Deferred,
     pub placement_failure: Option<PlacementFailure>,
-    pub refusals: Option<Box<Refusals>>,
-    pub give_ups: Option<Box<GiveUps>>,
+    pub(super) refusals: Option<Box<Refusals>>,
+    pub(super) give_ups: Option<Box<GiveUps>>,
     /// Its size, from when it is stopped to save its executor's memory until it has an owner again.
     pub shed_bytes: Option<u64>,
     /// The event of the failover that it is recovering in.
@@ -124,11 +129,6 @@ impl Program {
         !self.record.history.latest.checkpoint.layers.is_empty()
     }
 
-    /// Its replica's answer to the round that is under way no longer leads to a move. Returns whether it would have.
-    pub fn pause_replica(&mut self) -> bool {
-        self.replica.as_mut().is_some_and(|it| std::mem::take(&mut it.is_in_round))
-    }
-
     pub fn is_live(&self) -> bool {
         matches!(self.activity, Activity::Running | Activity::Sleeping)
     }
@@ -138,6 +138,17 @@ impl Program {
             && self.replica.is_none()
             && self.releasing.is_none()
             && !self.record.stopping
+    }
+
+    /// Whether the leader may move it of its own accord.
+    pub fn may_move(&self, now: Duration) -> bool {
+        self.is_movable() && !self.has_just_failed(now)
+    }
+
+    /// Whether its last incarnation ended in this way, and less than so long ago.
+    pub fn came_here_within(&self, time: Duration, ending: Ending, now: Duration) -> bool {
+        let last = self.record.past.last().filter(|last| last.ending == ending);
+        last.is_some_and(|last| millis(now).saturating_sub(last.ended_at_ms) < millis(time))
     }
 
     /// One that has failed or diverged does too, or the store would have the only copy of its state.
@@ -166,5 +177,72 @@ impl Program {
     /// Whether it might ever run again.
     pub fn needs_module(&self) -> bool {
         !matches!(self.record.outcome, Some(Outcome::Exited(_) | Outcome::Stopped))
+    }
+}
+
+/// The steps of its life.
+impl Program {
+    /// Opens the next epoch on `owner`, whose log is durable up to `from`.
+    pub fn begin_incarnation(&mut self, owner: Boot, from: Position, now: Duration) {
+        (self.assigned_at, self.needs_owner_at) = (now, None);
+        self.record.epoch = self.record.epoch.next();
+        self.record.history.open(self.record.epoch, owner, from);
+    }
+
+    /// Closes the open span, in the log of the executor with that name and those watermarks.
+    pub fn end_incarnation(
+        &mut self,
+        (executor, watermarks): (String, Watermarks),
+        kept: Range<Position>,
+        ending: Ending,
+        now: Duration,
+    ) {
+        self.lose_owner();
+        self.note_sleep(false, now);
+        (self.recovery, self.slow_replay, self.releasing) = (None, None, None);
+        self.deferred = Deferred::default();
+        let ProgramRecord { epoch, history, past, .. } = &mut self.record;
+        history.close(kept, watermarks);
+        if std::mem::take(&mut self.wrote_nothing) {
+            history.drop_empty_span(*epoch);
+        }
+        past.push(PastIncarnation { epoch: *epoch, executor, ended_at_ms: millis(now), ending });
+        past.drain(..past.len().saturating_sub(PAST_INCARNATIONS_MAX));
+    }
+
+    /// Its owner will not run it any more.
+    pub fn lose_owner(&mut self) {
+        self.activity = Activity::NotLive;
+        self.replica.iter_mut().for_each(Replica::stop_rounds);
+    }
+
+    /// It must have no owner.
+    pub fn end(&mut self, outcome: Outcome) {
+        (self.record.outcome, self.record.stopping) = (Some(outcome), false);
+        (self.failover, self.placement_failure, self.give_ups) = (None, None, None);
+        self.needs_owner_at = None;
+        if !self.needs_module() {
+            self.record.history = History::default();
+        }
+    }
+
+    /// It has stored a checkpoint, so whatever went wrong before is over.
+    pub fn forget_give_ups(&mut self) {
+        self.give_ups = None;
+    }
+
+    /// It is to be stopped to save its executor so many `bytes`. Returns false if it is leaving anyway.
+    pub fn shed(&mut self, bytes: u64) -> bool {
+        let is_staying = self.releasing.is_none() && !self.record.stopping;
+        if is_staying {
+            self.shed_bytes = self.replica.is_none().then_some(bytes);
+        }
+        is_staying
+    }
+
+    /// Returns the one that it had.
+    pub fn replace_standby(&mut self, standby: Option<Boot>, now: Duration) -> Option<Boot> {
+        self.standby_cold_since = (standby.is_some() && self.has_layers()).then_some(now);
+        std::mem::replace(&mut self.record.standby, standby)
     }
 }

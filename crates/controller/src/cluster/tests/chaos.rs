@@ -116,7 +116,7 @@ fn every_program_runs_exactly_once_after_any_storm() {
                     .fleet
                     .executors()
                     .values()
-                    .map(|it| (&it.rack, world.cluster.fleet.rack_load(it)))
+                    .map(|it| (&it.site, world.cluster.fleet.rack_load(&it.site)))
             )
             .values()
             .sum::<usize>(),

@@ -285,7 +285,7 @@ fn standbys_are_few_even_and_in_another_rack_and_keep_the_latest_checkpoint() {
             executor
                 .standbys()
                 .keys()
-                .all(|it| world.cluster.fleet.executors()[it].rack != executor.rack)
+                .all(|it| world.cluster.fleet.executors()[it].site != executor.site)
         );
     }
     let (id, standby) = (world.incarnation("p0").program, world.inspect("p0").standby.unwrap());

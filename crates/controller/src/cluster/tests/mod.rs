@@ -18,6 +18,7 @@ mod leadership;
 mod memory;
 mod moves;
 mod node;
+mod placer;
 mod secrets;
 mod shedding;
 mod sizes;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use driftwood_protocol::control::Vitals;
 use driftwood_protocol::timeouts::{OVERLOADED_LAG, TICK};
 
-use super::consecutive_ticks;
+use crate::cluster::consecutive_ticks;
 
 pub const ROOMY_PERCENT: u64 = 75;
 pub const FULL_PERCENT: u64 = 80;
@@ -27,6 +27,8 @@ const STEAL_LOW_PERCENT: u64 = 5;
 const EVIDENCE: Duration = Duration::from_secs(5);
 /// For this long after an executor has shed a program, it is not filled up again for evenness.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// A restored program's memory fills over some time.
+const ARRIVAL_TAKES: Duration = Duration::from_secs(10);
 
 /// One executor's.
 #[derive(Default)]
@@ -37,7 +39,7 @@ pub struct Strain {
     calm_ticks: u32,
     pub shed_at: Option<Duration>,
     /// The programs that are on their way here, and when they will show in its measurements.
-    pub arriving: Vec<(Duration, u64)>,
+    arriving: Vec<(Duration, u64)>,
 }
 
 /// Ticks with a high reading less those without, so that one good second does not undo nine bad ones.
@@ -80,6 +82,10 @@ impl Strain {
 
     pub fn is_recent(&self, now: Duration) -> bool {
         self.shed_at.is_some_and(|at| now < at + REMEMBERED_FOR)
+    }
+
+    pub fn expect_arrival(&mut self, bytes: u64, now: Duration) {
+        self.arriving.push((now + ARRIVAL_TAKES, bytes));
     }
 
     pub fn arriving_bytes(&self) -> u64 {

@@ -7,14 +7,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use driftwood_protocol::{Boot, Position, ProgramId};
+use driftwood_protocol::{Boot, ProgramId};
 
-use super::Cluster;
-use super::fleet::{Activity, Program};
-use super::moves::{BACK_OFF, PlacementFailure};
-use super::problems::Names;
-use crate::view::Ending;
+use super::{Activity, Fleet, Program};
+use crate::cluster::names::Names;
 
+pub const BACK_OFF: Duration = Duration::from_secs(1);
 const BACK_OFF_MAX: Duration = Duration::from_secs(8);
 /// One or two workers may have been killed by an operator, or for a neighbour's sake.
 const REPORTED_FROM: u32 = 3;
@@ -29,6 +27,13 @@ const SLEPT_WELL_AFTER: Duration = Duration::from_secs(10);
 /// thousand more would take centuries, so a program's record always fits in a commit.
 const SPANS_WITHOUT_WAIT: usize = 512;
 const SPANS_PER_DOUBLING: usize = 32;
+
+/// The last time that an executor could not take or keep the program.
+pub struct PlacementFailure {
+    pub at: Duration,
+    pub executor: Boot,
+    pub text: String,
+}
 
 /// What executors have made of a program since it last stored a checkpoint or slept well.
 #[derive(Default)]
@@ -55,6 +60,32 @@ impl GiveUps {
 }
 
 impl Program {
+    pub fn has_just_failed(&self, now: Duration) -> bool {
+        self.placement_failure.as_ref().is_some_and(|it| now < it.at + BACK_OFF)
+    }
+
+    pub fn failed_on(&self) -> Option<Boot> {
+        self.placement_failure.as_ref().map(|it| it.executor)
+    }
+
+    /// Whether it runs, and did not fail just before.
+    pub fn has_run(&self, now: Duration) -> bool {
+        self.activity == Activity::Running && !self.has_just_failed(now)
+    }
+
+    /// Counts a try that has failed in a way that somebody else reports.
+    pub fn back_off(&mut self, now: Duration) {
+        self.give_ups.get_or_insert_default().back_off(now);
+    }
+
+    /// Called whenever its activity may change.
+    pub fn note_sleep(&mut self, is_asleep: bool, now: Duration) {
+        self.give_ups.take_if(|it| it.are_over(now));
+        if let Some(it) = &mut self.give_ups {
+            it.asleep_since = is_asleep.then(|| it.asleep_since.unwrap_or(now));
+        }
+    }
+
     /// Lets those that have given it up have it again.
     pub fn forget_who_gave_up(&mut self) {
         self.give_ups.iter_mut().for_each(|it| it.by.clear());
@@ -84,62 +115,26 @@ impl Program {
     }
 }
 
-impl Cluster {
-    pub(super) fn handle_given_up(&mut self, owner: Boot, id: ProgramId, at: Position, why: &str) {
-        let (now, program) = (self.now, &self.fleet.programs()[&id]);
-        let has_failed_just_now = program.placement_failure.iter().any(|it| it.is_fresh(now));
-        let has_run = program.activity == Activity::Running && !has_failed_just_now;
-        let (name, is_stopping) = (program.spec.name.clone(), program.record.stopping);
-        self.close_released(owner, id, at, Ending::GivenUp);
-        // The audit reports that, and the program should go on as soon as the module is back.
-        if self.audit.lacks_module(&self.fleet.programs()[&id].spec.module) && !is_stopping {
-            return self.reassign_after(id, BACK_OFF);
-        }
-
-        let mut give_ups = self.program(id).give_ups.take().unwrap_or_default();
-        if has_run && give_ups.count < FORGIVEN_MAX {
+impl Fleet {
+    pub fn handle_given_up(&mut self, id: ProgramId, failure: PlacementFailure, had_run: bool) {
+        let Some(give_ups) = self.change(id, |program| program.give_ups.take()) else { return };
+        let mut give_ups = give_ups.unwrap_or_default();
+        if had_run && give_ups.count < FORGIVEN_MAX {
             give_ups.in_a_row = 0;
         }
-        give_ups.back_off(now);
-        give_ups.by.insert(owner);
-        if self
-            .fleet
-            .executors()
-            .iter()
-            .all(|(boot, it)| !it.is_eligible() || give_ups.by.contains(boot))
-        {
+        give_ups.back_off(failure.at);
+        give_ups.by.insert(failure.executor);
+        if self.executors.values().all(|it| !it.is_eligible() || give_ups.by.contains(&it.boot)) {
             give_ups.by.clear();
         }
-        let why = why.lines().next().unwrap_or_default();
-        let text = format!("{} could not run it: {why}", self.fleet.executors()[&owner].name);
-        (give_ups.count, give_ups.last_reason) = (give_ups.count.saturating_add(1), text.clone());
-        self.record_event(name, text.clone());
-        self.fleet.change(id, |program| {
-            program.give_ups = Some(give_ups);
-            program.placement_failure = Some(PlacementFailure { at: now, executor: owner, text });
-        });
-        self.reassign(id, Some(owner));
+        (give_ups.count, give_ups.last_reason) =
+            (give_ups.count.saturating_add(1), failure.text.clone());
+        self.change(id, |it| (it.give_ups, it.placement_failure) = (Some(give_ups), Some(failure)));
     }
 
-    /// Counts a try that has failed in a way that somebody else reports.
-    pub(super) fn back_off(&mut self, id: ProgramId) {
-        let now = self.now;
-        self.program(id).give_ups.get_or_insert_default().back_off(now);
-    }
-
-    /// Called whenever the program's activity may change.
-    pub(super) fn note_sleep(&mut self, id: ProgramId, is_asleep: bool) {
-        let (now, give_ups) = (self.now, &mut self.program(id).give_ups);
-        give_ups.take_if(|it| it.are_over(now));
-        if let Some(it) = give_ups {
-            it.asleep_since = is_asleep.then(|| it.asleep_since.unwrap_or(now));
-        }
-    }
-
-    pub(super) fn give_up_problem(&self) -> Option<String> {
-        let programs = self.fleet.programs().values();
-        let mut given_up =
-            programs.filter_map(|it| Some((&it.spec.name, it.why_given_up(self.now)?)));
+    pub fn give_up_problem(&self, now: Duration) -> Option<String> {
+        let programs = self.programs().values();
+        let mut given_up = programs.filter_map(|it| Some((&it.spec.name, it.why_given_up(now)?)));
         let (name, why) = given_up.next()?;
         let others = Names::from_iter(given_up.map(|(name, _)| name)).list();
         Some(format!(
@@ -149,10 +144,10 @@ impl Cluster {
         ))
     }
 
-    pub(super) fn long_history_problem(&self) -> Option<String> {
-        let unassigned = self.fleet.each(self.fleet.unassigned());
-        let mut waiting = unassigned
-            .filter_map(|it| Some((&it.spec.name, it.next_span_at()?.checked_sub(self.now)?)));
+    pub fn long_history_problem(&self, now: Duration) -> Option<String> {
+        let unassigned = self.each(self.unassigned());
+        let mut waiting =
+            unassigned.filter_map(|it| Some((&it.spec.name, it.next_span_at()?.checked_sub(now)?)));
         let (name, wait) = waiting.next()?;
         let others = Names::from_iter(waiting.map(|(name, _)| name)).list();
         Some(format!(

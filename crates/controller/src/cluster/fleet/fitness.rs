@@ -1,0 +1,49 @@
+//! How fit an executor is for new duties, on one scale.
+
+use super::{Departure, Executor, is_log_moving};
+
+/// Best first. An executor has the worst that applies, and a wish names the worst that will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fitness {
+    Good,
+    Overloaded,
+    /// It can read no log, but that may pass, or be so for all.
+    LacksMetadata,
+    /// It has long lacked an anchor or a store that others have, or its disk hangs.
+    CutOff,
+    /// It is to be emptied, but cannot be until another executor is eligible for its programs.
+    Draining,
+    /// It has been, or is about to be, declared safe to kill. Nothing goes to this or any worse.
+    Drained,
+    Joining,
+    WaitsForJournal,
+    Stuck,
+    Silent,
+}
+
+impl Executor {
+    pub fn fitness(&self) -> Fitness {
+        match () {
+            () if !self.presence.is_responsive() => Fitness::Silent,
+            () if self.is_stuck() => Fitness::Stuck,
+            () if !is_log_moving(&self.vitals) => Fitness::WaitsForJournal,
+            () if !self.is_saved => Fitness::Joining,
+            () if self.departure == Departure::Dismissed => Fitness::Drained,
+            () if self.is_retiring() && self.is_empty() => Fitness::Drained,
+            () if self.is_retiring() => Fitness::Draining,
+            () if self.is_cut_off => Fitness::CutOff,
+            () if self.vitals.metadata_down => Fitness::LacksMetadata,
+            () if self.is_overloaded() => Fitness::Overloaded,
+            () => Fitness::Good,
+        }
+    }
+
+    /// Whether it is in working order, and is not being emptied.
+    pub fn is_eligible(&self) -> bool {
+        self.fitness() <= Fitness::CutOff
+    }
+
+    pub fn may_stand_by(&self) -> bool {
+        self.fitness() <= Fitness::LacksMetadata
+    }
+}

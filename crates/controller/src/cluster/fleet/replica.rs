@@ -1,0 +1,98 @@
+//! A copy of a running incarnation on another executor, and the rounds in which it catches up.
+
+use std::time::Duration;
+
+use driftwood_protocol::Boot;
+
+use crate::view::Ending;
+
+/// A round this short leaves next to nothing to replay during the stall.
+const QUICK_ROUND: Duration = Duration::from_millis(40);
+/// A round this long, and no shorter than the one before, shows that the program outruns its replica.
+/// More rounds would only lengthen the stall. Loading the memory, in the second, takes less.
+const SLOW_ROUND: Duration = Duration::from_secs(5);
+/// The first round restores lazily, and the second loads the rest of the memory.
+const ROUNDS_MIN: u32 = 2;
+const ROUNDS_MAX: u32 = 6;
+pub const ROUND_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Replica {
+    pub host: Boot,
+    pub purpose: Purpose,
+    pub has_stalled: bool,
+    is_in_round: bool,
+    rounds: u32,
+    round_began_at: Duration,
+    /// How long the round before this one took.
+    previous_round: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// The owner may have failed.
+    Suspicion,
+    /// The owner's restore has stalled.
+    Race,
+    Move(Ending),
+}
+
+/// What is to follow a round.
+pub struct NextStep {
+    /// Whether the newest checkpoint is now a better start for the host than its replica.
+    pub is_outrun: bool,
+    /// Why the owner is to release the program, unless another round is worth its time.
+    pub release: Option<Ending>,
+}
+
+impl Replica {
+    pub fn new(host: Boot, purpose: Purpose) -> Self {
+        Self {
+            host,
+            purpose,
+            has_stalled: false,
+            is_in_round: false,
+            rounds: 0,
+            round_began_at: Duration::ZERO,
+            previous_round: None,
+        }
+    }
+
+    pub fn begin_round(&mut self, now: Duration) {
+        self.previous_round = (self.rounds > 0).then(|| now.saturating_sub(self.round_began_at));
+        (self.rounds, self.round_began_at) = (self.rounds + 1, now);
+        self.is_in_round = self.purpose != Purpose::Suspicion;
+    }
+
+    /// Whether its next `Prepared` takes a move or a race a step further.
+    pub fn is_in_round(&self) -> bool {
+        self.is_in_round
+    }
+
+    /// The owner has gone. The replica stays for whoever is to run the program next.
+    pub fn stop_rounds(&mut self) {
+        self.is_in_round = false;
+    }
+
+    pub fn handle_prepared(&mut self, now: Duration) -> Option<NextStep> {
+        if !std::mem::take(&mut self.is_in_round) {
+            return None;
+        }
+        let Purpose::Move(ending) = self.purpose else {
+            return Some(NextStep { is_outrun: false, release: Some(Ending::Stalled) });
+        };
+        let took = now.saturating_sub(self.round_began_at);
+        let is_outrun = self.previous_round.is_some_and(|it| took >= it.max(SLOW_ROUND));
+        let is_close = took <= QUICK_ROUND && self.rounds >= ROUNDS_MIN;
+        let is_last = is_close || is_outrun || self.rounds >= ROUNDS_MAX;
+        Some(NextStep { is_outrun, release: is_last.then_some(ending) })
+    }
+
+    /// A race has no limit, since the program waits for as long as neither side has finished.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.is_in_round && self.is_move() && now > self.round_began_at + ROUND_TIMEOUT
+    }
+
+    pub fn is_move(&self) -> bool {
+        matches!(self.purpose, Purpose::Move(_))
+    }
+}

@@ -1,0 +1,35 @@
+//! Which executors could take on a duty at all.
+
+use super::why_not::Obstacle;
+use super::{Case, Duty};
+use crate::cluster::fleet::Executor;
+
+impl Case<'_> {
+    /// The first thing that rules the executor out. What holds for any program comes first.
+    pub(super) fn obstacle(&self, it: &Executor) -> Option<Obstacle> {
+        let (needs, fitness) = (self.needs, it.fitness());
+        // A standby that cannot run the program still keeps a copy of it.
+        let is_refused = || self.program.is_some_and(|program| program.is_refused_by(it.boot));
+        Some(match () {
+            () if self.owner.is_some_and(|owner| owner.boot == it.boot) => Obstacle::IsOwner,
+            () if fitness > needs.fitness => Obstacle::Unfit(fitness),
+            () if needs.spare_cpu && !it.strain.has_cpu_to_spare() => Obstacle::NoCpu,
+            () if needs.cache && !it.vitals.has_cache => Obstacle::NoCache,
+            () if self.lacks_anchor(it) => Obstacle::LacksAnchor,
+            () if !needs.may_wait && self.is_busy(it) => Obstacle::Busy,
+            () if needs.room.is_some_and(|room| !it.has_room_for(room.bytes, room.percent)) => {
+                Obstacle::NoRoom
+            }
+            () if self.duty != Duty::StandBy && is_refused() => Obstacle::Refused,
+            () if needs.not.contains(&it.boot) => Obstacle::Tried,
+            () => return None,
+        })
+    }
+
+    /// It must also lack none that the owner has, or the program might have to move straight back.
+    fn lacks_anchor(&self, it: &Executor) -> bool {
+        let lacks_another = |owner: &Executor| !it.lacked_anchors.is_subset(&owner.lacked_anchors);
+        let lacks = |anchor| !it.reaches(anchor) || self.owner.is_some_and(lacks_another);
+        self.needs.anchor.is_some_and(lacks)
+    }
+}

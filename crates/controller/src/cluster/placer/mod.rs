@@ -1,0 +1,132 @@
+//! Chooses the executor for every duty: a start, a failover, a move, a race or a standby.
+//!
+//! ```text
+//!   a policy's Wish ─▶ filter ─▶ whoever has the program's state, else the best score ─▶ limit on moves ─▶ an executor
+//!                         └──────────────────────▶ WhyNot ◀───────────────────────────────────┘
+//! ```
+//!
+//! It has no state and changes nothing, so `status` can ask it the same question, and print its answer.
+
+mod filter;
+mod score;
+mod why_not;
+mod wish;
+
+use std::time::Duration;
+
+use driftwood_protocol::{Boot, ModuleHash};
+
+use self::score::Score;
+pub use self::score::Spread;
+use self::why_not::Obstacle;
+pub use self::why_not::WhyNot;
+pub use self::wish::{Duty, Needs, Room, Subject, Wish};
+use super::fleet::{Executor, Fleet, Program, Purpose};
+use crate::view::Ending;
+
+const MOVES_PER_SOURCE_MAX: usize = 16;
+/// Each restore takes a core away from the destination's own programs.
+const MOVES_PER_DESTINATION_MAX: usize = 4;
+
+/// A wish, with what it names looked up.
+struct Case<'a> {
+    fleet: &'a Fleet,
+    now: Duration,
+    duty: Duty,
+    needs: &'a Needs,
+    module: &'a ModuleHash,
+    /// None if it has yet to be started.
+    program: Option<&'a Program>,
+    owner: Option<&'a Executor>,
+    /// Who keeps its checkpoint and drafts, or its parent's.
+    standby: Option<&'a Executor>,
+}
+
+pub fn place(wish: &Wish, fleet: &Fleet, now: Duration) -> Result<Boot, WhyNot> {
+    let case = Case::new(wish, fleet, now).ok_or(WhyNot::NotFree)?;
+    case.check_source()?;
+    let best = case.best().ok_or_else(|| case.why_nobody())?;
+    match case.is_busy(best) {
+        true => Err(WhyNot::DestinationBusy(best.name.clone())),
+        false => Ok(best.boot),
+    }
+}
+
+impl<'a> Case<'a> {
+    fn new(wish: &'a Wish, fleet: &'a Fleet, now: Duration) -> Option<Self> {
+        let (module, program, source) = match &wish.subject {
+            Subject::New { module, parent } => {
+                (module, None, parent.and_then(|it| fleet.program(it)))
+            }
+            &Subject::Program(id) => {
+                let program = fleet.program(id)?;
+                (&program.spec.module, Some(program), Some(program))
+            }
+        };
+        let owner = program.and_then(|it| fleet.owner_of(it));
+        let standby = source.and_then(|it| fleet.standby_of(it));
+        Some(Self {
+            fleet,
+            now,
+            duty: wish.duty,
+            needs: &wish.needs,
+            module,
+            program,
+            owner,
+            standby,
+        })
+    }
+
+    fn best(&self) -> Option<&'a Executor> {
+        let may_take = |it: &&Executor| self.obstacle(it).is_none();
+        if let Some(only) = self.needs.only {
+            return self.fleet.executor(only).filter(may_take);
+        }
+        let able = self.fleet.executors().values().filter(may_take);
+        match (self.duty, self.program) {
+            (Duty::StandBy, Some(program)) => {
+                able.min_by_key(|it| Spread::of(it, program, self.fleet, self.now))
+            }
+            // Asking these first also spares a failover a walk over all executors for each program.
+            _ => self
+                .head_starts()
+                .find(may_take)
+                .or_else(|| able.min_by_key(|it| Score::of(it, self))),
+        }
+    }
+
+    fn why_nobody(&self) -> WhyNot {
+        let executors = self.fleet.executors().values();
+        let asked = executors.filter(|it| self.needs.only.is_none_or(|only| only == it.boot));
+        let obstacles = asked.filter_map(|it| Some((self.obstacle(it)?, it.name.as_str())));
+        WhyNot::nobody(obstacles.filter(|(obstacle, _)| *obstacle != Obstacle::IsOwner))
+    }
+}
+
+/// The limit on moves.
+impl Case<'_> {
+    fn check_source(&self) -> Result<(), WhyNot> {
+        match (self.duty, self.owner) {
+            (Duty::Own | Duty::StandBy | Duty::Replica(Purpose::Race), _) => Ok(()),
+            _ if !self.program.is_some_and(Program::is_movable) => Err(WhyNot::NotFree),
+            (Duty::Replica(Purpose::Move(_)), Some(owner))
+                if owner.moving().len() >= MOVES_PER_SOURCE_MAX =>
+            {
+                Err(WhyNot::SourceBusy(owner.name.clone()))
+            }
+            (Duty::Replica(_), _) => Ok(()),
+        }
+    }
+
+    fn is_busy(&self, executor: &Executor) -> bool {
+        let most = match self.duty {
+            // Users are waiting, or no restore is involved.
+            Duty::Own | Duty::StandBy | Duty::Replica(Purpose::Suspicion) => return false,
+            // In an outage no race ends, and other moves must still find room.
+            Duty::Replica(Purpose::Race) => MOVES_PER_DESTINATION_MAX / 2,
+            Duty::Replica(Purpose::Move(Ending::Rebalanced)) => 1,
+            Duty::Replica(Purpose::Move(_)) => MOVES_PER_DESTINATION_MAX,
+        };
+        executor.replicas().len() >= most
+    }
+}

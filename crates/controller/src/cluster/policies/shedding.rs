@@ -1,0 +1,100 @@
+//! Takes programs off an executor that is short of memory or CPU. None of them is to blame for that.
+//!
+//! It goes in rounds. One begins only once the last one's moves are over and their effect has been
+//! measured, so it stops as soon as it has done enough.
+
+use std::time::Duration;
+
+use driftwood_protocol::{Boot, ProgramId};
+
+use super::Proposal;
+use crate::cluster::fleet::{Activity, Executor, Fitness, Fleet, Program};
+use crate::cluster::fleet::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
+use crate::cluster::placer::{Needs, Room, Wish};
+use crate::view::Ending;
+
+/// An executor measures its memory once a second, and reports it within half of another.
+const MEASURED_AFTER: Duration = Duration::from_millis(1_500);
+/// A round for CPU moves one in so many of the programs that are awake.
+const CPU_ROUND_ONE_IN: usize = 10;
+/// A program that brings the overload with it wherever it goes must not wander.
+const SHED_FOR_CPU_AT_MOST_EVERY: Duration = Duration::from_secs(600);
+
+pub enum Round {
+    /// There is no time left for a planned move of these programs, of so many bytes. If no executor has
+    /// room they wait until one has, which is better than that the kernel picks victims, or kills the
+    /// whole executor.
+    Stop(Vec<(ProgramId, u64)>),
+    /// Some program is still on its way out.
+    Wait,
+    Move(Proposal),
+}
+
+/// The executors that are due for a round.
+pub fn sources(fleet: &Fleet, may_shed_for_cpu: bool, now: Duration) -> Vec<Boot> {
+    let strained = fleet.executors().values().filter(|it| {
+        let is_strained = it.vitals.memory.percent_with(0) >= SHED_PERCENT
+            || (it.strain.is_short_of_cpu() && may_shed_for_cpu);
+        let is_measured = it.strain.shed_at.is_none_or(|at| now >= at + MEASURED_AFTER);
+        is_strained && is_measured && it.is_healthy()
+    });
+    strained.map(|it| it.boot).collect()
+}
+
+pub fn round(source: &Executor, fleet: &Fleet, now: Duration) -> Round {
+    match source.vitals.memory.percent_with(0) {
+        CRITICAL_PERCENT.. => Round::Stop(largest_that_run(source, fleet)),
+        _ if fleet.each(source.owned()).any(|it| it.is_live() && !it.is_movable()) => Round::Wait,
+        SHED_PERCENT.. => Round::Move(moves_for_memory(source, fleet, now)),
+        _ => Round::Move(moves_for_cpu(source, fleet, now)),
+    }
+}
+
+fn largest<'a>(source: &'a Executor, fleet: &'a Fleet) -> impl Iterator<Item = (&'a Program, u64)> {
+    let largest = source.vitals.largest.iter().filter(|(id, _)| source.owned().contains(id));
+    largest.filter_map(|&(id, bytes)| Some((fleet.program(id)?, bytes)))
+}
+
+fn bytes_above(percent: u64, source: &Executor) -> u64 {
+    let memory = source.vitals.memory;
+    memory.used_bytes.saturating_sub(memory.capacity_bytes / 100 * percent)
+}
+
+fn largest_that_run(source: &Executor, fleet: &Fleet) -> Vec<(ProgramId, u64)> {
+    let (mut excess, mut chosen) = (bytes_above(SHED_PERCENT, source), Vec::new());
+    for (program, bytes) in largest(source, fleet) {
+        if excess > 0 && program.activity == Activity::Running {
+            excess = excess.saturating_sub(bytes);
+            chosen.push((program.id(), bytes));
+        }
+    }
+    chosen
+}
+
+fn moves_for_memory(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
+    let free = largest(source, fleet).filter(|(it, _)| it.may_move(now));
+    let wishes = free.map(|(it, bytes)| (wish(it, bytes, false), bytes)).collect();
+    Proposal { wishes, enough: bytes_above(FULL_PERCENT, source) }
+}
+
+fn moves_for_cpu(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
+    let running = fleet.each(source.owned()).filter(|it| it.activity == Activity::Running);
+    let running = Vec::from_iter(running);
+    let bytes = source.vitals.memory_bytes / running.len().max(1) as u64;
+    let free = running.iter().filter(|it| {
+        it.may_move(now) && !it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, now)
+    });
+    Proposal::some_of(
+        free.map(|it| wish(it, bytes, true)),
+        running.len().div_ceil(CPU_ROUND_ONE_IN),
+    )
+}
+
+fn wish(program: &Program, bytes: u64, spare_cpu: bool) -> Wish {
+    let room = Some(Room { bytes, percent: ROOMY_PERCENT });
+    Wish::to_move(
+        program,
+        Ending::Shed,
+        Needs { room, spare_cpu, ..Needs::at_worst(Fitness::Good) },
+    )
+}

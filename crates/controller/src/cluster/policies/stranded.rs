@@ -1,0 +1,46 @@
+//! Programs whose peers wait at an anchor that their owner does not reach.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use driftwood_protocol::timeouts::INQUIRIES_SPAN;
+use driftwood_protocol::{Boot, ProgramId};
+
+use crate::cluster::fleet::{Fitness, Fleet, SHED_PERCENT};
+use crate::cluster::placer::{Needs, Room, Wish};
+use crate::view::Ending;
+
+/// When each anchor first and last asked about each such program.
+#[derive(Default)]
+pub struct Stranded(BTreeMap<(ProgramId, Boot), Range<Duration>>);
+
+impl Stranded {
+    pub fn handle_inquiry(
+        &mut self,
+        anchor: Boot,
+        programs: &[ProgramId],
+        fleet: &Fleet,
+        now: Duration,
+    ) {
+        for program in fleet.each(programs) {
+            if fleet.owner_of(program).is_some_and(|owner| owner.lacks(anchor)) {
+                self.0.entry((program.id(), anchor)).or_insert(now..now).end = now;
+            }
+        }
+    }
+
+    pub fn poll(&mut self, fleet: &Fleet, now: Duration) -> Vec<Wish> {
+        self.0.retain(|_, asked| now <= asked.end + INQUIRIES_SPAN);
+        let due = self.0.iter().filter(|(_, asked)| asked.end >= asked.start + INQUIRIES_SPAN);
+        due.filter_map(|(&(id, anchor), _)| wish(id, anchor, fleet, now)).collect()
+    }
+}
+
+fn wish(id: ProgramId, anchor: Boot, fleet: &Fleet, now: Duration) -> Option<Wish> {
+    let program = fleet.program(id).filter(|it| it.may_move(now))?;
+    fleet.owner_of(program).filter(|it| it.lacked_anchors.contains(&anchor) && it.is_healthy())?;
+    let room = Some(Room { bytes: 0, percent: SHED_PERCENT });
+    let needs = Needs { anchor: Some(anchor), room, ..Needs::at_worst(Fitness::Overloaded) };
+    Some(Wish::to_move(program, Ending::Evacuated, needs))
+}
