@@ -12,6 +12,7 @@
 mod body;
 mod head;
 mod headers;
+mod mcp;
 mod notice;
 mod reader;
 pub mod websocket;
@@ -20,11 +21,15 @@ pub use body::{Body, Chunking};
 pub use head::{HEAD_BYTES_MAX, Request, Response, may_have_ended};
 pub use headers::Headers;
 pub use http::StatusCode;
-pub use notice::{Notice, Outcome};
+pub use mcp::is_mcp_post;
+pub use notice::{Doubt, Notice, OUTCOME_HEADER, Outcome};
 pub use reader::{INTERIM_BYTES_MAX, ResponseReader};
 
 /// The most that a program's request may have, head and body together. It is held whole in memory.
 pub const REQUEST_BYTES_MAX: usize = 64 << 20;
+
+/// In which a guest's SDK names a call and numbers its tries, as `CALL.TRY`.
+pub const CALL_HEADER: &str = "Driftwood-Call";
 
 /// Bytes that are not the HTTP that they should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

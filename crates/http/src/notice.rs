@@ -5,30 +5,49 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Headers, Malformed, Response};
 
+/// Says whether a request that failed may have been carried out.
+pub const OUTCOME_HEADER: &str = "Driftwood-Outcome";
+
 /// What is known of a request that did not succeed, over all of its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// No attempt can have reached the server.
     NotSent,
     /// Some attempt may have been carried out.
-    Unknown,
+    Unknown(Doubt),
+}
+
+/// The status that tells a guest of an unknown outcome. It is part of what old journals mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// A 502, for modules of format level 1. A server's error keeps its status.
+    BadGateway,
+    /// A 424, which libraries that go by the status alone do not retry either.
+    FailedDependency,
 }
 
 impl Outcome {
-    /// Puts the outcome in the headers of an error, with the advice that follows from it.
+    /// Puts the outcome in the head of an error, with the advice that follows from it.
     ///
     /// Model SDKs repeat a request after a 408, 409, 429 or 5xx, and that is a new effect with a
-    /// new key. They obey `x-should-retry` first. Other clients retry when they see `Retry-After`.
+    /// new key. Some obey `x-should-retry` first. Other clients retry when they see `Retry-After`.
     pub fn mark(self, response: &mut Response) {
         let is_temporary = response.status == StatusCode::SERVICE_UNAVAILABLE;
         let (name, retry) = match self {
             Self::NotSent => ("not-sent", is_temporary),
-            Self::Unknown => ("unknown", false),
+            Self::Unknown(_) => ("unknown", false),
         };
         response.headers.set("x-should-retry", retry.to_string());
-        response.headers.set("Driftwood-Outcome", name);
+        response.headers.set(OUTCOME_HEADER, name);
         response.headers.remove("retry-after");
         response.headers.remove("retry-after-ms");
+        if self == Self::Unknown(Doubt::FailedDependency)
+            && matches!(response.status, 408 | 409 | 429 | 500..)
+        {
+            response.headers.set("Driftwood-Status", response.status.to_string());
+            let Response { status, reason, .. } = head(StatusCode::FAILED_DEPENDENCY);
+            (response.status, response.reason) = (status, reason);
+        }
     }
 }
 
@@ -69,9 +88,11 @@ impl Notice {
     /// For a guest, in the shape that model SDKs show as an error's message.
     pub fn to_guest(&self, outcome: Outcome, with_body: bool) -> Vec<u8> {
         // Any other status would imply that the request was not carried out.
+        let unknown = "may or may not have been carried out";
         let (status, result) = match outcome {
             Outcome::NotSent => (self.status, "was not sent"),
-            Outcome::Unknown => (StatusCode::BAD_GATEWAY, "may or may not have been carried out"),
+            Outcome::Unknown(Doubt::BadGateway) => (StatusCode::BAD_GATEWAY, unknown),
+            Outcome::Unknown(Doubt::FailedDependency) => (StatusCode::FAILED_DEPENDENCY, unknown),
         };
         let mut head = head(status);
         outcome.mark(&mut head);

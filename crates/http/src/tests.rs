@@ -63,11 +63,14 @@ fn a_guest_is_invited_to_retry_only_what_was_not_sent_and_may_work_later() {
         String::from_utf8(Notice::new(status, "\"a\"").to_guest(outcome, true)).unwrap()
     };
     assert_eq!(
-        response(StatusCode::SERVICE_UNAVAILABLE, Outcome::Unknown),
+        response(StatusCode::SERVICE_UNAVAILABLE, Outcome::Unknown(Doubt::BadGateway)),
         "HTTP/1.1 502 Bad Gateway\r\nx-should-retry: false\r\nDriftwood-Outcome: unknown\r\n\
          Content-Type: application/json\r\nContent-Length: 98\r\n\r\n{\"error\":{\"type\":\"driftwood\",\
          \"message\":\"the request may or may not have been carried out: \\\"a\\\"\"}}"
     );
+    let [old, new] = [Doubt::BadGateway, Doubt::FailedDependency]
+        .map(|doubt| response(StatusCode::SERVICE_UNAVAILABLE, Outcome::Unknown(doubt)));
+    assert_eq!(new, old.replace("502 Bad Gateway", "424 Failed Dependency"));
     for (status, start) in [
         (400, "400 Bad Request\r\nx-should-retry: false"),
         (413, "413 Payload Too Large\r\nx-should-retry: false"),

@@ -10,17 +10,21 @@ use crate::{EgressRule, Retry, Scheme, Target};
 const OWN_DOMAIN: &str = ".driftwood";
 const APP_DOMAIN: &str = ".app.driftwood";
 const HOST_BYTES_MAX: usize = 253;
+const TAG_DIGITS: usize = 16;
 
 /// Whether one program's code began the effect with `key` before the one with `other`.
 ///
-/// The host's keys are `UID-N`, where the uid is the spec's and `N` counts up.
+/// The host's keys are `UID-TAG-N`, where the uid is the spec's, the tag is an incarnation's, and `N`
+/// counts up. Those of format level 1 have no tag.
 pub fn is_earlier_key(key: &str, other: &str) -> bool {
     matches!([key, other].map(split_key), [Some((a, m)), Some((b, n))] if a == b && m < n)
 }
 
 /// The uid and the number in one of the host's keys.
 pub fn split_key(key: &str) -> Option<(&str, u64)> {
-    let (uid, number) = key.rsplit_once('-')?;
+    let (start, number) = key.rsplit_once('-')?;
+    let is_tag = |it: &str| it.len() == TAG_DIGITS && it.bytes().all(|it| it.is_ascii_hexdigit());
+    let uid = start.rsplit_once('-').filter(|(_, tag)| is_tag(tag)).map_or(start, |(uid, _)| uid);
     Some((uid, number.parse().ok()?))
 }
 
@@ -168,13 +172,13 @@ mod tests {
             let describe = |it: EgressRule| format!("{} {:?} {}", it.to, it.retry, it.public_only);
             EgressRule::select(&rules, host, port).map(describe).collect::<Vec<_>>().join(", ")
         };
-        assert_eq!(selected("A.b.test", 443), "https://a.b.test:443 Idempotent false");
+        assert_eq!(selected("A.b.test", 443), "https://a.b.test:443 Default false");
         assert_eq!(selected("x.y.b.test", 443), "https://x.y.b.test:443 Never true");
         assert_eq!(
             selected("notb.test", 443),
-            "https://notb.test:443 Idempotent true, tls://notb.test:443 Idempotent true"
+            "https://notb.test:443 Default true, tls://notb.test:443 Default true"
         );
-        assert_eq!(selected("::1", 80), "http://[::1]:80 Idempotent true");
+        assert_eq!(selected("::1", 80), "http://[::1]:80 Default true");
         for host in ["*", "*.b.test", "", "a b", "a/b", "u@a", "a.b.test.", "chat.app.driftwood"] {
             assert_eq!([selected(host, 443), selected(host, 80)], ["", ""], "{host}");
         }

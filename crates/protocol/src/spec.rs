@@ -119,18 +119,20 @@ pub struct EgressRule {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Retry {
-    /// Send it again, with the same key and content.
+    /// The rule does not say. It is idempotent, except for a `POST` of the Model Context Protocol.
     #[default]
-    Idempotent,
+    Default,
     /// Tell the program that it is in doubt.
     Never,
+    /// Send it again, with the same key and content.
+    Idempotent,
 }
 
 impl Retry {
     /// How often an effect may reach its server, over all anchors and incarnations.
     pub fn attempts_max(self) -> u8 {
         match self {
-            Self::Idempotent => 8,
+            Self::Default | Self::Idempotent => 8,
             Self::Never => 1,
         }
     }

@@ -33,6 +33,8 @@ pub(crate) enum Record<'a> {
         wall_ns: u64,
         seed: Seed,
     },
+    /// What goes into the keys of new effects. Each incarnation makes one before it runs.
+    KeyTag(u64),
     Stdin {
         bytes: &'a [u8],
         more: bool,
@@ -65,6 +67,10 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::Connection { anchor: Boot(anchor), serial } => {
                     Stored::Connection { anchor, serial }
                 }
+                Arrival::FromParent { anchor: Boot(anchor), serial, key, attempt } => {
+                    Stored::FromParent { anchor, serial, key, attempt }
+                }
+                Arrival::ParentsCalls(carried) => Stored::ParentsCalls(carried),
                 Arrival::Route(anchor) => Stored::Route { anchor: anchor.store() },
                 Arrival::AnchorLost(Boot(anchor)) => Stored::AnchorLost { anchor },
                 Arrival::Call => Stored::Call,
@@ -79,6 +85,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed } => {
                 Stored::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed }
             }
+            Self::KeyTag(tag) => Stored::KeyTag { tag },
             Self::Stdin { bytes, more } => Stored::Stdin { bytes, more },
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
             Self::Egress(rules) => Stored::Egress(rules),
@@ -99,6 +106,11 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Connection { anchor, serial } => {
                 Arrival::Connection { anchor: Boot(anchor), serial }
             }
+            Stored::FromParent { anchor, serial, key, attempt } => {
+                Arrival::FromParent { anchor: Boot(anchor), serial, key, attempt }
+            }
+            Stored::ParentsCalls(carried) => Arrival::ParentsCalls(carried),
+            Stored::KeyTag { tag } => return Ok(Self::KeyTag(tag)),
             Stored::Route { anchor } => Arrival::Route(anchor.map(Boot)),
             Stored::AnchorLost { anchor } => Arrival::AnchorLost(Boot(anchor)),
             Stored::Call => Arrival::Call,

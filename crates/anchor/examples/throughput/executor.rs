@@ -112,7 +112,13 @@ impl Executor {
     }
 
     fn ask(&mut self, key: Key, request: &[u8]) {
-        let opening = Opening::Effect { rule: self.rule.clone(), key: "key".into(), attempt: 1 };
+        let opening = Opening::Effect {
+            rule: self.rule.clone(),
+            key: "key".into(),
+            attempt: 1,
+            is_only_attempt: false,
+            interface: Default::default(),
+        };
         self.link.push(&ToAnchor::Frame(key.0, key.1, Frame::Open(Box::new(opening))));
         let (sender, _) = self.streams.entry(key).or_default();
         sender.write(request);

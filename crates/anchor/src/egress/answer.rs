@@ -54,7 +54,7 @@ impl Answer {
             let (reusable, is_success) = (may_reuse(&head, info), head.status < 300);
             // This error describes only this attempt, so mark the outcome as unknown. "Busy, try
             // again" may even mean that an earlier attempt is still being carried out.
-            if head.status >= 400 && earlier_attempts == Outcome::Unknown {
+            if head.status >= 400 && earlier_attempts != Outcome::NotSent {
                 earlier_attempts.mark(&mut head);
             }
             head.minor_version = 1;

@@ -7,13 +7,15 @@
 //! | any method, `/NAME/PATH` | Reaches it as a request for `/PATH`. No URL is involved. |
 //!
 //! The controller orders them by their effects' keys, so a copy that is repeated or late changes nothing.
+//! For a call, the child's host does: it is given the key.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{Malformed, Notice, Request, StatusCode};
+use driftwood_http::{CALL_HEADER, Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildRequest};
+use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{ProgramId, egress};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -70,8 +72,15 @@ struct Start {
     env: BTreeMap<String, String>,
 }
 
-/// Cancel safe. After a refusal, this attempt has done nothing.
-pub async fn handle(port: &Port, app: &str, key: &str, request: &[u8]) -> Result<Handled, Notice> {
+/// Cancel safe. After a refusal, this attempt has done nothing. An effect that is sent only once has
+/// no `attempt`.
+pub async fn handle(
+    port: &Port,
+    app: &str,
+    key: &str,
+    attempt: Option<u8>,
+    request: &[u8],
+) -> Result<Handled, Notice> {
     let (mut head, length) = Request::parse(request)?.ok_or(Malformed::LONG_HEAD)?;
     let (body, target) = (&request[length..], head.target.clone());
     let path = target.split('?').next().unwrap_or_default();
@@ -94,7 +103,10 @@ pub async fn handle(port: &Port, app: &str, key: &str, request: &[u8]) -> Result
             head.target = target[1 + name.len()..].to_owned();
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
-            let wire = connect(port, &full_name, key).await?;
+            head.headers.remove(CALL_HEADER);
+            let opening =
+                attempt.map(|attempt| Opening::FromParent { key: key.to_owned(), attempt });
+            let wire = connect(port, &full_name, key, opening).await?;
             return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
         }
     };
@@ -116,7 +128,12 @@ fn read_start(body: &[u8]) -> Result<Start, Notice> {
 }
 
 /// The two streams are joined by a real connection, so that each is handed over like any other.
-async fn connect(port: &Port, full_name: &FullName, key: &str) -> Result<Wire, Notice> {
+async fn connect(
+    port: &Port,
+    full_name: &FullName,
+    key: &str,
+    opening: Option<Opening>,
+) -> Result<Wire, Notice> {
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
     let slot = loop {
@@ -126,7 +143,7 @@ async fn connect(port: &Port, full_name: &FullName, key: &str) -> Result<Wire, N
         };
         hub.gate.until(Stage::Open).await;
         let mut switchboard = hub.switchboard();
-        match hub.gate.is_open().then(|| switchboard.connect(child)) {
+        match hub.gate.is_open().then(|| switchboard.connect(child, opening.clone())) {
             None => {}
             Some(Ok(slot)) => break slot,
             // The name may have been given to another since.

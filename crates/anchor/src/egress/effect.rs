@@ -14,9 +14,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{Malformed, Notice, Outcome, ResponseReader, StatusCode};
+use driftwood_http::{Doubt, Malformed, Notice, Outcome, ResponseReader, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{EgressRule, Retry};
+use driftwood_protocol::{EgressRule, FormatLevel, Retry};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -49,6 +49,7 @@ const READS_PER_TURN: usize = 4;
 pub struct Effect {
     rule: EgressRule,
     attempt: u8,
+    interface: FormatLevel,
     stage: Stage,
 }
 
@@ -90,8 +91,8 @@ struct Reply {
 }
 
 impl Effect {
-    pub fn new(rule: EgressRule, key: String, attempt: u8) -> Self {
-        Self { rule, attempt, stage: Stage::Receiving { key, outgoing: Box::default() } }
+    pub fn new(rule: EgressRule, key: String, attempt: u8, interface: FormatLevel) -> Self {
+        Self { rule, attempt, interface, stage: Stage::Receiving { key, outgoing: Box::default() } }
     }
 
     pub fn needs_socket(&self) -> bool {
@@ -102,8 +103,11 @@ impl Effect {
 /// Carries the effect on from its present stage.
 pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
     port.hub.clone().scheduler.spawn(async move {
-        let Effect { rule, attempt, stage } = &mut effect;
-        let attempt = Attempt { port: &port, rule, number: *attempt };
+        let Effect { rule, attempt, interface, stage } = &mut effect;
+        let doubt =
+            if *interface < FormatLevel::V2 { Doubt::BadGateway } else { Doubt::FailedDependency };
+        let attempt =
+            Attempt { port: &port, rule, number: *attempt, in_doubt: Outcome::Unknown(doubt) };
         if port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire))).await.is_none() {
             port.park(wire, Task::Effect(Box::new(effect)));
         }
@@ -114,6 +118,7 @@ struct Attempt<'a> {
     port: &'a Port,
     rule: &'a EgressRule,
     number: u8,
+    in_doubt: Outcome,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -206,7 +211,8 @@ impl Attempt<'_> {
         request: &mut Bytes,
         info: &mut RequestInfo,
     ) -> Option<Wire> {
-        match children::handle(self.port, app, key, request).await {
+        let attempt = (self.rule.retry != Retry::Never || self.number > 1).then_some(self.number);
+        match children::handle(self.port, app, key, attempt, request).await {
             Ok(Handled::Call(wire, rewritten)) => {
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
@@ -220,7 +226,7 @@ impl Attempt<'_> {
         let (upstreams, to) = (&self.port.hub.upstreams, &self.rule.to);
         // A server may close an idle connection just as we write. Only a request that can be
         // repeated takes that risk, and only once.
-        let may_risk = self.rule.retry == Retry::Idempotent && self.number == 1;
+        let may_risk = self.rule.retry != Retry::Never && self.number == 1;
         if may_risk
             && !info.in_isolation
             && let Some(idle) =
@@ -255,7 +261,7 @@ impl Attempt<'_> {
             }
             Some(Err(AttemptError::Unreadable(problem))) => {
                 let message = format!("{to} gave an answer that cannot be passed on: {problem}");
-                return self.explain(&bad_gateway(message), Outcome::Unknown, for_head);
+                return self.explain(&bad_gateway(message), self.in_doubt, for_head);
             }
             Some(Err(AttemptError::Lost(error))) => error,
             None => {
@@ -269,7 +275,7 @@ impl Attempt<'_> {
         let is_last = attempt >= self.rule.retry.attempts_max();
         if is_last || self.port.with(|stream| stream.is_closed_by_program()) {
             let message = format!("{to} gave no answer to attempt {attempt}: {error}");
-            return self.explain(&bad_gateway(message), Outcome::Unknown, for_head);
+            return self.explain(&bad_gateway(message), self.in_doubt, for_head);
         }
         Some(Stage::BackingOff)
     }
@@ -336,7 +342,7 @@ impl Attempt<'_> {
             }
         }
         // If the answer is incomplete, dropping the port ends its stream with an error.
-        let (wire, repeatable) = (wire.take()?, self.rule.retry == Retry::Idempotent);
+        let (wire, repeatable) = (wire.take()?, self.rule.retry != Retry::Never);
         if answer.leaves_connection_reusable() && upload.is_done() && repeatable {
             let program = self.port.with(|stream| stream.program());
             self.port.hub.upstreams.keep(program, self.rule, wire);
@@ -390,7 +396,7 @@ impl Attempt<'_> {
 
     /// The outcome to assume for earlier attempts, which may have gone through other anchors.
     fn earlier_attempts(&self) -> Outcome {
-        if self.number > 1 { Outcome::Unknown } else { Outcome::NotSent }
+        if self.number > 1 { self.in_doubt } else { Outcome::NotSent }
     }
 
     fn refuse<T>(&self, notice: &Notice, for_head: bool) -> Option<T> {

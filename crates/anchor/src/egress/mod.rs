@@ -18,8 +18,8 @@ use std::io;
 use std::pin::pin;
 
 pub use children::Children;
-use driftwood_protocol::EgressRule;
 use driftwood_protocol::stream::{Failure, Opening};
+use driftwood_protocol::{EgressRule, Retry};
 pub use effect::{Effect, resume};
 pub use local_ports::{LOCAL_PORTS_DEFAULT, Lease};
 pub use upstreams::Upstreams;
@@ -38,8 +38,13 @@ const REFUSALS_LOGGED: u64 = 100;
 pub fn open(port: Port, opening: Opening) {
     match opening {
         Opening::Raw(rule) if !rule.to.scheme.carries_effects() => dial(port, rule),
-        Opening::Effect { rule, key, attempt } if rule.to.scheme.carries_effects() => {
-            resume(port, None, Effect::new(rule, key, attempt));
+        Opening::Effect { mut rule, key, attempt, is_only_attempt, interface }
+            if rule.to.scheme.carries_effects() =>
+        {
+            if is_only_attempt {
+                rule.retry = Retry::Never;
+            }
+            resume(port, None, Effect::new(rule, key, attempt, interface));
         }
         _ => port.with(|stream| stream.cut(Failure::Unreachable)),
     }

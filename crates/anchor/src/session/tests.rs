@@ -117,7 +117,7 @@ fn frames_that_a_program_never_finishes_are_held_back_only_within_its_share() {
     let mut users = Vec::from_iter((1..=16).map(|number| {
         let stage = Stage::WebSocket(PingFilter::new(false), Framer::default());
         let session = Session { stage, ..Session::raw() };
-        (Serial::Ingress(number), board.connect(program).unwrap(), session, Vec::new())
+        (Serial::Ingress(number), board.connect(program, None).unwrap(), session, Vec::new())
     }));
     users.iter_mut().for_each(|user| write(&mut board, user, most));
     let held = Vec::from_iter(users.iter().map(|(.., received)| most.len() - received.len()));

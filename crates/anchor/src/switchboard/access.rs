@@ -84,7 +84,7 @@ mod tests {
         let mut board = Switchboard::default();
         let thief = board.admit(PROGRAM).unwrap();
         board.with(thief, |stream| stream.write(b"POST /pay"));
-        board.connect(PROGRAM).unwrap();
+        board.connect(PROGRAM, None).unwrap();
         attach(&mut board, AccessVersion { url_generation: 1, secrets: 0 });
 
         let streams = std::iter::from_fn(|| board.poll_message(LINK)).filter_map(|it| match it {

@@ -453,13 +453,13 @@ impl Switchboard {
         if generation < self.programs[&id].url_generation {
             return Err(Refusal::UrlRotated);
         }
-        let slot = self.connect(id)?;
+        let slot = self.connect(id, None)?;
         self.streams[slot.0].came_by_url = true;
         Ok(slot)
     }
 
-    /// The same for anybody, with or without a URL.
-    pub fn connect(&mut self, id: ProgramId) -> Result<Slot, Refusal> {
+    /// The same for anybody, with or without a URL. A user needs no `opening`.
+    pub fn connect(&mut self, id: ProgramId, opening: Option<Opening>) -> Result<Slot, Refusal> {
         if self.phase != Phase::Serving {
             return Err(Refusal::Draining);
         }
@@ -475,6 +475,7 @@ impl Switchboard {
         program.last_ingress += 1;
         let (serial, link) = (Serial::Ingress(program.last_ingress), program.link);
         let slot = self.insert(id, serial);
+        self.streams[slot.0].opening = opening.map(Box::new);
         if let Some(link) = link.filter(|link| self.links.is_open(*link)) {
             self.announce(link, slot);
         }
@@ -566,7 +567,8 @@ impl Switchboard {
         let stream = &mut self.streams[slot.0];
         match stream.resume(link, Progress::default()) {
             Ok(()) => {
-                let open = Frame::Open(Box::new(Opening::Ingress));
+                let open =
+                    Frame::Open(stream.opening.clone().unwrap_or(Box::new(Opening::Ingress)));
                 self.links.notify(link, FromAnchor::Frame(stream.program, stream.serial, open));
             }
             Err(violation) => self.reset_on_violation(link, slot, &violation),

@@ -7,7 +7,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use driftwood_protocol::stream::{
-    ACK_BYTES, Ending, Failure, Progress, Receiver, Sender, Violation, WINDOW_BYTES,
+    ACK_BYTES, Ending, Failure, Opening, Progress, Receiver, Sender, Violation, WINDOW_BYTES,
     WINDOW_BYTES_MIN,
 };
 use driftwood_protocol::{Frame, ProgramId, Serial};
@@ -38,6 +38,8 @@ pub enum Demand {
 pub struct Stream {
     pub(super) program: ProgramId,
     pub(super) serial: Serial,
+    /// What it is announced as, if it is a parent's call.
+    pub(super) opening: Option<Box<Opening>>,
     /// The link on which it was last announced or resumed.
     pub(super) link: Option<LinkId>,
     /// Whether it stands in that link's queue.
@@ -177,6 +179,7 @@ impl Stream {
         Self {
             program,
             serial,
+            opening: None,
             link: None,
             queued: false,
             awaits_tick: false,

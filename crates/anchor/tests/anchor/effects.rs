@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, Retry, Serial};
+use driftwood_protocol::{EgressRule, FormatLevel, Retry, Serial};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -17,7 +17,16 @@ const PROCESSING: &str = "HTTP/1.1 102 Processing\r\n\r\n";
 const IN_DOUBT: (String, Ending) = (String::new(), Ending::Broken(Failure::Unknown));
 
 pub fn open(executor: &mut Executor, rule: &EgressRule, attempt: u8) -> Serial {
-    executor.open(Opening::Effect { rule: rule.clone(), key: "key-1".into(), attempt })
+    executor.open(opening(rule, attempt, false, FormatLevel::V2))
+}
+
+fn opening(
+    rule: &EgressRule,
+    attempt: u8,
+    is_only_attempt: bool,
+    interface: FormatLevel,
+) -> Opening {
+    Opening::Effect { rule: rule.clone(), key: "key-1".into(), attempt, is_only_attempt, interface }
 }
 
 pub fn post(executor: &mut Executor, rule: &EgressRule) -> Serial {
@@ -25,7 +34,11 @@ pub fn post(executor: &mut Executor, rule: &EgressRule) -> Serial {
 }
 
 fn post_attempt(executor: &mut Executor, rule: &EgressRule, attempt: u8) -> Serial {
-    let serial = open(executor, rule, attempt);
+    post_as(executor, opening(rule, attempt, false, FormatLevel::V2))
+}
+
+fn post_as(executor: &mut Executor, opening: Opening) -> Serial {
+    let serial = executor.open(opening);
     executor.write(serial, "POST /pay HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}");
     executor.end(serial);
     serial
@@ -39,7 +52,9 @@ pub async fn read_request(upstream: &mut Peer) -> String {
 
 pub async fn expect_failure(executor: &mut Executor, serial: Serial, why: &str) {
     let (answer, ending) = executor.read_to_end(serial).await;
-    assert!(answer.starts_with("HTTP/1.1 502 Bad Gateway\r\nx-should-retry: false"), "{answer}");
+    let status =
+        if answer.contains("was not sent") { "502 Bad Gateway" } else { "424 Failed Dependency" };
+    assert!(answer.starts_with(&format!("HTTP/1.1 {status}\r\nx-should-retry: false")), "{answer}");
     assert!(answer.contains(why) && ending == Ending::Clean, "{answer}");
 }
 
@@ -237,6 +252,19 @@ async fn an_unanswered_effect_is_sent_eight_times_or_once_and_is_then_in_doubt()
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_only_attempt_is_in_doubt_at_once_with_the_status_that_its_module_knows() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    for (interface, status) in [(FormatLevel::V1, "502"), (FormatLevel::V2, "424")] {
+        let serial = post_as(&mut executor, opening(&rule, 1, true, interface));
+        read_request(&mut server.accept().await).await;
+        let (answer, _) = executor.read_to_end(serial).await;
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{answer}");
+        assert!(answer.contains("Driftwood-Outcome: unknown"), "{answer}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_anchor_makes_no_attempt_that_the_program_has_not_counted() {
     let rig = Rig::on_pipes().await;
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
@@ -313,7 +341,7 @@ async fn an_anchor_with_no_room_invites_a_retry_only_of_a_first_attempt() {
         }
     }
     assert!(answers[0].starts_with("HTTP/1.1 503 Service Unavailable\r\nx-should-retry: true"));
-    assert!(answers[1].starts_with("HTTP/1.1 502 Bad Gateway\r\nx-should-retry: false"));
+    assert!(answers[1].starts_with("HTTP/1.1 424 Failed Dependency\r\nx-should-retry: false"));
     assert!(answers.iter().all(|answer| answer.contains("too many large requests")), "{answers:?}");
 }
 
@@ -326,8 +354,16 @@ async fn a_servers_error_invites_no_retry_if_an_earlier_attempt_may_have_been_ca
         let reply = format!("{start}\r\nX-Should-Retry: true\r\nRetry-After: 1\r\n\r\nno");
         let marked =
             format!("{start}\r\nx-should-retry: false\r\nDriftwood-Outcome: unknown\r\n\r\nno");
-        for (attempt, read) in [(1, &reply), (2, if status == 200 { &reply } else { &marked })] {
-            let serial = post_attempt(&mut executor, &rule, attempt);
+        let replaced = marked
+            .replace(&format!("{status} X"), "424 Failed Dependency")
+            .replace("unknown", &format!("unknown\r\nDriftwood-Status: {status}"));
+        let (old, new) = match status {
+            200 => (&reply, &reply),
+            400 => (&marked, &marked),
+            _ => (&marked, &replaced),
+        };
+        for (attempt, level, read) in [(1, 2, &reply), (2, 1, old), (2, 2, new)] {
+            let serial = post_as(&mut executor, opening(&rule, attempt, false, FormatLevel(level)));
             let mut upstream = server.accept().await;
             read_request(&mut upstream).await;
             upstream.write(&reply).await;

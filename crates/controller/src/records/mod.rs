@@ -28,7 +28,8 @@ use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Access, BoundSecret, Hello, Incarnation, Outcome, UrlKey};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{
-    Boot, Epoch, FormatRange, History, KeyRing, ProgramId, Spec, Term, Watermarks,
+    Boot, EgressRule, Epoch, FormatLevel, FormatRange, History, KeyRing, ProgramId, Retry, Spec,
+    Term, Watermarks,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -75,6 +76,15 @@ impl Key {
             Self::Damage(Subject::Module(hash)) => format!("damage/module-{}", hash.0),
         }
     }
+}
+
+/// Level 1 stored `idempotent` for a rule that said nothing, too. `value` is what held the rules.
+fn migrate_rules(rules: &mut [EgressRule], value: &[u8]) -> Result<(), String> {
+    if split_level(value)?.0 == FormatLevel::V1 {
+        let idempotent = rules.iter_mut().filter(|rule| rule.retry == Retry::Idempotent);
+        idempotent.for_each(|rule| rule.retry = Retry::Default);
+    }
+    Ok(())
 }
 
 pub fn spec_path(id: ProgramId) -> String {
@@ -264,12 +274,15 @@ impl Records {
                 self.boots.insert(Boot(boot), decode(value)?);
             }
             ("apps", name) => {
-                self.apps.insert(name.to_owned(), decrypt::<AppRecord>(value, vault)?.into());
+                let mut app = App::from(decrypt::<AppRecord>(value, vault)?);
+                migrate_rules(&mut app.manifest.egress, value)?;
+                self.apps.insert(name.to_owned(), app);
                 self.note_key(Key::App(name.to_owned()), value, vault);
             }
             ("programs", id) => {
                 let stored = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
-                let spec: Spec = decrypt(stored, vault)?;
+                let mut spec: Spec = decrypt(stored, vault)?;
+                migrate_rules(&mut spec.egress, stored)?;
                 let mut record: ProgramRecord = decode(value)?;
                 record.recover_parent(&spec.name, &spec.app);
                 self.note_key(Key::Program(spec.id), stored, vault);
@@ -328,6 +341,24 @@ mod tests {
         assert!(!stored.windows(7).any(|window| window == b"hunter2"));
         assert_eq!(decrypt::<Secrets>(&stored, &vault).as_ref(), Ok(&secrets));
         assert!(decrypt::<Secrets>(&stored, &Vault::new(b"two")).is_err());
+    }
+
+    #[test]
+    fn a_rule_of_level_1_has_not_said_that_it_is_idempotent() {
+        let rule = |retry| EgressRule { retry, ..EgressRule::new("http://a".parse().unwrap()) };
+        let spec =
+            Spec { egress: [Retry::Idempotent, Retry::Never].map(rule).into(), ..Spec::default() };
+        let vault = Vault::new(b"one");
+        for (level, said) in
+            [(FormatLevel::V1, Retry::Default), (FormatLevel::V2, Retry::Idempotent)]
+        {
+            let values = BTreeMap::from([
+                ("specs/1".into(), encrypt(level, &spec, &vault, [7; 12])),
+                ("programs/1".into(), encode(level, &ProgramRecord::default())),
+            ]);
+            let (read, _) = &Records::decode(&values, &vault).unwrap().programs[0];
+            assert_eq!(read.egress, [said, Retry::Never].map(rule));
+        }
     }
 
     proptest! {

@@ -105,7 +105,7 @@ fn an_effect_that_arrived_through_a_dead_anchor_is_never_reported_as_not_sent() 
     drop(listener);
     cluster.kill("anchor-0")?;
     let answer = User::connect(&program, "anchor-1")?.ask("posted")?;
-    assert!(answer.starts_with("502") && answer.contains("may or may not have been"), "{answer}");
+    assert!(answer.starts_with("424") && answer.contains("may or may not have been"), "{answer}");
     Ok(())
 }
 

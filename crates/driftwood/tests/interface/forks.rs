@@ -35,7 +35,7 @@ fn a_fork_has_its_parents_past_and_none_of_its_connections_effects_keys_or_draws
     for child in &children {
         assert_ne!(child.urls, parent.urls);
         let mut user = User::connect(child, "anchor-0")?;
-        assert!(user.ask("posted")?.starts_with("502"), "the parent's effect has not failed here");
+        assert!(user.ask("posted")?.starts_with("424"), "the parent's effect has not failed here");
         users.push(user);
     }
     let (mut keys, mut draws) = (BTreeSet::from([key_of(&first).to_owned()]), BTreeSet::new());

@@ -148,7 +148,7 @@ fn limits_and_rules_change_in_place_and_the_past_replays_under_the_old_ones() ->
 
     deploy(&cluster, &manifest(256, &new_address))?;
     cluster.cli(&["upgrade", "a"])?;
-    assert!(user.receive()?.starts_with("502"), "an effect outlived its rule");
+    assert!(user.receive()?.starts_with("424"), "an effect outlived its rule");
     assert!(user.ask(&to_old)?.starts_with("error"));
     assert_eq!(user.ask("hoard 100")?, "100");
     move_then_crash(&cluster, "a")?;

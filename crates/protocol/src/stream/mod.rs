@@ -23,7 +23,7 @@ pub use receiver::{Receiver, ReceiverState};
 pub use sender::{Sender, SenderState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Boot, EgressRule, Offset};
+use crate::{Boot, EgressRule, FormatLevel, Offset};
 
 /// How far a sender may run ahead of the last acknowledgement.
 pub const WINDOW_BYTES: usize = 1 << 20;
@@ -103,6 +103,17 @@ pub enum Opening {
         key: String,
         /// Which of the effect's streams this is, from 1. Any earlier one may have reached the server.
         attempt: u8,
+        /// Whether no other attempt will follow, whatever the rule allows.
+        is_only_attempt: bool,
+        /// That of the program's module, which decides how it is told of an effect in doubt.
+        interface: FormatLevel,
+    },
+    /// The program's parent calls it, with an effect that may come again. The bytes are an HTTP request.
+    FromParent {
+        /// The host's key of that effect.
+        key: String,
+        /// Which of its attempts this is.
+        attempt: u8,
     },
 }
 
@@ -159,8 +170,9 @@ pub struct Progress {
 pub struct Digest(pub u32);
 
 impl Digest {
+    /// The digest once `bytes` have followed.
     #[must_use]
-    fn extended(self, bytes: &[u8]) -> Self {
+    pub fn extended(self, bytes: &[u8]) -> Self {
         let mut hasher = crc32fast::Hasher::new_with_initial(self.0);
         hasher.update(bytes);
         Self(hasher.finalize())

@@ -1,6 +1,6 @@
 //! Conversions between working types and stored ones.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::{Bytes, BytesMut};
 
@@ -179,6 +179,16 @@ impl<S, T: Convert<S>> Convert<Vec<S>> for Vec<T> {
 }
 
 impl<S, T: Convert<S>> Convert<Vec<S>> for VecDeque<T> {
+    fn store(&self) -> Vec<S> {
+        self.iter().map(T::store).collect()
+    }
+
+    fn load(stored: Vec<S>) -> Result<Self, Malformed> {
+        stored.into_iter().map(T::load).collect()
+    }
+}
+
+impl<S, T: Convert<S> + Ord> Convert<Vec<S>> for BTreeSet<T> {
     fn store(&self) -> Vec<S> {
         self.iter().map(T::store).collect()
     }

@@ -9,8 +9,8 @@ use driftwood_protocol::stream::{
     Digest, Ending, Failure, Opening, Progress, Receiver, ReceiverState, Sender, SenderState,
 };
 use driftwood_protocol::{
-    Boot, EgressRule, JournalMode, ModuleHash, Offset, ProgramId, Retry, Scheme, Serial, Spec,
-    StreamId, Target,
+    Boot, EgressRule, FormatLevel, JournalMode, ModuleHash, Offset, ProgramId, Retry, Scheme,
+    Serial, Spec, StreamId, Target,
 };
 
 use super::{Convert, Malformed, convert, stored};
@@ -31,6 +31,7 @@ convert!(enum Chunking as stored::Chunking {
 convert!(struct Messages as stored::Messages { header, payload_bytes, is_fragmented, is_closed });
 
 convert!(struct Boot(u64));
+convert!(struct FormatLevel(u8));
 convert!(struct Offset(u64));
 convert!(struct ProgramId(u64));
 convert!(struct Digest(u32));
@@ -43,11 +44,13 @@ convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });
 convert!(struct EgressRule as stored::EgressRule { to, retry, headers, allow, public_only });
 convert!(struct Target as stored::Target { scheme, host, port });
 convert!(enum Scheme as stored::Scheme { Http, Https, Tcp, Tls });
-convert!(enum Retry as stored::Retry { Idempotent, Never });
+convert!(enum Retry as stored::Retry { Default, Never, Idempotent });
 
 convert!(struct StreamId as stored::StreamId { anchor, serial });
 convert!(enum Serial as stored::Serial { Ingress(number), Egress(number) });
-convert!(enum Opening as stored::Opening { Ingress, Raw(rule), Effect { rule, key, attempt } });
+convert!(enum Opening as stored::Opening {
+    Ingress, Raw(rule), Effect { rule, key, attempt, is_only_attempt, interface }, FromParent { key, attempt },
+});
 convert!(enum Ending as stored::Ending { Clean, Broken(failure) });
 convert!(enum Failure as stored::Failure { Unreachable, PeerLost, Aborted, AnchorLost, Unknown });
 convert!(struct Progress as stored::Progress { offset, digest });

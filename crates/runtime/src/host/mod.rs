@@ -67,7 +67,7 @@ pub(crate) struct Host {
 impl Host {
     pub fn new(spec: &Spec, interface: FormatLevel, bundle: Arc<Bundle>) -> Self {
         let (clock, entropy, console, wait) = Default::default();
-        let (fs, net) = (FileSystem::new(bundle), Net::new(&spec.uid));
+        let (fs, net) = (FileSystem::new(bundle), Net::new(&spec.uid, interface));
         Self {
             spec: spec.clone(),
             interface,
@@ -87,6 +87,7 @@ impl Host {
     /// Supplies what a checkpoint leaves out.
     pub fn reattach(&mut self, spec: &Spec, interface: FormatLevel, bundle: Arc<Bundle>) {
         (self.spec, self.interface) = (spec.clone(), interface);
+        self.net.set_interface(interface);
         self.fs.mount(bundle);
     }
 
@@ -94,7 +95,11 @@ impl Host {
     pub fn apply(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         match record {
             Record::Network(arrival) => self.net.apply(arrival)?,
-            Record::Elapsed { us } => self.clock.advance(us.saturating_mul(1000)),
+            Record::Elapsed { us } => {
+                self.clock.advance(us.saturating_mul(1000));
+                self.net.streams.handle_time(self.clock.now());
+            }
+            Record::KeyTag(tag) => self.net.set_key_tag(tag),
             Record::Waiting { after_us } => {
                 self.wait.since =
                     Some(self.clock.now().saturating_add(after_us.saturating_mul(1000)));

@@ -31,6 +31,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 pub(super) struct Legacy {
     pub state: Bytes,
     pub streams: Vec<Carried>,
+    pub parents_calls: Bytes,
     pub predecessor: Bytes,
 }
 
@@ -174,7 +175,11 @@ impl Handover {
             return Ok(self.ask_later(recorder, why, now));
         }
         let (streams, predecessor) = (host.net.streams.carry(), host.as_predecessor().into());
-        Ok(Some(format::encode(&Legacy { state: state.into(), streams, predecessor }).into()))
+        let parents_calls = host.net.streams.carry_parents_calls().into();
+        Ok(Some(
+            format::encode(&Legacy { state: state.into(), streams, parents_calls, predecessor })
+                .into(),
+        ))
     }
 
     fn ask_later(

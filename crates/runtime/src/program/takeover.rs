@@ -30,8 +30,12 @@ pub struct Takeover {
 impl Takeover {
     /// Begins by sending the guest the state.
     pub fn begin(program: &mut Program, legacy: &[u8]) -> Result<Self, String> {
-        let Legacy { state, streams, predecessor } =
+        let Legacy { state, streams, parents_calls, predecessor } =
             format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
+        admit(
+            &mut program.recorder.lock(),
+            Record::Network(Arrival::ParentsCalls(&parents_calls)),
+        )?;
         Ok(Self {
             put: Some(Call::about_state(&mut program.recorder.lock(), "PUT", Some(&state))),
             waiting: streams.into(),

@@ -34,8 +34,10 @@ impl Recorder {
 
     pub fn go_live(&mut self, world: Arc<dyn World>, stopped_at: Option<Duration>) {
         assert!(!self.is_live(), "an incarnation goes live once");
-        let mut seed = Seed::default();
+        // Servers see the tag, so it is drawn apart from the guest's seed.
+        let (mut seed, mut tag) = (Seed::default(), [0; 8]);
         world.entropy(&mut seed);
+        world.entropy(&mut tag);
         let (uptime_ns, wall_ns) = (nanos(world.uptime()), nanos(world.wall()));
         let elapsed_ns = stopped_at.map_or(0, |at| self.state.host.clock.lag_ns(nanos(at)));
         self.mode = Mode::Live(Live {
@@ -46,6 +48,7 @@ impl Recorder {
             unsynced: false,
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
+        self.admit_own(Record::KeyTag(u64::from_le_bytes(tag)));
         self.limit_memory(self.state.host.spec().memory_bytes);
         if let Some(rules) = self.state.host.new_egress() {
             self.admit_own(Record::Egress(&rules));
@@ -136,12 +139,12 @@ impl Recorder {
         awake
     }
 
-    /// The uptime at which the blocked call's timer is due.
+    /// The uptime at which the blocked call's timer is due, or one of the host's own.
     pub fn wake_at(&self) -> Option<Duration> {
         let host = &self.state.host;
         // The clock catches up in whole microseconds.
-        host.wait
-            .deadline()
+        let parked = host.net.streams.parked_deadline(host.clock.now());
+        (host.wait.deadline().into_iter().chain(parked).min())
             .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
     }
 

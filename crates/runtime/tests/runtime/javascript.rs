@@ -35,9 +35,11 @@ fn a_fetch_is_one_effect_and_its_answer_streams_however_it_is_cut() {
     for disruption in DISRUPTIONS {
         let (mut rig, bank) = (start(&["ask", "https://bank/pay?now", "abc"]), egress(ANCHOR, 1));
         rig.disruption = disruption;
-        let (key, request) = effect(&mut rig, bank);
-        let rule = spec().egress[1].clone();
-        assert_eq!(rig.peer(bank).opening, Some(Opening::Effect { rule, key, attempt: 1 }));
+        let (_, request) = effect(&mut rig, bank);
+        let (opening, expected) = (rig.peer(bank).opening.clone(), &spec().egress[1]);
+        assert!(
+            matches!(opening, Some(Opening::Effect { rule, attempt: 1, .. }) if rule == *expected)
+        );
         let (head, body) = request.split_once("\r\n\r\n").unwrap();
         let head = head.to_lowercase();
         assert!(head.starts_with("post /pay?now http/1.1\r\nhost: bank\r\n"), "{head}");
@@ -87,7 +89,7 @@ fn a_fetch_in_doubt_gets_an_answer_and_not_an_error_that_an_sdk_would_retry() {
     effect(&mut rig, egress(ANCHOR, 1));
     rig.lose_anchor(ANCHOR);
     let output = printed(&mut rig);
-    assert!(output.starts_with("502") && output.contains("may or may not"), "{output}");
+    assert!(output.starts_with("424") && output.contains("may or may not"), "{output}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image::Image;
+use driftwood_protocol::egress::split_key;
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::stream::{Opening, Receiver, Sender};
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame, Retry, Serial, Spec, StreamId};
@@ -20,9 +21,9 @@ const TODAY: Duration = Duration::from_secs(1_800_000_000);
 pub fn spec() -> Spec {
     let rule = |to: &str, retry| EgressRule { retry, ..EgressRule::new(to.parse().unwrap()) };
     let egress = vec![
-        rule("http://model", Retry::Idempotent),
+        rule("http://model", Retry::Default),
         rule("https://bank", Retry::Never),
-        rule("tcp://cache:6379", Retry::Idempotent),
+        rule("tcp://cache:6379", Retry::Default),
     ];
     Spec {
         uid: "uid".into(),
@@ -142,6 +143,8 @@ pub struct Rig {
     /// How many chunks the layers cover.
     pub covered: usize,
     pub peers: BTreeMap<StreamId, Peer>,
+    /// The key of each effect, by that key without its tag.
+    pub keys: BTreeMap<String, String>,
     users: u64,
     pub stdout: Vec<u8>,
     pub stderr: Vec<u8>,
@@ -166,6 +169,7 @@ impl Rig {
             layers,
             covered: 0,
             peers,
+            keys: BTreeMap::new(),
             users: 0,
             stdout,
             stderr,
@@ -286,10 +290,14 @@ impl Rig {
     }
 
     pub fn connect_user(&mut self) -> StreamId {
+        self.connect_as(ANCHOR, Opening::Ingress)
+    }
+
+    pub fn connect_as(&mut self, anchor: Boot, opening: Opening) -> StreamId {
         self.users += 1;
-        let id = StreamId { anchor: ANCHOR, serial: Serial::Ingress(self.users) };
+        let id = StreamId { anchor, serial: Serial::Ingress(self.users) };
         self.peers.insert(id, Peer::default());
-        self.program.deliver(Input::Frame(id, Frame::Open(Box::new(Opening::Ingress))));
+        self.program.deliver(Input::Frame(id, Frame::Open(Box::new(opening))));
         id
     }
 
@@ -304,6 +312,10 @@ impl Rig {
 
     fn handle(&mut self, id: StreamId, frame: Frame) {
         if let Frame::Open(opening) = frame {
+            if let Opening::Effect { key, .. } = &*opening {
+                let first = self.keys.entry(untagged(key)).or_insert_with(|| key.clone());
+                assert_eq!(first, key, "an effect has changed its key");
+            }
             return self.peers.entry(id).or_default().opening = Some(*opening);
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
@@ -333,4 +345,10 @@ impl Rig {
 
 pub fn egress(anchor: Boot, serial: u64) -> StreamId {
     StreamId { anchor, serial: Serial::Egress(serial) }
+}
+
+/// An effect's key without its random part.
+pub fn untagged(key: &str) -> String {
+    let (uid, number) = split_key(key).unwrap();
+    format!("{uid}-{number}")
 }

@@ -121,8 +121,10 @@ impl History {
 
     pub fn handle_answer(&mut self, id: EffectId, outcome: &Outcome) {
         let &Outcome { command, sent_at, answer, errno } = outcome;
-        let is_refusal = answer.starts_with(b"HTTP/1.1 502");
-        if is_refusal && String::from_utf8_lossy(answer).contains(NOT_SENT) {
+        let is_denial = answer.starts_with(b"HTTP/1.1 502")
+            && String::from_utf8_lossy(answer).contains(NOT_SENT);
+        let is_refusal = is_denial || answer.starts_with(b"HTTP/1.1 424");
+        if is_denial {
             tally("effects not sent");
             self.effects.denied.insert(id);
             if !self.attempts(id).is_empty() {

@@ -148,7 +148,7 @@ fn is_granted(spec: &Spec, frame: &Frame) -> bool {
         Opening::Raw(rule) | Opening::Effect { rule, .. } => {
             EgressRule::select(&spec.egress, &rule.to.host, rule.to.port).any(|it| it == *rule)
         }
-        Opening::Ingress => false,
+        Opening::Ingress | Opening::FromParent { .. } => false,
     }
 }
 

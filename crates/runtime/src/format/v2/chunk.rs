@@ -80,4 +80,16 @@ pub(crate) enum Record<'a> {
         piece: &'a [u8],
         more: bool,
     },
+    KeyTag {
+        #[serde(with = "postcard::fixint::le")]
+        tag: u64,
+    },
+    FromParent {
+        anchor: u64,
+        serial: u64,
+        key: &'a str,
+        attempt: u8,
+    },
+    /// Holds `EndedCalls`.
+    ParentsCalls(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -7,12 +7,23 @@
 //! and their contents, the types inside their bytes included, and new ones go at the end.
 
 mod chunk;
+mod effects;
 mod host;
+mod net;
+mod spec;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::chunk::Record;
+pub(crate) use self::effects::{
+    Abandoned, CallName, EffectKeys, Fate, HttpConnection, NamedCalls, NamedTry, Remembered,
+    Repeats, SdkTry,
+};
 pub(crate) use self::host::Host;
+pub(crate) use self::net::{
+    EndedCalls, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Place, Socket, Stream, Streams,
+};
+pub(crate) use self::spec::{EgressRule, Grants, Retry, Spec};
 use super::v1;
 pub(crate) use super::v1::*;
 

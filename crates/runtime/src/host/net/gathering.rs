@@ -1,7 +1,7 @@
 //! Which answers are kept from the guest until they are whole.
 //!
 //! Model SDKs take a connection that breaks in a 200's body for a reason to call again, under a new
-//! key. While the guest has seen nothing, it can be given a 502 that forbids this instead.
+//! key. While the guest has seen nothing, it can be given an error that forbids this instead.
 
 use driftwood_http::{Body, Headers, Request, Response};
 use driftwood_protocol::stream::{ACK_BYTES, WINDOW_BYTES, WINDOW_BYTES_MIN};

@@ -7,49 +7,25 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
-use driftwood_http::{Notice, Outcome, StatusCode};
+use driftwood_http::{Notice, Outcome, StatusCode, is_mcp_post};
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{Boot, EgressRule, Frame};
+use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
 
 use super::gathering;
-use super::repeats::{Abandoned, Fate, Tries, Try};
+use super::keys::EffectKeys;
+use super::repeats::{Abandoned, Fate, Try};
 use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
 use crate::format::{Malformed, convert, stored};
-use crate::host::{Error, Grants, Instant};
+use crate::host::{Error, Grants};
 
 /// What a waiting request costs beyond its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 
 /// How much of each part of a request an operator is shown.
 const DESCRIPTION_CHARS_MAX: usize = 128;
-
-/// Hands out idempotency keys.
-pub(super) struct EffectKeys {
-    uid: String,
-    issued: u64,
-    /// Tells which requests must not get a new one.
-    tries: Tries,
-    /// The effects that have been given one since somebody began to watch.
-    pub watched: Option<Vec<SentEffect>>,
-}
-
-impl EffectKeys {
-    pub fn new(uid: &str) -> Self {
-        Self { uid: uid.to_owned(), issued: 0, tries: Tries::default(), watched: None }
-    }
-
-    pub fn fork(&mut self, uid: &str) {
-        *self = Self { tries: std::mem::take(&mut self.tries), ..Self::new(uid) };
-        self.tries.fork();
-    }
-
-    pub fn handle_call(&mut self, now: Instant) {
-        self.tries.handle_call(now);
-    }
-}
 
 pub(super) struct Connection {
     rule: EgressRule,
@@ -252,10 +228,10 @@ impl Connection {
             if self.stream().is_some_and(is_unread) { Fate::Interrupted } else { Fate::Taken };
         match std::mem::replace(&mut self.answer, Answer::Idle) {
             Answer::Awaited(Effect { request, key, stream, sends }) => {
-                let is_unanswered = self.sdk_try.is_some() && !streams.get(stream).has_received();
-                let abandoned =
-                    is_unanswered.then(|| Abandoned::new(&request.bytes, key, stream, sends));
-                fate = abandoned.flatten().map_or(Fate::Interrupted, Fate::Abandoned);
+                let unanswered = self.sdk_try.filter(|_| !streams.get(stream).has_received());
+                let abandoned = unanswered
+                    .and_then(|it| Abandoned::new(it, &request.bytes, key, stream, sends));
+                fate = abandoned.map_or(Fate::Interrupted, Fate::Abandoned);
                 streams.close(stream);
             }
             Answer::Streaming(stream) if streams.get(stream).ending().is_some() => {
@@ -271,7 +247,7 @@ impl Connection {
 
     fn settle(&mut self, fate: Fate, keys: &mut EffectKeys) {
         if let Some(sdk_try) = self.sdk_try.take() {
-            keys.tries.settle(sdk_try, fate);
+            keys.repeats.settle(sdk_try, fate);
         }
     }
 
@@ -316,10 +292,10 @@ impl Connection {
                 Answer::Awaited(effect) if self.may_show(&effect, streams) => {
                     let unread = streams.get(effect.stream).receiver.unread();
                     let received = if self.gathered.is_empty() { unread } else { &self.gathered };
-                    self.sdk_try.take_if(|it| !keys.tries.handle_answer(*it, received));
+                    self.sdk_try.take_if(|it| !keys.repeats.handle_answer(*it, received));
                     Answer::Streaming(effect.stream)
                 }
-                Answer::Awaited(effect) => self.unanswered(effect, streams),
+                Answer::Awaited(effect) => self.unanswered(effect, streams, keys),
                 Answer::Streaming(stream) => {
                     let whole = streams.get(stream).ending() == Some(Ending::Clean);
                     streams.forget(stream, Frame::Release);
@@ -370,8 +346,8 @@ impl Connection {
             return self.refusal.take().or(proceed).map(Answer::Local);
         };
         self.waiting_bytes -= request.bytes.len() + REQUEST_OVERHEAD_BYTES;
-        self.sdk_try = Try::of(&request.bytes, &self.rule);
-        match self.sdk_try.and_then(|it| keys.tries.take_earlier(it)) {
+        self.sdk_try = Try::of(&request.bytes, &self.rule, keys.interface);
+        match self.sdk_try.as_mut().and_then(|it| keys.repeats.take_earlier(it)) {
             None | Some(Fate::Declined) => {}
             Some(Fate::Abandoned(it)) if it.sends == 1 && streams.was_never_placed(it.stream) => {
                 streams.call_off(it.stream);
@@ -379,16 +355,15 @@ impl Connection {
             Some(earlier) => return Some(self.repeat(earlier, request, streams, keys)),
         }
         if streams.is_full() {
-            self.sdk_try.take().into_iter().for_each(|it| keys.tries.add(it, Fate::Declined));
+            self.sdk_try.take().into_iter().for_each(|it| keys.repeats.add(it, Fate::Declined));
             let reason = "this program has too many connections and requests under way";
             let notice = Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason);
             return Some(Answer::local(&notice, Outcome::NotSent, &request));
         }
-        keys.issued += 1;
-        let key = format!("{}-{}", keys.uid, keys.issued);
+        let key = keys.issue();
         keys.watched.iter_mut().for_each(|watched| watched.push(self.describe(&request, &key)));
-        self.sdk_try.into_iter().for_each(|it| keys.tries.add(it, Fate::Taken));
-        let stream = self.send(&request, &key, 1, None, streams);
+        self.sdk_try.into_iter().for_each(|it| keys.repeats.add(it, Fate::Taken));
+        let stream = self.send(&request, &key, 1, None, streams, keys);
         Some(Answer::Awaited(Effect { request, key, stream, sends: 1 }))
     }
 
@@ -401,20 +376,27 @@ impl Connection {
         streams: &mut Streams,
         keys: &mut EffectKeys,
     ) -> Answer {
-        self.sdk_try.into_iter().for_each(|it| keys.tries.add(it, Fate::Taken));
+        self.sdk_try.into_iter().for_each(|it| keys.repeats.add(it, Fate::Taken));
         if let Fate::Abandoned(earlier) = earlier
             && earlier.sends < self.rule.retry.attempts_max()
+            && !self.is_sent_once(&request, keys)
             && !streams.is_full()
             && let Some(bytes) = earlier.request_from(&request.bytes)
         {
             streams.call_off(earlier.stream);
             request.bytes = bytes;
             let (key, sends) = (earlier.key, earlier.sends + 1);
-            let stream = self.send(&request, &key, sends, None, streams);
+            let stream = self.send(&request, &key, sends, None, streams, keys);
             return Answer::Awaited(Effect { request, key, stream, sends });
         }
         let reason = "an earlier try timed out or broke off, and the call must not be made twice";
-        Answer::local(&Notice::new(StatusCode::BAD_GATEWAY, reason), Outcome::Unknown, &request)
+        Answer::in_doubt(reason, &request, keys)
+    }
+
+    /// Whether the request gets one attempt, although its rule allows more. Journals of level 1 were
+    /// made without this, and only they have no tag.
+    fn is_sent_once(&self, request: &Request, keys: &EffectKeys) -> bool {
+        self.rule.retry == Retry::Default && keys.tag.is_some() && is_mcp_post(&request.bytes)
     }
 
     fn send(
@@ -424,8 +406,15 @@ impl Connection {
         attempt: u8,
         avoid: Option<Boot>,
         streams: &mut Streams,
+        keys: &EffectKeys,
     ) -> Key {
-        let opening = Opening::Effect { rule: self.rule.clone(), key: key.to_owned(), attempt };
+        let opening = Opening::Effect {
+            rule: self.rule.clone(),
+            key: key.to_owned(),
+            attempt,
+            is_only_attempt: self.is_sent_once(request, keys),
+            interface: keys.interface,
+        };
         let stream = streams.open(opening, avoid);
         let sender = &mut streams.touch(stream).sender;
         sender.write(&request.bytes);
@@ -434,12 +423,12 @@ impl Connection {
     }
 
     /// The stream ended before the guest saw any answer.
-    fn unanswered(&mut self, effect: Effect, streams: &mut Streams) -> Answer {
+    fn unanswered(&mut self, effect: Effect, streams: &mut Streams, keys: &EffectKeys) -> Answer {
         let stream = streams.get(effect.stream);
         let anchor = match stream.place {
             Place::At(id) => Some(id.anchor),
             Place::Dead { anchor, .. } => Some(anchor),
-            Place::Unrouted { .. } | Place::Local => None,
+            Place::Unrouted { .. } | Place::Local | Place::Parked => None,
         };
         let has_begun = stream.has_received();
         self.gathered = BytesMut::new();
@@ -452,18 +441,17 @@ impl Connection {
             _ => (false, None),
         };
         streams.forget(effect.stream, Frame::Release);
-        if in_doubt && effect.sends < self.rule.retry.attempts_max() {
+        if in_doubt
+            && effect.sends < self.rule.retry.attempts_max()
+            && !self.is_sent_once(&effect.request, keys)
+        {
             let sends = effect.sends + 1;
-            let stream = self.send(&effect.request, &effect.key, sends, avoid, streams);
+            let stream = self.send(&effect.request, &effect.key, sends, avoid, streams, keys);
             return Answer::Awaited(Effect { stream, sends, ..effect });
         }
         let got = if has_begun { "only part of its answer" } else { "no answer" };
         let reason = format!("effect {} got {got}", effect.key);
-        Answer::local(
-            &Notice::new(StatusCode::BAD_GATEWAY, reason),
-            Outcome::Unknown,
-            &effect.request,
-        )
+        Answer::in_doubt(&reason, &effect.request, keys)
     }
 
     fn refuse(&mut self, notice: &Notice) {
@@ -478,9 +466,13 @@ impl Answer {
     fn local(notice: &Notice, outcome: Outcome, request: &Request) -> Self {
         Self::Local(notice.to_guest(outcome, !request.flags.bodiless_answer).into())
     }
+
+    fn in_doubt(reason: &str, request: &Request, keys: &EffectKeys) -> Self {
+        let notice = Notice::new(StatusCode::BAD_GATEWAY, reason);
+        Self::local(&notice, Outcome::Unknown(keys.doubt()), request)
+    }
 }
 
-convert!(struct EffectKeys as stored::EffectKeys { uid, issued, tries } without { watched });
 convert!(struct Connection as stored::HttpConnection {
     rule, splitter, waiting, answer, sdk_try, gathered, closing, refusal,
 } without { waiting_bytes } then Self::recounted);

@@ -3,6 +3,7 @@
 mod dialogue;
 mod gathering;
 mod http;
+mod keys;
 mod repeats;
 mod request;
 mod stream;
@@ -10,12 +11,13 @@ mod streams;
 
 use std::collections::BTreeMap;
 
-use driftwood_protocol::EgressRule;
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Opening};
+use driftwood_protocol::{EgressRule, FormatLevel};
 
 pub(crate) use self::dialogue::final_head;
-use self::http::{Connection, EffectKeys};
+use self::http::Connection;
+use self::keys::EffectKeys;
 pub(crate) use self::streams::{Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams};
 use super::{Error, Grants, MAX_WRITE_BYTES};
 use crate::format::{Malformed, convert, require, stored};
@@ -45,9 +47,17 @@ enum Socket {
 }
 
 impl Net {
-    pub(super) fn new(uid: &str) -> Self {
+    pub(super) fn new(uid: &str, interface: FormatLevel) -> Self {
         let (streams, sockets, last_socket) = Default::default();
-        Self { streams, sockets, last_socket, keys: EffectKeys::new(uid) }
+        Self { streams, sockets, last_socket, keys: EffectKeys::new(uid, interface) }
+    }
+
+    pub(super) fn set_interface(&mut self, interface: FormatLevel) {
+        self.keys.interface = interface;
+    }
+
+    pub(super) fn set_key_tag(&mut self, tag: u64) {
+        self.keys.tag = Some(tag);
     }
 
     pub(super) fn connect(&mut self, rule: &EgressRule) -> Result<SocketId, Error> {
@@ -164,7 +174,7 @@ impl Net {
 
     /// The guest makes a host call.
     pub(super) fn handle_call(&mut self, now: super::Instant) {
-        self.keys.handle_call(now);
+        self.keys.repeats.handle_call(now);
     }
 
     pub(super) fn has_connection(&self) -> bool {

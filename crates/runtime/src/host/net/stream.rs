@@ -42,6 +42,8 @@ pub(super) enum Place {
     },
     /// The host itself is calling the guest, for an upgrade.
     Local,
+    /// A parent's call has lost its anchor, and waits for its next attempt. The guest sees only a pause.
+    Parked,
 }
 
 impl Stream {
@@ -55,7 +57,9 @@ impl Stream {
         match self.place {
             _ if self.receiver.is_stopped() => Some(Ending::Clean),
             Place::Dead { failure, .. } => self.receiver.ending().or(Some(Ending::Broken(failure))),
-            Place::Unrouted { .. } | Place::At(_) | Place::Local => self.receiver.ending(),
+            Place::Unrouted { .. } | Place::At(_) | Place::Local | Place::Parked => {
+                self.receiver.ending()
+            }
         }
     }
 
@@ -76,8 +80,11 @@ impl Stream {
 
     /// Whether it is an effect that may be sent again, and whose answer is wanted but has not begun.
     pub fn is_repeatable(&self) -> bool {
-        let Some(Opening::Effect { rule, .. }) = self.opening.as_deref() else { return false };
-        rule.retry == Retry::Idempotent && !self.has_received() && self.ending().is_none()
+        let Some(Opening::Effect { rule, is_only_attempt: false, .. }) = self.opening.as_deref()
+        else {
+            return false;
+        };
+        rule.retry != Retry::Never && !self.has_received() && self.ending().is_none()
     }
 
     /// What a read would return. Empty at a clean end.
@@ -105,7 +112,7 @@ impl Stream {
         let sender = &self.sender;
         let pending =
             if sender.is_open() { sender.kept_bytes() > 0 } else { !sender.is_finished() };
-        pending && !matches!(self.place, Place::Dead { .. })
+        pending && !matches!(self.place, Place::Dead { .. } | Place::Parked)
     }
 
     /// Whether the guest may be holding output that there was no room for. A guest writes again only
@@ -120,7 +127,7 @@ impl Stream {
         let (rule, key) = match self.opening.as_deref() {
             Some(Opening::Effect { rule, key, .. }) => (Some(rule), Some(key.clone())),
             Some(Opening::Raw(rule)) => (Some(rule), None),
-            Some(Opening::Ingress) | None => (None, None),
+            Some(Opening::Ingress | Opening::FromParent { .. }) | None => (None, None),
         };
         // An end takes up one offset.
         let received = self.receiver.progress().offset.0;
@@ -150,5 +157,5 @@ convert!(struct Stream as stored::Stream {
     place, opening, sender, receiver, closed, dialogue,
 } without { announced });
 convert!(enum Place as stored::Place {
-    Unrouted { avoid }, At(id), Dead { anchor, failure }, Local,
+    Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked,
 });

@@ -10,6 +10,7 @@ mod refusals;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use driftwood_image::{Image, Layer};
@@ -21,6 +22,12 @@ use crate::rig::{Rig, spec};
 
 const ADVICE: &str =
     "a stored program no longer works; see \"Stored and wire formats\" in CONTRIBUTING.md";
+
+/// A scripted guest whose module was prepared at level 1.
+pub fn level_1_guest() -> Code {
+    static CODE: LazyLock<Code> = LazyLock::new(|| core::fixture().code);
+    CODE.clone()
+}
 
 struct Fixture {
     dir: PathBuf,

@@ -1,8 +1,9 @@
 //! Frames from anchors: discarding duplicates, and applying the rest.
 
-use driftwood_protocol::stream::Failure;
+use driftwood_protocol::stream::{Failure, Opening};
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 
+use super::parents_calls::KEY_BYTES_MAX;
 use super::{Arrival, InvalidArrival, Key, Streams};
 use crate::host::net::dialogue::Dialogue;
 use crate::host::net::stream::{Place, Stream};
@@ -19,10 +20,16 @@ impl Streams {
     ) -> Result<Option<Arrival<'a>>, InvalidArrival> {
         let Some(&key) = self.placed.get(&id) else {
             return Ok(match (frame, id.serial) {
-                (Frame::Open(_), Serial::Ingress(serial))
+                (Frame::Open(opening), Serial::Ingress(serial))
                     if serial > self.serials_at(id.anchor).ingress =>
                 {
-                    Some(Arrival::Connection { anchor: id.anchor, serial })
+                    let anchor = id.anchor;
+                    Some(match **opening {
+                        Opening::FromParent { ref key, attempt } if key.len() <= KEY_BYTES_MAX => {
+                            Arrival::FromParent { anchor, serial, key, attempt }
+                        }
+                        _ => Arrival::Connection { anchor, serial },
+                    })
                 }
                 _ => None,
             });
@@ -93,27 +100,37 @@ impl Streams {
             Arrival::Data(key, bytes) => {
                 let Stream { receiver, dialogue, .. } =
                     self.all.get_mut(&key).ok_or(InvalidArrival)?;
-                receiver
-                    .handle_data(receiver.progress().offset, bytes)
-                    .map_err(|_| InvalidArrival)?;
+                let before = receiver.progress();
+                receiver.handle_data(before.offset, bytes).map_err(|_| InvalidArrival)?;
                 dialogue.iter_mut().for_each(|dialogue| dialogue.handle_input(bytes));
+                self.skip_repeated(key, before, bytes);
             }
             Arrival::End(key, ending) => {
                 let receiver = &mut self.touch_existing(key)?.receiver;
                 receiver
                     .handle_end(receiver.progress().offset, ending)
                     .map_err(|_| InvalidArrival)?;
+                self.note_hang_up(key);
             }
             Arrival::Ack(key, offset) => {
                 self.touch_existing(key)?.sender.handle_ack(offset).map_err(|_| InvalidArrival)?;
                 self.collect(key);
             }
             Arrival::Stop(key) => {
+                self.note_hang_up(key);
                 self.touch_existing(key)?.sender.handle_stop();
                 self.collect(key);
             }
             Arrival::Reset(key, failure) => self.mark_dead(key, failure)?,
-            Arrival::Connection { anchor, serial } => self.admit_connection(anchor, serial),
+            Arrival::Connection { anchor, serial } => {
+                let id = self.count_connection(anchor, serial);
+                self.admit_connection(id, Dialogue::new());
+            }
+            Arrival::FromParent { anchor, serial, key, attempt } => {
+                let id = self.count_connection(anchor, serial);
+                self.admit_from_parent(id, key, attempt);
+            }
+            Arrival::ParentsCalls(carried) => self.inherit_parents_calls(carried)?,
             Arrival::Route(route) => {
                 self.route = route;
                 for stream in self.all.values_mut() {
@@ -136,6 +153,7 @@ impl Streams {
             Arrival::HangUp(key) => self.hang_up(key)?,
             Arrival::Inherit { call, carried } => self.inherit(call, carried)?,
         }
+        self.close_answered();
         Ok(())
     }
 
@@ -143,23 +161,36 @@ impl Streams {
         if self.all.contains_key(&key) { Ok(self.touch(key)) } else { Err(InvalidArrival) }
     }
 
-    fn admit_connection(&mut self, anchor: Boot, serial: u64) {
+    fn count_connection(&mut self, anchor: Boot, serial: u64) -> StreamId {
         self.serials.entry(anchor).or_default().ingress = serial;
-        let id = StreamId { anchor, serial: Serial::Ingress(serial) };
+        StreamId { anchor, serial: Serial::Ingress(serial) }
+    }
+
+    /// Nothing, if it is turned away.
+    pub(super) fn admit_connection(&mut self, id: StreamId, dialogue: Dialogue) -> Option<Key> {
         if self.refusing || self.is_full() || self.backlog.len() >= BACKLOG {
-            return self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
+            self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
+            return None;
         }
-        let dialogue = Some(Box::new(Dialogue::new()));
+        let dialogue = Some(Box::new(dialogue));
         let key = self.insert(Stream { dialogue, ..Stream::new(Place::At(id), None) });
         self.placed.insert(id, key);
         self.backlog.push_back(key);
+        Some(key)
     }
 
     fn mark_dead(&mut self, key: Key, failure: Failure) -> Result<(), InvalidArrival> {
-        let stream = self.all.get_mut(&key).ok_or(InvalidArrival)?;
-        let Place::At(id) = stream.place else { return Err(InvalidArrival) };
-        stream.place = Place::Dead { anchor: id.anchor, failure };
-        stream.sender.handle_stop();
+        let Place::At(id) = self.all.get(&key).ok_or(InvalidArrival)?.place else {
+            return Err(InvalidArrival);
+        };
+        if self.is_to_be_parked(key, failure) {
+            self.touch(key).place = Place::Parked;
+        } else {
+            self.note_hang_up(key);
+            let stream = self.touch(key);
+            stream.place = Place::Dead { anchor: id.anchor, failure };
+            stream.sender.handle_stop();
+        }
         self.placed.remove(&id);
         self.touched.remove(&id);
         self.collect(key);

@@ -7,6 +7,7 @@
 mod arrivals;
 mod handover;
 mod output;
+mod parents_calls;
 mod resting;
 mod severing;
 
@@ -17,6 +18,7 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
 pub(crate) use self::handover::Carried;
+use self::parents_calls::ParentsCalls;
 pub(crate) use self::resting::RestingStreams;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};
@@ -40,6 +42,15 @@ pub(crate) enum Arrival<'a> {
         anchor: Boot,
         serial: u64,
     },
+    /// A connection that is an attempt at one of the parent's effects.
+    FromParent {
+        anchor: Boot,
+        serial: u64,
+        key: &'a str,
+        attempt: u8,
+    },
+    /// Those that the old code has had, encoded.
+    ParentsCalls(&'a [u8]),
     Route(Option<Boot>),
     AnchorLost(Boot),
     /// The host connects to the guest's listener. Its request follows as `Data`.
@@ -69,6 +80,7 @@ pub(crate) struct Streams {
     route: Option<Boot>,
     backlog: VecDeque<Key>,
     refusing: bool,
+    parents_calls: ParentsCalls,
     /// Streams that may have a frame to send. They sort in the order in which they must be opened.
     touched: BTreeSet<StreamId>,
     /// The `Release` or `Reset` frames of streams that have been removed. If one is lost, the next
@@ -142,6 +154,7 @@ impl Streams {
         if !is_local || is_first {
             self.has_spoken_since_answer = !is_local;
         }
+        self.parents_calls.handle_output(key, bytes);
     }
 
     pub(super) fn close(&mut self, key: Key) {
@@ -154,6 +167,7 @@ impl Streams {
 
     /// Removes a stream at once, discarding any unacknowledged output, and queues its final frame.
     pub(super) fn forget(&mut self, key: Key, final_frame: Frame) {
+        self.parents_calls.handle_end(key);
         if let Some(Stream { place: Place::At(id), .. }) = self.all.remove(&key) {
             self.placed.remove(&id);
             self.touched.remove(&id);
@@ -216,7 +230,7 @@ impl Streams {
 convert!(struct Key(u64));
 convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
-    all, last_key, serials, route, backlog, refusing,
+    all, last_key, serials, route, backlog, refusing, parents_calls,
 } without { placed, touched, final_frames, has_spoken_since_answer } then Self::indexed);
 
 /// Loading.
@@ -237,6 +251,6 @@ impl Streams {
                 self.placed.insert(id, *key);
             }
         }
-        Ok(self)
+        self.check_parents_calls().map(|()| self)
     }
 }

@@ -37,12 +37,13 @@ impl Streams {
             }
             self.sever(key);
         }
+        self.forget_parents_calls();
         self.discard_output();
         (self.serials, self.route) = Default::default();
     }
 
     /// An effect that is broken in this way is not sent again.
-    fn sever(&mut self, key: Key) {
+    pub(super) fn sever(&mut self, key: Key) {
         let stream = self.touch(key);
         let place = stream.place;
         if !matches!(place, Place::Dead { .. }) {

@@ -1,21 +1,17 @@
-//! Recognises a model SDK's own repeat of a call, so that it does not become a second effect.
+//! Matches a repeat with the latest try of the same content, for modules of format level 1.
 //!
-//! OpenAI's and Anthropic's SDKs send a call again when their timeout expires or its answer breaks
-//! off, and a stall or an anchor's death can cause either. They number their tries in a header. So a
-//! repeat can be told from a new call with the same content, and matched with the try before it.
+//! It can take one call for another, and forgets tries in a busy program. But old journals replay only
+//! if it decides exactly as it did, so it never changes. See journal/naming-calls.md.
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use driftwood_http::{Headers, Request, Response};
 use driftwood_protocol::EgressRule;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::streams::Key;
+use super::{COUNT_HEADER, Fate, content_hash, number_in};
 use crate::format::{convert, stored};
 use crate::host::Instant;
 
-const COUNT_HEADER: &str = "x-stainless-retry-count";
 /// All the requests that can fail together, and as many again while the SDK backs off.
 const REMEMBERED_MAX: usize = 512;
 /// These SDKs back off for 8 s at most, unless the server asks for longer.
@@ -25,33 +21,11 @@ const RETRY_AFTER_UNKNOWN_S: u32 = 60;
 
 /// One request that an SDK has made for a call.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Try {
+pub(in crate::host::net) struct Try {
     /// A hash of what all tries of the call have in common.
     call: u64,
     /// How many came before it.
     count: u32,
-}
-
-/// What became of a try.
-pub(super) enum Fate {
-    /// It was answered with an error that invites another, which is then a new effect.
-    Declined,
-    /// The guest hung up before any answer had arrived.
-    Abandoned(Box<Abandoned>),
-    /// It has been or may be carried out. Even a whole answer can lose the race with a timeout.
-    Taken,
-    /// It was carried out, and its answer broke off or was given up before the guest saw any.
-    Interrupted,
-}
-
-/// What it takes to send an abandoned effect again, without holding on to its request.
-pub(super) struct Abandoned {
-    pub key: String,
-    pub stream: Key,
-    pub sends: u8,
-    /// The count in the request as it was sent, and the hash of all its bytes.
-    count: u32,
-    digest: u64,
 }
 
 struct Remembered {
@@ -84,23 +58,7 @@ impl Try {
     pub fn of(request: &[u8], rule: &EgressRule) -> Option<Self> {
         let (head, length) = Request::parse(request).ok()??;
         let count = number_in(&head.headers, COUNT_HEADER)?;
-        let mut call = Xxh3::new();
-        // Other headers may differ between tries: the time that is left, a trace, a fresh token.
-        let own_key = head.headers.values("idempotency-key").next().unwrap_or_default();
-        call.update(format!("{} {} {} ", rule.to, head.method, head.target).as_bytes());
-        call.update(&xxh3_64(own_key).to_le_bytes());
-
-        let (mut body, rest) = (head.body().ok()?, &request[length..]);
-        if let Some(delimiter) = form_delimiter(&head.headers) {
-            // Each try of an upload draws a new boundary.
-            let mut form = Vec::new();
-            body.decode(rest, usize::MAX, |bytes| form.extend_from_slice(bytes)).ok()?;
-            let lines = form.split_inclusive(|byte| *byte == b'\n');
-            lines.filter(|line| !line.starts_with(&delimiter)).for_each(|line| call.update(line));
-        } else {
-            body.decode(rest, usize::MAX, |bytes| call.update(bytes)).ok()?;
-        }
-        Some(Self { call: call.digest(), count })
+        Some(Self { call: content_hash(&head, &request[length..], rule)?, count })
     }
 }
 
@@ -179,13 +137,8 @@ impl Tries {
         false
     }
 
-    /// A fork must not use its parent's keys.
-    pub fn fork(&mut self) {
-        for Remembered { fate, .. } in &mut self.0 {
-            if let Fate::Abandoned(_) = fate {
-                *fate = Fate::Interrupted;
-            }
-        }
+    pub fn fates(&mut self) -> impl Iterator<Item = &mut Fate> {
+        self.0.iter_mut().map(|it| &mut it.fate)
     }
 
     fn decline(&mut self, of: Try, headers: &Headers) {
@@ -204,38 +157,6 @@ impl Tries {
     }
 }
 
-impl Abandoned {
-    pub fn new(request: &[u8], key: String, stream: Key, sends: u8) -> Option<Box<Self>> {
-        let count = number_in(&Request::parse(request).ok()??.0.headers, COUNT_HEADER)?;
-        Some(Box::new(Self { key, stream, sends, count, digest: xxh3_64(request) }))
-    }
-
-    /// Its request, if `repeat` differs from that only in the count. An effect's content never changes.
-    pub fn request_from(&self, repeat: &[u8]) -> Option<Bytes> {
-        let name = format!("\n{COUNT_HEADER}:");
-        let line =
-            repeat.windows(name.len()).position(|it| it.eq_ignore_ascii_case(name.as_bytes()))?;
-        let start = line + repeat[line..].iter().position(u8::is_ascii_digit)?;
-        let end = start + repeat[start..].iter().position(|byte| !byte.is_ascii_digit())?;
-        let request =
-            [&repeat[..start], self.count.to_string().as_bytes(), &repeat[end..]].concat();
-        (xxh3_64(&request) == self.digest).then(|| request.into())
-    }
-}
-
-fn number_in(headers: &Headers, name: &str) -> Option<u32> {
-    str::from_utf8(headers.values(name).next()?).ok()?.parse().ok()
-}
-
-/// What the lines between the parts of a multipart body begin with.
-fn form_delimiter(headers: &Headers) -> Option<Vec<u8>> {
-    let mut parts = headers.values("content-type").flat_map(|it| it.split(|byte| *byte == b';'));
-    let boundary = parts.find_map(|part| part.trim_ascii().strip_prefix(b"boundary="))?;
-    Some(b"--".iter().chain(boundary).copied().filter(|byte| *byte != b'"').collect())
-}
-
 convert!(struct Try as stored::Try { call, count });
-convert!(enum Fate as stored::Fate { Declined, Abandoned(effect), Taken, Interrupted });
-convert!(struct Abandoned as stored::Abandoned { key, stream, sends, count, digest });
 convert!(struct Remembered as stored::Remembered { of, fate, seen_at, retry_after_s });
 convert!(struct Tries(Vec<stored::Remembered>));

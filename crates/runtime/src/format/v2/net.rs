@@ -1,0 +1,145 @@
+//! Sockets and streams.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Dialogue, EffectKeys, EgressRule, Failure, HttpConnection, Progress, Receiver, Sender, Serials,
+    StreamId, v1,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Net {
+    pub streams: Streams,
+    pub sockets: BTreeMap<u64, Socket>,
+    pub last_socket: u64,
+    pub keys: EffectKeys,
+}
+
+impl From<v1::Net> for Net {
+    fn from(v1::Net { streams, sockets, last_socket, keys }: v1::Net) -> Self {
+        let sockets = sockets.into_iter().map(|(id, socket)| match socket {
+            v1::Socket::Stream(key) => (id, Socket::Stream(key)),
+            v1::Socket::Http(connection) => (id, Socket::Http(connection.into())),
+        });
+        Self { streams: streams.into(), sockets: sockets.collect(), last_socket, keys: keys.into() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it lasts only while a checkpoint is coded")]
+pub(crate) enum Socket {
+    Stream(u64),
+    Http(HttpConnection),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Streams {
+    pub all: BTreeMap<u64, Stream>,
+    pub last_key: u64,
+    pub serials: BTreeMap<u64, Serials>,
+    pub route: Option<u64>,
+    pub backlog: Vec<u64>,
+    pub refusing: bool,
+    pub parents_calls: ParentsCalls,
+}
+
+impl From<v1::Streams> for Streams {
+    fn from(old: v1::Streams) -> Self {
+        Self {
+            all: old.all.into_iter().map(|(key, stream)| (key, stream.into())).collect(),
+            last_key: old.last_key,
+            serials: old.serials,
+            route: old.route,
+            backlog: old.backlog,
+            refusing: old.refusing,
+            parents_calls: ParentsCalls::default(),
+        }
+    }
+}
+
+/// Those inside level 1's `Inherit` records are read as this type. None of them is an effect.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stream {
+    pub place: Place,
+    pub opening: Option<Opening>,
+    pub sender: Sender,
+    pub receiver: Receiver,
+    pub closed: bool,
+    pub dialogue: Option<Dialogue>,
+}
+
+impl From<v1::Stream> for Stream {
+    fn from(v1::Stream { place, opening, sender, receiver, closed, dialogue }: v1::Stream) -> Self {
+        let place = match place {
+            v1::Place::Unrouted { avoid } => Place::Unrouted { avoid },
+            v1::Place::At(id) => Place::At(id),
+            v1::Place::Dead { anchor, failure } => Place::Dead { anchor, failure },
+            v1::Place::Local => Place::Local,
+        };
+        let opening = opening.map(|opening| match opening {
+            v1::Opening::Ingress => Opening::Ingress,
+            v1::Opening::Raw(rule) => Opening::Raw(rule.into()),
+            v1::Opening::Effect { rule, key, attempt } => Opening::Effect {
+                rule: rule.into(),
+                key,
+                attempt,
+                is_only_attempt: false,
+                interface: 1,
+            },
+        });
+        Self { place, opening, sender, receiver, closed, dialogue }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Place {
+    Unrouted { avoid: Option<u64> },
+    At(StreamId),
+    Dead { anchor: u64, failure: Failure },
+    Local,
+    Parked,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Opening {
+    Ingress,
+    Raw(EgressRule),
+    Effect { rule: EgressRule, key: String, attempt: u8, is_only_attempt: bool, interface: u8 },
+    FromParent { key: String, attempt: u8 },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ParentsCalls {
+    pub open: BTreeMap<u64, OpenCall>,
+    pub ended: Vec<String>,
+    pub answers: Vec<KeptAnswer>,
+    pub forgotten: Option<String>,
+    pub answered: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OpenCall {
+    pub key: String,
+    pub attempt: u8,
+    pub answer: Option<Bytes>,
+    pub was_cut: bool,
+    pub skip_bytes: u64,
+    pub earlier: Progress,
+    pub parked_at: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeptAnswer {
+    pub key: String,
+    pub bytes: Bytes,
+    pub ended_at: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EndedCalls {
+    pub keys: Vec<String>,
+    pub forgotten: Option<String>,
+}

@@ -1,0 +1,55 @@
+//! The idempotency keys of a program's effects.
+//!
+//! A key is `UID-TAG-N`. The uid tells programs and their versions apart, and `N` counts up. A restored
+//! backup has both as they were, so the tag is entropy that each incarnation journals before it runs.
+
+use driftwood_http::Doubt;
+use driftwood_protocol::FormatLevel;
+use driftwood_protocol::fork::SentEffect;
+
+use super::repeats::Repeats;
+use crate::format::{convert, stored};
+
+/// Hands out keys.
+pub(super) struct EffectKeys {
+    uid: String,
+    /// Nothing, while a journal of level 1 is replayed.
+    pub tag: Option<u64>,
+    issued: u64,
+    /// Tells which requests must not get a new key.
+    pub repeats: Repeats,
+    /// That of the program's module.
+    pub interface: FormatLevel,
+    /// The effects that have been given one since somebody began to watch.
+    pub watched: Option<Vec<SentEffect>>,
+}
+
+impl EffectKeys {
+    pub fn new(uid: &str, interface: FormatLevel) -> Self {
+        let (uid, repeats) = (uid.to_owned(), Repeats::default());
+        Self { uid, tag: None, issued: 0, repeats, interface, watched: None }
+    }
+
+    pub fn issue(&mut self) -> String {
+        self.issued += 1;
+        let Self { uid, issued, .. } = self;
+        match self.tag {
+            Some(tag) => format!("{uid}-{tag:016x}-{issued}"),
+            None => format!("{uid}-{issued}"),
+        }
+    }
+
+    /// How the guest is told that an effect is in doubt.
+    pub fn doubt(&self) -> Doubt {
+        if self.interface < FormatLevel::V2 { Doubt::BadGateway } else { Doubt::FailedDependency }
+    }
+
+    pub fn fork(&mut self, uid: &str) {
+        (self.uid, self.issued, self.watched) = (uid.to_owned(), 0, None);
+        self.repeats.fork();
+    }
+}
+
+convert!(struct EffectKeys as stored::EffectKeys {
+    uid, tag, issued, repeats,
+} without { interface, watched });
