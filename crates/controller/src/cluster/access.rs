@@ -173,7 +173,7 @@ impl Cluster {
         self.accesses.handle_saved(id, access.clone());
         // Anchors forget it when they hear that the program has been removed.
         let Some(access) = access else { return };
-        for session in self.anchors.values().filter_map(|anchor| anchor.presence.session) {
+        for session in self.anchors.sessions() {
             let order = AnchorOrder::Access(vec![(id, access.clone())]);
             self.outputs.push_back(Output::AnchorOrder(session, order));
         }

@@ -113,12 +113,14 @@ impl Cluster {
         env: &BTreeMap<String, String>,
     ) -> Result<(), Refusal> {
         self.check_room_in_family(parent, 1)?;
-        let other_case = || self.apps.keys().find(|it| it.eq_ignore_ascii_case(&child.app));
-        let deployed = self.apps.get_key_value(&child.app).map(|(app, _)| app).or_else(other_case);
+        let other_case =
+            || self.apps.deployed().keys().find(|it| it.eq_ignore_ascii_case(&child.app));
+        let deployed =
+            self.apps.deployed().get_key_value(&child.app).map(|(app, _)| app).or_else(other_case);
         let app = deployed.unwrap_or(&child.app).clone();
         let mut name = format!("{}.{}", self.fleet.programs()[&parent].spec.name, child.name);
         if self.fleet.names().contains_key(&name) {
-            name = format!("{name:.79}-{}", self.next_id);
+            name = format!("{name:.79}-{}", self.fleet.next_id());
         }
         let id = self.start(Start { app, name, env: env.clone(), ..Start::default() })?;
         self.change_record(id, |it| it.started_by = Some((*key).to_owned()));

@@ -13,14 +13,13 @@ use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Sp
 
 use super::fleet::Program;
 use super::goals::Goal;
-use super::{Cluster, Output, RequestId, millis};
+use super::{Census, Cluster, Expected, Output, RequestId, millis};
 use crate::manifest::{check_env, check_name};
-use crate::records::{App, Key, ProgramRecord, to_json};
+use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
-use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
+use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
 use crate::view::{StreamView, Upgrade};
 
-const SPEC_BYTES_MAX: usize = 128 << 10;
 const REQUEST_BYTES_MAX: usize = 100;
 const UPGRADE_WAIT: Duration = Duration::from_secs(120);
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
@@ -133,9 +132,12 @@ impl Cluster {
             Command::Deploy(app) => self.deploy(app),
             Command::Start(start) => self.start(start).map(Goal::Live),
             Command::Migrate(name, Migrate { to, from_epoch }) => {
-                let id = self.program_named(&name)?;
-                let from_epoch = from_epoch.unwrap_or(self.fleet.programs()[&id].record.epoch);
-                Ok(Goal::Moved { id, from_epoch, to })
+                let program = self.named_program(&name)?;
+                Ok(Goal::Moved {
+                    id: program.id(),
+                    from_epoch: from_epoch.unwrap_or(program.record.epoch),
+                    to,
+                })
             }
             Command::Upgrade(name, Upgrade { wait_ms }) => {
                 let wait_ms = wait_ms.unwrap_or(millis(UPGRADE_WAIT));
@@ -150,14 +152,17 @@ impl Cluster {
                 Ok(Goal::Drained(name))
             }
             Command::Undrain(name) => {
-                if self.settings.drained.remove(&name).is_some() {
+                if self.settings.undrain(&name, &mut self.unsaved) {
                     self.drain_changed(&name, "takes work again");
                 }
                 self.role_of(&name).map(|_| Goal::Undrained(name))
             }
             Command::Forget(name) => self.forget(&name).map(|()| Goal::Saved(Key::Settings)),
             Command::RaiseFormat => self.raise_format().map(|()| Goal::Saved(Key::Settings)),
-            Command::RotateKey => self.rotate_key().map(Goal::Rotated),
+            Command::RotateKey => self
+                .keys
+                .rotate(&self.fleet, &mut self.leader, &mut self.unsaved)
+                .map(Goal::Rotated),
             Command::CountKeys => {
                 self.count_keys();
                 Ok(Goal::KeysCounted)
@@ -195,7 +200,11 @@ impl Cluster {
     }
 
     pub(super) fn program_named(&self, name: &str) -> Result<ProgramId, Refusal> {
-        self.fleet.named(name).map(Program::id).ok_or_else(|| {
+        self.named_program(name).map(Program::id)
+    }
+
+    pub(super) fn named_program(&self, name: &str) -> Result<&Program, Refusal> {
+        self.fleet.named(name).ok_or_else(|| {
             NotFound.because(format!("there is no program `{name}`")).help("see `driftwood ps`")
         })
     }
@@ -203,9 +212,9 @@ impl Cluster {
     fn deploy(&mut self, app: App) -> Result<Goal, Refusal> {
         self.bind_secrets(&app.manifest)?;
         let (name, module) = (app.manifest.name.clone(), app.module.clone());
-        if self.apps.get(&name) != Some(&app) {
+        if self.apps.deployed().get(&name) != Some(&app) {
             self.use_module(&module);
-            if let Some(old) = self.apps.insert(name.clone(), app) {
+            if let Some(old) = self.apps.deploy(app) {
                 self.release_module(&old.module);
             }
             self.unsaved.urgently(Key::App(name.clone()));
@@ -221,9 +230,9 @@ impl Cluster {
         }
         start.env.insert(Spec::NAME_VARIABLE.into(), start.name.clone());
         check_env(&start.env)?;
-        let spec = self.specify(&start)?;
+        let spec = self.apps.specify(&start)?;
         let owner = self.home_for(&spec.module, None)?;
-        let spec = Spec { id: self.next_id, uid: self.leader.random_uid(), ..spec };
+        let spec = Spec { id: self.fleet.next_id(), uid: self.leader.random_uid(), ..spec };
         let record = ProgramRecord { request: start.request, ..ProgramRecord::default() };
         Ok(self.launch(spec, record, owner))
     }
@@ -238,23 +247,17 @@ impl Cluster {
         if request.is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
             return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
         }
-        match self.fleet.names().get(name) {
-            Some(id)
-                if request.is_none()
-                    || self.fleet.programs()[id].record.request.as_ref() != request =>
-            {
-                Err(Conflict
-                    .because(format!("there is already a program `{name}`"))
-                    .help("choose another name, or free this one with `driftwood stop` and `rm`"))
-            }
-            id => Ok(id.copied()),
+        match self.fleet.named(name) {
+            Some(it) if request.is_none() || it.record.request.as_ref() != request => Err(Conflict
+                .because(format!("there is already a program `{name}`"))
+                .help("choose another name, or free this one with `driftwood stop` and `rm`")),
+            known => Ok(known.map(Program::id)),
         }
     }
 
     /// Adds a program, whose spec has the next id.
     pub(super) fn launch(&mut self, spec: Spec, record: ProgramRecord, owner: Boot) -> ProgramId {
         let id = spec.id;
-        self.next_id = id.next();
         self.unsaved.urgently(Key::NextId);
         let record = ProgramRecord { started_at_ms: self.now_ms(), ..record };
         self.add_program(Program::new(spec, record));
@@ -262,50 +265,11 @@ impl Cluster {
         id
     }
 
-    /// What a program would be, had it been started from its app's latest deployment.
-    pub(super) fn respecify(&self, old: &Spec) -> Result<Spec, Refusal> {
-        let mut env = old.env.clone();
-        env.retain(|name, _| old.own_env.contains(name));
-        let (app, name) = (old.app.clone(), old.name.clone());
-        let new = self.specify(&Start { app, name, env, ..Start::default() })?;
-        Ok(Spec { id: old.id, uid: old.uid.clone(), ..new })
-    }
-
-    /// A spec that lacks only its ids.
-    fn specify(&self, start: &Start) -> Result<Spec, Refusal> {
-        let App { manifest, module } = self.apps.get(&start.app).cloned().ok_or_else(|| {
-            NotFound
-                .because(format!("there is no app `{}`", start.app))
-                .help("deploy it first, with `driftwood deploy PATH/driftwood.toml`")
-        })?;
-        let spec = Spec {
-            id: ProgramId::default(),
-            uid: String::new(),
-            name: start.name.clone(),
-            app: manifest.name,
-            module,
-            args: manifest.args,
-            own_env: start.env.keys().cloned().collect(),
-            env: manifest.env.into_iter().chain(start.env.clone()).collect(),
-            edits: start.edits.clone(),
-            memory_bytes: manifest.memory_bytes,
-            journal: manifest.journal,
-            max_delay_ms: manifest.max_delay_ms,
-            egress: manifest.egress,
-        };
-        if to_json(&spec).len() > SPEC_BYTES_MAX {
-            let error = format!("the environment and arguments are over {SPEC_BYTES_MAX} bytes");
-            let help = "put bulky data in the manifest's `files`, or send it to the program's URL";
-            return Err(Invalid.because(error).help(help));
-        }
-        Ok(spec)
-    }
-
     pub(super) fn stop(&mut self, name: &str) -> Result<ProgramId, Refusal> {
-        let id = self.program_named(name)?;
-        let program = &self.fleet.programs()[&id];
+        let program = self.named_program(name)?;
+        let id = program.id();
         if program.record.owner().is_some() {
-            self.program(id).record.stopping = true;
+            self.fleet.change(id, |program| program.record.stopping = true);
             self.abandon_replica(id);
             self.unsaved.urgently(Key::Program(id));
         } else if program.record.outcome.is_none() {
@@ -315,8 +279,8 @@ impl Cluster {
     }
 
     pub(super) fn remove(&mut self, name: &str) -> Result<ProgramId, Refusal> {
-        let id = self.program_named(name)?;
-        let program = &self.fleet.programs()[&id];
+        let program = self.named_program(name)?;
+        let id = program.id();
         if program.record.outcome.is_none() {
             return Err(Conflict
                 .because(format!("`{name}` has not ended"))
@@ -332,16 +296,15 @@ impl Cluster {
     }
 
     fn retry(&mut self, name: &str, from_epoch: Option<Epoch>) -> Result<ProgramId, Refusal> {
-        let id = self.program_named(name)?;
-        let is_unassigned = self.fleet.unassigned().contains(&id);
-        let program = &self.fleet.programs()[&id];
+        let program = self.named_program(name)?;
+        let (id, is_unassigned) = (program.id(), program.needs_owner_at.is_some());
         if from_epoch.is_some_and(|seen| seen < program.record.epoch || is_unassigned) {
             return Ok(id);
         }
         if program.record.outcome.is_none() || !program.needs_module() || program.removed {
             return Err(Conflict.because(format!("`{name}` has neither failed nor diverged")));
         }
-        self.program(id).record.outcome = None;
+        self.fleet.change(id, |program| program.record.outcome = None);
         self.raise_memory_limit(id);
         self.unsaved.urgently(Key::Program(id));
         self.reassign(id, None);
@@ -351,11 +314,11 @@ impl Cluster {
     /// Gives a program the `memory` of its app's latest deployment, if that is more. Its next
     /// incarnation journals the change.
     fn raise_memory_limit(&mut self, id: ProgramId) {
-        let spec = &self.fleet.programs()[&id].spec;
-        let deployed = self.apps.get(&spec.app).map(|app| app.manifest.memory_bytes);
+        let Some(Program { spec, .. }) = self.fleet.program(id) else { return };
+        let deployed = self.apps.deployed().get(&spec.app).map(|app| app.manifest.memory_bytes);
         let Some(bytes) = deployed.filter(|bytes| *bytes > spec.memory_bytes) else { return };
         self.record_event(spec.name.clone(), format!("may now use {} MiB of memory", bytes >> 20));
-        let mut program = self.program(id);
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
         Arc::make_mut(&mut program.spec).memory_bytes = bytes;
         program.is_spec_dirty = true;
     }
@@ -367,7 +330,6 @@ impl Cluster {
         })
     }
 
-    /// Its boots' records stay, without their names, so that a zombie is still turned away.
     fn forget(&mut self, name: &str) -> Result<(), Refusal> {
         self.role_of(name)?;
         let is_down = self.nodes().iter().all(|it| it.name != name || it.state == NodeState::Down);
@@ -376,14 +338,8 @@ impl Cluster {
                 .because(format!("`{name}` has not left the cluster"))
                 .help("stop it, and wait until `driftwood nodes` shows it as down"));
         }
-        for (&boot, record) in &mut self.boots {
-            if record.hello.take_if(|hello| hello.name == name).is_some() {
-                self.unsaved.urgently(Key::Boot(boot));
-            }
-        }
-        self.settings.controllers.remove(name);
-        self.settings.drained.remove(name);
-        self.unsaved.urgently(Key::Settings);
+        self.membership.forget_name(name, &mut self.unsaved);
+        self.settings.forget(name, &mut self.unsaved);
         self.record_event(name.to_owned(), "was forgotten");
         Ok(())
     }
@@ -396,8 +352,7 @@ impl Cluster {
         }
         self.check_somewhere_to_go(name)?;
         let deadline_ms = self.now_ms().saturating_add(within_ms);
-        if self.settings.drained.get(name).is_none_or(|&earlier| deadline_ms < earlier) {
-            self.settings.drained.insert(name.to_owned(), deadline_ms);
+        if self.settings.drain(name, deadline_ms, &mut self.unsaved) {
             self.drain_changed(name, "is being drained");
         }
         Ok(())
@@ -416,21 +371,61 @@ impl Cluster {
     }
 
     fn drain_changed(&mut self, name: &str, text: &str) {
-        let is_drained = self.settings.drained.contains_key(name);
-        for executor in self.fleet.executors_mut().filter(|it| it.name == name) {
-            executor.is_drained = is_drained;
-            executor.departed.clear();
-        }
-        if let Some(anchor) = self.anchors.values_mut().find(|it| it.name == name) {
-            // Its earlier reports predate this change, so assume the opposite until it reports
-            // again.
-            anchor.knows_it_drains = !is_drained;
+        let is_drained = self.settings.is_drained(name);
+        self.fleet.handle_drain(name, is_drained);
+        if self.anchors.handle_drain(name, is_drained) {
             self.send_cluster_info();
             self.send_anchor_settings();
         }
         self.policies.rebalancer.restart_wait(self.now);
-        self.unsaved.urgently(Key::Settings);
         self.record_event(name.to_owned(), text);
+    }
+
+    /// The level rises only by command, because no older version can be rolled back to afterwards.
+    fn raise_format(&mut self) -> Result<(), Refusal> {
+        let FormatView { newest, held_back_by, .. } = self.format_view();
+        if newest <= self.leader.format {
+            return Ok(());
+        }
+        if !held_back_by.is_empty() {
+            return Err(Conflict
+                .because(format!("{} cannot read format level {newest}", held_back_by.join(", ")))
+                .help("upgrade each, or `driftwood forget` one that is gone for good"));
+        }
+        // The next commit writes the lease at this level too, so from that commit on no controller
+        // that could not read what it wrote can lead.
+        self.leader.format = newest;
+        self.unsaved.urgently(Key::Settings);
+        Ok(())
+    }
+
+    fn count_keys(&mut self) {
+        if self.keys.begin_census(&self.fleet) {
+            let writers = self.fleet.executors().values().filter(|it| it.vitals.durable.0 > 0);
+            let logs = writers.map(|it| it.boot).collect();
+            let objects = self.subjects_after(None).flat_map(|it| self.named(&it)).collect();
+            self.outputs.push_back(Output::TakeCensus(Expected { objects, logs }));
+        }
+    }
+
+    pub(super) fn handle_census(&mut self, mut census: Result<Census, String>) {
+        if let Ok(census) = &mut census {
+            census.unseen.retain(|object| self.named(&object.subject()).contains(object));
+        }
+        self.keys.handle_census(census, self.now);
+        self.progressed = true;
+    }
+
+    fn retire_keys(&mut self) -> Result<(), Refusal> {
+        if !self.unreadable.is_empty() {
+            return Err(Conflict
+                .because("some records are unreadable, and may name what an old key is needed for")
+                .help("see `driftwood status`"));
+        }
+        for key in self.keys.retire(&mut self.unsaved) {
+            self.record_event(self.leader.name.clone(), format!("retired key {key}"));
+        }
+        Ok(())
     }
 
     fn ask_owner(
@@ -438,8 +433,8 @@ impl Cluster {
         name: &str,
         question: impl FnOnce(ProgramId) -> Order,
     ) -> Result<ProgramId, Refusal> {
-        let id = self.program_named(name)?;
-        let program = &self.fleet.programs()[&id];
+        let program = self.named_program(name)?;
+        let id = program.id();
         let asked = program.record.owner().filter(|_| program.is_live());
         if let Some(owner) = asked {
             self.order(owner, question(id));

@@ -11,7 +11,6 @@ use driftwood_protocol::{Boot, Page};
 
 use super::fleet::{Deferred, Departure, Executor, is_log_moving};
 use super::{Answer, Cluster, Output, RequestId, SessionId};
-use crate::records::Key;
 
 impl Cluster {
     /// An order to an executor that is not connected is dropped, because `Sync` will restate it.
@@ -29,11 +28,7 @@ impl Cluster {
     }
 
     fn handle_vitals(&mut self, boot: Boot, vitals: Vitals) {
-        // It is saved and never lowered, since a machine that is down looks like one that has gone for good.
-        if vitals.memory.room_bytes() > self.settings.largest_room_bytes {
-            self.settings.largest_room_bytes = vitals.memory.room_bytes();
-            self.unsaved.urgently(Key::Settings);
-        }
+        self.settings.handle_room(vitals.memory.room_bytes(), &mut self.unsaved);
         self.detector.handle_orders_stall(boot, Duration::from_millis(vitals.orders_stalled_ms));
         if let Some(earlier) = self.fleet.handle_vitals(boot, vitals, self.now) {
             self.handle_log_progress(boot, earlier.log_progress());
@@ -61,7 +56,7 @@ impl Cluster {
     }
 
     pub(super) fn handle_report(&mut self, session: SessionId, report: Report) {
-        let Some(boot) = self.admitted_boot(session) else {
+        let Some(boot) = self.membership.admitted_boot(session) else {
             // A zombie whose boot record has been deleted is recognised by its stalled log.
             if let Report::Vitals(vitals) = report
                 && let Some(boot) = self.admit(session, is_log_moving(&vitals))
@@ -202,13 +197,13 @@ impl Cluster {
         ClusterInfo {
             anchors: self.anchor_contacts(),
             code_key: self.leader.vault.code_key().clone(),
-            keys: self.rotation.saved.clone(),
-            format: self.saved_format,
+            keys: self.keys.saved().cloned(),
+            format: self.settings.format(),
         }
     }
 
     fn module_list(&self) -> Vec<Order> {
-        let modules: Vec<_> = self.module_users.keys().cloned().collect();
+        let modules: Vec<_> = self.apps.modules().keys().cloned().collect();
         Page::split(&modules, LIST_ITEMS_MAX).map(Order::Modules).collect()
     }
 
@@ -218,7 +213,7 @@ impl Cluster {
 
     pub(super) fn send_modules(&mut self) {
         // A new leader comes here once for each module, before any node has connected.
-        if !self.sessions.is_empty() {
+        if self.membership.has_sessions() {
             self.order_all(&self.module_list());
         }
     }

@@ -13,9 +13,11 @@ use std::ops::Range;
 use driftwood_protocol::timeouts::TICK;
 use driftwood_protocol::{Boot, Position};
 
+use super::anchor_states::Finding;
+use super::controllers::Standing;
 use super::fleet::{Executor, Fitness, Purpose};
 use super::policies::recovery;
-use super::{Cluster, DisconnectReason, Output};
+use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::detector::Verdict;
 use crate::view::{Cause, Ending};
 
@@ -31,18 +33,16 @@ impl Cluster {
         }
     }
 
-    pub(super) fn lose_connection(&mut self, boot: Boot, reason: DisconnectReason) {
+    pub(super) fn handle_disconnected(&mut self, session: SessionId, reason: DisconnectReason) {
+        let Some(boot) = self.membership.handle_disconnected(session) else { return };
         let Some(presence) = self.presence(boot) else { return };
         presence.session = None;
         self.detector.handle_disconnected(boot);
         if reason == DisconnectReason::Deliberate || !self.detector.trusts_connection(boot) {
             return;
         }
-        match self.anchors.get_mut(&boot) {
-            Some(anchor) => {
-                anchor.has_dropped = true;
-                self.outputs.push_back(Output::Probe(boot, anchor.link_address.clone()));
-            }
+        match self.anchors.handle_dropped(boot) {
+            Some(address) => self.outputs.push_back(Output::Probe(boot, address)),
             None => {
                 // The standbys can restore while the log is being sealed.
                 self.suspect(boot);
@@ -53,23 +53,38 @@ impl Cluster {
 
     pub(super) fn detect_failures(&mut self) {
         self.detector.handle_tick();
-        let executors = self.fleet.executors_mut().map(|it| (it.boot, &mut it.presence));
-        let anchors = self.anchors.iter_mut().map(|(&boot, it)| (boot, &mut it.presence));
-        for (boot, presence) in executors.chain(anchors) {
-            presence.is_on_time = self.detector.is_responsive(boot);
+        for executor in self.fleet.executors_mut() {
+            executor.presence.is_on_time = self.detector.is_responsive(executor.boot);
         }
-        let hears_nobody = self.detector.hears_nobody();
-        self.check_anchors();
+        let (hears_nobody, metadata_outage) =
+            (self.detector.hears_nobody(), self.metadata_outage());
+        let can_commit = metadata_outage.is_none();
+        for (boot, finding) in
+            self.anchors.handle_tick(&self.fleet, &self.detector, can_commit, self.now)
+        {
+            match finding {
+                Finding::Missed(address) => self.outputs.push_back(Output::Probe(boot, address)),
+                Finding::Dead(cause) => self.declare_anchor_dead(boot, cause),
+            }
+        }
         if !hears_nobody {
             // In a quiet cluster, no checkpoint would show that the store is up.
             if self.fleet.few_lack_store() {
                 self.try_store();
             }
-            let reached = self.anchors.iter().map(|(&boot, it)| (boot, TICK * it.reached_ticks));
-            self.fleet.find_the_cut_off(self.unsaved.committed_at, &reached.collect());
+            let reached =
+                self.anchors.all().iter().map(|(&boot, it)| (boot, TICK * it.reached_ticks));
+            self.fleet.find_the_cut_off(self.unsaved.committed_at(), &reached.collect());
             self.check_executors();
         }
-        self.consider_resigning(hears_nobody);
+        let standing = Standing {
+            hears_nobody,
+            metadata_outage,
+            known: self.settings.record().controllers.len(),
+        };
+        if self.controllers.handle_tick(standing, &self.fleet, self.now) {
+            self.outputs.push_back(Output::Resign);
+        }
     }
 
     fn check_executors(&mut self) {
@@ -115,9 +130,11 @@ impl Cluster {
     }
 
     pub(super) fn evict(&mut self, boot: Boot, cause: Cause) {
+        let Some(executor) = self.fleet.executor(boot) else { return };
         // The seal does the fencing, so it need not wait for the eviction to be saved.
         self.outputs.push_back(Output::Seal(boot));
-        let event = self.record_eviction(boot, cause);
+        let event =
+            self.events.handle_eviction(executor, cause, self.detector.heard_at(boot), self.now);
         self.end_boot(boot);
         self.audit.handle_eviction(boot, self.now);
         self.fleet.handle_eviction(boot, cause, event);
@@ -131,7 +148,7 @@ impl Cluster {
     pub(super) fn handle_sealed(&mut self, boot: Boot, kept: Range<Position>) {
         let eviction = self.fleet.executor(boot).and_then(|it| it.eviction);
         let (cause, event) = eviction.expect("only the evicted are sealed");
-        self.record_sealed(event);
+        self.events.handle_sealed(event, self.now);
         for id in self.fleet.duties(boot, Executor::owned) {
             self.end_incarnation(id, kept.clone(), Ending::Lost(cause));
             self.reassign(id, None);

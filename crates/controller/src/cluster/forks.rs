@@ -152,7 +152,8 @@ impl Cluster {
         let parents = self.surviving(parent.program)?.spec.clone();
         let owner = self.home_for(&parents.module, Some(parents.id))?;
 
-        let spec = parents.for_program(self.next_id, self.leader.random_uid(), fork.name.clone());
+        let spec =
+            parents.for_program(self.fleet.next_id(), self.leader.random_uid(), fork.name.clone());
         let mut record =
             ProgramRecord { request: fork.request.clone(), ..ProgramRecord::default() };
         record.history.latest.parent = Some(Box::new(Parent::new(&parents, lineage, rescue)));

@@ -147,8 +147,8 @@ impl Cluster {
             }
             Goal::Drained(name) => self.check_drained(name)?,
             Goal::Undrained(name) => self.check_undrained(name)?,
-            &Goal::Rotated(key) => self.check_rotated(key)?,
-            Goal::KeysCounted => self.check_counted(waiter.since)?,
+            &Goal::Rotated(key) => self.keys.check_rotated(key, &self.fleet)?,
+            Goal::KeysCounted => self.keys.check_counted(waiter.since)?,
             &Goal::Console(id) => {
                 self.check_ended(id)?;
                 return Ok(Answer::ConsoleStored(id));
@@ -192,7 +192,9 @@ impl Cluster {
     fn check_deployed(&self, app: &str) -> Result<(), Refusal> {
         self.check_saved(&Key::Secrets)?;
         self.check_saved(&Key::App(app.to_owned()))?;
-        let module = &self.apps[app].module;
+        let Some(module) = self.apps.deployed().get(app).map(|it| &it.module) else {
+            return Ok(());
+        };
         let mut responsive =
             self.fleet.executors().values().filter(|it| it.presence.is_responsive());
         match responsive.find(|executor| !executor.modules.contains(module)) {
@@ -228,7 +230,8 @@ impl Cluster {
         }
         let destination = match to {
             Some(to) => {
-                let named = self.boot_named(to).and_then(|boot| self.fleet.executor(boot));
+                let named =
+                    self.membership.boot_named(to).and_then(|boot| self.fleet.executor(boot));
                 let named = named.ok_or_else(|| {
                     cannot(&format!("no executor `{to}` is up")).help("see `driftwood nodes`")
                 })?;
@@ -251,14 +254,14 @@ impl Cluster {
     /// Whoever undrains an anchor may send it users at once.
     fn check_undrained(&self, name: &str) -> Result<(), Refusal> {
         self.check_saved(&Key::Settings)?;
-        let mut named = self.anchors.values().filter(|it| it.name == name);
+        let mut named = self.anchors.all().values().filter(|it| it.name == name);
         let lags = named.any(|it| it.presence.is_responsive() && it.knows_it_drains);
-        let is_drained_again = self.settings.drained.contains_key(name);
+        let is_drained_again = self.settings.is_drained(name);
         require(!lags || is_drained_again, || format!("`{name}` still turns users away"))
     }
 
     fn check_drained(&self, name: &str) -> Result<(), Refusal> {
-        if !self.settings.drained.contains_key(name) {
+        if !self.settings.is_drained(name) {
             return Err(Conflict.because(format!("`{name}` was undrained meanwhile")));
         }
         self.check_saved(&Key::Settings)?;
@@ -279,7 +282,7 @@ impl Cluster {
                 format!("`{name}` keeps copies until those in the checkpoint store are verified")
             })?;
         }
-        for anchor in self.anchors.values().filter(|anchor| anchor.name == name) {
+        for anchor in self.anchors.all().values().filter(|anchor| anchor.name == name) {
             let count = anchor.connections;
             require(anchor.is_empty(), || format!("`{name}` still has {count} connections"))?;
         }

@@ -88,7 +88,7 @@ impl Cluster {
             self.apply_deferred(id, owner);
         }
         match release {
-            Some(why) => self.release(id, why),
+            Some(why) => self.order_release(id, why),
             None => self.begin_round(id, host),
         }
     }
@@ -101,7 +101,7 @@ impl Cluster {
     }
 
     /// Tells the owner to let the program go. That cannot be taken back, so the first reason stands.
-    pub(super) fn release(&mut self, id: ProgramId, why: Ending) {
+    pub(super) fn order_release(&mut self, id: ProgramId, why: Ending) {
         let released = self.fleet.change(id, |program| {
             program.releasing.get_or_insert(why);
             Some((program.record.owner()?, program.incarnation()))

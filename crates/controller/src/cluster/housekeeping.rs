@@ -14,7 +14,7 @@ use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId};
 use super::fleet::Program;
 use super::jobs::{Finding, Job, Layers};
 use super::{Cluster, Output};
-use crate::records::{BootRecord, Key, ProgramRecord};
+use crate::records::{BootRecord, ProgramRecord};
 
 /// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
 const ROUND_JOBS_AT_ONCE: usize = 16;
@@ -207,7 +207,7 @@ impl Cluster {
         let mut orphans = Vec::new();
         for (&boot, log) in &self.housekeeping.logs {
             let mut keep = closed.remove(&boot).unwrap_or_default();
-            match self.saved_boots.get(&boot) {
+            match self.membership.saved_boots().get(&boot) {
                 None if self.since(log.known_since) > ORPHAN_GRACE => orphans.push(boot),
                 None => {}
                 Some(saved) if saved.ended_at_ms.is_some() && open.contains(&boot) => {}
@@ -227,7 +227,7 @@ impl Cluster {
                 }
             }
         }
-        orphans.retain(|boot| !self.boots.contains_key(boot));
+        orphans.retain(|boot| !self.membership.boots().contains_key(boot));
         orphans.into_iter().for_each(|boot| self.end_boot(boot));
     }
 
@@ -237,14 +237,10 @@ impl Cluster {
         for (boot, executor) in
             self.fleet.executors().iter().filter(|(_, it)| it.presence.is_responsive())
         {
-            let Some(record) = self.boots.get_mut(boot) else { continue };
             let mut watermarks = executor.vitals.watermarks;
             watermarks.fallback =
                 watermarks.fallback.min(watermarks.latest).min(executor.vitals.durable);
-            if watermarks.fallback > record.watermarks.fallback {
-                record.watermarks = watermarks;
-                self.unsaved.routinely(Key::Boot(*boot));
-            }
+            self.membership.raise_watermarks(*boot, watermarks, &mut self.unsaved);
         }
     }
 
@@ -253,7 +249,7 @@ impl Cluster {
         if self.now < self.housekeeping.next_scan_at {
             return;
         }
-        let ended = self.saved_boots.iter().filter(|(_, it)| {
+        let ended = self.membership.saved_boots().iter().filter(|(_, it)| {
             it.ended_at_ms.is_some() && !it.is_anchor && !self.has_long_ended(it)
         });
         let sweeps: Vec<_> = ended.map(|(&boot, _)| Job::SweepLog(boot)).collect();
@@ -281,7 +277,7 @@ impl Cluster {
     fn plan_modules(&mut self) {
         let Housekeeping { modules, queue, .. } = &mut self.housekeeping;
         modules.retain(|module, wanted_at| {
-            let is_unused = !self.module_users.contains_key(module);
+            let is_unused = !self.apps.modules().contains_key(module);
             let is_stale = self.now > *wanted_at + MODULE_GRACE;
             if is_unused && is_stale {
                 queue.push_back(Job::DeleteMachineCode(module.clone()));
@@ -295,7 +291,7 @@ impl Cluster {
         if !self.housekeeping.has_listed_logs {
             return;
         }
-        let mut newest_first: Vec<_> = self.boots.iter().collect();
+        let mut newest_first: Vec<_> = self.membership.boots().iter().collect();
         newest_first.sort_by_key(|(_, it)| Reverse(it.ended_at_ms.unwrap_or(u64::MAX)));
         let (mut names, mut kept, mut old) = (BTreeMap::new(), 0, Vec::new());
         for (boot, record) in newest_first {
@@ -305,7 +301,7 @@ impl Cluster {
             });
             let is_in_use = self.housekeeping.logs.contains_key(boot)
                 || self.fleet.executors().contains_key(boot)
-                || self.anchors.contains_key(boot);
+                || self.anchors.all().contains_key(boot);
             if is_in_use || record.ended_at_ms.is_none() {
                 continue;
             }
@@ -345,8 +341,7 @@ impl Cluster {
             (Job::TryStore, Some(_)) => self.fleet.handle_store_written(self.now),
             (Job::DeleteLog(boot), Some(_)) => _ = housekeeping.logs.remove(boot),
             (Job::ForgetLog(boot), Some(_)) => {
-                self.boots.remove(boot);
-                self.unsaved.routinely(Key::Boot(*boot));
+                self.membership.forget_boot(*boot, &mut self.unsaved);
             }
             (Job::ScanStore | Job::Collect(..) | Job::Purge(_), None) => {
                 // The next scan finds whatever was left undone, so no queue of retries grows during
@@ -367,7 +362,7 @@ impl Cluster {
         for (id, stored) in layers {
             let needs_cleanup = match self.fleet.program(id) {
                 Some(it) => stored > it.record.history.layers().collect::<BTreeSet<_>>().len(),
-                None => id < self.next_id,
+                None => id < self.fleet.next_id(),
             };
             if needs_cleanup {
                 self.housekeeping.collect_soon(id, self.now);

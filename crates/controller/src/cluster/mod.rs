@@ -12,39 +12,41 @@
 
 mod access;
 mod accesses;
-mod anchor_verdicts;
+mod anchor_states;
 mod anchors;
+mod apps;
 mod audit;
 mod child_requests;
 mod children;
 mod commands;
+mod controllers;
 mod events;
 mod executors;
 mod failover;
 mod families;
 mod fleet;
 mod forks;
-mod format_level;
 mod goals;
 mod holders;
 mod housekeeping;
 mod jobs;
 mod keys;
+mod membership;
 mod names;
 mod placement;
 mod placer;
 mod policies;
-mod ports;
 mod presence;
 mod problems;
 mod program;
-mod resignation;
 mod retirements;
 mod saving;
 mod secrets;
 mod sessions;
+mod settings;
 #[cfg(test)]
 mod tests;
+mod unsaved;
 mod upgrades;
 mod views;
 
@@ -59,32 +61,32 @@ use driftwood_protocol::control::{Secret, UrlKey, millis};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath};
 use driftwood_protocol::timeouts::EVICT_AFTER;
 pub use driftwood_protocol::timeouts::TICK;
-use driftwood_protocol::{
-    Boot, FormatLevel, FormatRange, KeyRing, ModuleHash, Position, ProgramId, Term,
-};
+use driftwood_protocol::{Boot, FormatLevel, FormatRange, KeyRing, Position, ProgramId, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 
-use self::anchors::Anchor;
+use self::anchor_states::AnchorStates;
+use self::apps::Apps;
 use self::audit::Audit;
 pub use self::commands::{Answer, Command};
+use self::controllers::Controllers;
 use self::events::Events;
 use self::fleet::{Fleet, Program};
 use self::goals::Waiter;
 use self::housekeeping::Housekeeping;
 pub use self::jobs::{Finding, Job, Layers};
-use self::keys::Rotation;
+use self::keys::Keys;
 pub use self::keys::{Census, Expected};
+use self::membership::Membership;
 use self::policies::Policies;
-use self::resignation::Resignation;
 use self::retirements::Retirements;
-use self::saving::Unsaved;
-use self::sessions::Session;
+use self::settings::ClusterSettings;
+use self::unsaved::Unsaved;
 use crate::Vault;
 use crate::detector::Detector;
-use crate::records::{App, BootRecord, Key, Records, Secrets, Settings, Write, encrypt};
+use crate::records::{Key, Records, Secrets, Write, encrypt};
 use crate::view::{Cause, Refusal};
 
 /// What an operator may tune.
@@ -218,45 +220,33 @@ pub struct Cluster {
     elected_at: Duration,
     outputs: VecDeque<Output>,
 
-    saved_format: FormatLevel,
-    rotation: Rotation,
-    secrets: Secrets,
-    accesses: accesses::Accesses,
-    next_id: ProgramId,
-    settings: Settings,
-    boots: BTreeMap<Boot, BootRecord>,
-    saved_boots: BTreeMap<Boot, BootRecord>,
-    apps: BTreeMap<String, App>,
+    /// Records that could not be decoded when the term began.
     unreadable: Vec<String>,
-    /// Records whose saved copy is encrypted with the key file that is being replaced.
-    under_old_key: BTreeSet<Key>,
     unsaved: Unsaved,
-
-    sessions: BTreeMap<SessionId, Session>,
-    fleet: Fleet,
-    /// A dead anchor stays here until the end of its boot is saved.
-    anchors: BTreeMap<Boot, Anchor>,
-    /// When each other controller was last heard.
-    followers: BTreeMap<String, Duration>,
-    /// When each of the cluster's ports was last announced in this term.
-    ports_heard: BTreeMap<String, Duration>,
-
-    module_users: BTreeMap<ModuleHash, usize>,
-    families: families::Families,
-    forks: forks::Forks,
+    events: Events,
     waiters: BTreeMap<RequestId, Waiter>,
     /// Whether a waiter's goal may have been reached.
     progressed: bool,
 
+    settings: ClusterSettings,
+    keys: Keys,
+    secrets: Secrets,
+    apps: Apps,
+
+    membership: Membership,
     detector: Detector,
-    /// Until then, the leader's own troubles may explain an anchor's absence.
-    may_judge_anchors_at: Duration,
-    resignation: Resignation,
+    controllers: Controllers,
+    anchors: AnchorStates,
+    retirements: Retirements,
+
+    fleet: Fleet,
     policies: Policies,
+    accesses: accesses::Accesses,
+    families: families::Families,
+    forks: forks::Forks,
+
     housekeeping: Housekeeping,
     audit: Audit,
-    retirements: Retirements,
-    events: Events,
 }
 
 impl Cluster {
@@ -281,8 +271,8 @@ impl Cluster {
         });
         let scrubbed = programs.choose(&mut leader.rng).map(|(spec, _)| Subject::Program(spec.id));
         let mut cluster = Self {
-            saved_format: leader.format,
-            rotation: Rotation::new(keys, &mut leader),
+            settings: ClusterSettings::new(settings, leader.format, now),
+            keys: Keys::new(keys, &mut leader),
             detector: Detector::new(leader.policy.evict_after, now),
             leader,
             now,
@@ -290,33 +280,30 @@ impl Cluster {
             outputs: VecDeque::new(),
             secrets,
             accesses: accesses::Accesses::new(accesses),
-            next_id: next_id.unwrap_or(ProgramId(1)),
-            settings,
-            saved_boots: boots.clone(),
-            boots,
-            apps,
+            membership: Membership::new(boots),
+            apps: Apps::new(apps),
+            retirements: Retirements::new(unreadable.is_empty()),
             unreadable,
-            under_old_key,
             unsaved: Unsaved::new(now),
-            sessions: BTreeMap::new(),
-            fleet: Fleet::default(),
-            anchors: BTreeMap::new(),
-            followers: BTreeMap::new(),
-            ports_heard: BTreeMap::new(),
-            module_users: BTreeMap::new(),
+            fleet: Fleet::new(next_id.unwrap_or(ProgramId(1))),
+            anchors: AnchorStates::default(),
+            controllers: Controllers::default(),
             families: families::Families::default(),
             forks: forks::Forks::default(),
             waiters: BTreeMap::new(),
             progressed: false,
-            may_judge_anchors_at: now,
-            resignation: Resignation::default(),
             policies: Policies::new(now),
             housekeeping: Housekeeping::new(now),
             audit: Audit::new(now, scrubbed),
-            retirements: Retirements::default(),
             events: Events::default(),
         };
         cluster.take_over(programs.into_iter().map(|(spec, saved)| Program::found(spec, saved)));
+        for key in &under_old_key {
+            if let &Key::Program(id) = key {
+                cluster.fleet.change(id, |program| program.is_spec_dirty = true);
+            }
+        }
+        cluster.unsaved.encrypt_again(under_old_key);
         cluster.find_orphans();
         cluster.complete_accesses();
         damage.into_iter().for_each(|objects| cluster.inherit_damage(objects));
@@ -329,22 +316,26 @@ impl Cluster {
         self.unsaved.urgently(Key::DataKeys);
         self.unsaved.urgently(Key::Secrets);
         self.unsaved.urgently(Key::Settings);
-        self.know_controller(self.leader.name.clone(), self.leader.formats);
+        self.settings.handle_controller(
+            self.leader.name.clone(),
+            self.leader.formats,
+            &mut self.unsaved,
+        );
 
-        let live = self.saved_boots.values().filter(|record| record.ended_at_ms.is_none());
+        let live =
+            self.membership.saved_boots().values().filter(|record| record.ended_at_ms.is_none());
         for hello in live.filter_map(|record| record.hello.clone()).collect::<Vec<_>>() {
             self.add_node(&hello);
-        }
-        for module in self.apps.values().map(|app| app.module.clone()).collect::<Vec<_>>() {
-            self.use_module(&module);
         }
         let mut half_evicted = BTreeSet::new();
         for program in programs {
             if let Some(owner) = program.record.owner()
                 && !self.fleet.executors().contains_key(&owner)
             {
-                let record = self.boots.entry(owner).or_default();
-                let (name, rack) = (record.hello.clone())
+                let (name, rack) = self
+                    .membership
+                    .hello(owner)
+                    .cloned()
                     .map_or((owner.to_string(), String::new()), |hello| (hello.name, hello.rack));
                 let formats = FormatRange::only(self.leader.format);
                 self.add_node(&Hello {
@@ -360,8 +351,7 @@ impl Cluster {
             }
             self.add_program(program);
         }
-        self.encrypt_records_again();
-        self.inherit_retirements();
+        self.retirements.inherit(&self.fleet, self.now);
         for boot in half_evicted {
             self.evict(boot, Cause::Inherited);
         }
@@ -373,15 +363,19 @@ impl Cluster {
         match input {
             Input::Tick => self.tick(),
             Input::Connected(session, hello) => self.handle_connected(session, hello),
-            Input::Certified(session) => self.handle_certified(session),
-            Input::LogFound(session) => self.handle_log_found(session),
+            Input::Certified(session) => self.membership.handle_certified(session),
+            Input::LogFound(session) => self.membership.handle_log_found(session),
             Input::LogAbsent(session) => self.handle_log_absent(session),
             Input::Report(session, report) => self.handle_report(session, report),
             Input::Heartbeat(heartbeat) => self.handle_heartbeat(&heartbeat),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name, formats) => self.handle_follower(name, formats),
-            Input::Ports(ports) => self.handle_ports(ports),
+            Input::Ports(ports) => {
+                if self.settings.handle_ports(ports, now, &mut self.unsaved) {
+                    self.send_anchor_settings();
+                }
+            }
             Input::Command(request, command) => self.handle_command(request, command),
             Input::Committed => self.handle_committed(),
             Input::Sealed(boot, kept) => self.handle_sealed(boot, kept),
@@ -390,7 +384,7 @@ impl Cluster {
                     executor.why_unsealed = Some(why);
                 }
             }
-            Input::Refused(boot) => self.handle_refused(boot),
+            Input::Refused(boot) => self.anchors.handle_refused(boot),
             Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
             Input::Missing(objects) => self.handle_missing(objects),
             Input::Lost(keys) => keys.iter().for_each(|key| self.handle_lost(key)),
@@ -417,23 +411,26 @@ impl Cluster {
         self.run_policies();
         self.run_housekeeping();
         self.audit_store();
-        self.advance_rotation();
+        self.keys.handle_tick(&self.fleet, &mut self.unsaved);
         self.unsaved.tick(self.now, self.lease_period());
         self.progressed = true;
     }
 
     /// One that cannot read the cluster's level exits when it next looks at the lease.
     fn handle_follower(&mut self, name: String, formats: FormatRange) {
-        if self.is_compatible(formats) {
-            self.followers.insert(name.clone(), self.now);
-            self.know_controller(name, formats);
+        if formats.check(self.leader.format).is_ok() {
+            self.controllers.handle_follower(name.clone(), self.now);
+            self.settings.handle_controller(name, formats, &mut self.unsaved);
         }
     }
 
-    fn know_controller(&mut self, name: String, formats: FormatRange) {
-        if self.settings.controllers.insert(name, formats) != Some(formats) {
-            self.unsaved.urgently(Key::Settings);
-        }
+    fn record_event(&mut self, subject: String, text: impl Into<String>) {
+        self.events.record(subject, text.into(), self.now);
+    }
+
+    fn record_event_of(&mut self, id: ProgramId, text: String) {
+        let name = self.fleet.program(id).map(|program| program.spec.name.clone());
+        self.record_event(name.unwrap_or_else(|| id.to_string()), text);
     }
 
     fn now_ms(&self) -> u64 {
@@ -448,11 +445,4 @@ impl Cluster {
 /// Counts the ticks for which something has held without a break.
 fn consecutive_ticks(ticks: u32, holds: bool) -> u32 {
     if holds { ticks.saturating_add(1) } else { 0 }
-}
-
-/// Lowers a count, and forgets it at zero. Returns whether it did.
-fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, key: &K) -> bool {
-    let Some(count) = counts.get_mut(key) else { return false };
-    *count -= 1;
-    *count == 0 && counts.remove(key).is_some()
 }

@@ -131,7 +131,7 @@ impl Cluster {
             if let (Some(id), Ok(_)) = (wish.program(), self.place(&wish)) {
                 // It may have come here because all others had, and would then come straight back.
                 self.fleet.change(id, |program| program.forget_who_gave_up());
-                self.release(id, Ending::Evacuated);
+                self.order_release(id, Ending::Evacuated);
             }
         }
         if is_retiring {
@@ -161,7 +161,7 @@ impl Cluster {
                 let text = format!("must leave {} at once, whose memory is full", source.name);
                 for &(id, bytes) in &programs {
                     if self.fleet.change(id, |program| program.shed(bytes)) == Some(true) {
-                        self.release(id, Ending::Shed);
+                        self.order_release(id, Ending::Shed);
                         self.record_event_of(id, text.clone());
                     }
                 }

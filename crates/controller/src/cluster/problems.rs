@@ -39,18 +39,7 @@ impl Cluster {
         });
         let unreadable = Names::from_iter(&self.unreadable)
             .are("unreadable in the metadata store: nothing is cleaned up until that is repaired");
-        let old_key = (!self.under_old_key.is_empty()).then(|| {
-            format!(
-                "{} records are still being moved to the new --secrets-key-file: keep the old one",
-                self.under_old_key.len()
-            )
-        });
-        outage
-            .into_iter()
-            .chain(unreadable)
-            .chain(old_key)
-            .chain(self.oversized_records())
-            .collect()
+        outage.into_iter().chain(unreadable).chain(self.unsaved.problems()).collect()
     }
 
     fn executor_problems(&self) -> Vec<String> {
@@ -66,7 +55,7 @@ impl Cluster {
                 _ => names.are(what),
             }
         };
-        let unreached = self.anchors.iter().filter(|(boot, anchor)| {
+        let unreached = self.anchors.all().iter().filter(|(boot, anchor)| {
             let has_missed = |it: &Executor| {
                 it.vitals.unreachable.get(boot) > Some(&UNREACHED_MS)
                     || it.vitals.flapping.get(boot) > Some(&FLAPPING_MS)
@@ -181,7 +170,7 @@ impl Cluster {
     }
 
     fn full_programs(&self) -> Option<String> {
-        let named = self.anchors.values().flat_map(|it| it.turning_away(self.now));
+        let named = self.anchors.all().values().flat_map(|it| it.turning_away(self.now));
         let full = named.filter_map(|id| self.fleet.programs().get(id));
         let full = full.filter(|it| it.record.outcome.is_none()).map(|it| &it.spec.name);
         Names::from_iter(BTreeSet::from_iter(full)).programs_are(

@@ -6,8 +6,8 @@ use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Assignment, Order, Outcome, Status};
 use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
 
+use super::Cluster;
 use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, ProgramMut, Purpose};
-use super::{Cluster, count_down};
 use crate::records::{Key, ProgramRecord};
 use crate::view::Ending;
 
@@ -34,10 +34,7 @@ impl Cluster {
         }
         let is_unassigned = program.record.owner().is_none() && program.record.outcome.is_none();
         program.needs_owner_at = is_unassigned.then_some(self.now);
-        let is_up = |it: &Boot| {
-            self.boots.get(it).is_some_and(|it| it.ended_at_ms.is_none())
-                && self.fleet.executor(*it).is_some()
-        };
+        let is_up = |it: &Boot| self.membership.is_live(*it) && self.fleet.executor(*it).is_some();
         program.replace_standby(program.record.standby.filter(is_up), self.now);
         self.fleet.add_program(program);
     }
@@ -171,7 +168,10 @@ impl Cluster {
         }
         let before = self.fleet.change(id, |it| std::mem::replace(&mut it.activity, activity));
         if before == Some(Activity::NotLive) {
-            self.record_recovered(owner, id);
+            let failover = self.fleet.change(id, |program| program.failover.take()).flatten();
+            if let Some(program) = self.fleet.program(id) {
+                self.events.handle_live(program, self.name_of(owner), failover, self.now);
+            }
             self.policies.standbys.request(id);
             self.send_standby_address(id);
         }
@@ -220,7 +220,7 @@ impl Cluster {
             |it: &Program| it.activity == Activity::Running || it.record.epoch == Epoch(1);
         let asks_for_more = self.fleet.program(id).is_some_and(is_growing);
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
-        let most = self.settings.largest_room_bytes;
+        let most = self.settings.record().largest_room_bytes;
         let need = format!("it needs {} MiB of memory", bytes.div_ceil(1 << 20));
         if asks_for_more && most < bytes {
             let text = format!(
@@ -300,15 +300,13 @@ impl Cluster {
     }
 
     pub(super) fn use_module(&mut self, module: &ModuleHash) {
-        let users = self.module_users.entry(module.clone()).or_default();
-        *users += 1;
-        if *users == 1 {
+        if self.apps.add_user(module) {
             self.send_modules();
         }
     }
 
     pub(super) fn release_module(&mut self, module: &ModuleHash) {
-        if count_down(&mut self.module_users, module) {
+        if self.apps.remove_user(module) {
             self.housekeeping.touch_module(module, self.now);
             self.send_modules();
         }

@@ -33,7 +33,7 @@ impl Cluster {
         // Apps may have been deployed before the secret was set.
         let mut apps = self.secrets.named_by.get(&name).into_iter().flatten();
         let bound = apps.find_map(|app| {
-            let named = self.apps.get(app)?.manifest.secrets();
+            let named = self.apps.deployed().get(app)?.manifest.secrets();
             bind(&binding, app, named.get(name.as_str())?).ok()
         });
         let mut secrets = self.secrets.clone();

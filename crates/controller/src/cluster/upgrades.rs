@@ -67,7 +67,7 @@ impl Cluster {
             Some(Upgrade::Refused(at, refusal)) if *at >= since => return Err(refusal.clone()),
             _ => {}
         }
-        let mut spec = self.respecify(&program.spec)?;
+        let mut spec = self.apps.respecify(&program.spec)?;
         if spec == *program.spec {
             return match program.record.outcome {
                 Some(_) => self.check_saved(&Key::Program(id)),

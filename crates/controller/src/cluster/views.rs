@@ -6,15 +6,15 @@ use std::time::Duration;
 use driftwood_protocol::control::BoundSecret;
 use driftwood_protocol::control::{Assignment, Hello, Outcome, Role, UrlId, UrlKey};
 use driftwood_protocol::stream::Summary;
-use driftwood_protocol::{Boot, FormatRange};
+use driftwood_protocol::{Boot, FormatLevel, FormatRange};
 
 use super::Cluster;
 use super::fleet::Executor;
 use super::fleet::Purpose;
 use super::fleet::{Activity, Program};
 use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView, SecretView};
+use crate::view::{Event, FormatView, KeysView, StreamKind, StreamView};
 use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
-use crate::view::{StreamKind, StreamView};
 
 const NODES_RECONNECT_WITHIN: Duration = Duration::from_millis(500);
 
@@ -38,15 +38,13 @@ impl Cluster {
     pub fn knows_node_states(&self) -> bool {
         let executors = self.fleet.executors().values().filter(|it| it.eviction.is_none());
         let executors = executors.map(|executor| &executor.presence);
-        let mut all = executors.chain(self.anchors.values().map(|anchor| &anchor.presence));
+        let mut all = executors.chain(self.anchors.all().values().map(|anchor| &anchor.presence));
         self.since(self.elected_at) >= NODES_RECONNECT_WITHIN || all.all(|it| it.session.is_some())
     }
 
     pub fn url_builder(&self) -> UrlBuilder {
-        let open = self.anchors.values().filter(|anchor| {
-            anchor.is_saved
-                && !anchor.seems_gone()
-                && !self.settings.drained.contains_key(&anchor.name)
+        let open = self.anchors.all().values().filter(|anchor| {
+            anchor.is_saved && !anchor.seems_gone() && !self.settings.is_drained(&anchor.name)
         });
         let anchors = open.map(|anchor| (anchor.name.clone(), anchor.url.clone())).collect();
         UrlBuilder { key: self.secrets.url_key.clone(), anchors }
@@ -54,11 +52,11 @@ impl Cluster {
 
     /// By name, and without their URLs.
     pub fn programs(&self) -> Vec<ProgramView> {
-        self.fleet.names().values().filter_map(|id| self.view(&self.fleet.programs()[id])).collect()
+        self.fleet.each(self.fleet.names().values()).filter_map(|it| self.view(it)).collect()
     }
 
     pub fn inspect(&self, name: &str) -> Result<Inspection, Refusal> {
-        let program = &self.fleet.programs()[&self.program_named(name)?];
+        let program = self.named_program(name)?;
         let (view, saved) = (self.view(program).zip(program.saved.as_ref()))
             .ok_or_else(|| RefusalKind::Pending.because(format!("`{name}` is being started")))?;
         Ok(Inspection {
@@ -75,7 +73,7 @@ impl Cluster {
 
     /// What it takes to replay the program so far.
     pub fn past(&self, name: &str) -> Result<Assignment, Refusal> {
-        let program = &self.fleet.programs()[&self.program_named(name)?];
+        let program = self.named_program(name)?;
         if !program.needs_module() || program.removed {
             return Err(RefusalKind::Conflict
                 .because(format!("`{name}` has exited, so its checkpoints and journal are gone"))
@@ -111,7 +109,7 @@ impl Cluster {
     }
 
     pub(super) fn name_of(&self, boot: Boot) -> String {
-        let hello = self.boots.get(&boot).and_then(|record| record.hello.as_ref());
+        let hello = self.membership.hello(boot);
         hello.map_or_else(|| boot.to_string(), |hello| hello.name.clone())
     }
 
@@ -152,8 +150,32 @@ impl Cluster {
         }
     }
 
+    /// The events after the one numbered `serial`.
+    pub fn events_after(&self, serial: u64) -> Vec<Event> {
+        self.events.after(serial)
+    }
+
+    pub fn keys(&self) -> KeysView {
+        self.keys.view()
+    }
+
+    /// The level that the metadata store holds.
+    pub fn format_level(&self) -> FormatLevel {
+        self.settings.format()
+    }
+
+    /// Nodes that are down count as what they last were, since they may come back as that.
+    pub(super) fn format_view(&self) -> FormatView {
+        let nodes = self.nodes();
+        let newest =
+            nodes.iter().map(|node| node.formats.newest).max().unwrap_or(self.leader.format);
+        let behind = nodes.into_iter().filter(|node| node.formats.newest < newest);
+        let held_back_by = behind.map(|node| node.name).collect();
+        FormatView { level: self.settings.format(), newest, held_back_by }
+    }
+
     pub fn apps(&self) -> Vec<AppView> {
-        let apps = self.apps.iter();
+        let apps = self.apps.deployed().iter();
         apps.map(|(name, app)| AppView { name: name.clone(), module: app.module.clone() }).collect()
     }
 
@@ -168,13 +190,13 @@ impl Cluster {
 
     /// The latest boot of every name.
     pub fn nodes(&self) -> Vec<NodeView> {
-        let mut records: Vec<_> = self.boots.values().collect();
+        let mut records: Vec<_> = self.membership.boots().values().collect();
         records.sort_by_key(|record| record.ended_at_ms.unwrap_or(u64::MAX));
         let hellos = records.into_iter().filter_map(|record| record.hello.as_ref());
         let latest: BTreeMap<_, _> = hellos.map(|hello| (&hello.name, hello)).collect();
 
-        let controllers = self.settings.controllers.iter().map(|(name, &formats)| {
-            let is_up = *name == self.leader.name || self.is_follower_up(name);
+        let controllers = self.settings.record().controllers.iter().map(|(name, &formats)| {
+            let is_up = *name == self.leader.name || self.controllers.is_up(name, self.now);
             let state = if is_up { NodeState::Up } else { NodeState::Down };
             NodeView { state, ..absent(name, NodeRole::Controller, formats) }
         });
@@ -198,15 +220,15 @@ impl Cluster {
             (node.programs, node.standby_for) = (it.owned().len(), it.standing_by().len());
             node.vitals = Some(it.vitals.clone());
             (&it.presence, it.is_retiring(), self.is_safe_to_remove(*boot))
-        } else if let Some(it) = self.anchors.get(boot) {
+        } else if let Some(it) = self.anchors.all().get(boot) {
             node.connections = it.connections;
-            (&it.presence, self.settings.drained.contains_key(name), it.is_empty())
+            (&it.presence, self.settings.is_drained(name), it.is_empty())
         } else {
             return node;
         };
         node.state = match () {
-            () if self.boots[boot].ended_at_ms.is_some() => NodeState::Down,
-            () if !self.saved_boots.contains_key(boot) => NodeState::Joining,
+            () if !self.membership.is_live(*boot) => NodeState::Down,
+            () if !self.membership.saved_boots().contains_key(boot) => NodeState::Joining,
             () if !presence.is_responsive() => NodeState::Suspect,
             () if is_retiring && is_empty => NodeState::Drained,
             () if is_retiring => NodeState::Draining,

@@ -191,7 +191,7 @@ impl Cluster {
     pub(super) fn named(&self, subject: &Subject) -> BTreeSet<Object> {
         match subject {
             Subject::Module(module) => {
-                let named = self.module_users.get_key_value(module);
+                let named = self.apps.modules().get_key_value(module);
                 named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
             }
             Subject::Program(id) => {
@@ -295,7 +295,7 @@ impl Cluster {
         let retiring = self.fleet.executors().iter().filter(|(_, it)| it.is_retiring());
         let retiring: BTreeSet<_> = retiring.map(|(&boot, _)| boot).collect();
         for executor in &retiring - &self.audit.retiring {
-            for module in self.module_users.keys().cloned().collect::<Vec<_>>() {
+            for module in self.apps.modules().keys().cloned().collect::<Vec<_>>() {
                 self.discard_once_verified(executor, Subject::Module(module));
             }
         }

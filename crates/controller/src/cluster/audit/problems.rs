@@ -97,7 +97,7 @@ impl Cluster {
 
     /// The apps that are deployed as one of `modules`, or have programs that run one.
     fn apps_of(&self, modules: &BTreeSet<&ModuleHash>) -> BTreeSet<&String> {
-        let deployed = self.apps.iter().map(|(name, app)| (name, &app.module));
+        let deployed = self.apps.deployed().iter().map(|(name, app)| (name, &app.module));
         let running = self.fleet.programs().values().map(|it| (&it.spec.app, &it.spec.module));
         let all = deployed.chain(running);
         all.filter(|(_, module)| modules.contains(module)).map(|(app, _)| app).collect()

@@ -27,7 +27,7 @@ impl Cluster {
             Some(Subject::Program(id)) => (None, Excluded(*id)),
         };
         let modules =
-            modules.into_iter().flat_map(|from| self.module_users.range((from, Unbounded)));
+            modules.into_iter().flat_map(|from| self.apps.modules().range((from, Unbounded)));
         let first_with_layers = |from| {
             let mut programs = self.fleet.programs().range((from, Unbounded));
             let own = programs.find(|(_, it)| it.record.history.layers().next().is_some());

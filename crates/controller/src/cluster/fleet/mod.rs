@@ -34,12 +34,13 @@ pub use self::site::{Nearness, Site};
 pub use self::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
 use crate::view::Cause;
 
-#[derive(Default)]
 pub struct Fleet {
     /// An evicted executor stays here until its log is sealed.
     executors: BTreeMap<Boot, Executor>,
     programs: BTreeMap<ProgramId, Program>,
     names: BTreeMap<String, ProgramId>,
+    /// The first that was never used.
+    next_id: ProgramId,
     indexes: Indexes,
     /// When the leader or some executor last wrote to the checkpoint store.
     store_written_at: Duration,
@@ -47,6 +48,11 @@ pub struct Fleet {
 
 /// The executors.
 impl Fleet {
+    pub fn new(next_id: ProgramId) -> Self {
+        let (executors, programs, names, indexes, store_written_at) = Default::default();
+        Self { executors, programs, names, next_id, indexes, store_written_at }
+    }
+
     pub fn executors(&self) -> &BTreeMap<Boot, Executor> {
         &self.executors
     }
@@ -112,6 +118,13 @@ impl Fleet {
         self.forget_candidacies(boot);
     }
 
+    pub fn handle_drain(&mut self, name: &str, is_drained: bool) {
+        for executor in self.executors.values_mut().filter(|it| it.name == name) {
+            executor.is_drained = is_drained;
+            executor.departed.clear();
+        }
+    }
+
     /// The executor has been told afresh what to keep, or has gone.
     pub fn forget_candidacies(&mut self, boot: Boot) {
         for id in self.duties(boot, Executor::candidacies) {
@@ -131,6 +144,10 @@ impl Fleet {
 impl Fleet {
     pub fn programs(&self) -> &BTreeMap<ProgramId, Program> {
         &self.programs
+    }
+
+    pub fn next_id(&self) -> ProgramId {
+        self.next_id
     }
 
     pub fn names(&self) -> &BTreeMap<String, ProgramId> {
@@ -192,6 +209,7 @@ impl Fleet {
             Links::default(),
             Links::of(&program),
         );
+        self.next_id = self.next_id.max(program.id().next());
         self.names.insert(program.spec.name.clone(), program.id());
         self.programs.insert(program.id(), program);
     }

@@ -16,7 +16,7 @@ use rand::rngs::StdRng;
 
 use super::node::Node;
 use crate::cluster::*;
-use crate::records::{ProgramRecord, decode};
+use crate::records::{App, ProgramRecord, decode};
 use crate::view::{Inspection, Migrate, NodeState, ProgramState, Start};
 
 pub fn ms(count: u64) -> Duration {

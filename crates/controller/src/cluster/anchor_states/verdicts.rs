@@ -11,8 +11,10 @@ use std::time::Duration;
 use driftwood_protocol::Boot;
 use driftwood_protocol::timeouts::{ANCHOR_REFUSED_MAX, ANCHOR_SILENCE_MAX, TICK};
 
-use super::{Cluster, Output, consecutive_ticks};
-use crate::detector::Verdict;
+use super::AnchorStates;
+use crate::cluster::consecutive_ticks;
+use crate::cluster::fleet::Fleet;
+use crate::detector::{Detector, Verdict};
 use crate::view::Cause;
 
 const PROBE_EVERY_TICKS: u32 = 10;
@@ -52,20 +54,33 @@ impl Absence {
     }
 }
 
-impl Cluster {
-    pub(super) fn check_anchors(&mut self) {
-        let heard = self.fleet.executors().iter().filter(|(boot, it)| {
-            it.presence.session.is_some()
-                && self.since(self.detector.heard_at(**boot)) < REPORTED_WITHIN
+/// What a tick has shown of an anchor.
+pub enum Finding {
+    /// It is worth dialling at this address.
+    Missed(String),
+    Dead(Cause),
+}
+
+impl AnchorStates {
+    pub fn handle_tick(
+        &mut self,
+        fleet: &Fleet,
+        detector: &Detector,
+        can_commit: bool,
+        now: Duration,
+    ) -> Vec<(Boot, Finding)> {
+        let heard = fleet.executors().iter().filter(|(boot, it)| {
+            it.presence.session.is_some() && now < detector.heard_at(**boot) + REPORTED_WITHIN
         });
         let heard = Vec::from_iter(heard.map(|(_, executor)| executor));
-        if heard.len() * 2 <= self.fleet.executors().len() || self.metadata_outage().is_some() {
-            self.may_judge_anchors_at = self.now + REPORTED_WITHIN;
+        if heard.len() * 2 <= fleet.executors().len() || !can_commit {
+            self.may_judge_at = now + REPORTED_WITHIN;
         }
 
-        let mut dead = Vec::new();
-        for (&boot, anchor) in &mut self.anchors {
-            let is_reached = self.fleet.executors().values().any(|executor| executor.reaches(boot));
+        let mut findings = Vec::new();
+        for (&boot, anchor) in &mut self.all {
+            anchor.presence.is_on_time = detector.is_responsive(boot);
+            let is_reached = fleet.executors().values().any(|executor| executor.reaches(boot));
             let is_just_missed = !is_reached && anchor.reached_ticks > 0;
             anchor.reached_ticks = consecutive_ticks(anchor.reached_ticks, is_reached);
             let is_absent = anchor.presence.session.is_none();
@@ -73,34 +88,34 @@ impl Cluster {
             if is_absent
                 && (is_just_missed || anchor.absent_ticks.is_multiple_of(PROBE_EVERY_TICKS))
             {
-                self.outputs.push_back(Output::Probe(boot, anchor.link_address.clone()));
+                findings.push((boot, Finding::Missed(anchor.link_address.clone())));
             }
 
             // An executor that has only just joined may not miss it because it has not heard of it.
             let linked = heard.iter().filter(|it| !it.vitals.unreachable.contains_key(&boot));
             let oldest = linked.map(|executor| executor.joined_at).min();
-            if oldest.is_some_and(|joined_at| joined_at + REPORTED_WITHIN < self.now) {
+            if oldest.is_some_and(|joined_at| joined_at + REPORTED_WITHIN < now) {
                 anchor.absence = Absence::default();
             }
-            let counts = oldest.is_none() && self.now >= self.may_judge_anchors_at;
+            let counts = oldest.is_none() && now >= self.may_judge_at;
             anchor.absence.handle_tick(counts);
 
             let Absence { missed_for, refused_for, since_refusal } = anchor.absence;
-            let is_silent = self.detector.verdict(boot) == Verdict::Failed(Cause::Silent);
+            let is_silent = detector.verdict(boot) == Verdict::Failed(Cause::Silent);
             let is_refusing = refused_for > ANCHOR_REFUSED_MAX && since_refusal == Some(TICK);
             let has_lifeline = heard.iter().any(|it| it.vitals.lifelines.contains(&boot));
             if counts && is_refusing && !has_lifeline {
-                dead.push((boot, Cause::Dropped));
+                findings.push((boot, Finding::Dead(Cause::Dropped)));
             } else if counts && missed_for > ANCHOR_SILENCE_MAX && is_silent {
-                dead.push((boot, Cause::Silent));
+                findings.push((boot, Finding::Dead(Cause::Silent)));
             }
         }
-        dead.into_iter().for_each(|(boot, cause)| self.declare_anchor_dead(boot, cause));
+        findings
     }
 
-    pub(super) fn handle_refused(&mut self, boot: Boot) {
-        if let Some(anchor) = self.anchors.get_mut(&boot).filter(|it| it.presence.session.is_none())
-        {
+    /// A probe has found nothing listening.
+    pub fn handle_refused(&mut self, boot: Boot) {
+        if let Some(anchor) = self.all.get_mut(&boot).filter(|it| it.presence.session.is_none()) {
             anchor.absence.since_refusal = Some(Duration::ZERO);
         }
     }

@@ -1,0 +1,133 @@
+//! What the leader knows of each anchor.
+
+mod verdicts;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftwood_protocol::control::{AnchorReport, Hello};
+use driftwood_protocol::timeouts::{INQUIRIES_SPAN, TICK};
+use driftwood_protocol::{Boot, ProgramId};
+
+use self::verdicts::Absence;
+pub use self::verdicts::Finding;
+use super::SessionId;
+use super::presence::Presence;
+
+const BACK_WITHIN: Duration = Duration::from_secs(1);
+
+pub struct Anchor {
+    pub name: String,
+    pub link_address: String,
+    pub url: String,
+    pub presence: Presence,
+    /// Whether this boot is in the metadata store. Executors are not told of it until then.
+    pub is_saved: bool,
+    /// Whether its last connection dropped without a goodbye.
+    has_dropped: bool,
+    /// For how many ticks some executor has had a link to it.
+    pub reached_ticks: u32,
+    /// For how many ticks it has had no control connection.
+    absent_ticks: u32,
+    absence: Absence,
+    pub connections: u64,
+    pub knows_it_drains: bool,
+    /// The programs that it last said turn users away, and when.
+    turning_away: (Vec<ProgramId>, Duration),
+}
+
+impl Anchor {
+    fn new(hello: &Hello, link_address: &str, url: &str) -> Self {
+        Self {
+            name: hello.name.clone(),
+            link_address: link_address.to_owned(),
+            url: url.to_owned(),
+            presence: Presence::default(),
+            is_saved: false,
+            has_dropped: false,
+            reached_ticks: 0,
+            absent_ticks: 0,
+            absence: Absence::default(),
+            connections: 0,
+            knows_it_drains: false,
+            turning_away: Default::default(),
+        }
+    }
+
+    pub fn turning_away(&self, now: Duration) -> &[ProgramId] {
+        let (programs, said_at) = &self.turning_away;
+        if now <= *said_at + INQUIRIES_SPAN { programs } else { &[] }
+    }
+
+    /// Whether users should not be sent there. One that is replaced in place drops its connection too,
+    /// but is back at once.
+    pub fn seems_gone(&self) -> bool {
+        self.absence.is_refusing() || (self.has_dropped && TICK * self.absent_ticks > BACK_WITHIN)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.knows_it_drains && self.connections == 0
+    }
+}
+
+#[derive(Default)]
+pub struct AnchorStates {
+    /// A dead anchor stays here until the end of its boot is saved.
+    all: BTreeMap<Boot, Anchor>,
+    /// Until then, the leader's own troubles may explain an anchor's absence.
+    may_judge_at: Duration,
+}
+
+impl AnchorStates {
+    pub fn all(&self) -> &BTreeMap<Boot, Anchor> {
+        &self.all
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.all.values().filter_map(|anchor| anchor.presence.session)
+    }
+
+    pub fn presence(&mut self, boot: Boot) -> Option<&mut Presence> {
+        self.all.get_mut(&boot).map(|anchor| &mut anchor.presence)
+    }
+
+    pub fn add(&mut self, hello: &Hello, link_address: &str, url: &str, is_saved: bool) {
+        self.all.insert(hello.boot, Anchor { is_saved, ..Anchor::new(hello, link_address, url) });
+    }
+
+    /// The beginning or the end of a boot has been saved. Returns whether it is an anchor's.
+    pub fn handle_saved(&mut self, boot: Boot, is_live: bool) -> bool {
+        match is_live {
+            true => self.all.get_mut(&boot).map(|anchor| anchor.is_saved = true).is_some(),
+            false => self.all.remove(&boot).is_some(),
+        }
+    }
+
+    pub fn handle_report(&mut self, boot: Boot, report: &AnchorReport, now: Duration) {
+        let Some(anchor) = self.all.get_mut(&boot) else { return };
+        (anchor.presence.is_on_time, anchor.has_dropped) = (true, false);
+        anchor.absence.forget_refusals();
+        match report {
+            &AnchorReport::Vitals { connections, draining } => {
+                (anchor.connections, anchor.knows_it_drains) = (connections, draining);
+            }
+            AnchorReport::TurningAway(programs) => anchor.turning_away = (programs.clone(), now),
+            _ => {}
+        }
+    }
+
+    /// A connection has dropped without a goodbye. Returns the address to probe, if it was an anchor's.
+    pub fn handle_dropped(&mut self, boot: Boot) -> Option<String> {
+        let anchor = self.all.get_mut(&boot)?;
+        anchor.has_dropped = true;
+        Some(anchor.link_address.clone())
+    }
+
+    /// Returns whether that is an anchor's name.
+    pub fn handle_drain(&mut self, name: &str, is_drained: bool) -> bool {
+        let Some(anchor) = self.all.values_mut().find(|it| it.name == name) else { return false };
+        // Its earlier reports predate this change, so assume the opposite until it reports again.
+        anchor.knows_it_drains = !is_drained;
+        true
+    }
+}

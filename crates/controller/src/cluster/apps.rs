@@ -1,0 +1,89 @@
+//! The apps as they were last deployed, and the modules that they and programs use.
+
+use std::collections::BTreeMap;
+
+use driftwood_protocol::{ModuleHash, ProgramId, Spec};
+
+use crate::records::{App, to_json};
+use crate::view::RefusalKind::{Invalid, NotFound};
+use crate::view::{Refusal, Start};
+
+const SPEC_BYTES_MAX: usize = 128 << 10;
+
+pub struct Apps {
+    deployed: BTreeMap<String, App>,
+    /// How many apps and programs use each module. None has no user.
+    modules: BTreeMap<ModuleHash, usize>,
+}
+
+impl Apps {
+    pub fn new(deployed: BTreeMap<String, App>) -> Self {
+        let mut modules = BTreeMap::new();
+        deployed.values().for_each(|app| *modules.entry(app.module.clone()).or_default() += 1);
+        Self { deployed, modules }
+    }
+
+    pub fn deployed(&self) -> &BTreeMap<String, App> {
+        &self.deployed
+    }
+
+    pub fn modules(&self) -> &BTreeMap<ModuleHash, usize> {
+        &self.modules
+    }
+
+    /// Returns the deployment that it replaces. The caller adds a user to the one module, and takes one from the other.
+    pub fn deploy(&mut self, app: App) -> Option<App> {
+        self.deployed.insert(app.manifest.name.clone(), app)
+    }
+
+    /// Returns whether that is its first.
+    pub fn add_user(&mut self, module: &ModuleHash) -> bool {
+        *self.modules.entry(module.clone()).and_modify(|users| *users += 1).or_insert(1) == 1
+    }
+
+    /// Returns whether that was its last.
+    pub fn remove_user(&mut self, module: &ModuleHash) -> bool {
+        let Some(users) = self.modules.get_mut(module) else { return false };
+        *users -= 1;
+        *users == 0 && self.modules.remove(module).is_some()
+    }
+
+    /// What a program would be, had it been started from its app's latest deployment.
+    pub fn respecify(&self, old: &Spec) -> Result<Spec, Refusal> {
+        let mut env = old.env.clone();
+        env.retain(|name, _| old.own_env.contains(name));
+        let (app, name) = (old.app.clone(), old.name.clone());
+        let new = self.specify(&Start { app, name, env, ..Start::default() })?;
+        Ok(Spec { id: old.id, uid: old.uid.clone(), ..new })
+    }
+
+    /// A spec that lacks only its ids.
+    pub fn specify(&self, start: &Start) -> Result<Spec, Refusal> {
+        let App { manifest, module } = self.deployed.get(&start.app).cloned().ok_or_else(|| {
+            NotFound
+                .because(format!("there is no app `{}`", start.app))
+                .help("deploy it first, with `driftwood deploy PATH/driftwood.toml`")
+        })?;
+        let spec = Spec {
+            id: ProgramId::default(),
+            uid: String::new(),
+            name: start.name.clone(),
+            app: manifest.name,
+            module,
+            args: manifest.args,
+            own_env: start.env.keys().cloned().collect(),
+            env: manifest.env.into_iter().chain(start.env.clone()).collect(),
+            edits: start.edits.clone(),
+            memory_bytes: manifest.memory_bytes,
+            journal: manifest.journal,
+            max_delay_ms: manifest.max_delay_ms,
+            egress: manifest.egress,
+        };
+        if to_json(&spec).len() > SPEC_BYTES_MAX {
+            let error = format!("the environment and arguments are over {SPEC_BYTES_MAX} bytes");
+            let help = "put bulky data in the manifest's `files`, or send it to the program's URL";
+            return Err(Invalid.because(error).help(help));
+        }
+        Ok(spec)
+    }
+}

@@ -1,0 +1,111 @@
+//! What holds for the cluster as a whole: its format level, its controllers, its drained nodes and its ports.
+//!
+//! Whatever changes the record also marks it as unsaved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftwood_protocol::{FormatLevel, FormatRange};
+
+use super::unsaved::Unsaved;
+use crate::records::{Key, Settings};
+
+/// A machine that has left the cluster may come to serve programs on the same port.
+const FORGET_PORT_AFTER: Duration = Duration::from_hours(1);
+/// Together these keep the list within one commit.
+const PORTS_MAX: usize = 2_048;
+const PORT_BYTES_MAX: usize = 128;
+
+pub struct ClusterSettings {
+    record: Settings,
+    saved_format: FormatLevel,
+    /// When each of the record's ports was last announced, or else when this term began.
+    ports_heard: BTreeMap<String, Duration>,
+}
+
+impl ClusterSettings {
+    pub fn new(record: Settings, saved_format: FormatLevel, now: Duration) -> Self {
+        let ports_heard = record.ports.iter().map(|port| (port.clone(), now)).collect();
+        Self { record, saved_format, ports_heard }
+    }
+
+    pub fn record(&self) -> &Settings {
+        &self.record
+    }
+
+    /// The level that the metadata store holds. Only this one is told to nodes.
+    pub fn format(&self) -> FormatLevel {
+        self.saved_format
+    }
+
+    /// Returns whether it has risen.
+    pub fn handle_format_saved(&mut self, level: FormatLevel) -> bool {
+        std::mem::replace(&mut self.saved_format, level) != level
+    }
+
+    pub fn handle_controller(&mut self, name: String, formats: FormatRange, unsaved: &mut Unsaved) {
+        if self.record.controllers.insert(name, formats) != Some(formats) {
+            unsaved.urgently(Key::Settings);
+        }
+    }
+
+    /// An executor has room for a program of so many bytes. The most is never lowered, since a machine
+    /// that is down looks like one that has gone for good.
+    pub fn handle_room(&mut self, bytes: u64, unsaved: &mut Unsaved) {
+        if bytes > self.record.largest_room_bytes {
+            self.record.largest_room_bytes = bytes;
+            unsaved.urgently(Key::Settings);
+        }
+    }
+
+    /// Takes ports that a node has announced, which anchors keep programs away from. Returns whether the
+    /// list has changed. It is saved, so that an anchor's first settings have it whoever leads.
+    pub fn handle_ports(
+        &mut self,
+        ports: Vec<String>,
+        now: Duration,
+        unsaved: &mut Unsaved,
+    ) -> bool {
+        let is_plain = |port: &String| {
+            let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:[]*".contains(&byte);
+            port.len() <= PORT_BYTES_MAX && port.bytes().all(is_plain)
+        };
+        for port in ports.into_iter().filter(is_plain) {
+            if self.ports_heard.contains_key(&port) || self.ports_heard.len() < PORTS_MAX {
+                self.ports_heard.insert(port, now);
+            }
+        }
+        self.ports_heard.retain(|_, heard| now < *heard + FORGET_PORT_AFTER);
+        let has_changed = !self.ports_heard.keys().eq(&self.record.ports);
+        if has_changed {
+            self.record.ports = self.ports_heard.keys().cloned().collect();
+            unsaved.urgently(Key::Settings);
+        }
+        has_changed
+    }
+
+    pub fn is_drained(&self, name: &str) -> bool {
+        self.record.drained.contains_key(name)
+    }
+
+    /// Returns false if the node is being drained by then already.
+    pub fn drain(&mut self, name: &str, deadline_ms: u64, unsaved: &mut Unsaved) -> bool {
+        let is_sooner = self.record.drained.get(name).is_none_or(|&earlier| deadline_ms < earlier);
+        if is_sooner {
+            self.record.drained.insert(name.to_owned(), deadline_ms);
+            unsaved.urgently(Key::Settings);
+        }
+        is_sooner
+    }
+
+    /// Returns whether it was drained.
+    pub fn undrain(&mut self, name: &str, unsaved: &mut Unsaved) -> bool {
+        self.record.drained.remove(name).inspect(|_| unsaved.urgently(Key::Settings)).is_some()
+    }
+
+    pub fn forget(&mut self, name: &str, unsaved: &mut Unsaved) {
+        self.record.controllers.remove(name);
+        self.record.drained.remove(name);
+        unsaved.urgently(Key::Settings);
+    }
+}

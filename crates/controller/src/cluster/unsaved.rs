@@ -1,0 +1,229 @@
+//! Which records have changed, and the commits in which they are saved.
+//!
+//! One commit is in flight at a time. Checkpoints' pointers travel in small commits of their own,
+//! and only when nothing is urgent, so a failover waits for at most one of those.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use driftwood_metadata::MAX_COMMIT_BYTES;
+use driftwood_protocol::control::Access;
+use driftwood_protocol::timeouts::LEASE_RENEW_EVERY;
+use driftwood_protocol::{Boot, FormatLevel, KeyRing, ProgramId};
+
+use super::names::Names;
+use crate::records::{BootRecord, Key, Write};
+
+/// Leaves room for the lease.
+const COMMIT_BYTES_MAX: usize = MAX_COMMIT_BYTES - (16 << 10);
+/// A commit takes no further record once it has so many bytes.
+const URGENT_BYTES: usize = MAX_COMMIT_BYTES / 2;
+const ROUTINE_BYTES: usize = 64 << 10;
+/// A commit costs the metadata nodes about the same whether it has one record or twenty.
+const ROUTINE_EVERY: Duration = Duration::from_millis(500);
+/// With the longest key.
+const WRITE_OVERHEAD_BYTES: usize = 544;
+const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
+
+pub struct Unsaved {
+    urgent: BTreeSet<Key>,
+    routine: BTreeSet<Key>,
+    /// The order of `routine`. It may also hold keys that were saved urgently since.
+    routine_order: VecDeque<Key>,
+    /// Routine keys wait their turn, so that they come in batches.
+    routine_is_due: bool,
+    routine_turn_at: Duration,
+    /// Records that no commit has room for. Each is tried again when it next changes.
+    oversized: BTreeSet<Key>,
+    /// Records whose saved copy is encrypted with the key file that is being replaced.
+    under_old_key: BTreeSet<Key>,
+    lease_is_due: bool,
+    in_flight: Option<Vec<(Key, Copy)>>,
+    last_begun_at: Duration,
+    committed_at: Duration,
+    /// How many commits have begun, and how many a command is waiting for.
+    begun: u64,
+    awaited: u64,
+}
+
+/// What was written, for the records whose saved form matters.
+pub enum Copy {
+    Format(FormatLevel),
+    Keys(KeyRing),
+    Boot(Boot, Option<BootRecord>),
+    /// The record is the program's `saving`, and there is none if it is being deleted.
+    Program(ProgramId),
+    Access(ProgramId, Option<Access>),
+    Unneeded,
+}
+
+impl Unsaved {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            urgent: BTreeSet::new(),
+            routine: BTreeSet::new(),
+            routine_order: VecDeque::new(),
+            routine_is_due: false,
+            routine_turn_at: now,
+            oversized: BTreeSet::new(),
+            under_old_key: BTreeSet::new(),
+            lease_is_due: false,
+            in_flight: None,
+            last_begun_at: now,
+            committed_at: now,
+            begun: 0,
+            awaited: 0,
+        }
+    }
+
+    pub fn urgently(&mut self, key: Key) {
+        self.routine.remove(&key);
+        self.urgent.insert(key);
+    }
+
+    pub fn routinely(&mut self, key: Key) {
+        if !self.urgent.contains(&key) && self.routine.insert(key.clone()) {
+            self.routine_order.push_back(key);
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration, renew_every: Duration) {
+        if now >= self.routine_turn_at && !self.routine_order.is_empty() {
+            (self.routine_is_due, self.routine_turn_at) = (true, now + ROUTINE_EVERY);
+        }
+        self.lease_is_due = now >= self.last_begun_at + renew_every;
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.urgent.contains(key)
+            || self.routine.contains(key)
+            || self.oversized.contains(key)
+            || self.in_flight.iter().flatten().any(|(flying, _)| flying == key)
+    }
+
+    /// Asks for a commit that has not begun yet, and returns its number. If that one succeeds, no
+    /// other controller had taken over by now.
+    pub fn confirm_leadership(&mut self) -> u64 {
+        self.awaited = self.begun + 1;
+        self.awaited
+    }
+
+    pub fn has_committed(&self, number: u64) -> bool {
+        self.begun - u64::from(self.in_flight.is_some()) >= number
+    }
+
+    fn pop_routine(&mut self) -> Option<Key> {
+        let key = std::iter::from_fn(|| self.routine_order.pop_front())
+            .find(|key| self.routine.remove(key));
+        self.routine_is_due = !self.routine_order.is_empty();
+        key
+    }
+}
+
+/// A commit that is being put together.
+pub struct Batch {
+    is_urgent: bool,
+    bytes: usize,
+    writes: Vec<Write>,
+    copies: Vec<(Key, Copy)>,
+}
+
+/// One commit after another.
+impl Unsaved {
+    /// An empty batch, if a commit is due.
+    pub fn poll_batch(&self) -> Option<Batch> {
+        let is_urgent = !self.urgent.is_empty();
+        let is_due =
+            is_urgent || self.lease_is_due || self.begun < self.awaited || self.routine_is_due;
+        let batch = Batch { is_urgent, bytes: 0, writes: Vec::new(), copies: Vec::new() };
+        (is_due && self.in_flight.is_none()).then_some(batch)
+    }
+
+    pub fn next_key(&mut self, batch: &Batch) -> Option<Key> {
+        match batch.is_urgent {
+            true if batch.bytes < URGENT_BYTES => self.urgent.pop_first(),
+            false if batch.bytes < ROUTINE_BYTES => self.pop_routine(),
+            _ => None,
+        }
+    }
+
+    /// Returns false, and leaves the record out, if it does not fit. The store would refuse the whole
+    /// commit, and so depose one leader after another.
+    pub fn add(&mut self, batch: &mut Batch, key: Key, writes: Vec<Write>, copy: Copy) -> bool {
+        let sizes = writes.iter().map(|it| it.value.as_ref().map_or(0, |it| it.len()));
+        let bytes = sizes.map(|size| size + WRITE_OVERHEAD_BYTES).sum::<usize>();
+        self.oversized.remove(&key);
+        let fits = batch.bytes + bytes <= COMMIT_BYTES_MAX;
+        if fits {
+            batch.bytes += bytes;
+            batch.writes.extend(writes);
+            batch.copies.push((key, copy));
+        } else if bytes > COMMIT_BYTES_MAX {
+            tracing::error!(
+                path = key.path(),
+                bytes,
+                "a record is too large to save; this is a bug"
+            );
+            self.oversized.insert(key);
+        } else {
+            self.urgently(key);
+        }
+        fits
+    }
+
+    pub fn begin(&mut self, batch: Batch, now: Duration) -> Vec<Write> {
+        self.in_flight = Some(batch.copies);
+        (self.last_begun_at, self.lease_is_due) = (now, false);
+        self.begun += 1;
+        batch.writes
+    }
+
+    pub fn handle_committed(&mut self) -> Vec<Copy> {
+        let copies = self.in_flight.take().expect("a commit ended that had not begun");
+        self.committed_at = self.last_begun_at;
+        copies.iter().for_each(|(key, _)| _ = self.under_old_key.remove(key));
+        copies.into_iter().map(|(_, copy)| copy).collect()
+    }
+
+    /// When the last commit that succeeded began.
+    pub fn committed_at(&self) -> Duration {
+        self.committed_at
+    }
+
+    /// For how long the metadata store has failed to answer, if that is long enough to be an outage.
+    pub fn outage(&self, now: Duration) -> Option<Duration> {
+        self.in_flight_for(now).filter(|waited| *waited > UNAVAILABLE_AFTER)
+    }
+
+    /// Whether followers had better look at the lease for themselves.
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        self.in_flight_for(now) > Some(LEASE_RENEW_EVERY)
+    }
+
+    fn in_flight_for(&self, now: Duration) -> Option<Duration> {
+        self.in_flight.as_ref().map(|_| now.saturating_sub(self.last_begun_at))
+    }
+
+    /// Saves again these records, which are under the key file that is being replaced.
+    pub fn encrypt_again(&mut self, keys: BTreeSet<Key>) {
+        keys.iter().for_each(|key| self.routinely(key.clone()));
+        self.under_old_key = keys;
+    }
+
+    pub fn problems(&self) -> impl Iterator<Item = String> {
+        let old_key = (!self.under_old_key.is_empty()).then(|| {
+            format!(
+                "{} records are still being moved to the new --secrets-key-file: keep the old one",
+                self.under_old_key.len()
+            )
+        });
+        let paths = Vec::from_iter(self.oversized.iter().map(Key::path));
+        let oversized = Names::from_iter(&paths).list().map(|paths| {
+            format!(
+                "the metadata store has no room in one commit for {paths}, which stays as it was last \
+                 saved: this is a bug, so please report it"
+            )
+        });
+        old_key.into_iter().chain(oversized)
+    }
+}
