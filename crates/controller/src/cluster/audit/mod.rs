@@ -9,6 +9,10 @@
 //! Executors do the reading and writing. Only the damage is saved, since a new leader would take
 //! hours to find corruption again. Executors tell it what they are keeping.
 //!
+//! Unlike the leader's other parts, it works on the whole `Cluster`. It has no private state but its own, and it
+//! changes a program only by ending its incarnation, offering it to the placer, dropping its fallback, or
+//! warming its standby. Keep it to that.
+//!
 //! No program is ended because its layers cannot be found. A disk that is not mounted looks just like
 //! one that has lost them, so the program waits until they turn up or an operator stops it.
 
