@@ -94,7 +94,7 @@ fn a_fetch_in_doubt_gets_an_answer_and_not_an_error_that_an_sdk_would_retry() {
 
 #[test]
 fn a_fetch_that_no_http_rule_grants_sends_nothing() {
-    for url in ["https://model", "http://elsewhere", "http://cache:6379"] {
+    for url in ["https://model", "http://elsewhere", "http://cache:6379", "https://model:80"] {
         let mut rig = start(&["ask", url]);
         assert_eq!(printed(&mut rig), "failed\n");
         assert!(rig.peers.is_empty(), "{url}");

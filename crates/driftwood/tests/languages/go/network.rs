@@ -24,8 +24,13 @@ fn stock_go_dials_listens_and_looks_up_names_and_says_what_is_not_granted() -> R
     let project = Project::copy_of(CHECKS)?;
     project.build()?;
     let cluster = Cluster::builder(DRIFTWOOD).executors(1).trust(provider.certificate()).up()?;
-    let granted =
-        [url, &format!("tcp://localhost:{port}"), "tcp://db.invalid:5432", "tcp://other.invalid:1"];
+    let granted = [
+        url,
+        &format!("tcp://localhost:{port}"),
+        "tcp://db.invalid:5432",
+        "tcp://other.invalid:1",
+        "http://plain.invalid",
+    ];
     let rules = granted.map(|to| format!("[[egress]]\nto = '{to}'\n")).concat();
     let module = project.path("network.wasm");
     cluster.deploy(&format!("name = 'checks'\nmodule = {module:?}\n{rules}"))?;

@@ -85,6 +85,9 @@ fn explain(stop: Stop) -> Stop {
         Stop::Refused(Error::NotGranted) => {
             "no http:// or https:// rule in driftwood.toml allows it"
         }
+        Stop::Refused(Error::Forbidden) => {
+            "its rule in driftwood.toml says http://, which would send it unencrypted"
+        }
         Stop::Refused(Error::TooManyOpen) => "too many answers are awaited or unread",
         Stop::Refused(Error::NoSpace) => "the requests in progress are too large",
         Stop::Refused(Error::Refused) => "the connection was refused",

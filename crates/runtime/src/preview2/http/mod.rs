@@ -29,7 +29,7 @@ pub(super) fn find(name: &str) -> Option<Function> {
 
 pub(super) fn error_code(error: Error) -> &'static str {
     match error {
-        Error::NotGranted => "HTTP-request-denied",
+        Error::NotGranted | Error::Forbidden => "HTTP-request-denied",
         Error::TooManyOpen | Error::NoSpace => "connection-limit-reached",
         Error::Refused => "connection-refused",
         Error::Reset | Error::BrokenPipe => "connection-terminated",

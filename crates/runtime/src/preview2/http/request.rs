@@ -1,12 +1,14 @@
 //! A request, until it is handed over.
 
 use driftwood_component::Value;
+use driftwood_protocol::FormatLevel;
 use http::Method;
 use http::uri::{Authority, PathAndQuery};
 
 use super::exchange::Head;
 use super::{ExchangeId, Fields, Future};
 use crate::format::{convert, stored};
+use crate::host::Error;
 use crate::preview2::handles::{Handle, Token};
 use crate::preview2::streams::Output;
 use crate::preview2::{Call, Outcome, Stop, functions};
@@ -130,6 +132,14 @@ impl Call<'_> {
         let rule = rule.filter(|rule| rule.to.scheme.carries_effects());
         let place = || format!("{}:{port}", authority.host());
         let rule = rule.ok_or_else(|| self.host.refuse(&place()))?;
+        // A module of level 1 was let through, and its journal must replay.
+        if request.secure == Some(true)
+            && self.host.interface > FormatLevel::V1
+            && !self.host.encrypts(&rule.to.authority())?
+        {
+            self.host.refuse(&format!("https://{}", place()));
+            return Err(Error::Forbidden.into());
+        }
         let socket = self.host.connect(&rule.to.authority())?;
         self.exchanges.submit(request.exchange, socket, request.head(&authority), self.host);
         Ok(())

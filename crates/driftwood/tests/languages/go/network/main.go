@@ -1,9 +1,11 @@
 // Checks each of the standard library's ways to the network, and exits with an error if one is wrong.
-// Its manifest grants $HTTPS_URL, tcp://localhost:$ECHO_PORT, tcp://db.invalid:5432 and tcp://other.invalid:1.
+// Its manifest grants $HTTPS_URL, tcp://localhost:$ECHO_PORT, tcp://db.invalid:5432, tcp://other.invalid:1
+// and http://plain.invalid.
 package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -79,6 +81,22 @@ func fetching() {
 	}
 }
 
+// The rules for these do not encrypt, so nothing may be left to the anchor.
+func askingForTLS() {
+	echo := "localhost:" + os.Getenv("ECHO_PORT")
+	for _, address := range []string{echo, "plain.invalid:80"} {
+		request := must(http.NewRequest("POST", "https://"+address, strings.NewReader("password")))
+		expect(failure(http.DefaultClient.Do(request)), "rule for "+address+" in driftwood.toml does not encrypt")
+	}
+	// Package tls speaks for itself, and so is sent its own greeting back.
+	expect(failure(tls.Dial("tcp", echo, nil)), "unexpected handshake message of type *tls.clientHelloMsg")
+	expect(failure(tls.Dial("tcp", "plain.invalid:80", nil)) != nil, "true")
+
+	private := httptest.NewTLSServer(http.NotFoundHandler())
+	defer private.Close()
+	expect(must(private.Client().Get(private.URL)).TLS.HandshakeComplete, "true")
+}
+
 func listening() {
 	first := must(new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:8080"))
 	expect(first.Addr(), "127.0.0.1:8080")
@@ -87,6 +105,7 @@ func listening() {
 	private := httptest.NewServer(http.NotFoundHandler())
 	expect(must(http.Get(private.URL)).Status, "404")
 	private.Close()
+	askingForTLS()
 
 	first.Close()
 	must(net.ListenTCP("tcp", &net.TCPAddr{Port: 9090})).Close()
