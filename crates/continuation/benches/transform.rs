@@ -4,6 +4,7 @@
 //! cargo bench -p driftwood-continuation -- run GUEST.wasm...       time per round of its workload
 //! cargo bench -p driftwood-continuation -- compile GUEST.wasm...   time and size to get it ready
 //! cargo bench -p driftwood-continuation -- suspend GUEST.wasm...   time and size of a continuation
+//! cargo bench -p driftwood-continuation -- compare GUEST.wasm...   builds of one guest, as they are run
 //! ```
 //!
 //! A guest calls `bench.next_round(checksum)` between rounds. The variants take turns, a round
@@ -23,15 +24,16 @@ const WASI: &str = "wasi_snapshot_preview1";
 
 fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let (measure, guests) = match arguments.split_first() {
         Some((mode, guests)) if mode == "run" => (run as fn(&[u8]) -> Result<()>, guests),
         Some((mode, guests)) if mode == "compile" => (compile as _, guests),
         Some((mode, guests)) if mode == "suspend" => (suspend as _, guests),
-        _ => bail!("usage: (run | compile | suspend) GUEST.wasm..."),
+        Some((mode, guests)) if mode == "compare" => return compare(&root, guests),
+        _ => bail!("usage: (run | compile | suspend | compare) GUEST.wasm..."),
     };
     for guest in guests {
         println!("{guest}");
-        let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
         measure(&std::fs::read(root.join(guest))?)?;
     }
     Ok(())
@@ -93,6 +95,25 @@ fn run(wasm: &[u8]) -> Result<()> {
             group[1].against(&group[0]),
             group[2].against(&group[0]),
         );
+    }
+    Ok(())
+}
+
+fn compare(root: &std::path::Path, guests: &[String]) -> Result<()> {
+    let (engine, mut variants, mut sizes) = (engine(true, true)?, Vec::new(), Vec::new());
+    for guest in guests {
+        let wasm = transform(&continuation::straighten_go(&std::fs::read(root.join(guest))?))?;
+        let module = Module::new(&engine, wasm)?;
+        sizes.push(module.text().len());
+        variants.push(Variant::start(&module, false)?);
+    }
+    for _ in 0..ROUNDS {
+        let checksums = variants.iter_mut().map(Variant::round).collect::<Result<Vec<_>>>()?;
+        ensure!(checksums.iter().all(|&sum| sum == checksums[0]), "the builds disagree");
+    }
+    for ((guest, variant), bytes) in guests.iter().zip(&variants).zip(sizes) {
+        let (ms, ratio) = (median(variant.seconds.clone()) * 1e3, variant.against(&variants[0]));
+        println!("{ms:8.2} ms {ratio:6.3} ÷ the first {bytes:>10} bytes of code  {guest}");
     }
     Ok(())
 }

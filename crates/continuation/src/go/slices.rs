@@ -60,10 +60,11 @@ pub(super) struct Slices {
     deadline: u32,
     /// `(func (param $pc i32) (param $slot i32) (result i32))`
     interrupt: u32,
-    switch: u32,
     table: Table,
     /// The code that tests whether a write needs a barrier.
     barrier: Vec<u8>,
+    /// The address of the goroutine that the scheduler runs on.
+    scheduler: i64,
     /// The runtime's own functions, which refuse to be interrupted and need not ask.
     runtime: BTreeSet<u32>,
 }
@@ -94,15 +95,16 @@ pub(super) fn add(wasm: &[u8]) -> Option<(Vec<u8>, Slices)> {
         }
     }
     let mut indexed = (imported..).zip(&bodies);
-    let (preempt, barrier) = indexed.find_map(|(index, body)| Some((index, barrier_in(body)?)))?;
+    let (preempt, [flag, scheduler]) =
+        indexed.find_map(|(index, body)| Some((index, addresses_in(body)?)))?;
     let interrupt = imported.checked_add(bodies.len().try_into().ok()?)?;
     let slices = Slices {
         steps: globals,
         deadline: globals.checked_add(1)?,
         interrupt,
-        switch: interrupt - 1,
         table: table?,
-        barrier,
+        barrier: code(|code| _ = code.i64_const(flag).i32_wrap_i64()),
+        scheduler,
         runtime,
     };
     let mut bodies: Vec<_> =
@@ -135,18 +137,24 @@ pub(super) fn add(wasm: &[u8]) -> Option<(Vec<u8>, Slices)> {
     Some((module.finish(), slices))
 }
 
-/// If `body` is `asyncPreempt`, the code that reads the flag whose address it gives.
-fn barrier_in(body: &FunctionBody) -> Option<Vec<u8>> {
+/// If `body` is `asyncPreempt`, the addresses that it gives: of the barrier's flag, and of `g0`.
+fn addresses_in(body: &FunctionBody) -> Option<[i64; 2]> {
     let mark = code(|code| _ = code.i64_const(PREEMPT_MARK));
     let after = memmem::find(body.as_bytes(), &mark)? + mark.len();
     let rest = wasmparser::BinaryReader::new(&body.as_bytes()[after..], 0);
-    let mut ops = wasmparser::OperatorsReader::new(rest).into_iter().map_while(Result::ok);
-    let [Some(Op::I64Const { value }), Some(Op::Drop), Some(Op::Drop)] =
-        [(); 3].map(|()| ops.next())
-    else {
-        return None;
-    };
-    Some(code(|code| _ = code.i64_const(value).i32_wrap_i64()))
+    let ops = wasmparser::OperatorsReader::new(rest).into_iter().map_while(Result::ok);
+    match ops.take(4).collect::<Vec<_>>()[..] {
+        [Op::I64Const { value: flag }, Op::I64Const { value: g0 }, Op::Drop, Op::Drop] => {
+            Some([flag, g0])
+        }
+        _ => None,
+    }
+}
+
+/// Whether it begins by comparing with the goroutine's stack. Its callers then expect it to unwind.
+fn checks_stack(routine: &Routine) -> bool {
+    let check = code(|code| _ = code.local_get(SP_LOCAL).global_get(GOROUTINE_GLOBAL));
+    matches!(routine.segments[0].pieces[..], [Piece::Plain(first), Piece::RareIf, ..] if first.starts_with(&check))
 }
 
 fn runtime_functions(section: KnownCustom) -> Vec<u32> {
@@ -181,8 +189,9 @@ impl Slices {
         let mut at = headers::find(routine, &self.barrier);
         // Some call on every cycle goes to a function that is not an earlier one. The switch is last.
         let mut pieces = routine.segments.iter().flat_map(|segment| &segment.pieces);
-        at[0] =
-            pieces.any(|it| matches!(it, Piece::Call { callee: Some(to), .. } if *to >= function));
+        let is_onward =
+            |it: &Piece| matches!(it, Piece::Call { callee: Some(to), .. } if *to >= function);
+        at[0] = checks_stack(routine) && pieces.any(is_onward);
         let registers = routine.registers.as_deref()?;
         at.contains(&true).then_some(Checks { slices: self, slot, registers, at })
     }
@@ -223,7 +232,10 @@ impl Slices {
         Some(changed)
     }
 
-    /// Calls `preempt` as if from the function in `$slot`, and unless that unwinds, enters the function again.
+    /// Calls `preempt` as if from the function in `$slot`, and has Go's main loop enter that again.
+    ///
+    /// A tail call could enter it too, but then the transform would take every function with a loop
+    /// for one that may lead anywhere, and count the frames of all its callers.
     fn interrupt_function(&self, preempt: u32) -> Function {
         let (pc, slot, context) = (0, 1, 2);
         let mut function = Function::new([(1, wasm_encoder::ValType::I64)]);
@@ -231,11 +243,11 @@ impl Slices {
         code.global_get(SP_GLOBAL).i32_const(8).i32_sub().global_set(SP_GLOBAL);
         code.global_get(SP_GLOBAL).local_get(slot).i64_extend_i32_u().i64_const(16).i64_shl();
         code.local_get(pc).i64_extend_i32_u().i64_or().i64_store(at(0));
-        // A closure that is interrupted at its start has yet to read this. It never unwinds there.
+        // A closure that is interrupted at its start has yet to read this. It is never descheduled there.
         code.global_get(CONTEXT_GLOBAL).local_set(context);
         code.i32_const(0).call(preempt).if_(BlockType::Empty).i32_const(1).return_().end();
         code.local_get(context).global_set(CONTEXT_GLOBAL);
-        code.local_get(pc).local_get(slot).return_call(self.switch).end();
+        code.i32_const(1).end();
         function
     }
 }
@@ -246,10 +258,11 @@ impl Checks<'_> {
         code.global_get(self.slices.steps).global_get(self.slices.deadline).i64_ge_s();
     }
 
-    /// Leaves whether the goroutine's stack, whose bottom is its first field, has room for an interruption.
-    pub fn has_room(&self, code: &mut InstructionSink) {
+    /// Leaves whether this is an ordinary goroutine, with room above its first field: its stack's bottom.
+    pub fn is_interruptible(&self, code: &mut InstructionSink) {
         code.global_get(SP_GLOBAL).i32_const(ROOM_BYTES).i32_sub();
         code.global_get(GOROUTINE_GLOBAL).i32_wrap_i64().i32_load(at(0)).i32_gt_u();
+        code.global_get(GOROUTINE_GLOBAL).i64_const(self.slices.scheduler).i64_ne().i32_and();
     }
 
     /// Saves the registers, and interrupts the function at `$pc`.

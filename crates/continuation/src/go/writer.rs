@@ -192,7 +192,7 @@ impl Writer<'_> {
             self.hint(false);
             self.emit().if_(BlockType::Empty);
             self.set_pc(index);
-            checks.has_room(&mut self.emit());
+            checks.is_interruptible(&mut self.emit());
             self.br_if(INTERRUPT, 1, Some(false));
             self.emit().end();
         }

@@ -21,6 +21,9 @@ TEXT ·asyncPreempt(SB), NOSPLIT, $392-0
 	I64Const $0x64773a70726d7074
 	// Code that has read this flag must not be interrupted until it has written its pointer.
 	I64Const $runtime·writeBarrier(SB)
+	// Nor must the scheduler's own goroutine, which has calls that cannot be unwound.
+	I64Const $runtime·g0(SB)
+	Drop
 	Drop
 	Drop
 
