@@ -6,6 +6,7 @@ import { replace } from "./repairs.js";
 
 const EDITS = {
   "assert/build/internal/util/comparisons.js": compareHiddenState,
+  "buffer/index.js": failAsNodeDoes,
   "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),
   "unenv/dist/runtime/node/url.mjs": (source) => replace(source, /let urlParseWarned = false/, "let urlParseWarned = true", "the warning about `parse`"),
   "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(source)),
@@ -28,6 +29,22 @@ function compareHiddenState(source) {
   const last = /^ {2}return keyCheck\(val1, val2, strict, memos, kNoIterator\);$/m;
   const check = "if (!innerDeepEqual(__driftwood.hiddenState(val1), __driftwood.hiddenState(val2), strict, memos)) return false;";
   return replace(source, last, (line) => check + line, "the comparison of objects");
+}
+
+/** The package's errors have no codes, and it takes an offset such as NaN or 1.5 for a whole number. */
+function failAsNodeDoes(source) {
+  source = replace(source, /new (TypeError|RangeError)\(/g, "failure($1, ", "the errors of Buffer");
+  source = replace(source, /^ {2}offset = offset >>> 0$/gm, "offset = wholeOffset(offset)", "the offsets of Buffer");
+  return `${source}
+    function failure(Class, message) {
+      const typeCode = /^Unknown encoding/.test(message) ? "ERR_UNKNOWN_ENCODING" : "ERR_INVALID_ARG_TYPE";
+      const rangeCode = /outside of buffer bounds/.test(message) ? "ERR_BUFFER_OUT_OF_BOUNDS" : "ERR_OUT_OF_RANGE";
+      return Object.assign(new Class(message), { code: Class === TypeError ? typeCode : rangeCode });
+    }
+    function wholeOffset(offset = 0) {
+      if (offset >>> 0 === offset) return offset;
+      throw failure(typeof offset === "number" ? RangeError : TypeError, "The offset must be a whole number within the buffer. Received " + offset);
+    }`;
 }
 
 /** The package gives up on a whole run of escapes if one of them is not UTF-8. */

@@ -8,7 +8,7 @@ import { buffer, text } from "node:stream/consumers";
 import { StringDecoder } from "node:string_decoder";
 import zlib from "node:zlib";
 
-import { probeEach, sleep, streamOf } from "./probes.js";
+import { probe, probeEach, sleep, streamOf } from "./probes.js";
 
 const hex = (data) => Buffer.from(data).toString("hex");
 const attempt = (work) => (async () => work())().catch(() => "thrown");
@@ -167,4 +167,25 @@ probeEach("stream", {
     for await (const chunk of streamOf("a", "b").pipeThrough(new TransformStream()).pipeThrough(new TransformStream())) return chunk;
   },
   settled: () => sleep(5),
+});
+
+probe("Buffer's refusals and undocumented methods", () => {
+  const bytes = Buffer.from("héllo");
+  const uses = [
+    () => bytes.readUInt8(9),
+    () => bytes.readInt16BE(NaN),
+    () => bytes.readUInt8("1"),
+    () => bytes.toString("morse"),
+    () => Buffer.from(1),
+    () => Buffer.from(new ArrayBuffer(2), 5),
+    () => [bytes.latin1Slice(1, 3), bytes.utf8Slice(0, 3), bytes.base64Slice(0, 2), bytes.latin1Write("é", 0, 1), bytes.readUInt8()],
+    () => Buffer.copyBytesFrom(Uint16Array.of(1, 2), 1).toString("hex"),
+  ];
+  return uses.map((use) => {
+    try {
+      return use();
+    } catch (error) {
+      return error.code;
+    }
+  });
 });
