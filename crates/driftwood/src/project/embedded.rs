@@ -158,6 +158,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "guest/node/equality.js"),
     file!("js", "guest/node/errors.js"),
     file!("js", "guest/node/events.js"),
+    file!("js", "guest/node/fs-storage.js"),
     file!("js", "guest/node/fs.js"),
     file!("js", "guest/node/http-client.js"),
     file!("js", "guest/node/http-headers.js"),

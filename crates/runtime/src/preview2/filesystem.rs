@@ -16,7 +16,7 @@ const WRITE: u8 = 2;
 const MUTATE_DIRECTORY: u8 = 32;
 
 /// The cookie of `..`, which like `.` is not listed.
-const AFTER_DOTS: u64 = 2;
+pub(super) const AFTER_DOTS: u64 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Descriptor {
@@ -104,7 +104,7 @@ functions! { call;
 }
 
 impl Call<'_> {
-    fn now(&self) -> u64 {
+    pub(super) fn now(&self) -> u64 {
         self.host.clock.wall()
     }
 

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Call, Function, Resources, Stop};
 use super::{
     cli, clocks, egress, files, filesystem, handles, http, ingress, names, poll, random, sockets,
-    stacks, stdio, streams,
+    stacks, stdio, streams, tmp,
 };
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Error;
@@ -46,6 +46,7 @@ pub(crate) fn is_served(interface: &str) -> bool {
         http::fetch::INTERFACE,
         stacks::INTERFACE,
         stdio::INTERFACE,
+        tmp::INTERFACE,
     ]
     .contains(&interface)
         || interface.starts_with("wasi:") && interface.contains("@0.2.")
@@ -80,11 +81,16 @@ impl Binding {
         let name = format!("{interface}#{}", import.function);
         let (package, rest) = name.split_once('/').unwrap_or(("", &name));
         let function = match package {
-            "driftwood:host" => {
-                [egress::find, files::find, http::fetch::find, ingress::find, stdio::find]
-                    .iter()
-                    .find_map(|find| find(rest))
-            }
+            "driftwood:host" => [
+                egress::find,
+                files::find,
+                http::fetch::find,
+                ingress::find,
+                stdio::find,
+                tmp::find,
+            ]
+            .iter()
+            .find_map(|find| find(rest)),
             "wasi:cli" => cli::find(rest),
             "wasi:clocks" => clocks::find(rest),
             "wasi:filesystem" => filesystem::find(rest),

@@ -20,6 +20,7 @@ mod sockets;
 mod stacks;
 mod stdio;
 mod streams;
+mod tmp;
 
 use driftwood_component::{Value, Violation};
 

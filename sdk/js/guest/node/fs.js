@@ -1,12 +1,14 @@
-// `node:fs`, on files in the program's own memory. They start as an empty /tmp, and move with it.
+// `node:fs`, on files that start as an empty /tmp, and move with the program.
 
 import { Buffer } from "node:buffer";
 
 import { createFsFromVolume, Volume } from "memfs";
 
 import { print } from "../console.js";
+import { keepOnHost } from "./fs-storage.js";
 
-const volume = Volume.fromJSON({ "/tmp": null });
+const volume = new Volume();
+keepOnHost(volume._core);
 
 /** The package would write anything but a Uint8Array as its text, such as "1.5" or "[object Object]". */
 function contentOf(data) {

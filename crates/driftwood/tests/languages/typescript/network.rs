@@ -90,12 +90,13 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     let upstream = TcpListener::bind("127.0.0.1:0")?;
     let at = upstream.local_addr()?;
     let cluster = Cluster::builder(DRIFTWOOD).executors(2).up()?;
-    cluster.deploy(&format!(
+    let manifest = format!(
         "name = 'app'\nmodule = {:?}\n\
          egress = [{{ to = 'tcp://{at}' }}, {{ to = 'http://{at}' }}]\n\
          env = {{ UPSTREAM = 'ws://{at}', PAGE = 'http://{at}' }}",
         project.path("agent.wasm")
-    ))?;
+    );
+    cluster.deploy(&manifest)?;
     let url = cluster.start("app", "a", &[])?.urls["anchor-0"].clone();
 
     // A connection that this made would be the first that `upstream` accepts, and spoil the relay.
@@ -132,5 +133,13 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     let (_, reader) = send_head("GET", &format!("{url}endless"), "")?;
     assert!(get(&url)?.contains("0 left early"));
     drop(reader);
-    wait::until("the request's signal", || Ok(get(&url)?.contains("1 left early")))
+    wait::until("the request's signal", || Ok(get(&url)?.contains("1 left early")))?;
+
+    let filled = get(&format!("{url}fill"))?;
+    assert!(filled.contains("ENOSPC after 31 MiB"), "{filled}");
+    cluster.deploy(&format!("args = ['new']\n{manifest}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    let files = get(&format!("{url}files"))?;
+    assert!(files.contains("new: inside outside after,link,notes"), "{files}");
+    Ok(())
 }

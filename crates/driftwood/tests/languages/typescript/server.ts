@@ -1,5 +1,6 @@
 // Relays a user's WebSocket to the one at UPSTREAM, and answers plain requests about themselves.
 
+import fs from "node:fs";
 import { get } from "node:http";
 import https from "node:https";
 import { text } from "node:stream/consumers";
@@ -21,8 +22,28 @@ function askForTls() {
   return Promise.all(clients.map(async (client) => (await failureOf(client)).message));
 }
 
+/** Leaves some files, and says when there was room for no more. */
+function fillFiles() {
+  fs.mkdirSync("/tmp/notes");
+  fs.writeFileSync("/tmp/notes/a", "inside");
+  fs.symlinkSync("/tmp/notes/a", "/tmp/link");
+  fs.writeFileSync("b", "outside");
+  for (let mib = 0; ; mib++) {
+    try {
+      fs.appendFileSync("/tmp/large", new Uint8Array(1 << 20));
+    } catch ({ code }) {
+      fs.rmSync("/tmp/large");
+      fs.writeFileSync("/tmp/after", new Uint8Array(2 << 20));
+      return `${code} after ${mib} MiB`;
+    }
+  }
+}
+
 const start = process.env.KIND ? serveDepartures : serve;
 start({
+  saveState: () => "",
+  restoreState() {},
+
   handshake({ url }, offered) {
     if (url.endsWith("/private")) return new Response("Who are you?", { status: 401 });
     if (url.endsWith("/last")) return { protocol: offered.at(-1), headers: { "x-room": "1" } };
@@ -44,6 +65,10 @@ start({
     switch (new URL(request.url).pathname) {
       case "/endless":
         return new Response(new ReadableStream());
+      case "/fill":
+        return new Response(fillFiles());
+      case "/files":
+        return new Response(`${process.argv[2]}: ${fs.readFileSync("/tmp/link")} ${fs.readFileSync("/b")} ${fs.readdirSync("/tmp").sort()}`);
       case "/tls":
         return Response.json(await askForTls());
       case "/upload":

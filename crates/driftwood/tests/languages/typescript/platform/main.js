@@ -4,6 +4,7 @@
 import "./bodies.js";
 import "./bytes.js";
 import "./context.js";
+import "./files.js";
 import "./http.js";
 import "./keys.js";
 import "./modules.js";
