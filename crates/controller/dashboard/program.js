@@ -32,7 +32,7 @@ export async function refresh(nodes, name) {
     ["Checkpoint", layers.length ? `${count(layers.length, "layer")}, ${size(bytes)}` : "none"],
     ["Outcome", program.outcome && describe(program.outcome)],
   ];
-  show(byId("program-title"), name, badge(program.state));
+  show(byId("program-title"), name, badge(program.state), program.held ? badge("held") : "");
   show(byId("program-facts"), table(facts.filter(([, value]) => value != null)));
 
   const past = program.past.map((it) => [`epoch ${it.epoch}`, it.executor, `${describe(it.ending)}, ${time(it.ended_at_ms)}`]);

@@ -108,6 +108,8 @@ func carryOut(verb, argument string) (answer string, err error) {
 		if response, err = http.Post(url, "", bytes.NewReader(make([]byte, mebibytes<<20))); err == nil {
 			answer = strconv.Itoa(response.StatusCode)
 		}
+	case "later":
+		go post(argument, "")
 	case "posted":
 		answer = <-posted
 	case "dial":

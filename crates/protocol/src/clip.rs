@@ -13,7 +13,7 @@ use crate::upgrade::NotUpgraded;
 /// How much of its latest output a program keeps, and so the most that is sent at once.
 pub const CONSOLE_BYTES_MAX: usize = 256 << 10;
 /// The most streams that are listed, which is more than a program can have.
-pub const STREAMS_LISTED_MAX: usize = 1_024;
+pub const STREAMS_LISTED_MAX: usize = 512;
 
 /// A value whose size somebody who is not trusted has a say in.
 pub trait Clip {
@@ -40,8 +40,8 @@ impl Clip for String {
 impl Clip for Vec<Summary> {
     fn clip(&mut self) {
         self.truncate(STREAMS_LISTED_MAX);
-        for Summary { to, key, .. } in self {
-            to.iter_mut().chain(key).for_each(|text| *text = label(&text));
+        for Summary { to, key, request, .. } in self {
+            to.iter_mut().chain(key).chain(request).for_each(|text| *text = label(&text));
         }
     }
 }
@@ -121,7 +121,9 @@ mod tests {
         let (id, at) = (Incarnation { program: ProgramId(1), epoch: Epoch(1) }, Position(0));
         let (text, name) = (|| "\"\x01".repeat(1 << 20), || "\"".repeat(4 << 10));
         let (to, key) = (Some(name()), Some(name()));
-        let stream = Summary { anchor: None, to, key, received_bytes: 0, sent_bytes: 0 };
+        let (is_held, request) = (true, to.clone());
+        let stream =
+            Summary { anchor: None, to, key, is_held, request, received_bytes: 0, sent_bytes: 0 };
         let effect = SentEffect { key: name(), method: name(), url: name() };
         let effects = vec![effect; 2_000];
         let rescue = Rescue { chunks: 0, inputs_left_out: 0, effects, unlisted_effects: 0 };

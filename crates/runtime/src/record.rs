@@ -73,6 +73,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::ParentsCalls(carried) => Stored::ParentsCalls(carried),
                 Arrival::Route(anchor) => Stored::Route { anchor: anchor.store() },
                 Arrival::AnchorLost(Boot(anchor)) => Stored::AnchorLost { anchor },
+                Arrival::Hold(is_held) => Stored::Hold { is_held },
+                Arrival::Refuse(Key(stream)) => Stored::Refuse { stream },
                 Arrival::Call => Stored::Call,
                 Arrival::HangUp(Key(stream)) => Stored::HangUp { stream },
                 Arrival::Inherit { call, carried } => {
@@ -113,6 +115,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::KeyTag { tag } => return Ok(Self::KeyTag(tag)),
             Stored::Route { anchor } => Arrival::Route(anchor.map(Boot)),
             Stored::AnchorLost { anchor } => Arrival::AnchorLost(Boot(anchor)),
+            Stored::Hold { is_held } => Arrival::Hold(is_held),
+            Stored::Refuse { stream } => Arrival::Refuse(Key(stream)),
             Stored::Call => Arrival::Call,
             Stored::HangUp { stream } => Arrival::HangUp(Key(stream)),
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },

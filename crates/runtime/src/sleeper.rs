@@ -78,6 +78,11 @@ impl Sleeper {
         self.streams.awaits_route
     }
 
+    /// Whether its effects and outgoing connections wait for its release.
+    pub fn is_held(&self) -> bool {
+        self.streams.is_held
+    }
+
     /// Its connections and effects, oldest first.
     pub fn streams(&self) -> Vec<Summary> {
         self.streams.summaries.clone()

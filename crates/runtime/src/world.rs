@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
 
 /// The clocks, entropy and format level of the machine that a program is live on.
@@ -33,6 +34,9 @@ pub enum Input {
     /// it, and that may be repeated, are sent again through the present route. Its other streams
     /// keep waiting.
     AnchorAway(Boot),
+    /// Whether its effects and outgoing connections must wait. A hold overtakes all other input, so
+    /// none of that can set one off first. A release keeps its place.
+    Hold(Hold),
     /// The most bytes that its memory may grow to. What it has already is not taken away.
     MemoryLimit(u64),
     /// Standard input, which reads as ended unless the last of these promised `more`.

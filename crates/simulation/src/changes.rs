@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_controller::view::{Fork, ProgramState, RefusalKind, Upgrade};
+use driftwood_controller::view::{Fork, ProgramState, RefusalKind, Release, Upgrade};
 use driftwood_controller::{Command, Handle};
 use futures::future::{join, join3};
 
@@ -121,7 +121,12 @@ async fn keep_forking(operator: &Operator, end: Duration) -> Vec<String> {
 
 async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) -> bool {
     let inherited = operator.cluster.history().sound_records(user.program);
-    let fork = Fork { name: name.to_owned(), request: Some(chance::bits().to_string()) };
+    let request = chance::bits();
+    let fork = Fork {
+        name: name.to_owned(),
+        release: request.is_multiple_of(2),
+        request: Some(request.to_string()),
+    };
     tracing::info!("{fork:?} of {parent}");
     let try_fork = async |leader: Handle| match leader
         .command(Command::Fork(parent.to_owned(), fork.clone()))
@@ -147,6 +152,13 @@ async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) -> boo
         violate(format!("lost program: {name} has failed as its parent did"));
     }
     operator.cluster.history().handle_fork(user.program, child.program.id, inherited);
+    if child.program.held {
+        tally("releases");
+        let release = async |leader: Handle| {
+            leader.command(Command::Release(name.to_owned(), Release::default())).await
+        };
+        operator.retry("release a fork", release).await;
+    }
     operator.send_users(name.to_owned(), &format!("/~{:08x}", chance::bits() >> 32)).await;
     true
 }

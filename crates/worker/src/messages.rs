@@ -23,6 +23,7 @@ use driftwood_image::Source;
 use driftwood_protocol::clip::{CONSOLE_BYTES_MAX, Clip};
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spec, StreamId};
@@ -59,6 +60,8 @@ pub enum Command {
         /// The last streams of which it has had a frame.
         used: Serials,
     },
+    /// Whether the program's effects must wait. It comes before `GoLive`, and whenever it changes.
+    Hold(Hold),
     /// End replay. The guest's clock goes on from where its last live incarnation's stopped.
     GoLive {
         /// That incarnation's uptime by then.

@@ -26,7 +26,7 @@ use crate::view::{
     AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProgramView,
     SecretView,
 };
-use crate::view::{Fork, Forked, Refusal, Retry, Start, StatusView, StreamView, Upgrade};
+use crate::view::{Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, Upgrade};
 
 /// How long to retry when no controller listens, when none leads, and when a command is pending.
 const ABSENT_FOR_MAX: Duration = Duration::from_secs(3);
@@ -207,10 +207,19 @@ impl Client {
         self.act_on(program, "/upgrade", to_json(upgrade)).await
     }
 
-    /// Returns once a fork of the program, called `child`, is live or has ended.
-    pub async fn fork(&self, name: &str, child: String) -> Result<Forked, Refusal> {
-        let fork = Fork { name: child, request: Some(format!("{:032x}", rand::random::<u128>())) };
+    /// Returns once a fork of the program is live or has ended.
+    pub async fn fork(&self, name: &str, mut fork: Fork) -> Result<Forked, Refusal> {
+        fork.request.get_or_insert_with(|| format!("{:032x}", rand::random::<u128>()));
         self.act_on(name, "/fork", to_json(&fork)).await
+    }
+
+    /// Lets a held program's effects go.
+    pub async fn release(
+        &self,
+        program: impl Into<Target<'_>>,
+        release: &Release,
+    ) -> Result<ProgramView, Refusal> {
+        self.act_on(program, "/release", to_json(release)).await
     }
 
     /// Returns once the program has ended.

@@ -10,7 +10,7 @@
 //!   POST   /v1/programs                    Start
 //!   GET    /v1/programs/NAME               DELETE removes it
 //!   POST   /v1/programs/NAME/migrate       Migrate; also /stop, and /retry with Retry
-//!   POST   /v1/programs/NAME/upgrade       Upgrade; also /fork with Fork
+//!   POST   /v1/programs/NAME/upgrade       Upgrade; also /fork with Fork, and /release with Release
 //!   GET    /v1/programs/NAME/logs?from=N   bytes, placed by the headers named below
 //!   GET    /v1/programs/NAME/streams       its connections and effects
 //!   GET    /v1/programs/NAME/past          names /v1/objects/KEY and /v1/journal/LOG?from=N&to=N
@@ -103,6 +103,7 @@ pub fn router(
         .route("/v1/programs/{name}/migrate", post(routes::migrate))
         .route("/v1/programs/{name}/upgrade", post(routes::upgrade))
         .route("/v1/programs/{name}/fork", post(routes::fork))
+        .route("/v1/programs/{name}/release", post(routes::release))
         .route("/v1/programs/{name}/stop", post(routes::stop))
         .route("/v1/programs/{name}/retry", post(routes::retry))
         .route("/v1/programs/{name}/rotate-url", post(routes::rotate_url))

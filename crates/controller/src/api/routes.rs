@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 use super::replay::store_refusal;
 use super::{Api, ENDED_HEADER, OFFSET_HEADER};
 use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
-use crate::view::{Fork, Forked, Refusal, RefusalKind, SecretView, Start, StatusView, StreamView};
+use crate::view::{Fork, Forked, Refusal, RefusalKind, Release, SecretView, Start};
+use crate::view::{StatusView, StreamView};
 use crate::{Answer, Command, Leadership};
 
 type Reply<T> = Result<Json<T>, Refusal>;
@@ -45,6 +46,13 @@ impl Which {
 impl Api {
     async fn carry_out(&self, command: Command) -> Done {
         self.handle.command(command).await.map(|_| StatusCode::NO_CONTENT)
+    }
+
+    async fn streams(&self, which: Which, name: &str) -> Result<Vec<StreamView>, Refusal> {
+        match self.handle.command(which.only(Command::ListStreams(name.to_owned()))).await? {
+            Answer::Streams(streams) => Ok(streams),
+            _ => Err(RefusalKind::Unavailable.because("its executor answered another question")),
+        }
     }
 
     async fn carry_out_on(&self, name: &str, which: Which, command: Command) -> Reply<ProgramView> {
@@ -95,10 +103,7 @@ pub async fn inspect(State(api): State<Api>, Path(name): Path<String>) -> Reply<
 }
 
 pub async fn streams(State(api): State<Api>, Path(name): Path<String>) -> Reply<Vec<StreamView>> {
-    match api.handle.command(Command::ListStreams(name)).await? {
-        Answer::Streams(streams) => Ok(Json(streams)),
-        _ => Err(RefusalKind::Unavailable.because("its executor answered another question")),
-    }
+    api.streams(Which { id: None }, &name).await.map(Json)
 }
 
 pub async fn remove(
@@ -140,6 +145,31 @@ pub async fn fork(
     let (effects, unlisted_effects, inputs_left_out) =
         rescue.map(|it| (it.effects, it.unlisted_effects, it.inputs_left_out)).unwrap_or_default();
     Ok(Json(Forked { program, effects, unlisted_effects, inputs_left_out }))
+}
+
+pub async fn release(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+    body: Bytes,
+) -> Reply<ProgramView> {
+    let (release, program): (Release, _) =
+        (parse(&body)?, api.handle.inspect(&name).await?.program);
+    let which = Which { id: which.id.or(Some(program.id)) };
+    // A mistyped key must not let go of the effect that it was meant to stop.
+    if program.held && !release.refuse.is_empty() {
+        let waiting = api.streams(which, &name).await?;
+        let waits =
+            |key: &&String| waiting.iter().any(|it| it.held && it.key.as_ref() == Some(key));
+        if let Some(key) = release.refuse.iter().find(|key| !waits(key)) {
+            return Err(RefusalKind::Conflict
+                .because(format!(
+                    "no effect of `{name}` waits with the key {key:?}, so it stays held"
+                ))
+                .help(format!("see `driftwood inspect {name}`")));
+        }
+    }
+    api.carry_out_on(&name, which, Command::Release(name.clone(), release)).await
 }
 
 pub async fn stop(

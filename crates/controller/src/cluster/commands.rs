@@ -18,7 +18,7 @@ use crate::manifest::{check_env, check_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
-use crate::view::{StreamView, Upgrade};
+use crate::view::{Release, StreamView, Upgrade};
 
 const REQUEST_BYTES_MAX: usize = 100;
 const UPGRADE_WAIT: Duration = Duration::from_secs(120);
@@ -39,6 +39,8 @@ pub enum Command {
     Upgrade(String, Upgrade),
     /// Done once the new program is live or has ended.
     Fork(String, Fork),
+    /// Let a held program's effects go. Done once that is saved.
+    Release(String, Release),
     /// Done once the program has ended.
     Stop(String),
     /// Forget a program that has ended, and delete its data.
@@ -84,6 +86,7 @@ impl Command {
             Self::Migrate(name, _)
             | Self::Upgrade(name, _)
             | Self::Fork(name, _)
+            | Self::Release(name, _)
             | Self::Stop(name)
             | Self::Remove(name)
             | Self::Retry(name, _)
@@ -144,6 +147,7 @@ impl Cluster {
                 Ok(Goal::Upgraded { id: self.program_named(&name)?, wait_ms })
             }
             Command::Fork(name, fork) => self.fork(&name, fork),
+            Command::Release(name, release) => self.release_hold(&name, release),
             Command::Stop(name) => self.stop(&name).map(Goal::Ended),
             Command::Remove(name) => self.remove(&name).map(Goal::Gone),
             Command::Retry(name, retry) => self.retry(&name, retry.from_epoch).map(Goal::Live),
@@ -191,7 +195,7 @@ impl Cluster {
     fn check_name_is_its(&self, id: ProgramId, command: &Command) -> Result<(), Refusal> {
         let Some(name) = command.program() else { return Ok(()) };
         // A fork that has been made needs its parent no more.
-        let is_done = matches!(command, Command::Fork(_, Fork { name, request })
+        let is_done = matches!(command, Command::Fork(_, Fork { name, request, .. })
             if matches!(self.check_new_name(name, request.as_ref()), Ok(Some(_))));
         match self.fleet.names().get(name) {
             Some(&other) if other != id && !is_done => Err(Refusal::replaced(name)),

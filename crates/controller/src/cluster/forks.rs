@@ -14,6 +14,7 @@ use std::ops::RangeBounds;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Incarnation, Order, Outcome};
 use driftwood_protocol::fork::{Parent, Rescue};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, ProgramId};
 use rand::Rng;
 
@@ -151,11 +152,17 @@ impl Cluster {
         }
         let parents = self.surviving(parent.program)?.spec.clone();
         let owner = self.home_for(&parents.module, Some(parents.id))?;
+        // It may repeat whatever its parent does next. One that has failed does nothing more.
+        let was_held = self.surviving(parent.program)?.record.hold.is_held();
+        let is_held = !fork.release && (!is_rescue || was_held);
 
         let spec =
             parents.for_program(self.fleet.next_id(), self.leader.random_uid(), fork.name.clone());
         let mut record =
             ProgramRecord { request: fork.request.clone(), ..ProgramRecord::default() };
+        if is_held {
+            record.hold = Hold::Held;
+        }
         record.history.latest.parent = Some(Box::new(Parent::new(&parents, lineage, rescue)));
         self.record_event(spec.name.clone(), format!("was forked from {}", parents.name));
         let child = self.launch(spec, record, owner);

@@ -28,6 +28,7 @@ mod fleet;
 mod forks;
 mod goals;
 mod holders;
+mod holds;
 mod housekeeping;
 mod jobs;
 mod keys;

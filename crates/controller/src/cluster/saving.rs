@@ -201,6 +201,9 @@ impl Cluster {
             } else if old.history != new.history {
                 self.order(owner, Order::Saved(incarnation, new.history.clone()));
             }
+            if is_same_incarnation && old.hold != new.hold {
+                self.send_permit(id);
+            }
             if new.stopping && !(is_same_incarnation && old.stopping) {
                 self.order(owner, Order::Stop(incarnation));
             }

@@ -83,14 +83,14 @@ impl Cluster {
     }
 
     pub(super) fn stream(&self, summary: Summary) -> StreamView {
-        let Summary { anchor, to, key, received_bytes, sent_bytes } = summary;
+        let Summary { anchor, to, key, is_held, request, received_bytes, sent_bytes } = summary;
         let kind = match (&to, &key) {
             (None, _) => StreamKind::User,
             (Some(_), None) => StreamKind::Raw,
             (Some(_), Some(_)) => StreamKind::Effect,
         };
         let anchor = anchor.map(|boot| self.name_of(boot));
-        StreamView { kind, anchor, to, key, received_bytes, sent_bytes }
+        StreamView { kind, anchor, to, key, held: is_held, request, received_bytes, sent_bytes }
     }
 
     fn view(&self, program: &Program) -> Option<ProgramView> {
@@ -100,6 +100,7 @@ impl Cluster {
             id: program.spec.id,
             app: program.spec.app.clone(),
             state: self.state(program),
+            held: saved.hold.is_held(),
             executor: saved.owner().map(|boot| self.name_of(boot)),
             epoch: saved.epoch,
             urls: BTreeMap::new(),

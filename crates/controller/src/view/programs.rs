@@ -21,6 +21,9 @@ pub struct ProgramView {
     pub app: String,
     /// What it is doing.
     pub state: ProgramState,
+    /// Whether its effects and outgoing connections wait for its release.
+    #[serde(default)]
+    pub held: bool,
     /// Who owns it, unless it has ended or has nowhere to go.
     pub executor: Option<String>,
     /// Rises with every move and failover.
@@ -104,6 +107,12 @@ pub struct StreamView {
     pub to: Option<String>,
     /// An effect's `Idempotency-Key`, unless the program wrote its own.
     pub key: Option<String>,
+    /// Whether it waits for the program's release.
+    #[serde(default)]
+    pub held: bool,
+    /// The method and path of an effect that does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request: Option<String>,
     /// How much has reached the program.
     pub received_bytes: u64,
     /// How much the program has written.

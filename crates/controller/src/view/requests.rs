@@ -48,8 +48,20 @@ pub struct Upgrade {
 pub struct Fork {
     /// The new program's name.
     pub name: String,
+    /// Whether its effects may leave at once.
+    #[serde(default)]
+    pub release: bool,
     /// Any unique text. A repeat that carries the same is not taken for a clash of names.
     pub request: Option<String>,
+}
+
+/// The body of `POST /v1/programs/NAME/release`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Release {
+    /// The keys of waiting effects that are answered as not sent, and not let go with the others.
+    #[serde(default)]
+    pub refuse: Vec<String>,
 }
 
 /// The body of `POST /v1/programs/NAME/retry`.

@@ -234,7 +234,9 @@ async fn a_command_that_arrives_late_leaves_the_next_program_of_that_name_alone(
         slow.remove("p").boxed_local(),
         slow.migrate("p", None).map_ok(drop).boxed_local(),
         slow.upgrade("p", &upgrade).map_ok(drop).boxed_local(),
-        slow.fork("p", "q".into()).map_ok(drop).boxed_local(),
+        slow.fork("p", driftwood_controller::view::Fork { name: "q".into(), ..Default::default() })
+            .map_ok(drop)
+            .boxed_local(),
         slow.retry("p").map_ok(drop).boxed_local(),
         slow.rotate_url("p").map_ok(drop).boxed_local(),
         slow.set_secret_of(Some("p"), "KEY", "value".into(), &binding).boxed_local(),

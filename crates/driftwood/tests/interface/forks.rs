@@ -10,7 +10,14 @@ use crate::egress::{answer, key_of, request, server};
 use crate::rig::{User, await_state, cluster, deploy, move_then_crash, refusal};
 
 fn fork(cluster: &Cluster, parent: &str, name: &str) -> Result<Program> {
-    Ok(serde_json::from_str(&cluster.cli(&["fork", parent, "--name", name, "--json"])?)?)
+    Ok(serde_json::from_str(&cluster.cli(&[
+        "fork",
+        parent,
+        "--name",
+        name,
+        "--release",
+        "--json",
+    ])?)?)
 }
 
 #[test]
@@ -95,6 +102,7 @@ fn a_failed_program_is_forked_from_its_last_wait_before_the_fatal_input() -> Res
     await_state(&cluster, "a", "failed")?;
 
     let forked = cluster.cli(&["fork", "a", "--name", "b", "--json"])?;
+    assert_eq!(serde_json::from_str::<Value>(&forked)?["held"], false);
     let effects = &serde_json::from_str::<Value>(&forked)?["effects"];
     let url = format!("http://{address}/pay");
     assert_eq!(*effects, serde_json::json!([{"key": key_of(&sent), "method": "POST", "url": url}]));

@@ -7,6 +7,7 @@ mod commands;
 mod egress;
 mod endings;
 mod forks;
+mod holds;
 mod outages;
 mod readers;
 mod rig;

@@ -64,8 +64,14 @@ pub fn upgrade_and_fork(
     };
     take_turn(&mut users[0])?;
     for name in ["one", "two"] {
-        let fork: Program =
-            serde_json::from_str(&cluster.cli(&["fork", PROGRAM, "--name", name, "--json"])?)?;
+        let fork: Program = serde_json::from_str(&cluster.cli(&[
+            "fork",
+            PROGRAM,
+            "--name",
+            name,
+            "--release",
+            "--json",
+        ])?)?;
         users.push(User::connect(&fork)?);
     }
     users.iter_mut().try_for_each(take_turn)

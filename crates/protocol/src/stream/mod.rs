@@ -117,7 +117,7 @@ pub enum Opening {
     },
 }
 
-/// What an operator is told of a stream. It holds nothing of what was said.
+/// What an operator is told of a stream. It holds no header, query or body.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// The anchor that holds it, unless it waits for one or has lost it.
@@ -126,6 +126,10 @@ pub struct Summary {
     pub to: Option<String>,
     /// The key that it was given, if it is an effect.
     pub key: Option<String>,
+    /// Whether it waits for the program's release.
+    pub is_held: bool,
+    /// The method and path of an effect that does.
+    pub request: Option<String>,
     /// How much has reached the program.
     pub received_bytes: u64,
     /// How much the program has written.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use driftwood_image::Image;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, Frame, Offset, ProgramId, Spec, StreamId};
 use parking_lot::Mutex;
@@ -101,7 +102,13 @@ impl Program {
 
     /// Queues an input for the next [`Self::run`]. The streams' windows bound the queue.
     pub fn deliver(&mut self, input: Input) {
-        self.recorder.lock().inbox.push_back(input);
+        let inbox = &mut self.recorder.lock().inbox;
+        if let Input::Hold(Hold::Held) = input {
+            inbox.retain(|earlier| !matches!(earlier, Input::Hold(_)));
+            inbox.push_front(input);
+        } else {
+            inbox.push_back(input);
+        }
     }
 
     /// Admits inputs, and runs the guest for one slice if it has anything to do.

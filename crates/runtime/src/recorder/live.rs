@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{Boot, FormatLevel};
 
 use super::{Live, Mode, Recorder, SLICE_BYTES, State, nanos};
@@ -94,6 +95,10 @@ impl Recorder {
                     self.divert_effects(*anchor);
                     continue;
                 }
+                Input::Hold(hold) => {
+                    self.hold(hold);
+                    continue;
+                }
                 Input::MemoryLimit(bytes) => {
                     self.limit_memory(*bytes);
                     continue;
@@ -114,6 +119,21 @@ impl Recorder {
         if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
             self.refresh_clock(true);
         }
+    }
+
+    /// The refusals and the release are in one chunk, so no replay has the one without the others.
+    fn hold(&mut self, hold: &Hold) {
+        if self.state.host.net.streams.is_held() == hold.is_held() {
+            return;
+        }
+        if let Hold::Released { refused } = hold {
+            for key in refused {
+                if let Some(stream) = self.state.host.net.streams.held_effect(key) {
+                    self.admit_own(Record::Network(Arrival::Refuse(stream)));
+                }
+            }
+        }
+        self.admit_own(Record::Network(Arrival::Hold(hold.is_held())));
     }
 
     fn divert_effects(&mut self, anchor: Boot) {

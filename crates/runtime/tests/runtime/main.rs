@@ -11,6 +11,7 @@ mod go_http;
 mod go_std;
 mod guessed_repeats;
 mod guests;
+mod holds;
 mod hostile;
 mod javascript;
 mod limits;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::link::Serials;
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
@@ -23,6 +24,8 @@ pub struct Live {
     /// The highest serials at each anchor, when the program last attached there.
     used: BTreeMap<Boot, Serials>,
     phase: Phase,
+    /// A hold or a release that the program has not been told of.
+    hold: Option<Hold>,
     capture: Option<Capture>,
     handover: Option<Box<Handover>>,
     /// Input that waits for a deferred capture: the guest could not look at it before its next host
@@ -49,6 +52,7 @@ impl Live {
             attachments: Attachments::new(program.id().0),
             used: BTreeMap::new(),
             phase: Phase::Agreeing,
+            hold: None,
             capture: None,
             handover: None,
             withheld: Vec::new(),
@@ -77,6 +81,7 @@ impl Live {
                 self.phase = Phase::Runnable;
                 outbox.events.push_back(Event::Live { has_failed: program.has_failed() });
             }
+            Command::Hold(hold) => self.hold = Some(hold),
             Command::Synced => self.phase = Phase::Runnable,
             Command::Capture { is_base } => {
                 if is_base {
@@ -294,7 +299,7 @@ impl Live {
         Ok(())
     }
 
-    /// Tells the program where to open streams, and which of their anchors it should not wait for.
+    /// Tells the program whether and where to open streams, and which of their anchors it should not wait for.
     fn deliver_routes(&mut self, program: &mut Program, now: Duration) {
         if let Some(anchor) = program.newest_users_anchor() {
             self.attachments.handle_user(anchor);
@@ -308,6 +313,10 @@ impl Live {
             } else if self.attachments.is_away(anchor) {
                 program.deliver(Input::AnchorAway(anchor));
             }
+        }
+        // Last, or a sleeper would release its effects to the anchor that it knew of, which may be dead.
+        if let Some(hold) = self.hold.take() {
+            program.deliver(Input::Hold(hold));
         }
     }
 

@@ -53,7 +53,7 @@ fn a_parents_layers_and_log_outlive_it_until_its_fork_has_no_use_for_them() {
     let (parent, inherited) = (world.incarnation("p0").program, world.checkpoint("p0", &[1]));
     let log = world.inspect("p0").history.latest.spans[0].log;
     world
-        .command(Command::Fork("p0".into(), Fork { name: "child".into(), request: None }))
+        .command(Command::Fork("p0".into(), Fork { name: "child".into(), ..Fork::default() }))
         .unwrap();
     for serial in 2..5 {
         world.checkpoint("p0", &[serial]);
@@ -88,7 +88,7 @@ fn a_fork_reaches_as_far_as_its_parents_owner_says_when_it_is_asked() {
     world.node("e0").vitals.durable.0 += 100;
     let durable = world.node("e0").vitals.durable;
     world
-        .command(Command::Fork("p0".into(), Fork { name: "child".into(), request: None }))
+        .command(Command::Fork("p0".into(), Fork { name: "child".into(), ..Fork::default() }))
         .unwrap();
     assert!(world.nodes["e0"].received.iter().any(|order| matches!(order, Order::Locate(_))));
     let history = world.inspect("child").history;
@@ -100,7 +100,7 @@ fn a_fork_reaches_as_far_as_its_parents_owner_says_when_it_is_asked() {
 fn a_failed_program_that_is_removed_while_it_is_being_forked_leaves_no_fork_without_a_past() {
     let mut world = World::with_programs(1, 1, 1);
     world.end("p0", Outcome::Failed("trap".into()));
-    world.ask(Command::Fork("p0".into(), Fork { name: "child".into(), request: None }));
+    world.ask(Command::Fork("p0".into(), Fork { name: "child".into(), ..Fork::default() }));
     let question = world.nodes["e0"].received.iter().find_map(|order| match order {
         Order::Rescue(question, _) => Some(*question),
         _ => None,

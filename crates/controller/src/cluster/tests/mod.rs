@@ -12,6 +12,7 @@ mod format_level;
 mod give_ups;
 mod heartbeats;
 mod hedges;
+mod holds;
 mod housekeeping;
 mod keys;
 mod leadership;

@@ -224,7 +224,7 @@ fn a_late_repair_leaves_nothing_waiting_for_the_executor_that_was_asked_next() {
 fn a_fork_does_not_wait_for_a_hung_disk_to_verify_its_parents_layers() {
     let mut world = World::with_programs(3, 3, 1);
     checkpoint(&mut world, "p0", &[1]);
-    let fork = Fork { name: "child".into(), request: None };
+    let fork = Fork { name: "child".into(), ..Fork::default() };
     world.command(Command::Fork("p0".into(), fork)).unwrap();
     world.pass(secs(1));
     let hung = world.owner("p0");
@@ -372,7 +372,7 @@ fn a_lost_program_and_its_fork_wait_and_then_go_on_whatever_the_audits_take() {
         for name in &names {
             layers.extend([1, 2].map(|serial| checkpoint(&mut world, name, &[serial])));
         }
-        let fork = Fork { name: "child".into(), request: None };
+        let fork = Fork { name: "child".into(), ..Fork::default() };
         world.command(Command::Fork("p0".into(), fork)).unwrap();
         world.pass(secs(1));
         names.push("child");

@@ -55,14 +55,15 @@ fn streams_text(streams: Option<&[StreamView]>) -> String {
     let row = |it: &StreamView| {
         [
             it.kind.to_string(),
-            or_dash(it.anchor.as_ref()),
+            if it.held { "(held)".to_owned() } else { or_dash(it.anchor.as_ref()) },
             HumanBytes(it.received_bytes).to_string(),
             HumanBytes(it.sent_bytes).to_string(),
             or_dash(it.to.as_ref()),
             or_dash(it.key.as_ref()),
+            or_dash(it.request.as_ref()),
         ]
     };
-    let header = ["STREAM", "ANCHOR", "RECEIVED", "SENT", "TO", "KEY"];
+    let header = ["STREAM", "ANCHOR", "RECEIVED", "SENT", "TO", "KEY", "REQUEST"];
     match streams {
         None => "\nNo executor has said which connections and effects it has.\n".to_owned(),
         Some([]) => String::new(),

@@ -8,6 +8,7 @@ mod key;
 mod logs;
 mod nodes;
 mod programs;
+mod release;
 mod secret;
 mod upgrade;
 
@@ -35,6 +36,7 @@ pub enum Command {
     Migrate(programs::Migrate),
     Upgrade(upgrade::Args),
     Fork(programs::Fork),
+    Release(release::Args),
     /// End a program for good. One that has failed stays as it is, with its state
     Stop(programs::Named),
     /// Run a failed or diverged program again, from the state that was kept, and with its app's
@@ -87,6 +89,7 @@ impl Command {
             Self::Migrate(args) => args.run(client).await,
             Self::Upgrade(args) => args.run(client).await,
             Self::Fork(args) => args.run(client).await,
+            Self::Release(args) => args.run(client).await,
             Self::Stop(it) => it.format.print(&client.stop(&it.name).await?, programs::sentence),
             Self::Retry(it) => it.format.print(&client.retry(&it.name).await?, programs::sentence),
             Self::RotateUrl(it) => {

@@ -71,6 +71,9 @@ pub struct Fork {
     /// What to call the new one
     #[arg(long, value_name = "NEW")]
     name: String,
+    /// Let its effects go at once. Otherwise they wait for `release`, unless it replaces a failed program
+    #[arg(long)]
+    release: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -78,7 +81,8 @@ pub struct Fork {
 impl Fork {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let progress = spinner(format!("forking {}", self.parent));
-        let forked = client.fork(&self.parent, self.name).await;
+        let fork = view::Fork { name: self.name, release: self.release, request: None };
+        let forked = client.fork(&self.parent, fork).await;
         drop(progress);
         self.format.print(
             &forked?,
@@ -116,7 +120,7 @@ impl Fork {
 
 pub fn sentence(program: &ProgramView) -> String {
     let ProgramView { name, state, epoch, .. } = program;
-    match (&program.outcome, &program.executor) {
+    let mut text = match (&program.outcome, &program.executor) {
         (Some(Outcome::Exited(code)), _) => format!("{name} exited with code {code}\n"),
         (Some(Outcome::Stopped), _) => format!("{name} was stopped\n"),
         (Some(Outcome::Failed(why) | Outcome::Diverged(why)), _) => {
@@ -124,7 +128,13 @@ pub fn sentence(program: &ProgramView) -> String {
         }
         (None, Some(executor)) => format!("{name} is {state} on {executor}, in epoch {epoch}\n"),
         (None, None) => format!("{name} is waiting for an executor\n"),
+    };
+    if program.held && program.outcome.is_none() {
+        text += &format!(
+            "It is held: its effects and outgoing connections wait for `driftwood release {name}`.\n"
+        );
     }
+    text
 }
 
 pub fn sentence_and_urls(program: &ProgramView) -> String {
@@ -138,7 +148,7 @@ pub fn table(programs: &[ProgramView]) -> String {
         [
             it.name.clone(),
             it.app.clone(),
-            it.state.to_string(),
+            if it.held { format!("{},held", it.state) } else { it.state.to_string() },
             or_dash(it.executor.as_ref()),
             it.epoch.to_string(),
         ]

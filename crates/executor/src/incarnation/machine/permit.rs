@@ -4,9 +4,11 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::control::Report;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::permit::{AccessVersion, Permit};
+use driftwood_worker::Command;
 
-use super::Incarnation;
+use super::{Incarnation, State};
 use crate::incarnation::action::Action;
+use crate::incarnation::asleep::Asleep;
 use crate::mail::Urgency;
 
 impl Incarnation {
@@ -23,6 +25,19 @@ impl Incarnation {
             }
         }
         self.report_access();
+        match &self.state {
+            State::Asleep(asleep) if self.is_needed(asleep) => self.wake(),
+            _ if old.hold != self.permit.hold => {
+                self.command(Command::Hold(self.permit.hold.clone()))
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a sleeper has yet to hear of its hold or its release, or of a change among the anchors.
+    pub(super) fn is_needed(&self, asleep: &Asleep) -> bool {
+        asleep.sleeper.is_held() != self.permit.hold.is_held()
+            || asleep.is_affected_by(&self.anchors)
     }
 
     pub(super) fn handle_access_known(&mut self, anchor: Boot, version: AccessVersion) {

@@ -136,6 +136,7 @@ impl Incarnation {
             starvation: Starvation::default(),
         });
         self.first_seen.clear();
+        self.command(Command::Hold(self.permit.hold.clone()));
         self.command(Command::GoLive { stopped_at });
         self.actions.push_back(Action::Arrived);
         self.offer_drafts();
@@ -159,7 +160,7 @@ impl Incarnation {
             self.tell(News::Adopted(self.id, shift));
         }
         let asleep = Asleep::new(sleeper, shift, Some(attempts));
-        let is_needed = asleep.is_affected_by(&self.anchors)
+        let is_needed = self.is_needed(&asleep)
             || asleep.deadline().is_some_and(|at| at <= now)
             || self.checkpointer.as_ref().is_some_and(|it| it.is_lost())
             || self.upgrade.is_some();
@@ -185,7 +186,7 @@ impl Incarnation {
             let asleep = Asleep::new(sleeper, ClockShift::between(self.id.epoch, now, now), None);
             // Its worker has been told, but may not have made a record of that yet. Unlike a frame,
             // the news would not come again.
-            if asleep.is_affected_by(&self.anchors) {
+            if self.is_needed(&asleep) {
                 self.checkpointing(|it, _| it.stay_awake(now));
             } else {
                 self.drop_worker();

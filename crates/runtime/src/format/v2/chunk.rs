@@ -92,4 +92,10 @@ pub(crate) enum Record<'a> {
     },
     /// Holds `EndedCalls`.
     ParentsCalls(#[serde(with = "serde_bytes")] &'a [u8]),
+    Hold {
+        is_held: bool,
+    },
+    Refuse {
+        stream: u64,
+    },
 }

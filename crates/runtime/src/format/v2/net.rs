@@ -43,6 +43,7 @@ pub(crate) struct Streams {
     pub route: Option<u64>,
     pub backlog: Vec<u64>,
     pub refusing: bool,
+    pub is_held: bool,
     pub parents_calls: ParentsCalls,
 }
 
@@ -55,6 +56,7 @@ impl From<v1::Streams> for Streams {
             route: old.route,
             backlog: old.backlog,
             refusing: old.refusing,
+            is_held: false,
             parents_calls: ParentsCalls::default(),
         }
     }

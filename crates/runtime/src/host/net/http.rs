@@ -227,6 +227,12 @@ impl Connection {
         let mut fate =
             if self.stream().is_some_and(is_unread) { Fate::Interrupted } else { Fate::Taken };
         match std::mem::replace(&mut self.answer, Answer::Idle) {
+            Answer::Awaited(Effect { stream, sends: 1, .. })
+                if streams.is_holding(streams.get(stream)) =>
+            {
+                fate = Fate::Declined;
+                streams.close(stream);
+            }
             Answer::Awaited(Effect { request, key, stream, sends }) => {
                 let unanswered = self.sdk_try.filter(|_| !streams.get(stream).has_received());
                 let abandoned = unanswered
@@ -243,6 +249,26 @@ impl Connection {
         self.settle(fate, keys);
         self.drop_unsent();
         (self.gathered, self.refusal) = Default::default();
+    }
+
+    /// Answers the effect on `refused`, if that is this connection's, without sending it.
+    pub fn refuse_held(&mut self, refused: Key, streams: &mut Streams, keys: &mut EffectKeys) {
+        if let Answer::Awaited(Effect { request, key, stream, sends }) = &self.answer
+            && *stream == refused
+        {
+            let reason = format!("an operator has refused effect {key}");
+            self.answer = match sends {
+                1 => Answer::local(
+                    &Notice::new(StatusCode::FORBIDDEN, reason),
+                    Outcome::NotSent,
+                    request,
+                ),
+                _ => Answer::in_doubt(&reason, request, keys),
+            };
+            streams.forget(refused, Frame::Release);
+            // An SDK's repeat would get round the refusal.
+            self.settle(Fate::Taken, keys);
+        }
     }
 
     fn settle(&mut self, fate: Fate, keys: &mut EffectKeys) {

@@ -184,6 +184,13 @@ impl Net {
     pub(super) fn apply(&mut self, arrival: Arrival<'_>) -> Result<(), InvalidArrival> {
         let is_mid_stream = self.streams.is_mid_stream(arrival);
         self.streams.apply(arrival)?;
+        if let Arrival::Refuse(key) = arrival {
+            for socket in self.sockets.values_mut() {
+                if let Socket::Http(connection) = socket {
+                    connection.refuse_held(key, &mut self.streams, &mut self.keys);
+                }
+            }
+        }
         if !is_mid_stream {
             self.advance_all(|_| {});
         }

@@ -135,6 +135,8 @@ impl Stream {
             anchor: if let Place::At(id) = self.place { Some(id.anchor) } else { None },
             to: rule.map(|rule| rule.to.to_string()),
             key,
+            is_held: false,
+            request: None,
             received_bytes: received.saturating_sub(self.receiver.ending().is_some().into()),
             sent_bytes: self.sender.acknowledged().after(self.sender.kept_bytes()).0,
         }

@@ -149,6 +149,10 @@ impl Streams {
                     self.mark_dead(key, Failure::AnchorLost)?;
                 }
             }
+            Arrival::Hold(is_held) => self.set_held(is_held),
+            Arrival::Refuse(key) => {
+                self.all.get(&key).filter(|it| self.is_holding(it)).ok_or(InvalidArrival)?;
+            }
             Arrival::Call => self.admit_call(),
             Arrival::HangUp(key) => self.hang_up(key)?,
             Arrival::Inherit { call, carried } => self.inherit(call, carried)?,

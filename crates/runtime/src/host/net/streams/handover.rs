@@ -83,6 +83,7 @@ impl Streams {
     pub fn why_busy(&self) -> Option<&'static str> {
         self.all.values().find_map(|stream| match (&stream.opening, stream.dialogue.as_deref()) {
             _ if matches!(stream.place, Place::Dead { .. }) => None,
+            _ if self.is_holding(stream) => Some("an effect or a connection waits for its release"),
             (Some(opening), _) if matches!(**opening, Opening::Effect { .. }) => {
                 Some("an effect is under way")
             }

@@ -6,6 +6,7 @@
 
 mod arrivals;
 mod handover;
+mod holding;
 mod output;
 mod parents_calls;
 mod resting;
@@ -53,6 +54,10 @@ pub(crate) enum Arrival<'a> {
     ParentsCalls(&'a [u8]),
     Route(Option<Boot>),
     AnchorLost(Boot),
+    /// The program is held, or else released.
+    Hold(bool),
+    /// An operator will not let this held effect go.
+    Refuse(Key),
     /// The host connects to the guest's listener. Its request follows as `Data`.
     Call,
     /// The host is done with its call.
@@ -80,6 +85,7 @@ pub(crate) struct Streams {
     route: Option<Boot>,
     backlog: VecDeque<Key>,
     refusing: bool,
+    is_held: bool,
     parents_calls: ParentsCalls,
     /// Streams that may have a frame to send. They sort in the order in which they must be opened.
     touched: BTreeSet<StreamId>,
@@ -162,6 +168,7 @@ impl Streams {
         stream.closed = true;
         stream.sender.end(Ending::Clean);
         stream.receiver.stop();
+        self.drop_if_abandoned(key);
         self.collect(key);
     }
 
@@ -194,7 +201,8 @@ impl Streams {
     }
 
     fn place(&mut self, key: Key) {
-        let (Some(anchor), Some(stream)) = (self.route, self.all.get_mut(&key)) else { return };
+        let route = self.route.filter(|_| !self.is_held);
+        let (Some(anchor), Some(stream)) = (route, self.all.get_mut(&key)) else { return };
         if matches!(stream.place, Place::Unrouted { avoid } if avoid != Some(anchor)) {
             let serials = self.serials.entry(anchor).or_default();
             serials.egress += 1;
@@ -230,7 +238,7 @@ impl Streams {
 convert!(struct Key(u64));
 convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
-    all, last_key, serials, route, backlog, refusing, parents_calls,
+    all, last_key, serials, route, backlog, refusing, is_held, parents_calls,
 } without { placed, touched, final_frames, has_spoken_since_answer } then Self::indexed);
 
 /// Loading.

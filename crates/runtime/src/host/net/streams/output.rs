@@ -33,7 +33,11 @@ impl Streams {
     }
 
     pub fn summaries(&self) -> Vec<Summary> {
-        self.all.values().filter(|stream| !stream.is_local()).map(Stream::summary).collect()
+        let summary = |stream: &Stream| match self.is_holding(stream) {
+            true => Summary { is_held: true, request: stream.request_line(), ..stream.summary() },
+            false => stream.summary(),
+        };
+        self.all.values().filter(|stream| !stream.is_local()).map(summary).collect()
     }
 
     /// The next anchor, in order, that holds a stream.

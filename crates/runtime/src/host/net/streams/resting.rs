@@ -13,6 +13,7 @@ pub(crate) struct RestingStreams {
     placed: BTreeMap<StreamId, Resting>,
     serials: BTreeMap<Boot, Serials>,
     pub awaits_route: bool,
+    pub is_held: bool,
     pub summaries: Vec<Summary>,
 }
 
@@ -28,7 +29,9 @@ struct Resting {
 impl Streams {
     pub fn into_resting(mut self) -> RestingStreams {
         let summaries = self.summaries();
-        let awaits_route = self.all.values().any(|it| matches!(it.place, Place::Unrouted { .. }));
+        let is_held = self.is_held;
+        let awaits_route =
+            !is_held && self.all.values().any(|it| matches!(it.place, Place::Unrouted { .. }));
         let placed = self.placed.iter().filter_map(|(id, key)| {
             let stream = self.all.get_mut(key)?;
             let resting = Resting {
@@ -39,7 +42,13 @@ impl Streams {
             };
             Some((*id, resting))
         });
-        RestingStreams { placed: placed.collect(), serials: self.serials, awaits_route, summaries }
+        RestingStreams {
+            placed: placed.collect(),
+            serials: self.serials,
+            awaits_route,
+            is_held,
+            summaries,
+        }
     }
 }
 

@@ -1,0 +1,57 @@
+//! `driftwood release`.
+
+use anyhow::ensure;
+use driftwood_controller::api::Client;
+use driftwood_controller::view::{ProgramView, RefusalKind, Release};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::programs::sentence;
+use crate::commands::print::{Format, counted};
+
+/// So many releases share a commit.
+const AT_ONCE: usize = 64;
+
+/// Let the effects and outgoing connections of a held program go
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
+pub struct Args {
+    /// The program
+    #[arg(group = "which")]
+    name: Option<String>,
+    /// Release all of this app's held programs
+    #[arg(long, group = "which")]
+    app: Option<String>,
+    /// Release every held program
+    #[arg(long, group = "which")]
+    all: bool,
+    /// Answer the waiting effect with this key as not sent, and let the others go. See `inspect`
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["app", "all"])]
+    refuse: Vec<String>,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Args {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        let release = &Release { refuse: self.refuse };
+        if let Some(name) = &self.name {
+            return self.format.print(&client.release(name, release).await?, sentence);
+        }
+        if let Some(app) = &self.app {
+            ensure!(
+                client.apps().await?.iter().any(|it| it.name == *app),
+                "there is no app `{app}`"
+            );
+        }
+        let mut held = client.programs().await?;
+        held.retain(|it| it.held && self.app.as_ref().is_none_or(|app| it.app == *app));
+        let releases =
+            stream::iter(&held).map(async |program| match client.release(program, release).await {
+                Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(None),
+                released => released.map(Some),
+            });
+        let released: Vec<_> = releases.buffered(AT_ONCE).try_collect().await?;
+        let released: Vec<ProgramView> = released.into_iter().flatten().collect();
+        self.format.print(&released, |it| format!("released {}\n", counted(it.len(), "program")))
+    }
+}

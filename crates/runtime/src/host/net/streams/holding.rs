@@ -1,0 +1,51 @@
+//! A held program's effects and outgoing connections, which wait here until it is released.
+//!
+//! While it is held, no stream is given to an anchor, whatever the route. One that the guest closes is
+//! dropped at once, so that it is never sent and takes up no room.
+
+use driftwood_protocol::Frame;
+use driftwood_protocol::stream::Opening;
+
+use super::{Key, Streams};
+use crate::host::net::stream::{Place, Stream};
+
+impl Streams {
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    /// Whether only the hold keeps this stream from leaving.
+    pub(in crate::host::net) fn is_holding(&self, stream: &Stream) -> bool {
+        self.is_held && matches!(stream.place, Place::Unrouted { .. })
+    }
+
+    /// The stream of the waiting effect that has this key.
+    pub fn held_effect(&self, wanted: &str) -> Option<Key> {
+        let is_wanted = |stream: &Stream| matches!(stream.opening.as_deref(), Some(Opening::Effect { key, .. }) if key == wanted);
+        self.all.iter().find(|(_, it)| self.is_holding(it) && is_wanted(it)).map(|(key, _)| *key)
+    }
+
+    pub(super) fn set_held(&mut self, is_held: bool) {
+        self.is_held = is_held;
+        for key in Vec::from_iter(self.all.keys().copied()) {
+            self.drop_if_abandoned(key);
+            self.place(key);
+        }
+    }
+
+    pub(super) fn drop_if_abandoned(&mut self, key: Key) {
+        if self.all.get(&key).is_some_and(|it| it.closed && self.is_holding(it)) {
+            self.forget(key, Frame::Release);
+        }
+    }
+}
+
+impl Stream {
+    /// The method and path of an effect that has not left, without the query.
+    pub(super) fn request_line(&self) -> Option<String> {
+        self.opening.as_deref().filter(|it| matches!(it, Opening::Effect { .. }))?;
+        let (head, _) = driftwood_http::Request::parse(self.sender.kept()).ok()??;
+        let target = head.path_and_query().ok()?;
+        Some(format!("{} {}", head.method, target.split('?').next()?))
+    }
+}

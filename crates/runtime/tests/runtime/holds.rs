@@ -1,0 +1,74 @@
+//! Programs whose effects and outgoing connections wait for their release.
+
+use driftwood_protocol::permit::Hold;
+use driftwood_runtime::Input;
+
+use crate::effects::effect;
+use crate::rig::{ANCHOR, egress};
+use crate::scripted::*;
+
+fn post(guest: &mut ScriptedGuest, address: &str, path: &str, header: &str) -> u64 {
+    let fd = guest.connect(address).unwrap();
+    guest.write(fd, &format!("POST {path} HTTP/1.1\r\n{header}Content-Length: 0\r\n\r\n")).unwrap();
+    fd
+}
+
+fn set_hold(guest: &mut ScriptedGuest, hold: Hold) {
+    guest.program.deliver(Input::Hold(hold));
+    guest.run_until_idle();
+}
+
+#[test]
+fn a_release_sends_what_waits_but_nothing_that_was_abandoned_or_refused() {
+    under_every_disruption(|guest| {
+        set_hold(guest, Hold::Held);
+        let [abandoned, refused, _] =
+            ["/abandoned", "/refused?query", "/wanted"].map(|it| post(guest, "model:80", it, ""));
+        let [closed, open] = ["cache:6379"; 2].map(|address| guest.connect(address).unwrap());
+        guest.write(closed, "DEL a").unwrap();
+        guest.write(open, "GET a").unwrap();
+        guest.close(abandoned);
+        guest.close(closed);
+        assert!(guest.peers.is_empty(), "something has left");
+
+        let waiting = guest.program.streams();
+        let listed = Vec::from_iter(waiting.iter().map(|it| (it.is_held, it.request.as_deref())));
+        let expected = [Some("POST /refused"), Some("POST /wanted"), None].map(|it| (true, it));
+        assert_eq!(listed, expected);
+        set_hold(guest, Hold::Released { refused: vec![waiting[0].key.clone().unwrap()] });
+
+        let answer = guest.read(refused).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 403") && answer.contains("not-sent"), "{answer}");
+        assert!(effect(guest, egress(ANCHOR, 1)).1.starts_with("POST /wanted"));
+        let sent = &guest.program.streams()[0];
+        assert_eq!((&sent.key, sent.is_held), (&waiting[1].key, false));
+        assert_eq!((guest.peer(egress(ANCHOR, 2)).read(), guest.peers.len()), ("GET a".into(), 2));
+    });
+}
+
+#[test]
+fn an_sdk_that_times_out_for_ever_while_it_is_held_fills_nothing_and_its_last_try_is_sent() {
+    let guest = &mut ScriptedGuest::new();
+    set_hold(guest, Hold::Held);
+    let mut attempt = |number| {
+        let header = format!("x-stainless-retry-count: {number}\r\n");
+        let fd = post(guest, "bank:443", "/pay", &header);
+        assert_eq!(guest.read(fd), Err(AGAIN), "try {number} is not waiting");
+        if number < 300 {
+            guest.close(fd);
+        }
+    };
+    (0..=300).for_each(&mut attempt);
+    set_hold(guest, Hold::default());
+    assert!(effect(guest, egress(ANCHOR, 1)).1.contains("retry-count: 300"));
+    assert_eq!(guest.peers.len(), 1);
+}
+
+#[test]
+fn a_held_program_may_sleep_while_an_effect_waits() {
+    let guest = &mut ScriptedGuest::new();
+    set_hold(guest, Hold::Held);
+    post(guest, "model:80", "/pay", "");
+    let sleeper = guest.sleeper().unwrap();
+    assert!(sleeper.is_held() && !sleeper.awaits_route() && sleeper.streams()[0].is_held);
+}
