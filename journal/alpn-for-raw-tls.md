@@ -22,6 +22,8 @@ with no timeout. The exception is a proxy that agrees to `h2` for whatever is be
 
 No byte passes either way until it is settled, so dialling again is invisible to the program, and a handover simply begins anew.
 
+grpc-go's health check, against a real gRPC server behind `tls://`, failed at 0.3.0 with "error reading server preface", and now says `SERVING`. PostgreSQL was tried only with a mock.
+
 ## What it costs
 
 The anchor waits up to 100 ms for the first bytes before it guesses, so a protocol in which the server speaks first begins that much later.

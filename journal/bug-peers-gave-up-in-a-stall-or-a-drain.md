@@ -20,6 +20,9 @@ first request would have been shorter, but aiohttp opens a WebSocket on a pooled
 The program's frames go through the same framer as users', so a stall in the middle of a frame does not block the pong. All of it is
 plain data in the session, so a handover carries it. A program that does its own TLS under `tcp://` cannot be helped.
 
+We paused a Python program's executor for 13 s, and replaced its anchor in the middle, while the server pinged every second and allowed 4 s. At 0.3.0 the server closed
+with 1011. Now the program goes on with the next message.
+
 ## A drain stopped an `EventSource` for good
 
 Chromium reconnects after a network error, but never after a status other than 200, nor after an answer that fails CORS. The anchor's 503 was both.
