@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use driftwood_image::{Corrupt, Source};
+use driftwood_protocol::disk_room::{Space, Use};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -42,9 +43,9 @@ const UNANSWERED_PROBES_MAX: u32 = 10;
 /// A key must always name the same bytes. A copy is never used unchecked: a disk that is full, broken
 /// or wiped only makes the cache miss.
 ///
-/// Any copy may be the last good one, so none is evicted. A full cache takes no more until some have
-/// been discarded with [`Cache::retain`]. For the same reason a copy is deleted as bad only on
-/// [proof](Corrupt::is_damage). One that cannot be read just now is a miss, and stays.
+/// Any copy may be the last good one, so none is evicted. A cache that is full, or whose disk nearly is,
+/// takes no more until some have been discarded with [`Cache::retain`]. For the same reason a copy is
+/// deleted as bad only on [proof](Corrupt::is_damage). One that cannot be read just now is a miss, and stays.
 #[derive(Clone)]
 pub struct Cache {
     store: Store,
@@ -90,6 +91,8 @@ struct Local {
     /// Those that are short on any working disk.
     calls: Calls,
     hangs: AtomicBool,
+    /// As it was last measured.
+    space: Mutex<Space>,
 }
 
 impl Cache {
@@ -110,6 +113,7 @@ impl Cache {
             offered_bytes: Arc::new(Semaphore::new(OFFERED_BYTES_MAX as usize)),
             calls: Calls::default(),
             hangs: AtomicBool::new(false),
+            space: Mutex::new(Space::UNKNOWN),
         };
         let found = local.disk.list().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the checkpoint cache");
@@ -137,18 +141,30 @@ impl Cache {
         self.local.is_some()
     }
 
-    /// How much of its budget is left.
+    /// How much more it would take, within its budget and on its disk as that was last measured.
     pub fn free_bytes(&self) -> u64 {
-        self.local.as_ref().map_or(0, |local| local.inventory.lock().free_bytes())
+        let unspent = self.local.as_ref().map_or(0, |local| local.inventory.lock().free_bytes());
+        unspent.min(self.space().room_bytes(Use::NewCopies))
+    }
+
+    /// Its disk's, as last measured. [`Self::watch_disk`] does that every second.
+    pub fn space(&self) -> Space {
+        self.local.as_ref().map_or(Space::UNKNOWN, |local| *local.space.lock())
+    }
+
+    /// Its disk's, now.
+    pub async fn measure(&self) -> Space {
+        let Some(local) = &self.local else { return Space::UNKNOWN };
+        local.run(Local::measure).await
     }
 
     /// Whether `bytes` more could be kept for convenience, and still leave both the budget and the
     /// disk as much again as is in use for copies that are needed.
     pub async fn has_room_to_spare(&self, bytes: u64) -> bool {
         let Some(local) = &self.local else { return false };
-        let free_bytes = local.run(|local| local.disk.free_bytes()).await;
+        self.measure().await;
         let used_bytes = local.inventory.lock().used_bytes();
-        self.free_bytes().min(free_bytes) / 2 >= used_bytes + bytes
+        self.free_bytes() / 2 >= used_bytes + bytes
     }
 
     /// Whether the disk has stopped answering, as far as [`Self::watch_disk`] has seen.
@@ -169,7 +185,7 @@ impl Cache {
             if oldest.is_none() {
                 let (call, shared) = (local.calls.begin(), local.clone());
                 local.disk.run(Box::new(move || {
-                    shared.disk.free_bytes();
+                    shared.measure();
                     drop(call);
                 }));
             }
@@ -390,6 +406,12 @@ impl Local {
         }
     }
 
+    fn measure(&self) -> Space {
+        let space = self.disk.space();
+        *self.space.lock() = space;
+        space
+    }
+
     fn holds(&self, key: &str) -> bool {
         if !self.inventory.lock().contains(key) {
             return false;
@@ -403,7 +425,10 @@ impl Local {
     /// Owns the key's lock, so that it is held until the write ends even if the caller gives up.
     fn write(&self, key: &str, object: Bytes, trust: Trust, _key_lock: OwnedMutexGuard<()>) {
         let had_copy = self.inventory.lock().contains(key);
-        if !self.inventory.lock().admit(key, (object.len() + CHECKSUM_BYTES) as u64) {
+        let bytes = (object.len() + CHECKSUM_BYTES) as u64;
+        if bytes > self.measure().room_bytes(Use::NewCopies)
+            || !self.inventory.lock().admit(key, bytes)
+        {
             return;
         }
         match self.disk.write(key, &[&object, &checksum(key, &object).to_le_bytes()]) {

@@ -3,6 +3,7 @@
 use std::io;
 
 use driftwood_image::Source;
+use driftwood_protocol::disk_room::Space;
 
 use crate::Trust;
 
@@ -30,9 +31,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Blocks while much that has been written has yet to reach the device.
     fn wait_for_room(&self) {}
 
-    /// How much more the device has room for, whoever writes it.
-    fn free_bytes(&self) -> u64 {
-        u64::MAX
+    /// How large the device is, and how much of it is free, whoever writes it.
+    fn space(&self) -> Space {
+        Space::UNKNOWN
     }
 
     /// Whether there is such a file.

@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use driftwood_image::Source;
+use driftwood_protocol::disk_room::Space;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::write_back::{WriteBack, throttled};
-use crate::{Disk, Stamp, Trust};
+use crate::{Disk, Stamp, Trust, measure_disk};
 
 /// Dots are escaped, so only an unfinished file's name starts with one.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -75,8 +76,9 @@ impl Disk for Files {
         self.write_back.wait_for_room();
     }
 
-    fn free_bytes(&self) -> u64 {
-        rustix::fs::statvfs(&self.dir).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize))
+    /// One that cannot be measured will not take a write either.
+    fn space(&self) -> Space {
+        measure_disk(&self.dir).unwrap_or(Space::UNKNOWN)
     }
 
     fn exists(&self, key: &str) -> bool {

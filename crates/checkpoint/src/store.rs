@@ -186,6 +186,8 @@ impl Store {
 
     /// Writes an object, which is durable on return.
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
+        let bytes = contents.len() as u64;
+        self.with_files(key, move |root| crate::space::check_room(&root.path, bytes)).await?;
         let write_key = self.keys.for_writing().map_err(|why| ciphertext::error(key, why))?;
         let contents = ciphertext::encrypt(&write_key, key, &contents).await?;
         self.objects(key)?;

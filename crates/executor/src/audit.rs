@@ -143,6 +143,14 @@ impl Auditor {
         }
     }
 
+    /// Succeeds only once every byte of the store's copy has been checked.
+    pub async fn check_stored(&self, object: &Object) -> Result<(), Error> {
+        let bytes = if let Object::Layer(_, layer) = object { layer.bytes } else { 0 };
+        let _turn = self.scheduler.turn_for(bytes).await;
+        let stored = self.download(object).await;
+        stored.map(drop).inspect_err(|error| self.report_if_damaged(object, error))
+    }
+
     /// Whether this disk or the store has one. Nobody is told if not.
     pub async fn has_good_copy(&self, program: ProgramId, layer: Layer) -> bool {
         let (object, _turn) =

@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_journal::LogWriter;
 use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals, micros};
+use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::timeouts::OVERLOADED_LAG;
 use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
@@ -177,6 +178,7 @@ impl Node {
                 metadata_down: journal.is_metadata_down(),
                 has_cache: cache.keeps_copies(),
                 disk_hangs: cache.hangs(),
+                is_short_of_disk: cache.space().is_short_for(Use::NewPrograms),
                 orders_stalled_ms: micros(orders.lock().idle_for()) / 1000,
                 keys: keys.progress(),
                 controllers,

@@ -423,7 +423,7 @@ pub mod tests {
         executor_on(Arc::new(Linux::new(None).unwrap()), Cache::open(dir, store, 1 << 20))
     }
 
-    fn executor_on(platform: Arc<dyn Platform>, cache: Cache) -> Layers {
+    pub fn executor_on(platform: Arc<dyn Platform>, cache: Cache) -> Layers {
         let scheduler = Scheduler::new(platform);
         let (news, reports) = (unbounded_channel().0, unbounded_channel().0);
         let outbox = Outbox { news, reports, monitor: Monitor::default() };

@@ -44,6 +44,7 @@ mod pins;
 
 mod restore;
 
+mod giving_way;
 mod incarnation;
 
 mod supervisor;

@@ -4,8 +4,10 @@
 //! those that its program sleeps on or loads pages from. Every executor keeps every module.
 //!
 //! Any of these may be the last good copy. So a layer is deleted only when newer ones have replaced
-//! it, or when the controller, having had the store's copy verified, says to discard it.
+//! it, when the controller, having had the store's copy verified, says to discard it, or when it
+//! [gives way](crate::giving_way) on a full disk.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, interval_at, sleep};
 
 use crate::drafts::Draft;
+use crate::giving_way::give_way;
 use crate::layers::Layers;
 
 const DOWNLOADS_MAX: usize = 4;
@@ -144,6 +147,30 @@ impl Pins {
         }
     }
 
+    /// The layers that it wants, in the order in which to do without them. A standby's only make a failover
+    /// quicker, while an owner's are needed for every wake. The largest free the most for what they cost.
+    pub fn least_needed_first(&self) -> Vec<(ProgramId, Layer)> {
+        let wanted = self.wanted.lock();
+        let fetched = wanted.fetched.iter().map(|(program, it)| (false, program, &it.layers));
+        let kept = wanted.kept.iter().map(|(program, layers)| (true, program, layers));
+        let mut all =
+            Vec::from_iter(fetched.chain(kept).flat_map(|(is_owned, &program, layers)| {
+                layers.iter().map(move |&layer| (is_owned, program, layer))
+            }));
+        all.sort_by_key(|(is_owned, _, layer)| (*is_owned, Reverse(layer.bytes)));
+        all.into_iter().map(|(_, program, layer)| (program, layer)).collect()
+    }
+
+    /// A layer has given way. A standby is no longer warm, and fetches it again once there is room.
+    pub fn handle_dropped(&self, program: ProgramId, layer: Layer) {
+        let mut wanted = self.wanted.lock();
+        let Some(standby) = wanted.fetched.get_mut(&program) else { return };
+        standby.excess_bytes += layer.bytes;
+        if standby.reported.replace(false) != Some(false) {
+            self.layers.auditor.outbox.report(Report::Warmed(program, false));
+        }
+    }
+
     /// Downloads these modules, and deletes all others.
     pub fn keep_modules(&self, modules: &[ModuleHash]) {
         let mut wanted = self.wanted.lock();
@@ -183,7 +210,7 @@ impl Pins {
                 self.layers.cache.delete_discarded().await;
             }
         };
-        tokio::join!(self.follow(), tick).0
+        tokio::join!(self.follow(), tick, give_way(&self.layers, self)).0
     }
 
     fn report_late(&self) {

@@ -100,6 +100,7 @@ pub struct ClusterBuilder {
     outside_tls: bool,
     as_shipped: bool,
     cpus: Option<Cpus>,
+    parent: Option<PathBuf>,
     settings: Settings,
 }
 
@@ -117,6 +118,11 @@ impl ClusterBuilder {
     /// Replicated stores instead of the embedded ones.
     pub fn replicated(self, replicated: bool) -> Self {
         Self { replicated, ..self }
+    }
+
+    /// Its folder is made in this one.
+    pub fn within(self, parent: &Path) -> Self {
+        Self { parent: Some(parent.into()), ..self }
     }
 
     /// Mutual TLS between the nodes.
@@ -165,7 +171,10 @@ impl ClusterBuilder {
     pub fn up(self) -> Result<Cluster> {
         let Self { binary, shape, replicated, tls, insecure, outside_tls, .. } = self;
         let Shape { executors, racks, anchors } = shape;
-        let mut dir = folders::temporary("cluster-")?;
+        let mut dir = match &self.parent {
+            Some(parent) => TempDir::new_in(parent)?,
+            None => folders::temporary("cluster-")?,
+        };
         dir.disable_cleanup(std::env::var_os("DRIFTWOOD_LAB_KEEP").is_some());
         let mut settings: Settings = vec![
             ("DRIFTWOOD_TEST_COMPILER_MEMO", folders::compiler_memo(&binary)?.into()),
@@ -220,6 +229,7 @@ impl Cluster {
             outside_tls: false,
             as_shipped: false,
             cpus: None,
+            parent: None,
             settings: Vec::new(),
         }
     }

@@ -417,6 +417,8 @@ pub struct Vitals {
     pub has_cache: bool,
     /// Whether its own disk has stopped answering.
     pub disk_hangs: bool,
+    /// Whether that disk is too full for more programs.
+    pub is_short_of_disk: bool,
     /// How long the task that follows the leader's orders has neither done so nor found that there were none.
     pub orders_stalled_ms: u64,
     /// Which of the cluster's keys it has, and which it writes with.

@@ -7,6 +7,7 @@ pub mod audit;
 mod binding;
 pub mod clip;
 pub mod control;
+pub mod disk_room;
 pub mod drafts;
 pub mod egress;
 pub mod envelope;

@@ -81,6 +81,10 @@ impl Cluster {
                 "unable to reach the metadata store, and so to restore programs",
             ),
             those(
+                |it| it.vitals.is_short_of_disk,
+                "short of disk: no programs start there, and copies of checkpoints give way; free some",
+            ),
+            those(
                 |it| it.vitals.disk_hangs,
                 "waiting for a disk that hangs: programs go elsewhere if they can; replace the disk",
             ),

@@ -120,7 +120,10 @@ impl StoreProbe {
         };
         page.gauge("disk_bytes", "The size of the file system that holds --dir.", space.bytes);
         page.gauge("disk_free_bytes", "What is left of that.", space.free_bytes);
-        ProbeResult { problem: space.is_full().then_some("its disk is full").or(problem), page }
+        ProbeResult {
+            problem: disk_space::is_full(space).then_some("its disk is full").or(problem),
+            page,
+        }
     }
 
     async fn check_bookie(

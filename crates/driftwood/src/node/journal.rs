@@ -102,7 +102,14 @@ impl Args {
              dbStorage_writeCacheMaxSizeMb={}",
             self.cache_mib
         );
-        bookie
-            .exec(&Tuning { settings, write_cache_mib: self.cache_mib, companion: None }, security)
+        bookie.exec(
+            &Tuning {
+                settings,
+                purpose: crate::disk_space::Use::Journal,
+                write_cache_mib: self.cache_mib,
+                companion: None,
+            },
+            security,
+        )
     }
 }

@@ -14,6 +14,7 @@ impl Case<'_> {
             () if self.owner.is_some_and(|owner| owner.boot == it.boot) => Obstacle::IsOwner,
             () if fitness > needs.fitness => Obstacle::Unfit(fitness),
             () if needs.spare_cpu && !it.strain.has_cpu_to_spare() => Obstacle::NoCpu,
+            () if self.program.is_none() && it.vitals.is_short_of_disk => Obstacle::NoDisk,
             () if needs.cache && !it.vitals.has_cache => Obstacle::NoCache,
             () if self.lacks_anchor(it) => Obstacle::LacksAnchor,
             () if !needs.may_wait && self.is_busy(it) => Obstacle::Busy,

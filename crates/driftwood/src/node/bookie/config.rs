@@ -10,7 +10,7 @@ use driftwood_tls::{Credentials, MEMBER_ROLE};
 
 use super::disk::{JOURNAL, LEDGERS, SCRATCH};
 use super::{Args, Tuning};
-use crate::disk_space::{self, LEAST_FREE_BYTES, Space};
+use crate::disk_space::{self, LEAST_FREE_BYTES, Space, Use};
 use crate::servers::zookeeper_tls;
 
 const FILE: &str = "bookie.conf";
@@ -106,7 +106,7 @@ pub(super) fn apply(
         format!("journalDirectories={JOURNAL}"),
         format!("ledgerDirectories={LEDGERS}"),
     ];
-    particular.extend(disk_settings(disk_space::measure(dir)?));
+    particular.extend(disk_settings(disk_space::measure(dir)?, tuning.purpose));
     if !args.server.listen.ip().is_unspecified() {
         // Any value makes it listen on the advertised address alone.
         particular.push("listeningInterface=default".to_owned());
@@ -137,15 +137,19 @@ pub(super) fn apply(
     Ok(())
 }
 
-/// A bookie turns read-only at 99% and writable again at 98%, or sooner on a disk so small that
-/// this would leave it no room to start again.
-fn disk_settings(space: Space) -> [String; 3] {
-    let usage = |percent_free: u64, least_free_bytes: u64| {
-        let free = (least_free_bytes * 100).checked_div(space.bytes).unwrap_or(0);
-        format!("0.{:02}", 100 - free.clamp(percent_free, 99))
+/// A bookie turns read-only once its `purpose` has no room left, and writable again a little above that.
+fn disk_settings(space: Space, purpose: Use) -> [String; 4] {
+    const PARTS: u64 = 1_000_000;
+    let usage = |free_bytes: u64| {
+        let free = (free_bytes * PARTS).checked_div(space.bytes).unwrap_or(PARTS / 100);
+        format!("0.{:06}", PARTS - free.clamp(1, PARTS - 1))
     };
-    let (full, writable) = (usage(1, 2 * LEAST_FREE_BYTES), usage(2, 3 * LEAST_FREE_BYTES));
+    let floor_bytes = space.floor_bytes(purpose);
+    let (full, writable) = (usage(floor_bytes), usage(floor_bytes + LEAST_FREE_BYTES));
     [
+        // It looks at its disk once a second, so a store node's storage also checks each write. That
+        // stops later than the bookie does, which would otherwise never see that it is full.
+        format!("driftwoodReserveBytes={}", floor_bytes.saturating_sub(LEAST_FREE_BYTES / 2)),
         format!("diskUsageThreshold={full}"),
         format!("diskUsageWarnThreshold={writable}"),
         format!("diskUsageLwmThreshold={writable}"),

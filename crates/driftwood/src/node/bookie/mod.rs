@@ -52,6 +52,8 @@ pub struct Args {
 pub(super) struct Tuning {
     /// Lines for BookKeeper's configuration file.
     pub settings: String,
+    /// Which says how much of its disk it leaves to others.
+    pub purpose: disk_space::Use,
     pub write_cache_mib: u32,
     /// A process for the JVM to keep running.
     pub companion: Option<Command>,

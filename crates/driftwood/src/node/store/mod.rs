@@ -18,7 +18,7 @@ use self::collector::keep_collected;
 use super::bookie::{self, Disk, Tuning};
 use super::membership;
 use crate::commands::block_on;
-use crate::disk_space::LEAST_FREE_BYTES;
+use crate::disk_space::Use;
 use crate::metrics::Server;
 use crate::security::Security;
 use crate::servers;
@@ -57,9 +57,6 @@ const JAVA_OPTIONS: &[&str] = &[
     "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.bookie.BookieImpl=error",
 ];
 
-/// A bookie looks at its disk once a second, so the storage itself leaves this much of it alone.
-/// That is less than makes the bookie read-only, and more than it needs to start.
-const RESERVE_BYTES: u64 = LEAST_FREE_BYTES * 3 / 2;
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 
 /// Keep checkpoints and modules, as one of three or more BookKeeper servers
@@ -100,8 +97,11 @@ impl Args {
         repairer.arg(format!("--orphan-grace-ms={orphan_grace_ms}"));
         repairer.arg("--dir").arg(&bookie.dir);
 
-        let settings = format!("{SETTINGS}driftwoodReserveBytes={RESERVE_BYTES}");
-        bookie.exec(&Tuning { settings, write_cache_mib: 0, companion: Some(repairer) }, security)
+        let (settings, purpose) = (SETTINGS.to_owned(), Use::Store);
+        bookie.exec(
+            &Tuning { settings, purpose, write_cache_mib: 0, companion: Some(repairer) },
+            security,
+        )
     }
 }
 
