@@ -7,6 +7,7 @@ import { decode } from "@jridgewell/sourcemap-codec";
 import { build, formatMessages } from "esbuild";
 
 import { builtins } from "./builtins.js";
+import { namedCalls } from "./calls.js";
 import { splitBundle } from "./split.js";
 
 const NO_NATIVE_CODE = "native code cannot run in a harness; use a pure JavaScript package, or call a service";
@@ -53,7 +54,7 @@ function options(main, unresolved) {
     loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
     // guest/entry.js sets this.
     define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename" },
-    plugins: [builtins((name) => name === "driftwood" || isBuiltin(name)), addons, secondChance(unresolved)],
+    plugins: [builtins((name) => name === "driftwood" || isBuiltin(name)), addons, namedCalls, secondChance(unresolved)],
     // The bundler renames a function or a class whose name is taken. See rewrite.js.
     keepNames: true,
     // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.

@@ -10,6 +10,7 @@ import { enterContext } from "./context.js";
 import { requireModule } from "./node/modules.js";
 import "./globals.js";
 
+import { nameCalls } from "./calls.js";
 import { beginTask, whenIdle } from "./lifetime.js";
 import { process, startProcess } from "./process.js";
 import { runProject } from "./project.js";
@@ -19,6 +20,7 @@ import { loadScript, script } from "./script.js";
 
 // To the project and to its dependencies, the whole bundle is one file.
 __driftwood.meta = { url: "file:///main.js", dirname: "/", filename: "/main.js", main: true };
+__driftwood.nameCalls = nameCalls;
 
 export const run = {
   async run() {

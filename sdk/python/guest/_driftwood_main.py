@@ -24,6 +24,7 @@ from wit_world.imports.exit import exit_with_code
 
 import _driftwood.absent
 import _driftwood.adapt
+import _driftwood.calls
 import _driftwood.extensions
 import _driftwood.pairs
 import _driftwood.transports

@@ -103,6 +103,7 @@ fn stream_through_faults(project: &Project, provider: &Provider) -> Result<(Clus
     provider.finish();
     while reader.receive_next_word()? {}
     assert_eq!((reader.words, provider.requests()), (provider.words(), 1));
+    assert_eq!(provider.last_call().as_deref(), Some("1.0"));
     Ok((cluster, reader.user))
 }
 

@@ -34,6 +34,7 @@ struct Tally {
     requests: AtomicUsize,
     words: AtomicUsize,
     is_ending: AtomicBool,
+    last_call: std::sync::Mutex<Option<String>>,
     last_prompt: std::sync::Mutex<String>,
 }
 
@@ -95,6 +96,11 @@ impl Provider {
         self.tally.last_prompt.lock().expect("nothing panics with the lock").clone()
     }
 
+    /// The name that its SDK gave to the last of them.
+    pub fn last_call(&self) -> Option<String> {
+        self.tally.last_call.lock().expect("nothing panics with the lock").clone()
+    }
+
     /// How many words it has said.
     pub fn words(&self) -> usize {
         self.tally.words.load(SeqCst)
@@ -115,6 +121,8 @@ fn answer(request: &Request, tally: Arc<Tally>) -> Result<Response> {
     tally.requests.fetch_add(1, SeqCst);
     *tally.last_prompt.lock().expect("nothing panics with the lock") =
         String::from_utf8_lossy(request.body()).into();
+    let call = request.headers().get("driftwood-call").and_then(|it| it.to_str().ok());
+    *tally.last_call.lock().expect("nothing panics with the lock") = call.map(Into::into);
     let (format, header, key) = match request.uri().path() {
         "/v1/chat/completions" => {
             (Format::OpenAi, "authorization", format!("Bearer {}", Provider::KEY))
