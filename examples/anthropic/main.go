@@ -13,7 +13,7 @@ import (
 )
 
 // The anchor replaces the key.
-var client = anthropic.NewClient(option.WithAPIKey("unused"), option.WithMaxRetries(0))
+var client = anthropic.NewClient(option.WithAPIKey("unused"))
 
 func talk(w http.ResponseWriter, r *http.Request) {
 	// The URL is the credential, so a page on any origin that has it may connect.

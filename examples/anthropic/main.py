@@ -8,7 +8,7 @@ from anthropic import AsyncAnthropic
 from websockets.asyncio.server import serve
 
 # The anchor replaces the key.
-client = AsyncAnthropic(api_key="unused", max_retries=0)
+client = AsyncAnthropic(api_key="unused")
 
 
 async def talk(socket):

@@ -4,7 +4,7 @@ import Anthropic from "@anthropic-ai/sdk";
 import { serve } from "driftwood";
 
 // The anchor replaces the key.
-const client = new Anthropic({ apiKey: "unused", maxRetries: 0 });
+const client = new Anthropic({ apiKey: "unused" });
 
 serve({
   websocket(socket) {

@@ -19,8 +19,7 @@ let lastTurn = Promise.resolve();
 
 async function answer(question: string, say: (kind: string, text?: string) => void) {
   messages.push({ role: "user", content: question });
-  // The anchor does the retrying, under one idempotency key.
-  const result = streamText({ model: openai("gpt-4o-mini"), messages, tools, stopWhen: stepCountIs(5), maxRetries: 0 });
+  const result = streamText({ model: openai("gpt-4o-mini"), messages, tools, stopWhen: stepCountIs(5) });
   try {
     for await (const text of result.textStream) say("text", text);
     messages.push(...(await result.responseMessages));

@@ -20,13 +20,12 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/openai/openai-go/v3"
-	"github.com/openai/openai-go/v3/option"
 )
 
 var (
 	model = cmp.Or(os.Getenv("MODEL"), "gpt-4o-mini")
-	// The key is added outside the program: see driftwood.toml. The anchor also does the retrying.
-	completions  = openai.NewChatCompletionService(append(openai.DefaultClientOptions(), option.WithMaxRetries(0))...)
+	// The key is added outside the program: see driftwood.toml.
+	completions  = openai.NewChatCompletionService(openai.DefaultClientOptions()...)
 	conversation []openai.ChatCompletionMessageParamUnion
 	oneAtATime   sync.Mutex
 )

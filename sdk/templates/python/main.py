@@ -15,8 +15,8 @@ from websockets.exceptions import ConnectionClosed
 
 MODEL = os.environ.get("MODEL", "gpt-4o-mini")
 
-# The real key is added outside the program: see driftwood.toml. The anchor also does the retrying.
-client = AsyncOpenAI(api_key=os.environ.get("OPENAI_API_KEY", "unused"), max_retries=0)
+# The real key is added outside the program: see driftwood.toml.
+client = AsyncOpenAI(api_key=os.environ.get("OPENAI_API_KEY", "unused"))
 conversation = []
 one_at_a_time = asyncio.Lock()
 

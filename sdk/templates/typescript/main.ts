@@ -11,8 +11,8 @@ type Say = (kind: "text" | "error" | "done", text?: string) => void;
 
 const model = process.env.MODEL ?? "gpt-4o-mini";
 
-// The real key is added outside the program: see driftwood.toml. The anchor also does the retrying.
-const client = new OpenAI({ apiKey: process.env.OPENAI_API_KEY ?? "unused", maxRetries: 0 });
+// The real key is added outside the program: see driftwood.toml.
+const client = new OpenAI({ apiKey: process.env.OPENAI_API_KEY ?? "unused" });
 const conversation: OpenAI.ChatCompletionMessageParam[] = [];
 let lastTurn = Promise.resolve();
 let openTurns = 0;

@@ -12,12 +12,12 @@ use crate::project::Project;
 /// Set it to 100000 for a run of a few minutes.
 const TURNS_VARIABLE: &str = "DRIFTWOOD_AGEING_TURNS";
 
-const UPGRADE: &[u8] =
+pub const UPGRADE: &[u8] =
     b"GET / HTTP/1.1\r\nHost: agent\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
 
 /// WebSocket frames, masked with zeros.
-const QUESTION: &[u8] = b"\x81\x84\0\0\0\0Why?";
+pub const QUESTION: &[u8] = b"\x81\x84\0\0\0\0Why?";
 const CLOSE_FRAME: &[u8] = b"\x88\x82\0\0\0\0\x03\xe8";
 
 const EVENT: &str = r#"data: {"id":"a","choices":[{"index":0,"delta":{"content":"Because."}}]}"#;
@@ -72,8 +72,10 @@ fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Re
     ensure!(source.contains(last_step), "the template has changed");
     project.write(main, &source.replace(last_step, forget))?;
     let mut agent = InProcess::start(&project, &[("OPENAI_BASE_URL", "http://model/v1")])?;
-    // The host remembers the latest 512 calls of an SDK, so the steady state comes after those. Each has
-    // a date, stored as a varint, which gains a byte at 34 s and at 73 minutes, and then not for six days.
+    // It shares this build, which takes longer than all the rest.
+    crate::calls::check_template(&mut agent)?;
+    // The host remembers the latest 512 calls of an SDK, so the steady state comes after those. Dates are
+    // stored as varints, which gain a byte at 34 s and at 73 minutes, and then not for six days.
     agent.rig.world.advance(Duration::from_hours(2));
     assert_flat(&mut agent, 600, 64, take_turn)
 }

@@ -1,6 +1,7 @@
 //! Harnesses in Go, Python and TypeScript, from `driftwood new` to a stream that outlives faults.
 
 mod ageing;
+mod calls;
 mod chat;
 mod dev;
 mod endings;
