@@ -2,6 +2,7 @@
 //! client, plain sockets for servers, and a Go guest that does as it is told (`crates/lab/probe`).
 
 mod anchors;
+mod calls;
 mod children;
 mod commands;
 mod egress;
