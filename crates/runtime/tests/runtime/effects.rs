@@ -228,10 +228,13 @@ pub fn chunked(content_type: &str) -> String {
 #[test]
 fn a_document_that_breaks_off_becomes_an_answer_that_forbids_retrying() {
     let json = chunked("application/json; charset=utf-8");
-    for begun in [ANSWER.trim_end_matches('k'), &json] {
+    let vercels = "POST /v1 HTTP/1.1\r\nUser-Agent: ai/7 ai-sdk/provider-utils/5\r\n\r\n";
+    for (call, begun) in
+        [(SDK_CALL, ANSWER.trim_end_matches('k')), (SDK_CALL, &json), (vercels, &json)]
+    {
         under_every_disruption(|guest| {
             let fd = guest.connect("model:80").unwrap();
-            guest.write(fd, SDK_CALL).unwrap();
+            guest.write(fd, call).unwrap();
             guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
             assert_eq!(guest.read(fd), Err(AGAIN));
             guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));

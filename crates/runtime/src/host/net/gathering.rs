@@ -4,6 +4,7 @@
 //! key. While the guest has seen nothing, it can be given an error that forbids this instead.
 
 use driftwood_http::{Body, Headers, Request, Response};
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::stream::{ACK_BYTES, WINDOW_BYTES, WINDOW_BYTES_MIN};
 
 /// All that one program has held back beyond its streams' windows. More is shown as it comes.
@@ -15,6 +16,8 @@ pub(super) const TOP_UP_BELOW_BYTES: usize = WINDOW_BYTES / 2;
 
 /// OpenAI's and Anthropic's SDKs send it in every language, as do all others from their generator.
 const MODEL_SDK_HEADER: &str = "x-stainless-lang";
+/// Vercel's and Google's put these in `User-Agent`. Modules of level 1 were run without regard to them.
+const MODEL_SDK_AGENTS: [&[u8]; 2] = [b"ai-sdk", b"google-genai-sdk/"];
 const JSON: &[u8] = b"application/json";
 const STREAM_TYPES: [&[u8]; 3] =
     [b"text/event-stream", b"application/x-ndjson", b"application/jsonl"];
@@ -23,7 +26,7 @@ const STREAM_TYPES: [&[u8]; 3] =
 ///
 /// An answer without a length may never end, even if it is JSON. So it is held back only from clients
 /// whose servers label every stream as one.
-pub(super) fn is_held_back(request: &[u8], received: &[u8]) -> bool {
+pub(super) fn is_held_back(request: &[u8], received: &[u8], interface: FormatLevel) -> bool {
     let (Ok(Some((request, _))), Ok(Some((answer, _)))) =
         (Request::parse(request), Response::parse(received))
     else {
@@ -35,8 +38,14 @@ pub(super) fn is_held_back(request: &[u8], received: &[u8]) -> bool {
     }
     match answer.body(false) {
         Ok(Body::Sized(bytes)) => bytes <= BUDGET_BYTES as u64,
-        _ => has_type(JSON) && request.headers.contains(MODEL_SDK_HEADER),
+        _ => has_type(JSON) && is_from_model_sdk(&request.headers, interface),
     }
+}
+
+fn is_from_model_sdk(headers: &Headers, interface: FormatLevel) -> bool {
+    let mut products = headers.values("user-agent").flat_map(|it| it.split(|byte| *byte == b' '));
+    let is_known = |product: &[u8]| MODEL_SDK_AGENTS.iter().any(|it| product.starts_with(it));
+    headers.contains(MODEL_SDK_HEADER) || interface > FormatLevel::V1 && products.any(is_known)
 }
 
 fn has_media_type(headers: &Headers, media_type: &[u8]) -> bool {

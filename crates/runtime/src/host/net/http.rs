@@ -357,8 +357,15 @@ impl Connection {
     fn may_show(&self, effect: &Effect, streams: &Streams) -> bool {
         let stream = streams.get(effect.stream);
         let is_held = || {
+            let Some(&Opening::Effect { interface, .. }) = stream.opening.as_deref() else {
+                return false;
+            };
             !self.gathered.is_empty()
-                || gathering::is_held_back(&effect.request.bytes, stream.receiver.unread())
+                || gathering::is_held_back(
+                    &effect.request.bytes,
+                    stream.receiver.unread(),
+                    interface,
+                )
         };
         stream.has_received() && (stream.ending() == Some(Ending::Clean) || !is_held())
     }
