@@ -48,3 +48,5 @@ It is a known issue when the two calls end within one backoff of each other. The
 Only the guest's heap knows which it is. A refusal would serve the first and break the [promise](../docs/programs.md#egress) to the second, which is what any program does that samples one prompt several times under a rate limit,
 with no fault at all. Likewise, a repeat cannot say which of two like calls that were given up together it belongs to. In every case the server carries out no more calls than the program has made.
 A program that gives each call an `Idempotency-Key` of its own is not affected, since no two of its calls are alike.
+
+**Later.** This holds only if the guest is taken as given. Since 0.4.0 [the guest names its calls](naming-calls.md), and all of the above applies only to modules of level 1.
