@@ -80,6 +80,11 @@ impl Journal {
         self.format_level.send_replace(level);
     }
 
+    /// Makes an embedded journal unavailable whenever its directory lacks a file of this name.
+    pub fn require_marker(&self, name: &str) {
+        self.ledgers.require_marker(name);
+    }
+
     /// Creates a log, waiting out any outage. Fails if the log has been sealed, or has
     /// had a writer. Only the boot that `log` names may call this.
     pub async fn create(&self, log: Boot) -> Result<LogWriter, Error> {

@@ -56,6 +56,9 @@ pub trait Ledgers: Send + Sync + 'static {
     /// Creates an empty ledger. May be repeated until a writer it returned has been appended to.
     async fn create(&self, id: LedgerId) -> Result<Box<dyn LedgerWriter>, Error>;
 
+    /// Has ledgers that are in a local directory use that only while it holds a file of this name.
+    fn require_marker(&self, _name: &str) {}
+
     /// Stops the ledger's writer for good, and returns how many entries the ledger has.
     async fn fence(&self, id: LedgerId) -> Result<u64, Error>;
 

@@ -1,12 +1,14 @@
 //! The backends that need no server: the contract, and what files make of a damaged disk.
 
 use std::fs;
+use std::future::poll_fn;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 use driftwood_encryption::{Keys, ciphertext_bytes};
 use driftwood_journal::contract::{self, assert_holds, commit, entry, positions};
-use driftwood_journal::{Error, Files, Journal, LogWriter, Memory};
+use driftwood_journal::{Error, Files, Journal, LedgerEvent, LedgerId, Ledgers, LogWriter, Memory};
 use driftwood_protocol::Boot;
 use tempfile::TempDir;
 
@@ -152,5 +154,47 @@ async fn a_ledger_whose_first_block_is_bad_is_sealed_and_its_later_entries_are_r
         fs::write(ledger.join(file), bytes).unwrap();
         assert_eq!(journal.seal(LOG).await, Ok(positions(0..200)));
         assert_holds(&journal, LOG, 150..200).await;
+    }
+}
+
+/// A rename stands for the disk being unmounted, and mounted again.
+#[tokio::test]
+async fn nothing_is_written_or_sealed_in_what_stands_in_for_the_journals_directory() {
+    const MARKER: &str = ".cluster.1";
+    let [first, second] = [0, 1].map(|index| LedgerId { log: LOG, index });
+    for is_copy in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, disk) = (dir.path().join("journal"), dir.path().join("disk"));
+        let ledgers = Files::open(&path).unwrap();
+        fs::write(path.join(MARKER), "").unwrap();
+        ledgers.require_marker(MARKER);
+        let mut writer = ledgers.create(first).await.unwrap();
+        writer.append(entry(0));
+        assert_eq!(poll_fn(|cx| writer.poll_event(cx)).await, LedgerEvent::Durable(1));
+
+        fs::rename(&path, &disk).unwrap();
+        match is_copy {
+            true => assert!(
+                Command::new("cp").arg("-a").args([&disk, &path]).status().unwrap().success()
+            ),
+            false => fs::create_dir(&path).unwrap(),
+        }
+        let files = fs::read_dir(&path).unwrap().count();
+        writer.append(entry(1));
+        assert_eq!(poll_fn(|cx| writer.poll_event(cx)).await, LedgerEvent::Broken);
+        for error in [
+            ledgers.create(second).await.err(),
+            ledgers.fence(first).await.err(),
+            ledgers.read(first, 0..1).await.err(),
+            ledgers.delete(first).await.err(),
+        ] {
+            assert!(matches!(&error, Some(Error::Unavailable(why)) if why.contains("mounted")));
+        }
+        assert_eq!(fs::read_dir(&path).unwrap().count(), files);
+
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(&disk, &path).unwrap();
+        assert_eq!(ledgers.fence(first).await, Ok(2));
+        ledgers.create(second).await.unwrap();
     }
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use driftwood_tls::Credentials;
 
-pub use files::Files;
+pub use files::{Files, KnownDir, directory_id};
 pub use memory::Memory;
 pub use op::{Expect, MAX_COMMIT_BYTES, Op, Version, Versioned};
 pub use zookeeper::ZooKeeper;

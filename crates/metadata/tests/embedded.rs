@@ -207,3 +207,22 @@ async fn frozen_writers_block_nobody_and_overwrite_nothing_when_they_wake() {
     assert_eq!(distinct.len(), acknowledged.len(), "two writers were given the same sum");
     assert!(read_number(&store, "count").await.unwrap().0 >= *distinct.last().unwrap());
 }
+
+/// A rename stands for the disk being unmounted, with an old copy under its mount point.
+#[tokio::test]
+async fn nothing_is_committed_to_a_copy_that_stands_in_for_the_directory() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, disk) = (dir.path().join("metadata"), dir.path().join("disk"));
+    let store = Files::open(&path).unwrap();
+    assert_eq!(increment(&store).await, Some(1));
+
+    fs::rename(&path, &disk).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&disk, &path]).status().unwrap().success());
+    let refusal = store.commit(vec![put("other", "1", Expect::Absent)]).await;
+    assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("mounted")));
+    assert_eq!(count_files(&path), count_files(&disk));
+
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(&disk, &path).unwrap();
+    assert_eq!(increment(&store).await, Some(2));
+}

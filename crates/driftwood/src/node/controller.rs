@@ -19,7 +19,7 @@ use rand::rngs::StdRng;
 
 use super::compiler::{CompileLimits, Compiler};
 use super::flags::{Identity, Stores, public_host};
-use super::membership::Joining;
+use super::membership::{Joining, marks};
 use super::shared_port;
 use super::store_health::StoreNodes;
 use crate::commands::assignment;
@@ -157,6 +157,7 @@ impl Args {
         // The API answers meanwhile, so that `status` can name the metadata nodes that are down.
         let run = async {
             let cluster = joining.join_or_found(&*stores.metadata, &stores.store).await?;
+            stores.journal.require_marker(&marks::name(cluster));
             tokio::spawn(stores.journal.clone().warm_up(rand::random()));
             // As a task it shares a thread with its sessions, which then need not wake this one.
             let ended = tokio::spawn(controller.run(cluster)).await;

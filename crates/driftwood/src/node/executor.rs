@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::compiler::CompileLimits;
 use super::flags::{Controllers, Identity, Stores, label, public_host};
-use super::membership::Joining;
+use super::membership::{Joining, marks};
 use crate::logging::Logging;
 use crate::metrics::Metrics;
 use crate::ports;
@@ -105,6 +105,7 @@ impl Args {
             // An executor creates its log in the metadata store before any controller could refuse it.
             let joined = leave.run_until_cancelled(joining.join(&*metadata, &store)).await;
             let Some(cluster) = joined.transpose()? else { return Ok(()) };
+            journal.require_marker(&marks::name(cluster));
             let executor = Executor {
                 cluster,
                 name: self.identity.name.clone(),

@@ -18,6 +18,9 @@
 //! If the writer saw `open`, its write came before the fencer's count. A deleted ledger has no
 //! `open` either, so a fence is never forgotten. Without the second sync, damage to the last records
 //! could not be told from a write that a power cut tore.
+//!
+//! Every step goes through a handle to the directory that has been seen to be the journal's. While
+//! its disk is not mounted, the journal is unavailable, and nothing is put in the mount point.
 
 mod acknowledged;
 mod reader;
@@ -28,9 +31,11 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use driftwood_metadata::KnownDir;
 use tempfile::NamedTempFile;
 
 use self::reader::Reader;
@@ -48,7 +53,7 @@ const SIZE_STEP_BYTES: u64 = 256 << 10;
 
 /// Ledgers on the local disk: one copy, synced before it is acknowledged.
 pub struct Files {
-    root: PathBuf,
+    root: Arc<KnownDir>,
 }
 
 impl Files {
@@ -57,7 +62,11 @@ impl Files {
         let root = root.into();
         let root = std::path::absolute(&root).map_err(|error| describe("find", &root, &error))?;
         create_dir_durably(&root).map_err(|error| describe("create", &root, &error))?;
-        Ok(Self { root })
+        Ok(Self { root: Arc::new(KnownDir::new(root)) })
+    }
+
+    fn path(&self, id: LedgerId) -> PathBuf {
+        self.root.path().join(id.to_string())
     }
 
     /// Runs `work` on the ledger's directory, on a thread that may block.
@@ -67,10 +76,9 @@ impl Files {
         verb: &str,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let dir = self.root.join(id.to_string());
-        let task = tokio::task::spawn_blocking({
-            let dir = dir.clone();
-            move || work(&dir)
+        let (root, dir) = (self.root.clone(), self.path(id));
+        let task = tokio::task::spawn_blocking(move || {
+            root.enter(|root| work(&root.join(id.to_string())))
         });
         task.await.map_err(io::Error::other).flatten().map_err(|e| describe(verb, &dir, &e))
     }
@@ -79,7 +87,13 @@ impl Files {
 #[async_trait]
 impl Ledgers for Files {
     async fn create(&self, id: LedgerId) -> Result<Box<dyn LedgerWriter>, Error> {
-        Ok(Box::new(self.in_dir(id, "create", Writer::create).await?))
+        let root = self.root.clone();
+        let is_open = move || root.enter(|root| root.join(id.to_string()).join(OPEN).try_exists());
+        Ok(Box::new(self.in_dir(id, "create", move |dir| Writer::create(dir, id, is_open)).await?))
+    }
+
+    fn require_marker(&self, name: &str) {
+        self.root.require_marker(name);
     }
 
     async fn fence(&self, id: LedgerId) -> Result<u64, Error> {

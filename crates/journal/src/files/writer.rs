@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc;
 use std::task::{Context, Poll};
 use std::thread;
@@ -16,7 +16,7 @@ use super::acknowledged::Acknowledged;
 use super::{
     ACKNOWLEDGED, ENTRIES, OFFSETS, OPEN, SIZE_STEP_BYTES, create_dir_durably, record, sync_dir,
 };
-use crate::{LedgerEvent, LedgerWriter};
+use crate::{LedgerEvent, LedgerId, LedgerWriter};
 
 /// A group stops taking entries at this size.
 const GROUP_BYTES: usize = 1 << 20;
@@ -29,7 +29,11 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn create(dir: &Path) -> io::Result<Self> {
+    pub fn create(
+        dir: &Path,
+        id: LedgerId,
+        is_open: impl Fn() -> io::Result<bool> + Send + 'static,
+    ) -> io::Result<Self> {
         create_dir_durably(dir)?;
         let create =
             |name| File::options().write(true).create(true).truncate(false).open(dir.join(name));
@@ -37,7 +41,8 @@ impl Writer {
             entries: create(ENTRIES)?,
             acknowledged: Acknowledged(create(ACKNOWLEDGED)?),
             offsets: create(OFFSETS)?,
-            open: create(OPEN).map(|_| dir.join(OPEN))?,
+            id,
+            is_open: create(OPEN).map(|_| Box::new(is_open))?,
             count: 0,
             end: 0,
             zeroed_to: 0,
@@ -72,7 +77,8 @@ struct Appender {
     entries: File,
     acknowledged: Acknowledged,
     offsets: File,
-    open: PathBuf,
+    id: LedgerId,
+    is_open: Box<dyn Fn() -> io::Result<bool> + Send>,
     count: u64,
     end: u64,
     zeroed_to: u64,
@@ -97,7 +103,7 @@ impl Appender {
             // After a failed sync nothing is known about the file, so it is never tried again.
             let event =
                 self.commit(&mut records, &offsets, header.as_deref()).unwrap_or_else(|error| {
-                    warn!(ledger = ?self.open.parent(), %error, "cannot append");
+                    warn!(ledger = %self.id, %error, "cannot append");
                     LedgerEvent::Broken
                 });
             if report.blocking_send(event).is_err() || event != LedgerEvent::Durable(self.count) {
@@ -123,7 +129,7 @@ impl Appender {
         }
         self.entries.write_all_at(records, start)?;
         self.entries.sync_data()?;
-        if !self.open.try_exists()? {
+        if !(self.is_open)()? {
             return Ok(LedgerEvent::Fenced);
         }
         self.acknowledged.save(self.count, header)?;

@@ -19,6 +19,7 @@
 //! A file that has been lost would look like the end of the sequence too. So a reader first notes how
 //! many commits there are sure to be, and reports the one that keeps it from getting that far.
 
+mod known_dir;
 mod numbered_dir;
 
 use std::path::Path;
@@ -28,6 +29,7 @@ use std::{fs, io};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
+pub use self::known_dir::{KnownDir, directory_id};
 use self::numbered_dir::{NumberedDir, Staged};
 use crate::op::{validate_commit, validate_key};
 use crate::table::Table;
@@ -39,7 +41,8 @@ const SNAPSHOT_EVERY: u64 = 128;
 /// A store in a local directory.
 #[derive(Clone, Debug)]
 pub struct Files {
-    replica: Arc<Mutex<Replica>>,
+    dir: Arc<KnownDir>,
+    table: Arc<Mutex<Table>>,
     /// Callers queue here, so that a slow disk holds one blocking thread and not one each.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -47,16 +50,21 @@ pub struct Files {
 impl Files {
     /// Opens the store in `dir`, creating it if need be.
     pub fn open(dir: &Path) -> Result<Self, Error> {
-        let replica = Replica::open(dir).map_err(|error| {
+        let known = KnownDir::new(dir.to_owned());
+        create(dir).and_then(|()| known.enter(|_| Ok(()))).map_err(|error| {
             Error::Unavailable(format!("cannot open {}: {error}", dir.display()))
         })?;
-        Ok(Self { replica: Arc::new(Mutex::new(replica)), turn: Arc::default() })
+        Ok(Self { dir: Arc::new(known), table: Arc::default(), turn: Arc::default() })
     }
 
     /// Reads the whole store, so that a node names a lost or corrupt file when it starts.
     pub(crate) fn verified(self) -> Result<Self, Error> {
-        let read = self.replica.lock().catch_up().map(drop);
+        let read = self.enter(|replica| replica.catch_up().map(drop));
         read.map(|()| self).map_err(|error| Error::Unavailable(error.to_string()))
+    }
+
+    fn enter<T>(&self, work: impl FnOnce(&mut Replica) -> io::Result<T>) -> io::Result<T> {
+        self.dir.enter(|dir| work(&mut Replica::new(dir, &mut self.table.lock())))
     }
 
     async fn with_replica<T: Send + 'static>(
@@ -64,10 +72,10 @@ impl Files {
         work: impl FnOnce(&mut Replica) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let turn = self.turn.clone().lock_owned().await;
-        let replica = self.replica.clone();
+        let this = self.clone();
         let outcome = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            work(&mut replica.lock())
+            this.enter(work)
         });
         outcome
             .await
@@ -97,25 +105,30 @@ impl Metadata for Files {
     }
 }
 
+fn create(dir: &Path) -> io::Result<()> {
+    for name in ["scratch", "commits", "snapshots", "acknowledged"] {
+        fs::create_dir_all(dir.join(name))?;
+    }
+    // Any of the parent directories may be new, so sync them too. One that we cannot open is
+    // not one that we created.
+    let mut ancestors = dir.ancestors().filter_map(|it| fs::File::open(it).ok()).take(3);
+    ancestors.try_for_each(|ancestor| ancestor.sync_all())
+}
+
 /// One process's copy of the table, and the files that it follows.
 #[derive(Debug)]
-struct Replica {
+struct Replica<'a> {
     commits: NumberedDir,
     snapshots: NumberedDir,
     acknowledged: NumberedDir,
-    table: Table,
+    table: &'a mut Table,
 }
 
-impl Replica {
-    fn open(dir: &Path) -> io::Result<Self> {
-        let scratch = dir.join("scratch");
-        fs::create_dir_all(&scratch)?;
-        Ok(Self {
-            commits: NumberedDir::open(dir.join("commits"), scratch.clone())?,
-            snapshots: NumberedDir::open(dir.join("snapshots"), scratch.clone())?,
-            acknowledged: NumberedDir::open(dir.join("acknowledged"), scratch)?,
-            table: Table::default(),
-        })
+impl<'a> Replica<'a> {
+    fn new(dir: &Path, table: &'a mut Table) -> Self {
+        let [commits, snapshots, acknowledged] = ["commits", "snapshots", "acknowledged"]
+            .map(|name| NumberedDir::new(dir.join(name), dir.join("scratch")));
+        Self { commits, snapshots, acknowledged, table }
     }
 
     /// The last commit that may have been deleted.
@@ -126,7 +139,7 @@ impl Replica {
     /// The table as of some moment during the call, and durable.
     fn catch_up(&mut self) -> io::Result<&Table> {
         // After any error the table is rebuilt, since it may hold commits that were never checked.
-        let mut table = std::mem::take(&mut self.table);
+        let mut table = std::mem::take(self.table);
         let known = table.commits();
         let listed = if known == 0 { self.commits.newest()? } else { None };
         let at_least = self.acknowledged.newest()?.max(listed).unwrap_or(0);
@@ -148,8 +161,8 @@ impl Replica {
             // The writer may not have got this far yet, and what is read must not be lost.
             self.acknowledge(table.commits())?;
         }
-        self.table = table;
-        Ok(&self.table)
+        *self.table = table;
+        Ok(self.table)
     }
 
     /// Makes commit `number` durable, and then the fact that it is, so that its loss would be noticed.

@@ -28,14 +28,8 @@ pub(super) struct NumberedDir {
 pub(super) struct Staged(NamedTempFile);
 
 impl NumberedDir {
-    pub fn open(dir: PathBuf, scratch: PathBuf) -> io::Result<Self> {
-        fs::create_dir_all(&dir)?;
-        // Any of the parent directories may be new, so sync them too. One that we cannot open is
-        // not one that we created.
-        for ancestor in dir.ancestors().filter_map(|ancestor| File::open(ancestor).ok()).take(4) {
-            ancestor.sync_all()?;
-        }
-        Ok(Self { dir, scratch })
+    pub fn new(dir: PathBuf, scratch: PathBuf) -> Self {
+        Self { dir, scratch }
     }
 
     pub fn stage(&self, value: &impl Serialize) -> io::Result<Staged> {

@@ -12,7 +12,12 @@ const PREFIX: &str = ".cluster.";
 
 /// The file that says that `dir` belongs to `cluster`.
 pub fn path(dir: &Path, cluster: ClusterId) -> PathBuf {
-    dir.join(format!("{PREFIX}{cluster}"))
+    dir.join(name(cluster))
+}
+
+/// The name of that file.
+pub fn name(cluster: ClusterId) -> String {
+    format!("{PREFIX}{cluster}")
 }
 
 /// The clusters that have marked `dir`. There should be at most one.
