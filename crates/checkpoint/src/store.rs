@@ -6,7 +6,8 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,11 +23,12 @@ use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, Obj
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::backend::{Kind, link_to};
 use crate::ledgers::is_lost;
 use crate::mount::Root;
+use crate::refusal::{Action, Refusal};
 use crate::{backend, ciphertext, unfinished};
 
 /// How long to wait for a response, or for the next part of one.
@@ -34,6 +36,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An upload shows no progress, so it is given the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_MS: u64 = 1000;
+
+/// Likewise for each object that is deleted.
+const SLOWEST_DELETION: Duration = Duration::from_millis(100);
 
 /// S3 services limit each connection to far less than a machine's bandwidth, so a large object is
 /// fetched in parts.
@@ -49,6 +54,9 @@ const MAX_OBJECT_BYTES: usize = 5 << 30;
 /// The directory in which an empty object is named after the cluster that the store belongs to. It
 /// can be read without a data key, and two clusters that claim a store at once both leave a trace.
 const OWNERS: &str = "cluster";
+/// Not at the top: `object_store` would try for ever to create a file in a pinned directory that has been deleted.
+const TRIAL_KEY: &str = "cluster/trial";
+const TRIAL_EVERY: Duration = Duration::from_secs(1);
 
 /// Why a store did not do as it was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,6 +103,10 @@ pub struct Store {
     keys: Keys,
     /// Why it must not be used for now.
     barred: Arc<Mutex<Option<String>>>,
+    has_custody: Arc<AtomicBool>,
+    /// The key of the claim without which a directory is not written to.
+    required_claim: Arc<OnceLock<String>>,
+    refusal: Arc<Mutex<Option<String>>>,
     parts: Arc<Semaphore>,
     kind: Kind,
     /// The open directory through which a [pinned](Self::pin) store reaches its files.
@@ -123,28 +135,93 @@ impl Store {
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
         let parts = Arc::new(Semaphore::new(PARTS_IN_FLIGHT));
-        Self { objects, keys, barred: Arc::default(), parts, kind: Kind::Other, pin: None }
+        Self {
+            objects,
+            keys,
+            barred: Arc::default(),
+            has_custody: Arc::new(true.into()),
+            required_claim: Arc::default(),
+            refusal: Arc::default(),
+            parts,
+            kind: Kind::Other,
+            pin: None,
+        }
     }
 
     /// The clusters that have claimed the store. There should be one.
     pub async fn owners(&self) -> Result<Vec<ClusterId>, Error> {
-        let (mut listing, mut owners) = (self.objects.list(Some(&path(OWNERS)?)), Vec::new());
-        while let Some(object) = next(OWNERS, &mut listing).await? {
-            owners.extend(object.location.filename().and_then(|id| id.parse::<ClusterId>().ok()));
+        let markers = self.markers().await?;
+        Ok(markers.iter().filter_map(|it| it.location.filename()?.parse().ok()).collect())
+    }
+
+    /// The claims, and whatever else lies beside them.
+    pub(crate) async fn markers(&self) -> Result<Vec<ObjectMeta>, Error> {
+        let (mut listing, mut markers) = (self.objects.list(Some(&path(OWNERS)?)), Vec::new());
+        while let Some(object) = self.explain(Action::List, next(OWNERS, &mut listing).await)? {
+            markers.push(object);
         }
-        Ok(owners)
+        Ok(markers)
     }
 
     /// Adds `cluster` to those.
     pub async fn claim(&self, cluster: ClusterId) -> Result<(), Error> {
-        self.upload(&format!("{OWNERS}/{cluster}"), Bytes::new()).await
+        self.upload(&claim_key(cluster), Bytes::new()).await
+    }
+
+    /// From now on, a store of files changes only a directory that it sees `cluster` to have claimed.
+    pub fn require_claim(&self, cluster: ClusterId) {
+        self.required_claim.get_or_init(|| claim_key(cluster));
+    }
+
+    /// Without custody, `put` leaves an object that exists as it is, and nothing can be deleted, through
+    /// this handle and its clones. Another cluster may need what is there.
+    pub fn set_custody(&self, has_custody: bool) {
+        self.has_custody.store(has_custody, Ordering::Relaxed);
+    }
+
+    /// Why the store has said no, and what to do about it, if that is how the last call to fail did.
+    /// It stands until [`keep_trying`](Self::keep_trying) finds that all is well.
+    pub fn refusal(&self) -> Option<String> {
+        self.refusal.lock().clone()
+    }
+
+    /// Notes a refusal in `outcome`, and says in plain words what it is.
+    fn explain<T>(&self, action: Action, outcome: Result<T, Error>) -> Result<T, Error> {
+        let Err(Error::Unavailable(error)) = &outcome else { return outcome };
+        let refusal = Refusal::of(error).map(|it| it.explain(action));
+        self.refusal.lock().clone_from(&refusal);
+        refusal.map(|it| Error::Unavailable(format!("{it} ({error})"))).map_or(outcome, Err)
+    }
+
+    /// Writes a small object, to show that it can.
+    pub async fn try_write(&self) -> Result<(), Error> {
+        self.objects(TRIAL_KEY)?;
+        self.upload(TRIAL_KEY, Bytes::new()).await
+    }
+
+    /// Tries to write, read and list, at once and after every refusal, until all three work. So a
+    /// missing permission shows before a program needs it.
+    pub async fn keep_trying(self) {
+        // Store nodes have no permissions.
+        let mut has_worked = self.reports_losses();
+        loop {
+            if !has_worked || self.refusal().is_some() {
+                let trial = async {
+                    self.try_write().await?;
+                    self.download(TRIAL_KEY).await?;
+                    self.markers().await
+                };
+                has_worked = trial.await.is_ok();
+                self.refusal.lock().take_if(|_| has_worked);
+            }
+            sleep(TRIAL_EVERY).await;
+        }
     }
 
     /// The directory that stands at the URL now, whatever is later mounted or moved there. So what one
     /// call finds is in the same store as what another does. Other backends are returned as they are.
     ///
-    /// The disk is busy until this is dropped. Nothing must be deleted through it: an abandoned call
-    /// could outlive it, and reach the next directory that is opened.
+    /// The disk is busy until this is dropped.
     pub async fn pin(&self) -> Result<Self, Error> {
         let pinned = self.with_files(OWNERS, |root| backend::pin(&root.path).map(Some)).await?;
         let Some((objects, pin)) = pinned else { return Ok(self.clone()) };
@@ -175,7 +252,12 @@ impl Store {
         *self.barred.lock() = reason;
     }
 
-    fn objects(&self, key: &str) -> Result<&dyn ObjectStore, Error> {
+    /// That reason, if there is one.
+    pub fn why_barred(&self) -> Option<String> {
+        self.barred.lock().clone()
+    }
+
+    pub(crate) fn objects(&self, key: &str) -> Result<&dyn ObjectStore, Error> {
         self.barred.lock().as_ref().map_or(Ok(&*self.objects), |why| Err(unavailable(key, why)))
     }
 
@@ -184,40 +266,69 @@ impl Store {
         &self.keys
     }
 
-    /// Writes an object, which is durable on return.
+    /// Writes an object, which is durable on return. But see [`set_custody`](Self::set_custody).
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
         let bytes = contents.len() as u64;
         self.with_files(key, move |root| crate::space::check_room(&root.path, bytes)).await?;
         let write_key = self.keys.for_writing().map_err(|why| ciphertext::error(key, why))?;
         let contents = ciphertext::encrypt(&write_key, key, &contents).await?;
-        self.objects(key)?;
-        match self.upload(key, contents).await {
-            Err(Error::NotFound(_)) => Err(unavailable(key, "its bucket does not exist")),
-            result => result,
+        let objects = self.objects(key)?;
+        if !self.has_custody.load(Ordering::Relaxed) {
+            match self.explain(Action::Get, within(TIMEOUT, key, objects.head(&path(key)?)).await) {
+                Err(Error::NotFound(_)) => {}
+                found => return found.map(drop),
+            }
         }
+        self.upload(key, contents).await
     }
 
-    /// A file is written through a pinned directory, so all of that happens on one disk.
-    async fn upload(&self, key: &str, contents: Bytes) -> Result<(), Error> {
+    pub(crate) async fn upload(&self, key: &str, contents: Bytes) -> Result<(), Error> {
         let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        let (limit, path) = (TIMEOUT + upload, path(key)?);
-        let pinned = self.pin.clone().map(|pin| (self.objects.clone(), pin));
-        let pinned = self.with_files(key, |root| match &pinned {
-            Some((_, pin)) => root.check_mounted(link_to(pin).as_ref(), 0).map(|()| pinned),
-            None => backend::pin_for_writing(root).map(|(files, pin)| Some((files, Arc::new(pin)))),
-        });
-        let Some((objects, pin)) = pinned.await? else {
-            return within(limit, key, self.objects.put(&path, contents.into())).await.map(drop);
+        let (limit, path, name) = (TIMEOUT + upload, path(key)?, key.to_owned());
+        let put = move |store: Self| async move {
+            let outcome = store.objects.put(&path, contents.into()).await;
+            outcome.map(drop).map_err(|error| unavailable(&name, error))
         };
-        // The directory stays open until the write has ended, even if nobody waits for that. A runtime
-        // that shuts down drops this task, but not the thread that writes.
-        let put = tokio::spawn(async move {
+        let late = |_| unavailable(key, format_args!("no answer in {limit:.0?}"));
+        let outcome = timeout(limit, self.change(key, put)).await.map_err(late).flatten();
+        self.explain(Action::Put, outcome)
+    }
+
+    /// Makes a change to `key`. Files are changed through a pinned directory that shows our claim, so
+    /// all of it happens on our own disk.
+    async fn change<F>(&self, key: &str, work: impl FnOnce(Self) -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
+        let claim = self.required_claim.get().filter(|claim| *claim != key).cloned();
+        let pinned = self.pin.clone().map(|pin| (self.objects.clone(), pin));
+        let pinned = self.with_files(key, move |root| {
+            let (objects, pin) = match pinned {
+                Some(pinned) => {
+                    root.check_mounted(link_to(&pinned.1).as_ref(), 0).map(|()| pinned)?
+                }
+                None => {
+                    backend::pin_for_writing(root).map(|(files, pin)| (files, Arc::new(pin)))?
+                }
+            };
+            if let Some(claim) = claim
+                && !std::fs::exists(format!("{}/{claim}", link_to(&pin)))?
+            {
+                return Err(io::Error::other(format!("{} lacks `{claim}`", root.path.display())));
+            }
+            Ok(Some((objects, pin)))
+        });
+        let Some((objects, pin)) = pinned.await? else { return work(self.clone()).await };
+        // The directory stays open until the work has ended, even if nobody waits for that. A runtime
+        // that shuts down drops this task, but not the thread that does it.
+        let work = work(Self { objects, pin: Some(pin.clone()), ..self.clone() });
+        let work = tokio::spawn(async move {
             let pin = ManuallyDrop::new(pin);
-            let outcome = objects.put(&path, contents.into()).await;
+            let outcome = work.await;
             drop(ManuallyDrop::into_inner(pin));
             outcome
         });
-        within(limit, key, async { put.await? }).await.map(drop)
+        work.await.map_err(|error| unavailable(key, error))?
     }
 
     /// Reads a whole object.
@@ -282,7 +393,12 @@ impl Store {
         catalog.losses().await.map_err(|error| unavailable(KEY, error))
     }
 
-    async fn download(&self, key: &str) -> Result<Buffer, Error> {
+    pub(crate) async fn download(&self, key: &str) -> Result<Buffer, Error> {
+        self.objects(key)?;
+        self.explain(Action::Get, self.download_parts(key).await)
+    }
+
+    async fn download_parts(&self, key: &str) -> Result<Buffer, Error> {
         let permit = self.admit_part().await;
         let first = within(TIMEOUT, key, self.objects(key)?.get(&path(key)?)).await?;
         let meta = first.meta.clone();
@@ -343,10 +459,7 @@ impl Store {
 
     /// Deletes an object, if it exists.
     pub async fn delete(&self, key: &str) -> Result<(), Error> {
-        match within(TIMEOUT, key, self.objects(key)?.delete(&path(key)?)).await {
-            Err(Error::NotFound(_)) => Ok(()),
-            result => result,
-        }
+        self.delete_all(&[key.to_owned()]).await
     }
 
     /// Deletes those of these objects that exist, with one request to S3 for each thousand, and
@@ -354,16 +467,33 @@ impl Store {
     pub async fn delete_all(&self, keys: &[String]) -> Result<(), Error> {
         let Some(first) = keys.first() else { return Ok(()) };
         let paths: Vec<_> = keys.iter().map(|key| path(key)).collect::<Result<_, _>>()?;
-        let objects = self.objects(first)?;
-        let keys = keys.to_vec();
-        self.with_files(first, move |root| unfinished::delete(&root.path, &keys)).await?;
-        let mut outcomes = objects.delete_stream(stream::iter(paths).map(Ok).boxed());
-        loop {
-            match next(first, &mut outcomes).await {
-                Ok(Some(_)) | Err(Error::NotFound(_)) => {}
-                outcome => return outcome.map(drop),
-            }
+        self.objects(first)?;
+        if !self.has_custody.load(Ordering::Relaxed) {
+            return Err(unavailable(first, "another cluster may still need it"));
         }
+        let (keys, limit) = (
+            keys.to_vec(),
+            TIMEOUT + SLOWEST_DELETION * u32::try_from(keys.len()).unwrap_or(u32::MAX),
+        );
+        let delete = move |store: Self| async move {
+            let first = &keys[0].clone();
+            if let Some(pin) = store.pin.clone() {
+                store
+                    .with_files(first, move |_| unfinished::delete(link_to(&pin).as_ref(), &keys))
+                    .await?;
+            }
+            let mut outcomes = store.objects.delete_stream(stream::iter(paths).map(Ok).boxed());
+            while let Some(outcome) = outcomes.next().await {
+                match classify(first, outcome) {
+                    Ok(_) | Err(Error::NotFound(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        };
+        let late = |_| unavailable(first, format_args!("no answer in {limit:.0?}"));
+        let outcome = timeout(limit, self.change(first, delete)).await.map_err(late).flatten();
+        self.explain(Action::Delete, outcome)
     }
 
     /// Every key that starts with `prefix`, in order. It costs a listing of all that lies under the
@@ -405,7 +535,7 @@ impl Store {
         let directory = path(prefix.rsplit_once('/').map_or("", |(directory, _)| directory))?;
         let mut listing = self.objects(prefix)?.list(Some(&directory));
         let mut keys = Vec::new();
-        while let Some(object) = next(prefix, &mut listing).await? {
+        while let Some(object) = self.explain(Action::List, next(prefix, &mut listing).await)? {
             if object.location.as_ref().starts_with(prefix) && is_wanted(&object) {
                 keys.push(object.location.into());
             }
@@ -413,6 +543,10 @@ impl Store {
         keys.sort();
         Ok(keys)
     }
+}
+
+fn claim_key(cluster: ClusterId) -> String {
+    format!("{OWNERS}/{cluster}")
 }
 
 fn path(key: &str) -> Result<Path, Error> {
@@ -432,11 +566,19 @@ async fn within<T>(
     request: impl Future<Output = object_store::Result<T>>,
 ) -> Result<T, Error> {
     match timeout(limit, request).await {
-        Ok(Ok(answer)) => Ok(answer),
-        Ok(Err(object_store::Error::NotFound { .. })) => Err(Error::NotFound(key.to_owned())),
-        Ok(Err(error)) => Err(unavailable(key, error)),
+        Ok(outcome) => classify(key, outcome),
         Err(_) => Err(unavailable(key, format_args!("no answer in {limit:.0?}"))),
     }
+}
+
+/// A bucket that does not exist says nothing of an object.
+fn classify<T>(key: &str, outcome: object_store::Result<T>) -> Result<T, Error> {
+    outcome.map_err(|error| match error {
+        object_store::Error::NotFound { .. } if Refusal::of(&error.to_string()).is_none() => {
+            Error::NotFound(key.to_owned())
+        }
+        error => unavailable(key, error),
+    })
 }
 
 pub(crate) fn unavailable(key: &str, reason: impl Display) -> Error {

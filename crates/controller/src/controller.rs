@@ -10,6 +10,7 @@ use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Listener, Network};
+use driftwood_protocol::control::millis;
 use driftwood_protocol::{ClusterId, FormatRange};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -17,8 +18,10 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Leader};
+use crate::custody::{self, MetadataDisks, SecondCluster};
 use crate::election::Candidate;
 use crate::leader_term::{Clock, HeartbeatPort, LeaderTerm};
+use crate::metadata_writer::Deposed;
 use crate::records::{Contact, Records};
 use crate::{Handle, Leadership, Policy, Unreadable, Vault};
 
@@ -55,6 +58,19 @@ pub struct Stores {
     pub store: Store,
     /// What the journal and the checkpoint store were opened with. A leader fills it in.
     pub keys: Keys,
+    /// Where the metadata is, if that can be told.
+    pub metadata_disks: Option<Arc<dyn MetadataDisks>>,
+}
+
+/// Why a controller cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    /// The metadata store holds something that no leader could work with.
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
+    /// It holds a copy of a cluster that is running.
+    #[error(transparent)]
+    SecondCluster(#[from] SecondCluster),
 }
 
 /// A controller that listens, and is ready to run.
@@ -90,11 +106,10 @@ impl Controller {
         Handle::new(self.leadership.subscribe())
     }
 
-    /// Runs for ever, unless the metadata store holds something that no leader could work with.
-    /// Dropping the future ends all its tasks.
+    /// Runs for ever, unless it is [`Stopped`]. Dropping the future ends all its tasks.
     ///
     /// The caller has seen to it that the stores are those of the cluster `id`.
-    pub async fn run(mut self, id: ClusterId) -> Result<Infallible, Unreadable> {
+    pub async fn run(mut self, id: ClusterId) -> Result<Infallible, Stopped> {
         let contact = Contact {
             name: self.config.name.clone(),
             control_address: self.control_address(),
@@ -102,16 +117,21 @@ impl Controller {
         };
         let (metadata, network) = (self.stores.metadata.clone(), self.config.network.clone());
         let mut candidate = Candidate::new(id, contact, metadata, network, self.leadership.clone());
+        self.stores.store.set_custody(false);
+        let began_in_doubt = tokio::select! {
+            biased;
+            looked = custody::look_for_original(&self.stores) => looked?,
+            never = hang_up_on_all(&mut *self.listener) => match never {},
+        };
         loop {
-            let (mut writer, predecessor) = tokio::select! {
+            let (mut writer, mut predecessor) = tokio::select! {
                 biased;
                 won = candidate.campaign(&mut self.config.rng) => won?,
                 never = hang_up_on_all(&mut *self.listener) => match never {},
             };
             self.leadership.send_replace(Leadership::Unknown);
             let Ok(values) = writer.load().await else { continue };
-            let records = Records::decode(&values, &self.config.vault)?;
-            drop(values);
+            let mut records = Records::decode(&values, &self.config.vault)?;
             if self.config.policy.trust_metadata {
                 writer.trust_records();
             }
@@ -125,6 +145,15 @@ impl Controller {
                 );
                 continue;
             }
+            if began_in_doubt {
+                let (stores, now_ms) = (&self.stores, millis(self.clock.now()));
+                let disowned =
+                    custody::disown_anchors(stores, &mut writer, &values, &mut records, now_ms);
+                let Ok(is_copy) = disowned.await else { continue };
+                // That would be the original's leader.
+                predecessor.take_if(|_| is_copy);
+            }
+            drop(values);
             let leader = Leader {
                 name: self.config.name.clone(),
                 term: writer.term(),
@@ -144,6 +173,10 @@ impl Controller {
             let Err(why) =
                 leader_term.run(&mut *self.listener, &mut self.heartbeats, &self.leadership).await;
             self.leadership.send_replace(Leadership::Unknown);
+            self.stores.store.set_custody(false);
+            if let Deposed::SecondCluster(why) = why {
+                return Err(why.into());
+            }
             tracing::warn!("no longer leading: {why}");
         }
     }

@@ -4,6 +4,7 @@
 //!   CLI ─▶ api ─▶ Handle ─▶ leader_term ◀─▶ cluster     every decision, free of I/O
 //!                             ├─ session                executors and anchors
 //!          election ─▶        ├─ metadata_writer        the metadata store, under a lease
+//!                             ├─ custody                whether it may delete
 //!                             └─ tasks                  the journal and the checkpoint store
 //! ```
 //!
@@ -15,6 +16,7 @@
 pub mod api;
 mod cluster;
 mod controller;
+mod custody;
 mod detector;
 mod election;
 mod handle;
@@ -26,7 +28,8 @@ mod vault;
 pub mod view;
 
 pub use cluster::{Answer, Command, Policy};
-pub use controller::{Config, Controller, Stores};
+pub use controller::{Config, Controller, Stopped, Stores};
+pub use custody::{MetadataDisks, SecondCluster, confirmed_generation};
 pub use handle::{Handle, Leadership};
 pub use leader_term::announce;
 pub use manifest::{Manifest, check_args, check_env, check_name};

@@ -19,8 +19,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use crate::Unreadable;
 use crate::records::{DIRECTORIES, Key, LEASE_KEY, Lease, Write, checksum, encode, split_level};
+use crate::{SecondCluster, Unreadable};
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,6 +36,8 @@ pub enum Deposed {
     Resigned,
     #[error("the metadata store refuses a commit for good: {0}")]
     Refused(Error),
+    #[error(transparent)]
+    SecondCluster(SecondCluster),
 }
 
 pub struct MetadataWriter {
@@ -210,7 +212,7 @@ pub async fn within<T>(
     timeout(limit, call).await.unwrap_or_else(late)
 }
 
-async fn retry<T, F>(limit: Duration, call: impl Fn() -> F) -> T
+pub async fn retry<T, F>(limit: Duration, call: impl Fn() -> F) -> T
 where
     F: Future<Output = Result<T, Error>>,
 {

@@ -206,7 +206,7 @@ mod tests {
     use driftwood_checkpoint::Store;
     use driftwood_encryption::Keys;
     use driftwood_image::{Mode, Tracker};
-    use driftwood_protocol::Epoch;
+    use driftwood_protocol::{Epoch, Tag};
     use driftwood_runtime::Engine;
     use driftwood_worker::InProcess;
 
@@ -230,7 +230,7 @@ mod tests {
         // SAFETY: there is no memory, and none is reserved.
         let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
         let good = tracker.capture(&[], vec![0]).finish().read_all().unwrap();
-        let layer = Layer { epoch: Epoch(1), serial: 1, bytes: good.len() as u64 };
+        let layer = Layer { epoch: Epoch(1), serial: 1, tag: Tag::NONE, bytes: good.len() as u64 };
         let (object, store) = (Object::Layer(ProgramId(1), layer), layers.cache.store());
         store.put(&object.key(), good.clone()).await.unwrap();
         layers.cache.insert(&object.key(), good.clone(), Trust::Verified).await;

@@ -9,7 +9,7 @@ use driftwood_protocol::control::{Hello, Order, Report, Role, Vitals, micros};
 use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::timeouts::OVERLOADED_LAG;
-use driftwood_protocol::{Boot, FormatRange, UnsupportedFormat};
+use driftwood_protocol::{Boot, FormatRange, Tag, UnsupportedFormat};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -66,7 +66,7 @@ impl Node {
         let Executor { platform, network, monitor, .. } = &self.executor;
         let ((reports, outgoing), (news, incoming)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let ports = self.ports(Outbox { news, reports, monitor: monitor.clone() });
+        let ports = self.ports(boot, Outbox { news, reports, monitor: monitor.clone() });
         let layers = ports.restorer.layers.clone();
         let meters = layers.meters.clone();
 
@@ -102,7 +102,7 @@ impl Node {
         }
     }
 
-    fn ports(&self, outbox: Outbox) -> Arc<Ports> {
+    fn ports(&self, boot: Boot, outbox: Outbox) -> Arc<Ports> {
         let Executor { platform, network, journal, cache, .. } = &self.executor;
         let (clock, scheduler) =
             (Arc::new(Clock::new(platform.clone())), Scheduler::new(platform.clone()));
@@ -111,7 +111,13 @@ impl Node {
         let meters = Arc::<Meters>::default();
         let restorer = Restorer {
             modules: Modules::new(self.templates.clone(), auditor.clone(), meters.clone()),
-            layers: Layers { cache: cache.clone(), auditor, scheduler: scheduler.clone(), meters },
+            layers: Layers {
+                cache: cache.clone(),
+                auditor,
+                scheduler: scheduler.clone(),
+                meters,
+                tag: Tag::of(boot),
+            },
             drafts: self.drafts.clone(),
             tails: Tails::new(journal.clone(), scheduler.clone(), platform.memory().capacity_bytes),
             scheduler,
@@ -175,6 +181,7 @@ impl Node {
                 stalled_ms,
                 unreached_ms,
                 store_down: meters.is_store_down(),
+                store_refusal: cache.store().refusal(),
                 metadata_down: journal.is_metadata_down(),
                 has_cache: cache.keeps_copies(),
                 disk_hangs: cache.hangs(),

@@ -9,7 +9,7 @@ use driftwood_checkpoint::{Cache, Error, Trust};
 use driftwood_image::{self as image, Corrupt, Merger, Source, Spool};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec};
+use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec, Tag};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
 use tokio::sync::{Mutex, SemaphorePermit};
@@ -64,6 +64,8 @@ pub struct Layers {
     pub auditor: Auditor,
     pub scheduler: Scheduler,
     pub meters: Arc<Meters>,
+    /// That of the layers which it stores.
+    pub tag: Tag,
 }
 
 impl Layers {
@@ -134,7 +136,8 @@ impl Layers {
     pub async fn assemble(&self, program: ProgramId, layers: &[Layer], drafts: Vec<Draft>) {
         let (Some((top, below)), Some(last)) = (layers.split_last(), drafts.last()) else { return };
         let key = top.key(program);
-        if (Layer { bytes: top.bytes, ..last.label.layer }) != *top || self.cache.contains(&key) {
+        let merged = Layer { tag: top.tag, bytes: top.bytes, ..last.label.layer };
+        if merged != *top || self.cache.contains(&key) {
             return;
         }
         let below = Vec::from_iter(below.last().map(|layer| layer.key(program)));
@@ -270,7 +273,7 @@ impl Layers {
             object = self.compact(program, &layers.split_off(kept), object).await?;
         }
 
-        let layer = Layer { epoch, serial, bytes: object.len() as u64 };
+        let layer = Layer { epoch, serial, tag: self.tag, bytes: object.len() as u64 };
         let key = layer.key(program);
         let work = if layer.bytes > LARGE_BYTES { Work::Upload } else { Work::StoreCall };
         let _ticket = self.scheduler.admit(work).await;
@@ -428,7 +431,7 @@ pub mod tests {
         let (news, reports) = (unbounded_channel().0, unbounded_channel().0);
         let outbox = Outbox { news, reports, monitor: Monitor::default() };
         let auditor = Auditor { cache: cache.clone(), scheduler: scheduler.clone(), outbox };
-        Layers { cache, auditor, scheduler, meters: Arc::default() }
+        Layers { cache, auditor, scheduler, meters: Arc::default(), tag: Tag(1) }
     }
 
     #[tokio::test]
@@ -437,7 +440,8 @@ pub mod tests {
         let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
         let drafts = [1, 2, 3].map(|serial| {
             let object = tracker.capture(&[], vec![0]).finish();
-            let layer = Layer { epoch: Epoch(1), serial, bytes: object.size() as u64 };
+            let layer =
+                Layer { epoch: Epoch(1), serial, tag: Tag::NONE, bytes: object.size() as u64 };
             Draft { label: Label { layer, chunks: 0, from: Position(0) }, object }
         });
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());

@@ -303,7 +303,7 @@ impl Pins {
 mod tests {
     use driftwood_checkpoint::{Store, Trust};
     use driftwood_image::{Mode, Tracker};
-    use driftwood_protocol::Epoch;
+    use driftwood_protocol::{Epoch, Tag};
 
     use super::*;
     use crate::layers::tests::executor;
@@ -311,7 +311,7 @@ mod tests {
     const PROGRAM: ProgramId = ProgramId(1);
 
     fn layer(serial: u64) -> Layer {
-        Layer { epoch: Epoch(1), serial, bytes: 1 }
+        Layer { epoch: Epoch(1), serial, tag: Tag::NONE, bytes: 1 }
     }
 
     /// With layers 1 to 4 on its disk, and none in the store.

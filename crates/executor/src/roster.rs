@@ -213,7 +213,7 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::{Boot, Layer};
+    use driftwood_protocol::{Boot, Layer, Tag};
 
     use super::*;
 
@@ -221,7 +221,10 @@ mod tests {
     const NOW: Duration = Duration::ZERO;
 
     fn checkpoint(chunks: u64) -> Checkpoint {
-        Checkpoint { layers: vec![Layer { epoch: ID.epoch, serial: chunks, bytes: 1 }], chunks }
+        Checkpoint {
+            layers: vec![Layer { epoch: ID.epoch, serial: chunks, tag: Tag::NONE, bytes: 1 }],
+            chunks,
+        }
     }
 
     fn watermarks(roster: &mut Roster, durable: u64, chunks: u64) -> (u64, u64) {

@@ -244,6 +244,7 @@ impl Supervisor {
             self.ports.log.start();
         }
         self.journal.set_format_level(cluster_info.format);
+        self.ports.restorer.layers.cache.store().set_custody(!cluster_info.is_custody_in_doubt);
         if self.ports.clock.set_format_level(cluster_info.format) {
             self.post_to_all(|| Mail::FormatLevel(cluster_info.format));
         }

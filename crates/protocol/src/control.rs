@@ -290,6 +290,8 @@ pub struct ClusterInfo {
     pub keys: Option<KeyRing>,
     /// The level at which to write whatever another node may read, as the metadata store holds it.
     pub format: FormatLevel,
+    /// Whether the checkpoint store may be another cluster's too, so that nothing in it may be overwritten.
+    pub is_custody_in_doubt: bool,
 }
 
 /// How to use an anchor.
@@ -410,6 +412,8 @@ pub struct Vitals {
     pub steady: Vec<Boot>,
     /// Whether it is repeating a call that the checkpoint store has failed.
     pub store_down: bool,
+    /// Why the checkpoint store says no to it, if it does.
+    pub store_refusal: Option<String>,
     /// Whether the metadata store has stopped answering it. It can then read no log.
     pub metadata_down: bool,
     /// Whether it keeps copies of layers. One that does not says at once that it is `Warmed`.

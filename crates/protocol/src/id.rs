@@ -70,6 +70,12 @@ number! {
     ClusterId, "{:016x}"
 }
 
+number! {
+    /// Part of a name in the checkpoint store that is drawn at random, so that no copy of the cluster
+    /// comes up with the same name.
+    Tag, "{:016x}"
+}
+
 /// Text that is not a [`ClusterId`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0:?} is not a cluster's id")]

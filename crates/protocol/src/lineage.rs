@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::fork::Parent;
-use crate::{Boot, Epoch, Position, ProgramId};
+use crate::{Boot, Epoch, Position, ProgramId, Tag};
 
 impl ProgramId {
     /// The store prefix of everything that belongs to the program.
@@ -35,14 +35,30 @@ pub struct Layer {
     pub epoch: Epoch,
     /// The number of the last of that incarnation's captures that it holds.
     pub serial: u64,
+    /// Who wrote it. A cluster that is restored from a backup counts to the same epochs and serials again.
+    #[serde(default)]
+    pub tag: Tag,
     /// Its size.
     pub bytes: u64,
+}
+
+/// A layer's tag is a count of 16 bits, and then 48 that are random. The count is 1. A layer that is written
+/// again must take a higher one, and so sorts after the layer that it replaces, and before the next capture.
+impl Tag {
+    /// That of a draft, and of a layer that 0.3.0 stored.
+    pub const NONE: Self = Self(0);
+
+    /// That of the layers which an executor stores.
+    pub fn of(writer: Boot) -> Self {
+        Self(1 << 48 | writer.0 & ((1 << 48) - 1))
+    }
 }
 
 impl Layer {
     /// Its key in the store. A program's keys sort by age.
     pub fn key(&self, program: ProgramId) -> String {
-        format!("{}layer-{:08}-{:010}", program.prefix(), self.epoch.0, self.serial)
+        let untagged = format!("{}layer-{:08}-{:010}", program.prefix(), self.epoch.0, self.serial);
+        if self.tag == Tag::NONE { untagged } else { format!("{untagged}-{}", self.tag) }
     }
 }
 
@@ -268,7 +284,10 @@ mod tests {
     use super::*;
 
     fn checkpoint(epoch: u64, serial: u64) -> Checkpoint {
-        Checkpoint { layers: vec![Layer { epoch: Epoch(epoch), serial, bytes: 1 }], chunks: serial }
+        Checkpoint {
+            layers: vec![Layer { epoch: Epoch(epoch), serial, tag: Tag::NONE, bytes: 1 }],
+            chunks: serial,
+        }
     }
 
     fn ranges(lineage: &Lineage) -> Vec<(u64, Option<u64>)> {
@@ -304,12 +323,25 @@ mod tests {
     #[test]
     fn a_programs_keys_sort_by_age_and_lie_under_its_prefix_alone() {
         let (program, other) = (ProgramId(1), ProgramId(10));
-        let layer = |(epoch, serial)| Layer { epoch: Epoch(epoch), serial, bytes: 1 }.key(program);
+        let layer = |(epoch, serial)| {
+            Layer { epoch: Epoch(epoch), serial, tag: Tag::NONE, bytes: 1 }.key(program)
+        };
         let layers = [(2, 9), (2, 10), (10, 1)].map(layer);
         assert!(layers.is_sorted_by(|older, newer| older < newer));
         let mut keys = layers.into_iter().chain([program.console_key()]);
         assert!(keys.all(|key| key.starts_with(&program.prefix())));
         assert!(!other.console_key().starts_with(&program.prefix()));
+    }
+
+    #[test]
+    fn a_tag_tells_layers_of_one_age_apart_and_leaves_them_in_order() {
+        let layer = |(serial, tag)| Layer { epoch: Epoch(1), serial, tag, bytes: 1 };
+        let [low, high] = [Boot(0), Boot(u64::MAX)].map(Tag::of);
+        let layers = [(1, Tag::NONE), (1, low), (1, high), (2, Tag::NONE), (2, low)].map(layer);
+        let keys = layers.map(|it| it.key(ProgramId(7)));
+        assert!(layers.is_sorted() && keys.is_sorted_by(|older, newer| older < newer));
+        assert_eq!(keys[0], "programs/7/layer-00000001-0000000001");
+        assert_eq!(keys[2], "programs/7/layer-00000001-0000000001-0001ffffffffffff");
     }
 
     #[test]

@@ -281,6 +281,11 @@ impl Client {
         self.call(Method::POST, "/v1/format/raise", Bytes::new()).await.map(drop)
     }
 
+    /// Says that no other cluster uses the checkpoint store, so that this one may delete from it.
+    pub async fn claim_store(&self) -> Result<(), Refusal> {
+        self.call(Method::POST, "/v1/store/claim", Bytes::new()).await.map(drop)
+    }
+
     /// Sets a secret. An empty half of `binding` stays as it was, or is left to the first deploy.
     pub async fn set_secret(
         &self,

@@ -82,6 +82,7 @@ pub fn router(
     tls: &Connector,
     node_key: Option<SharedKey>,
 ) -> Router {
+    let claim_store = post(routes::claim_store).with_state(stores.clone());
     let Stores { store, journal, .. } = stores;
     let api = Api {
         handle,
@@ -117,6 +118,7 @@ pub fn router(
         .route("/v1/nodes/{name}/drain", post(routes::drain))
         .route("/v1/nodes/{name}/undrain", post(routes::undrain))
         .route("/v1/format/raise", post(routes::raise_format))
+        .route("/v1/store/claim", claim_store)
         .route("/v1/keys", get(routes::keys))
         .route("/v1/keys/rotate", post(routes::rotate_key))
         .route("/v1/keys/retire", post(routes::retire_keys))

@@ -250,6 +250,11 @@ pub async fn forget(State(api): State<Api>, Path(name): Path<String>) -> Done {
     api.carry_out(Command::Forget(name)).await
 }
 
+pub async fn claim_store(State(stores): State<crate::Stores>) -> Done {
+    let refuse = |why| RefusalKind::Unavailable.because(format!("cannot claim the store: {why}"));
+    crate::custody::claim(&stores).await.map(|()| StatusCode::NO_CONTENT).map_err(refuse)
+}
+
 pub async fn raise_format(State(api): State<Api>) -> Done {
     api.carry_out(Command::RaiseFormat).await
 }

@@ -199,6 +199,7 @@ impl Cluster {
             code_key: self.leader.vault.code_key().clone(),
             keys: self.keys.saved().cloned(),
             format: self.settings.format(),
+            is_custody_in_doubt: !self.housekeeping.has_custody(),
         }
     }
 

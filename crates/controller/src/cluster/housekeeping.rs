@@ -2,18 +2,21 @@
 //!
 //! The stores cannot fence a deposed leader, so a job must be harmless however late it runs. Each
 //! therefore rests on something *saved* that no later leader can undo: a boot's end, a watermark, a
-//! newer checkpoint, an id that is never used again.
+//! newer checkpoint, an id that is never used again. That is true only of the cluster that saved it, so
+//! nothing is deleted without [custody](crate::custody) of the stores.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId};
+use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Tag};
 
+use super::failed_deletions::FailedDeletions;
 use super::fleet::Program;
 use super::jobs::{Finding, Job, Layers};
 use super::{Cluster, Output};
+use crate::custody::{Custody, Watch};
 use crate::records::{BootRecord, ProgramRecord};
 
 /// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
@@ -57,6 +60,10 @@ pub struct Housekeeping {
     queue: VecDeque<Job>,
     running: Vec<Job>,
     pub degraded_ledgers: usize,
+    /// That of the generations which this leader raises.
+    tag: Tag,
+    custody: Watch,
+    failed: FailedDeletions,
 }
 
 struct Log {
@@ -65,7 +72,7 @@ struct Log {
 }
 
 impl Housekeeping {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(now: Duration, tag: Tag) -> Self {
         Self {
             next_round_at: now + ROUND_EVERY,
             next_listing_at: now,
@@ -79,7 +86,22 @@ impl Housekeeping {
             queue: VecDeque::new(),
             running: Vec::new(),
             degraded_ledgers: 0,
+            tag,
+            custody: Watch::default(),
+            failed: FailedDeletions::default(),
         }
+    }
+
+    pub fn has_custody(&self) -> bool {
+        self.custody.is_held()
+    }
+
+    pub fn failing_deletions(&self) -> usize {
+        self.failed.count()
+    }
+
+    pub fn problems(&self) -> Vec<String> {
+        self.custody.problem().into_iter().chain(self.failed.problem()).collect()
     }
 
     pub fn know_log(&mut self, boot: Boot, now: Duration) {
@@ -125,6 +147,9 @@ impl Cluster {
     }
 
     pub(super) fn run_housekeeping(&mut self) {
+        if self.housekeeping.custody.poll_raise(self.now) {
+            self.outputs.push_back(Output::Job(Job::RaiseGeneration(self.housekeeping.tag)));
+        }
         // What an unreadable record names is unknown, so nothing is known to be unnamed.
         if !self.unreadable.is_empty() || self.metadata_outage().is_some() {
             return;
@@ -154,8 +179,12 @@ impl Cluster {
     }
 
     fn launch_jobs(&mut self) {
-        while let Some(job) = self.next_job() {
-            if !self.housekeeping.running.contains(&job) {
+        while self.unreadable.is_empty()
+            && let Some(job) = self.next_job()
+        {
+            // The next round plans again what is dropped here.
+            let may_run = self.housekeeping.has_custody() || !job.deletes();
+            if may_run && !self.housekeeping.running.contains(&job) {
                 self.housekeeping.running.push(job.clone());
                 self.outputs.push_back(Output::Job(job));
             }
@@ -163,10 +192,14 @@ impl Cluster {
     }
 
     fn next_job(&mut self) -> Option<Job> {
-        let Housekeeping { running, queue, .. } = &mut self.housekeeping;
+        let Housekeeping { running, queue, custody, failed, .. } = &mut self.housekeeping;
+        if let Some(job) = failed.poll_retry(self.now) {
+            return Some(job);
+        }
         let cleanups = running.iter().filter(|job| job.is_cleanup()).count();
         let of_round = queue.pop_front_if(|_| running.len() - cleanups < ROUND_JOBS_AT_ONCE);
-        of_round.or_else(|| (cleanups < CLEANUPS_AT_ONCE).then(|| self.next_cleanup())?)
+        let may_clean_up = cleanups < CLEANUPS_AT_ONCE && custody.is_held();
+        of_round.or_else(|| may_clean_up.then(|| self.next_cleanup())?)
     }
 
     fn next_cleanup(&mut self) -> Option<Job> {
@@ -318,10 +351,15 @@ impl Cluster {
         self.housekeeping.queue.extend(old);
     }
 
-    pub(super) fn handle_job_done(&mut self, job: &Job, finding: Option<Finding>) {
+    pub(super) fn handle_job_done(&mut self, job: &Job, outcome: Result<Finding, String>) {
         let housekeeping = &mut self.housekeeping;
         housekeeping.running.retain(|running| running != job);
-        match (job, finding) {
+        housekeeping.failed.handle_done(self.now, job, outcome.as_ref().err());
+        if let (Job::RaiseGeneration(_), Err(why)) = (job, &outcome) {
+            return housekeeping.custody.handle_failure(self.now, why.clone());
+        }
+        match (job, outcome.ok()) {
+            (_, Some(Finding::Custody(custody))) => self.handle_custody(custody),
             (_, Some(Finding::Logs(logs))) => {
                 let logs = BTreeSet::from_iter(logs);
                 housekeeping.has_listed_logs = true;
@@ -352,6 +390,23 @@ impl Cluster {
             _ => {}
         }
         self.launch_jobs();
+    }
+
+    fn handle_custody(&mut self, custody: Custody) {
+        let had_custody = self.housekeeping.has_custody();
+        if let Err(why) = self.housekeeping.custody.handle_custody(custody) {
+            return self.outputs.push_back(Output::Stop(why));
+        }
+        if had_custody != self.housekeeping.has_custody() {
+            self.send_cluster_info();
+        }
+        if let Custody::Held { needed_from, was_store_behind } = custody {
+            self.housekeeping.queue.retain(|job| !matches!(job, Job::DeleteGenerations(_)));
+            self.housekeeping.queue.push_back(Job::DeleteGenerations(needed_from));
+            if was_store_behind {
+                self.audit.handle_setback();
+            }
+        }
     }
 
     fn handle_store_scan(

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId};
+use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag};
+
+use crate::custody::Custody;
 
 /// A background job on the stores. Nobody waits for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +26,10 @@ pub enum Job {
     /// Write to the checkpoint store, to tell an outage of the store from one of an executor's link
     /// to it.
     TryStore,
+    /// Find out whether we may delete. It also tries a put, a get and a listing.
+    RaiseGeneration(Tag),
+    /// Delete those with lower numbers.
+    DeleteGenerations(u64),
     Collect(ProgramId, Layers),
     /// Delete everything of a program that was removed.
     Purge(ProgramId),
@@ -32,6 +38,17 @@ pub enum Job {
 }
 
 impl Job {
+    pub(super) fn deletes(&self) -> bool {
+        !matches!(
+            self,
+            Self::ListLogs
+                | Self::Repair
+                | Self::ScanStore
+                | Self::TryStore
+                | Self::RaiseGeneration(_)
+        )
+    }
+
     pub(super) fn is_cleanup(&self) -> bool {
         matches!(self, Self::Collect(..) | Self::Purge(_))
     }
@@ -51,6 +68,7 @@ pub enum Layers {
 pub enum Finding {
     Nothing,
     Logs(Vec<Boot>),
+    Custody(Custody),
     /// How many ledgers are still short of a copy.
     Degraded(usize),
     /// How many layers each program with any object has, and which modules have machine code.

@@ -22,6 +22,7 @@ mod commands;
 mod controllers;
 mod events;
 mod executors;
+mod failed_deletions;
 mod failover;
 mod families;
 mod fleet;
@@ -142,8 +143,8 @@ pub enum Input {
     NotSealed(Boot, String),
     /// A probe found nothing listening at this anchor's address.
     Refused(Boot),
-    /// A job has ended, with no finding if it failed.
-    JobDone(Job, Option<Finding>),
+    /// A job has ended, or failed for that reason.
+    JobDone(Job, Result<Finding, String>),
     /// The answer to `FindMissing`, in the same order, unless the store gave none.
     Missing(Option<Vec<Object>>),
     /// The store has found by itself that it has no good copy of the objects with these keys.
@@ -184,6 +185,8 @@ pub enum Output {
     TakeCensus(Expected),
     /// Another controller may be better placed, so let it lead.
     Resign,
+    /// No controller of this cluster should lead.
+    Stop(crate::SecondCluster),
 }
 
 /// Who leads, and with what.
@@ -271,6 +274,7 @@ impl Cluster {
             ..Secrets::default()
         });
         let scrubbed = programs.choose(&mut leader.rng).map(|(spec, _)| Subject::Program(spec.id));
+        let tag = driftwood_protocol::Tag(leader.rng.random());
         let mut cluster = Self {
             settings: ClusterSettings::new(settings, leader.format, now),
             keys: Keys::new(keys, &mut leader),
@@ -294,7 +298,7 @@ impl Cluster {
             waiters: BTreeMap::new(),
             progressed: false,
             policies: Policies::new(now),
-            housekeeping: Housekeeping::new(now),
+            housekeeping: Housekeeping::new(now, tag),
             audit: Audit::new(now, scrubbed),
             events: Events::default(),
         };

@@ -23,6 +23,7 @@ impl Cluster {
             absent_nodes(nodes),
             self.executor_problems(),
             self.journal_problems(),
+            self.housekeeping.problems(),
             self.store_problems(),
             self.program_problems(),
         ]
@@ -73,9 +74,13 @@ impl Cluster {
                 "not following orders: programs go elsewhere if they can; restart the executor",
             ),
             those(
-                |it| it.vitals.store_down,
+                |it| it.vitals.store_down && it.vitals.store_refusal.is_none(),
                 "unable to reach the checkpoint store: programs run on the journal",
             ),
+            responsive().find_map(|it| it.vitals.store_refusal.as_ref()).and_then(|why| {
+                let what = format!("refused by the checkpoint store, because {why}");
+                those(|it| it.vitals.store_refusal.is_some(), &what)
+            }),
             those(
                 |it| it.vitals.metadata_down,
                 "unable to reach the metadata store, and so to restore programs",
@@ -89,7 +94,10 @@ impl Cluster {
                 "waiting for a disk that hangs: programs go elsewhere if they can; replace the disk",
             ),
             those(
-                |it| it.is_cut_off && !it.vitals.disk_hangs || !it.lacked_anchors.is_empty(),
+                |it| {
+                    it.is_cut_off && !it.vitals.disk_hangs && it.vitals.store_refusal.is_none()
+                        || !it.lacked_anchors.is_empty()
+                },
                 "unable to reach an anchor or a store that others can: check the network",
             ),
             those(Executor::is_overloaded, "overloaded: add executors, or stop programs"),

@@ -253,6 +253,7 @@ impl Cluster {
             executors_up: up(NodeRole::Executor),
             anchors_up: up(NodeRole::Anchor),
             programs,
+            failing_deletions: self.housekeeping.failing_deletions(),
             problems: self.problems(&nodes),
         }
     }

@@ -25,6 +25,7 @@ use self::inbox::Inbox;
 use self::quota::Quotas;
 pub use self::session::announce;
 use self::session::{AnyOrder, Caller, Incoming, Outgoing};
+pub use self::tasks::Failure;
 use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};
 use crate::handle::{Call, Calls, Respond};
 use crate::metadata_writer::{Deposed, MetadataWriter};
@@ -345,6 +346,7 @@ impl LeaderTerm {
                 let task = census::take(self.stores.clone(), expected);
                 self.background.spawn(async move { Done::Input(Input::Census(task.await)) });
             }
+            Output::Stop(why) => return Err(Deposed::SecondCluster(why)),
             Output::Resign => return Err(Deposed::Resigned),
         }
         Ok(())

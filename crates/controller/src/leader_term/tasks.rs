@@ -15,9 +15,9 @@ use driftwood_protocol::control::Greeting;
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ModuleHash, Position, ProgramId, Term};
 use tokio::time::{sleep, timeout};
 
-use crate::Stores;
 use crate::cluster::{Finding, Job, Layers};
 use crate::metadata_writer::CALL_TIMEOUT;
+use crate::{Stores, custody};
 
 const LOSSES_PERIOD: Duration = Duration::from_secs(1);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,8 +27,6 @@ const FIND_LOG_EVERY: Duration = Duration::from_millis(250);
 const LOG_MISSES_MAX: usize = 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
-/// Not at the top: `object_store` would try for ever to create a file in a pinned directory that has been deleted.
-const TRIAL_KEY: &str = "cluster/trial";
 
 pub type Failure = Box<dyn Error + Send + Sync>;
 
@@ -95,10 +93,12 @@ pub async fn depose(network: Arc<dyn Network>, address: String, cluster: Cluster
     }
 }
 
-pub async fn attempt(stores: &Stores, job: &Job) -> Option<Finding> {
+pub async fn attempt(stores: &Stores, job: &Job) -> Result<Finding, String> {
     let outcome = timeout(JOB_TIMEOUT, perform(stores, job)).await;
     let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
-    outcome.inspect_err(|error| tracing::warn!(?job, %error, "a background job failed")).ok()
+    outcome
+        .inspect_err(|error| tracing::warn!(?job, %error, "a background job failed"))
+        .map_err(|error| error.to_string())
 }
 
 /// Takes one listing: of their subject if they have only one, and otherwise of the whole store.
@@ -125,12 +125,21 @@ pub async fn next_losses(store: Store, mut handled: Vec<Loss>) -> Vec<Loss> {
     }
 }
 
-async fn perform(Stores { journal, store, .. }: &Stores, job: &Job) -> Result<Finding, Failure> {
+async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
+    let Stores { journal, store, .. } = stores;
     match job {
         Job::ListLogs => return Ok(Finding::Logs(journal.logs().await?)),
         Job::Repair => return Ok(Finding::Degraded(journal.repair().await?.degraded)),
         Job::ScanStore => return scan_store(store).await,
-        Job::TryStore => store.put(TRIAL_KEY, "it takes writes".into()).await?,
+        Job::TryStore => store.try_write().await?,
+        Job::RaiseGeneration(tag) => {
+            return Ok(Finding::Custody(custody::raise(stores, *tag).await?));
+        }
+        Job::DeleteGenerations(needed_from) => {
+            let all = store.generations().await?.into_iter().map(|it| it.generation);
+            let old = all.filter(|it| it.number < *needed_from).map(|it| it.to_string());
+            store.delete_all(&Vec::from_iter(old)).await?;
+        }
         Job::Trim(log, keep) => journal.trim(*log, keep).await?,
         Job::DeleteLog(log) => journal.delete(*log).await?,
         Job::SweepLog(log) => journal.sweep(*log).await?,
@@ -175,7 +184,7 @@ async fn scan_store(store: &Store) -> Result<Finding, Failure> {
 #[cfg(test)]
 mod tests {
     use driftwood_encryption::Keys;
-    use driftwood_protocol::{Epoch, Layer};
+    use driftwood_protocol::{Epoch, Layer, Tag};
 
     use super::*;
 
@@ -187,7 +196,7 @@ mod tests {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let store = runtime.block_on(store.unwrap().pin()).unwrap();
         dir.close().unwrap();
-        let put = runtime.block_on(store.put(TRIAL_KEY, "x".into()));
+        let put = runtime.block_on(store.try_write());
         runtime.shutdown_background();
         let error = put.unwrap_err().to_string();
         assert!(error.contains("No such file"), "{error}");
@@ -198,9 +207,10 @@ mod tests {
         let metadata = Arc::new(driftwood_metadata::Memory::new());
         let (ledgers, keys) = (Arc::new(driftwood_journal::Memory::new()), Keys::for_tests());
         let journal = Journal::new(ledgers, metadata.clone(), keys.clone());
-        let stores = Stores { metadata, journal, store: Store::memory(), keys };
+        let stores =
+            Stores { metadata, journal, store: Store::memory(), keys, metadata_disks: None };
         let (id, other) = (ProgramId(1), ProgramId(10));
-        let layer = |epoch, serial| Layer { epoch: Epoch(epoch), serial, bytes: 1 };
+        let layer = |epoch, serial| Layer { epoch: Epoch(epoch), serial, tag: Tag::NONE, bytes: 1 };
         let [base, zombies, merged, newest, pending] =
             [layer(1, 0), layer(1, 99), layer(2, 9), layer(2, 10), layer(2, 11)];
         let keys = [base, zombies, merged, newest, pending].map(|layer| layer.key(id));

@@ -51,6 +51,9 @@ pub struct StatusView {
     pub anchors_up: usize,
     /// How many programs are in each state.
     pub programs: BTreeMap<ProgramState, usize>,
+    /// How many programs and logs have data that the stores keep failing to delete, up to 64.
+    #[serde(default)]
+    pub failing_deletions: usize,
     /// All that is wrong, in sentences.
     pub problems: Vec<String>,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_controller::view::Start;
 use driftwood_controller::{App, Command, Controller, Leadership};
 use driftwood_metadata::{Expect, Metadata, Op};
-use driftwood_protocol::{Epoch, Layer, ModuleHash, ProgramId};
+use driftwood_protocol::{Epoch, Layer, ModuleHash, ProgramId, Tag};
 use tokio::time::sleep;
 
 use crate::rig::{CLUSTER, Rig, until};
@@ -26,7 +26,7 @@ async fn lose_a_programs_records(rig: &Rig) -> (String, Vec<Op>) {
     leader.task.abort();
     leader.task.await.unwrap_err();
 
-    let layer = Layer { epoch: Epoch(1), serial: 0, bytes: 1 }.key(ProgramId(1));
+    let layer = Layer { epoch: Epoch(1), serial: 0, tag: Tag::NONE, bytes: 1 }.key(ProgramId(1));
     rig.store.put(&layer, "x".into()).await.unwrap();
     let mut puts = Vec::new();
     for key in ["programs/1", "specs/1"].map(String::from) {

@@ -48,7 +48,13 @@ impl Rig {
     pub fn stores(&self) -> Stores {
         let (journal, store) = (self.journal.clone(), self.store.clone());
         let keys = store.keys().clone();
-        Stores { metadata: Arc::new(self.metadata.clone()), journal, store, keys }
+        Stores {
+            metadata: Arc::new(self.metadata.clone()),
+            journal,
+            store,
+            keys,
+            metadata_disks: None,
+        }
     }
 
     pub fn new() -> Self {

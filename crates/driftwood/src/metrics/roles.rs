@@ -81,6 +81,7 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
 fn measure_status(page: &mut Page, status: &StatusView) {
     page.gauge("controller_term", "Rises with each change of leader.", status.term);
     page.gauge("problems", "Problems that `driftwood status` lists.", status.problems.len());
+    page.gauge("failing_deletions", "Deletions that keep failing.", status.failing_deletions);
     let programs = status.programs.iter().map(|(state, count)| ([("state", state)], count));
     page.gauges("programs", "Programs in each state.", programs);
 }

@@ -122,7 +122,9 @@ impl Args {
             confined: self.compile_limits.compiler(),
             engine: Engine::new().with_key(config.vault.code_key().clone()),
         });
-        let stores = driftwood_controller::Stores { metadata, journal, store, keys };
+        let metadata_disks = super::metadata_disks::open(&self.stores, security);
+        let stores =
+            driftwood_controller::Stores { metadata, journal, store, keys, metadata_disks };
         tokio::spawn(super::heap::keep_trimmed());
         let controller = Controller::bind(config, stores.clone()).await;
         let controller =
@@ -157,6 +159,7 @@ impl Args {
         // The API answers meanwhile, so that `status` can name the metadata nodes that are down.
         let run = async {
             let cluster = joining.join_or_found(&*stores.metadata, &stores.store).await?;
+            tokio::spawn(stores.store.clone().keep_trying());
             stores.journal.require_marker(&marks::name(cluster));
             tokio::spawn(stores.journal.clone().warm_up(rand::random()));
             // As a task it shares a thread with its sessions, which then need not wake this one.

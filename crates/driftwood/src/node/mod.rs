@@ -10,6 +10,7 @@ pub mod heap;
 mod journal;
 pub mod membership;
 pub mod metadata;
+mod metadata_disks;
 mod reload;
 mod server;
 mod set_aside;

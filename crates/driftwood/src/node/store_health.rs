@@ -92,7 +92,8 @@ impl StoreNodes {
         let ask = async |address: &String| {
             (self.name("metadata", address), probe::ask(network, address, "srvr").await)
         };
-        metadata_problems(&join_all(self.metadata.iter().map(ask)).await)
+        let reports = join_all(self.metadata.iter().map(ask)).await;
+        lost_quorum(&reports).into_iter().chain(metadata_problems(&reports)).collect()
     }
 
     async fn ask_journal(&self) -> Vec<String> {
@@ -174,8 +175,22 @@ impl StoreNodes {
         if let Some(ledgers) = &self.store_nodes {
             return self.ask_store_nodes(ledgers).await;
         }
-        let why = match timeout(TIMEOUT, self.store.get(PROBE_KEY)).await {
-            Ok(Ok(_) | Err(Error::NotFound(_))) => return Vec::new(),
+        // A barred store still says whose it is.
+        let probe = async {
+            self.store.owners().await?;
+            match self.store.why_barred() {
+                None => self.store.get(PROBE_KEY).await.map(|_| None),
+                barred => Ok(barred),
+            }
+        };
+        let why = match timeout(TIMEOUT, probe).await {
+            Ok(Ok(None) | Err(Error::NotFound(_))) => return Vec::new(),
+            Ok(Ok(Some(why))) => {
+                return vec![format!("the checkpoint store answers, but is not used: {why}")];
+            }
+            Ok(Err(_)) if let Some(why) = self.store.refusal() => {
+                return vec![format!("the checkpoint store answers, but {why}")];
+            }
             Ok(Err(error)) => error.to_string(),
             Err(_) => "it does not answer".to_owned(),
         };
@@ -183,6 +198,13 @@ impl StoreNodes {
         let name = name.as_deref().unwrap_or("the checkpoint store");
         vec![format!("{name} is down: bring it back with its data ({why})")]
     }
+}
+
+/// With a quorum, some node follows a leader or is one.
+fn lost_quorum(reports: &[(String, Option<String>)]) -> Option<String> {
+    let serves = |report: &String| report.contains("Mode: ") && !report.contains("Mode: waiting");
+    let is_lost = !reports.is_empty() && !reports.iter().flat_map(|it| &it.1).any(serves);
+    is_lost.then(|| "the metadata store has no quorum: it needs two nodes that serve".to_owned())
 }
 
 /// From each metadata node's name, and its answer to `srvr` if it gave one.
@@ -318,6 +340,15 @@ mod tests {
         assert_eq!(named([NOT_SERVING, FOLLOWER, NOT_SERVING]), "ac");
         assert_eq!(named([NOT_SERVING, FOLLOWER, Some("Mode: leader\n")]), "a");
         assert_eq!(named([NOT_SERVING, None, None]), "abc");
+    }
+
+    #[test]
+    fn a_lost_quorum_is_named() {
+        let is_lost = |reports: [Option<&str>; 3]| {
+            lost_quorum(&reports.map(|it| (String::new(), it.map(Into::into)))).is_some()
+        };
+        assert!(is_lost([NOT_SERVING, Some("Mode: waiting\n"), None]) && is_lost([None; 3]));
+        assert!(!is_lost([NOT_SERVING, FOLLOWER, None]) && lost_quorum(&[]).is_none());
     }
 
     #[test]

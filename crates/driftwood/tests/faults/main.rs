@@ -19,6 +19,7 @@ mod mounts;
 mod moves;
 mod partitions;
 mod replacements;
+mod restores;
 mod shared_disk;
 mod sleep;
 mod smoke;

@@ -157,9 +157,9 @@ fn a_second_cluster_is_refused_the_checkpoint_store_of_the_first() -> Result<()>
     assert!(complaint.contains("holds programs' data"), "{complaint}");
     cluster.restart("controller-0")?;
     wait::until("a new claim", || {
-        // The leader soon puts a generation beside it, which claims nothing.
+        // The leader soon puts other objects beside it, which claim nothing.
         let mut claims = listing(&store.join("cluster"));
-        claims.retain(|name| !name.starts_with("generation-"));
+        claims.retain(|name| !name.starts_with("generation-") && name != "trial");
         Ok(claims == [id.clone()])
     })?;
     load.finish().map(drop)

@@ -1,7 +1,6 @@
 //! A `file://` store whose disk is unmounted.
 
 use std::fs;
-use std::io::{Write, stderr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -13,7 +12,8 @@ use driftwood_lab::{Cluster, wait, with_own_mounts};
 use driftwood_protocol::ClusterId;
 use tempfile::TempDir;
 
-use crate::{cluster, deploy_wasm};
+use crate::restores::newest_generation;
+use crate::{cluster, deploy_wasm, listing};
 
 fn open(dir: &Path) -> Result<Store> {
     Ok(Store::open(&format!("file://{}", dir.display()), None, Keys::for_tests())?)
@@ -118,12 +118,16 @@ fn deploy(cluster: &Cluster, app: &str) -> Result<()> {
 fn start_without_disk(tool: [&str; 2]) -> Result<(Cluster, TempDir, PathBuf)> {
     let (cluster, disk) = (cluster().executors(1).anchors(1).up()?, tempfile::tempdir()?);
     let (at, files) = (cluster.dir().join("embedded/store"), disk.path().join("files"));
+    let mut copied = 0;
     restart(&cluster, || {
+        // The next may have been noted, and the last that is in the store may not have been confirmed.
+        copied = newest_generation(&at) + 1;
         ensure!(Command::new(tool[0]).arg(tool[1]).args([&at, &files]).status()?.success());
         fs::create_dir_all(&at)?;
         mount(&files, &at)
     })?;
     deploy(&cluster, "first")?;
+    wait::until("the disk to get ahead of any copy", || Ok(newest_generation(&at) > copied))?;
     restart(&cluster, || detach(&at))?;
     Ok((cluster, disk, at))
 }
@@ -175,18 +179,30 @@ fn nodes_that_start_without_the_stores_disk_can_be_told_to_do_without() -> Resul
 }
 
 #[test]
-fn expected_failure_nodes_save_nothing_in_an_old_copy_of_the_store_under_its_mount_point()
--> Result<()> {
+fn nodes_save_nothing_in_an_old_copy_of_the_store_under_its_mount_point() -> Result<()> {
     with_own_mounts(|| {
-        let (cluster, _disk, at) = start_without_disk(["cp", "-aT"])?;
-        let verdict = match deploy(&cluster, "second").is_ok() && at.join("modules").exists() {
-            true => "a module was saved where the disk will hide it",
-            false => "it may have been fixed",
-        };
-        // Unlike `eprintln!`, this is shown for a test that passes.
-        Ok(writeln!(
-            stderr(),
-            "EXPECTED FAILURE, an old copy lies under the store's disk: {verdict}"
-        )?)
+        let (cluster, disk, at) = start_without_disk(["cp", "-aT"])?;
+        let markers = listing(&at.join("cluster"));
+        wait_for_refusal(&cluster)?;
+        assert!(deploy(&cluster, "second").is_err() && !at.join("modules").exists());
+        assert_eq!(listing(&at.join("cluster")), markers);
+
+        mount(&disk.path().join("files"), &at)?;
+        wait::until("the store to be used", || Ok(deploy(&cluster, "second").is_ok()))
+    })
+}
+
+#[test]
+fn nothing_is_written_to_or_deleted_from_a_directory_that_lacks_the_clusters_claim() -> Result<()> {
+    block_on(async {
+        let dir = tempfile::tempdir()?;
+        let store = open(dir.path())?;
+        store.claim(ClusterId(1)).await?;
+        store.put("programs/1/layer", "theirs".into()).await?;
+        store.require_claim(ClusterId(2));
+        assert!(store.put("programs/1/layer", "ours".into()).await.is_err());
+        assert!(store.delete("programs/1/layer").await.is_err());
+        assert_eq!(store.get("programs/1/layer").await?, "theirs");
+        Ok(())
     })
 }

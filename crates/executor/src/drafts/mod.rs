@@ -118,7 +118,7 @@ impl Draft {
 mod tests {
     use driftwood_image::{Mode, Tracker};
     use driftwood_net::{Encoding, Socket, channel};
-    use driftwood_protocol::{Epoch, Position, ProgramId};
+    use driftwood_protocol::{Epoch, Position, ProgramId, Tag};
 
     use super::*;
     use crate::platform::tests::FakePlatform;
@@ -126,7 +126,7 @@ mod tests {
     async fn arrives(object: &[u8], claimed_bytes: u64) -> bool {
         let (near, far) = tokio::io::duplex(1 << 16);
         let (_, mut outbound) = channel(Socket::new(near), Encoding::Compact);
-        let layer = Layer { epoch: Epoch(1), serial: 1, bytes: claimed_bytes };
+        let layer = Layer { epoch: Epoch(1), serial: 1, tag: Tag::NONE, bytes: claimed_bytes };
         let label = Label { layer, chunks: 0, from: Position(0) };
         let sender = Incarnation { program: ProgramId(1), epoch: layer.epoch };
         Draft { label, object: Bytes::copy_from_slice(object).into() }

@@ -204,7 +204,7 @@ mod tests {
     use driftwood_image::{Mode, Tracker};
     use driftwood_net::{Network, Pipes};
     use driftwood_protocol::control::Memory;
-    use driftwood_protocol::{Boot, History, Position};
+    use driftwood_protocol::{Boot, History, Position, Tag};
     use tokio::time::sleep;
 
     use super::super::{Route, Senders};
@@ -214,7 +214,7 @@ mod tests {
     const PROGRAM: ProgramId = ProgramId(1);
 
     fn layer(epoch: u64, serial: u64) -> Layer {
-        Layer { epoch: Epoch(epoch), serial, bytes: 1 }
+        Layer { epoch: Epoch(epoch), serial, tag: Tag::NONE, bytes: 1 }
     }
 
     fn send(store: &DraftStore, sender: u64, layers: &[Layer]) {

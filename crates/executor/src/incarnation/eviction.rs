@@ -49,7 +49,7 @@ impl Eviction {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::Epoch;
+    use driftwood_protocol::{Epoch, Tag};
 
     use super::*;
 
@@ -57,7 +57,8 @@ mod tests {
     fn verdicts<const N: usize>(chains: [(&[u64], bool); N]) -> [Eviction; N] {
         let (mut verdict, mut old) = (Eviction::default(), Vec::new());
         chains.map(|(sizes, has_grown)| {
-            let layer = |mb: &u64| Layer { epoch: Epoch(1), serial: *mb, bytes: mb << 20 };
+            let layer =
+                |mb: &u64| Layer { epoch: Epoch(1), serial: *mb, tag: Tag::NONE, bytes: mb << 20 };
             let new = Vec::from_iter(sizes.iter().map(layer));
             verdict = verdict.next(&old, &new, Duration::from_secs(30), has_grown);
             old = new;

@@ -107,6 +107,7 @@ impl Cluster {
         let keys = no_keys();
         self.controller_keys.lock().push(keys.clone());
         let stores = Stores {
+            metadata_disks: None,
             metadata: Arc::new(self.metadata.clone()),
             journal: self.journal(&keys),
             store: Store::new(Arc::new(self.objects.clone()), keys.clone()),

@@ -107,6 +107,11 @@ impl Audit {
         task
     }
 
+    /// The store has gone back in time, so it may lack anything.
+    pub fn handle_setback(&mut self) {
+        self.schedule.handle_setback();
+    }
+
     /// Makes the task for a subject that has changed due now, if there is one.
     pub fn reconsider(&mut self, subject: Subject, now: Duration) {
         if self.tasks.contains_key(&subject) {

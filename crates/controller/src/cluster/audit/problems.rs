@@ -82,7 +82,13 @@ impl Cluster {
         let lost_modules = Names::from_iter(self.apps_of(&lost_modules)).list().map(|names| {
             format!("no good copy is left of a module of {names}: deploy that build again")
         });
-        [repairs, lost_programs, lost_modules].into_iter().flatten().collect()
+        let behind = self.audit.schedule.is_store_behind().then(|| {
+            format!(
+                "{STORE} has been emptied, or replaced by an older copy, and is being searched for \
+                 what it lacks: if its disk is not mounted, mount it; keep the executors' disks"
+            )
+        });
+        [behind, repairs, lost_programs, lost_modules].into_iter().flatten().collect()
     }
 
     /// The executors that have not said what their disks hold, above all those that are down. Any of

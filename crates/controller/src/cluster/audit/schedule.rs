@@ -31,6 +31,8 @@ pub struct Schedule {
     /// How many passes the scrub has made.
     pub passes: usize,
     listing: Option<Listing>,
+    /// How many listings of everything must end before all that the store lacks is known.
+    listings_owed: u8,
     sample_at: Duration,
     list_all_at: Duration,
     listed_all_at: Duration,
@@ -47,6 +49,7 @@ impl Schedule {
             scrubbed,
             passes: 0,
             listing: None,
+            listings_owed: 0,
             sample_at: now,
             list_all_at: now,
             listed_all_at: now,
@@ -70,9 +73,20 @@ impl Schedule {
 
     pub fn handle_listed(&mut self, has_succeeded: bool) {
         let was_all = self.listing.take() == Some(Listing::All);
-        if was_all && !has_succeeded {
+        self.listings_owed = self.listings_owed.saturating_sub(u8::from(was_all && has_succeeded));
+        if was_all && (!has_succeeded || self.is_store_behind()) {
             self.handle_damage();
         }
+    }
+
+    /// A listing that is under way may have been of the store as it was before.
+    pub fn handle_setback(&mut self) {
+        self.listings_owed = 1 + u8::from(self.listing == Some(Listing::All));
+        self.handle_damage();
+    }
+
+    pub fn is_store_behind(&self) -> bool {
+        self.listings_owed > 0
     }
 
     pub fn handle_damage(&mut self) {

@@ -1,5 +1,5 @@
 use driftwood_protocol::control::{Report, Status};
-use driftwood_protocol::{Checkpoint, Epoch, Layer, Position};
+use driftwood_protocol::{Checkpoint, Epoch, Layer, Position, Tag};
 
 use super::world::*;
 use crate::cluster::TICK;
@@ -75,7 +75,9 @@ fn long_computations_during_an_outage_of_the_store_add_only_so_many_spans() {
 #[test]
 fn a_record_that_fits_in_no_commit_holds_up_no_other() {
     let mut world = World::with_programs(2, 2, 2);
-    let layers = (0..30_000).map(|serial| Layer { epoch: Epoch(1), serial, bytes: 1 }).collect();
+    let layers = (0..30_000)
+        .map(|serial| Layer { epoch: Epoch(1), serial, tag: Tag::NONE, bytes: 1 })
+        .collect();
     let (incarnation, checkpoint) = (world.incarnation("p0"), Checkpoint { layers, chunks: 1 });
     let report = Report::Checkpointed { incarnation, checkpoint, from: Position(0) };
     world.report(&world.owner("p0"), report);

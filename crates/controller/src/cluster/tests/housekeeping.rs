@@ -201,7 +201,7 @@ fn a_trim_or_a_deletion_that_has_succeeded_is_not_repeated_and_one_that_has_fail
     assert_eq!(count(&world, &|it| *it == Job::DeleteLog(dead)), 1);
 
     world.jobs.clear();
-    world.input(Input::JobDone(Job::Purge(ProgramId(9)), None));
+    world.input(Input::JobDone(Job::Purge(ProgramId(9)), Err("no answer".into())));
     world.pass(secs(20));
     assert_eq!(count(&world, &|it| *it == Job::ScanStore), 0);
     world.pass(secs(20));
@@ -215,7 +215,7 @@ fn a_scan_has_layers_collected_only_if_more_are_stored_than_are_named() {
     world.pass(secs(10));
     world.jobs.clear();
     let stored = [(ProgramId(1), 1), (ProgramId(2), 2), (ProgramId(3), 3)].into();
-    world.input(Input::JobDone(Job::ScanStore, Some(Finding::Objects(stored, [].into()))));
+    world.input(Input::JobDone(Job::ScanStore, Ok(Finding::Objects(stored, [].into()))));
     world.pass(secs(6));
     world.jobs.retain(|job| matches!(job, Job::Collect(..)));
     assert!(matches!(world.jobs[..], [Job::Collect(ProgramId(3), _)]), "{:?}", world.jobs);
@@ -224,7 +224,7 @@ fn a_scan_has_layers_collected_only_if_more_are_stored_than_are_named() {
 #[test]
 fn a_journal_that_is_short_of_copies_is_reported() {
     let mut world = World::new(1, 1);
-    world.input(Input::JobDone(Job::Repair, Some(Finding::Degraded(3))));
+    world.input(Input::JobDone(Job::Repair, Ok(Finding::Degraded(3))));
     assert!(world.has_problem("3 "), "{:?}", world.cluster.status().problems);
 }
 
@@ -299,7 +299,7 @@ fn a_slow_store_is_asked_for_many_collections_at_once_and_holds_up_no_trimming()
 
     world.is_store_stuck = false;
     for job in collections(&world) {
-        world.input(Input::JobDone(job, Some(Finding::Nothing)));
+        world.input(Input::JobDone(job, Ok(Finding::Nothing)));
     }
     assert_eq!(collections(&world).len(), 200, "one for each program, whatever it has left");
 }
@@ -317,7 +317,7 @@ fn a_removed_program_is_purged_again_and_a_scan_finds_what_is_left() {
     world.elect();
     world.jobs.clear();
     let objects = [1, 2, 3].map(|id| (ProgramId(id), 0)).into();
-    world.input(Input::JobDone(Job::ScanStore, Some(Finding::Objects(objects, [].into()))));
+    world.input(Input::JobDone(Job::ScanStore, Ok(Finding::Objects(objects, [].into()))));
     world.pass(secs(6));
     world.jobs.retain(|job| matches!(job, Job::Purge(_)));
     assert_eq!(world.jobs, [purge], "2 runs, and 3 may be a successor's");
@@ -352,7 +352,7 @@ fn a_module_cannot_be_reserved_while_its_machine_code_is_being_deleted() {
     let request = world.ask(Command::Reserve(ModuleHash("one".into())));
     world.pass(secs(1));
     assert!(!world.replies.contains_key(&request));
-    world.input(Input::JobDone(deletion, Some(Finding::Nothing)));
+    world.input(Input::JobDone(deletion, Ok(Finding::Nothing)));
     world.wait(request).unwrap();
 }
 

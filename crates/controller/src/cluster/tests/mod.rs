@@ -6,6 +6,7 @@ mod changes;
 mod chaos;
 mod children;
 mod commands;
+mod custody;
 mod failover;
 mod families;
 mod format_level;

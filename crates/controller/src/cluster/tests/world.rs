@@ -9,13 +9,14 @@ use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::*;
 use driftwood_protocol::{
-    Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Term,
+    Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Tag, Term,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::node::Node;
 use crate::cluster::*;
+use crate::custody::Custody;
 use crate::records::{App, ProgramRecord, decode};
 use crate::view::{Inspection, Migrate, NodeState, ProgramState, Start};
 
@@ -51,6 +52,10 @@ pub struct World {
     pub jobs: Vec<Job>,
     pub unlisted_logs: Vec<Boot>,
     pub has_resigned: bool,
+    /// What each raise of the generation finds.
+    pub custody: Custody,
+    pub are_deletions_denied: bool,
+    pub has_stopped: bool,
     pub replies: BTreeMap<RequestId, Result<Answer, Refusal>>,
 
     inputs: VecDeque<Input>,
@@ -101,6 +106,9 @@ impl World {
             jobs: Vec::new(),
             unlisted_logs: Vec::new(),
             has_resigned: false,
+            custody: Custody::Held { needed_from: 0, was_store_behind: false },
+            are_deletions_denied: false,
+            has_stopped: false,
             replies: BTreeMap::new(),
             inputs: VecDeque::new(),
             session_names: BTreeMap::new(),
@@ -341,7 +349,16 @@ impl World {
                 }
             }
             Output::Job(job @ Job::TryStore) if self.is_store_down => {
-                self.inputs.push_back(Input::JobDone(job, None));
+                self.inputs.push_back(Input::JobDone(job, Err("no answer".into())));
+            }
+            Output::Job(job @ Job::RaiseGeneration(_)) => {
+                self.inputs.push_back(Input::JobDone(job, Ok(Finding::Custody(self.custody))));
+            }
+            Output::Job(job) if job.deletes() && self.are_deletions_denied => {
+                self.inputs.push_back(Input::JobDone(job, Err("permission is denied".into())));
+            }
+            Output::Job(job @ Job::DeleteGenerations(_)) => {
+                self.inputs.push_back(Input::JobDone(job, Ok(Finding::Nothing)));
             }
             Output::Job(job @ (Job::Collect(..) | Job::DeleteMachineCode(_)))
                 if self.is_store_stuck =>
@@ -358,7 +375,7 @@ impl World {
                     _ => Finding::Nothing,
                 };
                 self.jobs.push(job.clone());
-                self.inputs.push_back(Input::JobDone(job, Some(finding)));
+                self.inputs.push_back(Input::JobDone(job, Ok(finding)));
             }
             Output::FindMissing(mut objects) => {
                 objects.retain(|object| self.damaged.contains(object) && !self.is_damage_silent);
@@ -368,6 +385,7 @@ impl World {
             Output::TakeCensus(_) => {
                 self.inputs.push_back(Input::Census(self.census.take().ok_or("no answer".into())));
             }
+            Output::Stop(_) => self.has_stopped = true,
             Output::Resign => self.has_resigned = true,
         }
     }
@@ -453,7 +471,7 @@ impl World {
     /// Has the program's owner report a checkpoint made of layers with these serials.
     pub fn checkpoint(&mut self, name: &str, serials: &[u64]) -> Vec<Layer> {
         let (incarnation, owner) = (self.incarnation(name), self.owner(name));
-        let layer = |&serial| Layer { epoch: incarnation.epoch, serial, bytes: 1 };
+        let layer = |&serial| Layer { epoch: incarnation.epoch, serial, tag: Tag::NONE, bytes: 1 };
         let layers: Vec<_> = serials.iter().map(layer).collect();
         let checkpoint = Checkpoint { layers: layers.clone(), chunks: 1 };
         let from = self.nodes[&owner].vitals.durable;

@@ -64,6 +64,8 @@ pub enum Command {
     },
     /// Finish an upgrade: start writing the new version's formats. There is no rolling back after this
     RaiseFormat,
+    /// Finish a restore: say that the original cluster is gone for good, so that this one may delete from its store
+    ClaimStore,
     /// Show the cluster in brief, and all that is wrong with it
     Status(Format),
     /// Show what has happened lately, with a timeline of each failover
@@ -100,6 +102,7 @@ impl Command {
             Self::Drain(args) => args.run(client).await,
             Self::Undrain { node } => Ok(client.undrain(&node).await?),
             Self::Forget { node } => Ok(client.forget(&node).await?),
+            Self::ClaimStore => Ok(client.claim_store().await?),
             Self::RaiseFormat => nodes::raise_format(client).await,
             Self::Status(format) => {
                 format.print(&nodes::ask_status(client, cluster).await?, nodes::status)

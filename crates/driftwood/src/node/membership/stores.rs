@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use driftwood_checkpoint::{self as checkpoint, Store};
-use driftwood_controller::cluster_format;
+use driftwood_checkpoint::{self as checkpoint, Generation, Store};
+use driftwood_controller::{cluster_format, confirmed_generation};
 use driftwood_encryption::Keys;
 use driftwood_metadata::{Metadata, Op};
 use driftwood_protocol::ClusterId;
@@ -26,8 +26,8 @@ use crate::security::Security;
 /// A node starts while the checkpoint store is down, and leaves it alone until it has answered.
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
 const ASK_STORE_EVERY: Duration = Duration::from_millis(200);
-/// A store that loses all its objects loses its claim too.
-const RENEW_CLAIM_EVERY: Duration = Duration::from_secs(10);
+/// A store that loses all its objects loses its claim too, and a directory takes no writes until that is back.
+const RENEW_CLAIM_EVERY: Duration = Duration::from_secs(2);
 
 /// A node that has yet to learn its cluster.
 pub struct Joining<'a> {
@@ -50,7 +50,10 @@ impl<'a> Joining<'a> {
     /// Bars `store`, which has just been opened, until it is known to be this cluster's.
     pub fn guard(&self, store: Store) -> Store {
         if self.needs_claim() {
-            store.bar(Some("it has yet to say which cluster it belongs to".to_owned()));
+            store.bar(Some(
+                "this node has yet to see that it and the metadata store are one cluster's"
+                    .to_owned(),
+            ));
         }
         store
     }
@@ -162,9 +165,14 @@ impl<'a> Joining<'a> {
         if self.needs_claim() {
             let is_known = read(metadata, &self.store_url_key()).await?.is_some();
             let last_mount = match directory(&self.urls.store) {
-                Some(_) if is_controller => self.read_store_mount(metadata).await?,
-                _ => None,
+                Some(_) => self.read_store_mount(metadata).await?,
+                None => None,
             };
+            let last_generation = match last_mount {
+                Some(_) => confirmed_generation(metadata).await,
+                None => None,
+            };
+            store.require_claim(cluster);
             let mut ownership = Ownership {
                 store: store.clone(),
                 cluster,
@@ -172,6 +180,7 @@ impl<'a> Joining<'a> {
                 is_known,
                 is_found: false,
                 last_mount: last_mount.clone(),
+                last_generation,
             };
             match timeout(self.store_patience(), ownership.check()).await {
                 Ok(Ok(())) if is_controller => {
@@ -282,8 +291,9 @@ struct Ownership {
     is_known: bool,
     /// Whether this node has found it to be.
     is_found: bool,
-    /// Where its disk was mounted before this controller started.
+    /// Where its disk was mounted before this node started, and what it had got to.
     last_mount: Option<PathBuf>,
+    last_generation: Option<Generation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -293,11 +303,11 @@ enum Doubt {
     #[error("cluster {0} has not claimed it")]
     Unclaimed(ClusterId),
     #[error(
-        "it is empty, and no disk is mounted at {}: mount one; to do without, create the empty file \
-         `cluster/{ours}` in the store",
+        "it is empty or an old copy, and no disk is mounted at {}: mount one; to do without, create the \
+         empty file `{lacked}` in the store",
         mount_point.display()
     )]
-    Unmounted { ours: ClusterId, mount_point: PathBuf },
+    Unmounted { lacked: String, mount_point: PathBuf },
     #[error("it belongs to cluster {theirs}, and not to {ours}")]
     Foreign { ours: ClusterId, theirs: ClusterId },
 }
@@ -324,20 +334,16 @@ impl Ownership {
         let (store, ours) = (&self.store, self.cluster);
         let mut pinned = store.pin().await?;
         let mut owners = pinned.owners().await?;
-        let mut unmounted = None;
+        let unmounted = self.find_unmounted(&pinned, &owners).await?;
         // An executor must not report checkpoints in a store that no controller looks at.
-        if owners.is_empty() && self.is_controller && self.is_known {
-            unmounted = self.find_unmounted(&pinned).await?;
-            if unmounted.is_none() {
-                store.claim(ours).await?;
-                pinned = store.pin().await?;
-                owners = pinned.owners().await?;
-            }
+        if owners.is_empty() && self.is_controller && self.is_known && unmounted.is_none() {
+            store.claim(ours).await?;
+            pinned = store.pin().await?;
+            owners = pinned.owners().await?;
         }
-        let doubt = match (owners.iter().find(|owner| **owner != ours), unmounted) {
-            (Some(&theirs), _) => Some(Doubt::Foreign { ours, theirs }),
-            (None, Some(mount_point)) => Some(Doubt::Unmounted { ours, mount_point }),
-            (None, None) => owners.is_empty().then_some(Doubt::Unclaimed(ours)),
+        let doubt = match owners.iter().find(|owner| **owner != ours) {
+            Some(&theirs) => Some(Doubt::Foreign { ours, theirs }),
+            None => unmounted.or(owners.is_empty().then_some(Doubt::Unclaimed(ours))),
         };
         if doubt.is_none() && !self.is_found {
             pinned.require_mount().await?;
@@ -347,12 +353,23 @@ impl Ownership {
         doubt.map_or(Ok(()), Err)
     }
 
-    /// Where the store's disk used to be mounted, if this node has yet to see one there.
-    async fn find_unmounted(&self, pinned: &Store) -> Result<Option<PathBuf>, Doubt> {
+    /// Whether this node has yet to see a disk where the store's used to be mounted, and what lies there
+    /// lacks something that was on that disk. A store that has been moved off its disk lacks nothing.
+    async fn find_unmounted(
+        &self,
+        pinned: &Store,
+        owners: &[ClusterId],
+    ) -> Result<Option<Doubt>, Doubt> {
         let Some(last) = &self.last_mount else { return Ok(None) };
         pinned.require_mount().await?;
-        let is_mounted =
-            pinned.mount_point().is_some_and(|now| now == *last || !last.starts_with(now));
-        Ok((!is_mounted).then(|| last.clone()))
+        if pinned.mount_point().is_some_and(|now| now == *last || !last.starts_with(now)) {
+            return Ok(None);
+        }
+        let newest = pinned.generations().await?.last().map(|it| it.generation.number);
+        let lacked = match self.last_generation {
+            Some(ours) => (newest < Some(ours.number)).then(|| ours.to_string()),
+            None => owners.is_empty().then(|| format!("cluster/{}", self.cluster)),
+        };
+        Ok(lacked.map(|lacked| Doubt::Unmounted { lacked, mount_point: last.clone() }))
     }
 }

@@ -19,6 +19,7 @@ mod peers;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use driftwood_metadata::directory_id;
 use driftwood_net::Listener;
 use driftwood_protocol::ClusterId;
 use tracing::{info, warn};
@@ -31,7 +32,7 @@ use self::fingerprint::DiskFingerprint;
 pub use self::mode::mode;
 use self::peers::Rank;
 pub use self::peers::cluster_of;
-pub(super) use self::peers::{DAMAGED, has_no_data};
+pub(super) use self::peers::{DAMAGED, disk_of, has_no_data};
 use super::server;
 use crate::commands::block_on;
 use crate::metrics::Server;
@@ -71,7 +72,9 @@ impl Args {
         block_on(disk_space::wait(&dir))?;
         let cluster = block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
-        java.args(peers::java_options(cluster));
+        let disk = Disk::new(&dir);
+        std::fs::create_dir_all(disk.dir())?;
+        java.args(peers::java_options(cluster, &directory_id(&std::fs::metadata(disk.dir())?)));
         config::apply(&mut java, &ensemble, listen, self.heap_mib, security.tls(), &dir)?;
         java.args(self.fingerprint().map(|fingerprint| fingerprint.note()));
         servers::exec(java)

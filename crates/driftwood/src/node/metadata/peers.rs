@@ -20,6 +20,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(200);
 /// ZooKeeper knows nothing of clusters, and without a quorum answers little but `envi`, which lists
 /// some of Java's properties. So one that it has no use for carries the id.
 const PROPERTY: &str = "user.name=cluster-";
+/// Another carries what tells its directory from a copy.
+const DISK_PROPERTY: &str = "user.home=disk-";
 
 /// Orders waiting nodes by how far their disks got. The id breaks ties, so that no two are ahead of
 /// each other.
@@ -75,6 +77,13 @@ pub async fn cluster_of(network: &dyn Network, address: &str) -> Option<ClusterI
     Peer::ask(network, address).await?.cluster()
 }
 
+/// If ZooKeeper runs at `address`, the id of its directory, if it says.
+pub async fn disk_of(network: &dyn Network, address: &str) -> Option<Option<String>> {
+    let report = probe::ask(network, address, "envi").await?;
+    let disk = report.lines().find_map(|line| line.strip_prefix(DISK_PROPERTY));
+    (!matches!(Peer::parse(&report), Some(Peer::Waiting(..)))).then(|| disk.map(str::to_owned))
+}
+
 /// Whether `report` is that of a node which waits with an empty or a damaged disk.
 pub fn has_no_data(report: &str) -> bool {
     Peer::parse(report)
@@ -82,8 +91,12 @@ pub fn has_no_data(report: &str) -> bool {
 }
 
 /// Has ZooKeeper name its cluster, and refuse servers of any other (`deps/zookeeper/ClusterCheck.java`).
-pub(super) fn java_options(cluster: ClusterId) -> [String; 2] {
-    [format!("-D{PROPERTY}{cluster}"), format!("-Ddriftwood.cluster={cluster}")]
+pub(super) fn java_options(cluster: ClusterId, disk: &str) -> [String; 3] {
+    [
+        format!("-D{PROPERTY}{cluster}"),
+        format!("-D{DISK_PROPERTY}{disk}"),
+        format!("-Ddriftwood.cluster={cluster}"),
+    ]
 }
 
 /// Written like ZooKeeper's own answer to `srvr`, so one question suits a node in any state.

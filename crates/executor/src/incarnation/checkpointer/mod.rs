@@ -22,7 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_image::Source;
 use driftwood_protocol::control::{Incarnation, Memory};
-use driftwood_protocol::{Checkpoint, Layer, Position};
+use driftwood_protocol::{Checkpoint, Layer, Position, Tag};
 
 use super::action::{Action, Awaiting};
 use super::eviction::Eviction;
@@ -332,8 +332,12 @@ impl Checkpointer {
             return;
         };
         self.captures += 1;
-        let layer =
-            Layer { epoch: self.id.epoch, serial: self.captures, bytes: object.size() as u64 };
+        let layer = Layer {
+            epoch: self.id.epoch,
+            serial: self.captures,
+            tag: Tag::NONE,
+            bytes: object.size() as u64,
+        };
         self.policy.handle_draft(layer.bytes);
         self.drafts.push(Draft { label: Label { layer, chunks, from }, object: object.clone() });
         let waiting = &self.drafts[self.upload.unwrap_or(0)..];

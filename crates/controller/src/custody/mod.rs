@@ -1,0 +1,196 @@
+//! Whether this cluster may delete and overwrite what is in its stores.
+//!
+//! A cluster that is started from a copy of the metadata has the original's id, keys and program ids. If
+//! it has the same checkpoint store, then whatever it no longer needs, the original may. So a leader
+//! keeps raising a [`Generation`], and has custody only while the store has none that is not its own:
+//!
+//! ```text
+//!   list ─▶ note N in the metadata ─▶ put N ─▶ list again ─▶ confirm N in the metadata
+//! ```
+//!
+//! Each writes before it looks, so of two clusters that try for one number, at most one confirms it.
+//! One that is in doubt raises nothing, and so takes nothing from the other. No wait ever ends a doubt,
+//! since an original that is paused looks like one that is gone: only an operator does, by [`claim`].
+//!
+//! Custody gates neither leading nor a failover. New layers are safe to write, since their names carry a tag.
+
+mod anchors;
+mod record;
+mod unmarked;
+mod watch;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_checkpoint::{Generation, Sighting};
+use driftwood_metadata::{Expect, Metadata, Op};
+use driftwood_protocol::{FormatLevel, Tag};
+use futures::future::BoxFuture;
+use tokio::time::{sleep, timeout};
+
+pub use self::anchors::disown_anchors;
+use self::record::Record;
+pub use self::watch::{RAISE_EVERY, SecondCluster, Watch};
+use crate::Stores;
+use crate::leader_term::Failure;
+use crate::metadata_writer::{CALL_TIMEOUT, within};
+use crate::records::{decode, encode};
+
+const KEY: &str = "store/generation";
+/// A controller that starts while a store is down does not wait for it.
+const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often a controller that starts in doubt looks for signs of the original before it may lead.
+const LOOKS_AT_START: u32 = 9;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const _: () = assert!(LOOK_EVERY.as_secs() * LOOKS_AT_START as u64 >= 3 * RAISE_EVERY.as_secs());
+/// While old ones cannot be deleted, no more than this pile up.
+const GENERATIONS_MAX: usize = 100;
+
+/// Knows which directories hold the metadata.
+pub trait MetadataDisks: Send + Sync + 'static {
+    /// For most of them, something that a copy of that directory would not have. It is `None` if too
+    /// few have answered, and empty if they cannot tell.
+    fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>>;
+
+    /// Whether they hold the checkpoint store's index too, so that a copy of them has a store of its own.
+    fn hold_the_store(&self) -> bool {
+        false
+    }
+}
+
+/// What a leader has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Custody {
+    Held {
+        /// Generations with lower numbers can go.
+        needed_from: u64,
+        /// Whether the store lacked the last that it was given, and so perhaps much else.
+        was_store_behind: bool,
+    },
+    InDoubt(Doubt),
+}
+
+/// Why another cluster may be using the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// The store has what this metadata never wrote: that generation, or else programs' layers.
+    Behind(Option<Generation>),
+    /// The store is the very one that was last written to, but the metadata is on other disks.
+    Copied,
+}
+
+/// Raises the generation, unless there is a doubt. `tag` was drawn by this leader.
+pub async fn raise(stores: &Stores, tag: Tag) -> Result<Custody, Failure> {
+    let custody = try_to_raise(stores, tag).await?;
+    stores.store.set_custody(matches!(custody, Custody::Held { .. }));
+    Ok(custody)
+}
+
+async fn try_to_raise(stores: &Stores, tag: Tag) -> Result<Custody, Failure> {
+    let Look { doubt, sightings, disks, mut record, expect } = Look::take(stores).await?;
+    if let Some(doubt) = doubt {
+        return Ok(Custody::InDoubt(doubt));
+    }
+    if record.is_new() && unmarked::is_behind(stores).await? {
+        // It would no longer show once this cluster had started as many programs.
+        save(&*stores.metadata, &Record::behind(), expect).await?;
+        return Ok(Custody::InDoubt(Doubt::Behind(None)));
+    }
+    let held = Custody::Held {
+        needed_from: record.floor(),
+        was_store_behind: record.is_ahead_of(&sightings),
+    };
+    if sightings.len() >= GENERATIONS_MAX && record.confirmed().is_some_and(|it| it.tag == tag) {
+        return Ok(held);
+    }
+
+    let next = record.note(tag);
+    let expect = save(&*stores.metadata, &record, expect).await?;
+    stores.store.put_generation(next).await?;
+    let sightings = stores.store.generations().await?;
+    if let Some(rival) = record.rival(&sightings) {
+        return Ok(Custody::InDoubt(Doubt::Behind(Some(rival))));
+    }
+    let ours = sightings.into_iter().find(|it| it.generation == next);
+    record.confirm(ours.ok_or_else(|| format!("the store does not list `{next}`"))?, disks);
+    save(&*stores.metadata, &record, expect).await?;
+    Ok(held)
+}
+
+/// Takes an operator's word that no other cluster uses the store. The leader's next raise then succeeds.
+pub async fn claim(stores: &Stores) -> Result<(), Failure> {
+    let newest = stores.store.generations().await?.last().map(|it| it.generation);
+    // It also replaces a record that cannot be read.
+    let found = within(CALL_TIMEOUT, stores.metadata.get(KEY)).await?;
+    let old = found.as_ref().and_then(|it| decode::<Record>(&it.value).ok()).unwrap_or_default();
+    save(&*stores.metadata, &old.claiming(newest), found.map(|it| it.version).into())
+        .await
+        .map(drop)
+}
+
+/// Keeps a controller that has just started from leading a copy of a living cluster, whose programs would
+/// repeat the original's effects. It waits only if there is a doubt, and returns whether there is.
+pub async fn look_for_original(stores: &Stores) -> Result<bool, SecondCluster> {
+    let mut watch = Watch::default();
+    for looks in 0..=LOOKS_AT_START {
+        match Look::take_promptly(stores).await.map(|look| look.doubt) {
+            Ok(Some(doubt)) => watch.handle_custody(Custody::InDoubt(doubt))?,
+            Err(_) if looks > 0 => {}
+            _ => return Ok(false),
+        }
+        if looks == 0 {
+            tracing::warn!("this metadata may be a copy: watching the store for another cluster");
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(true)
+}
+
+/// The last generation that the cluster knows to be in its store. It waits out any outage.
+pub async fn confirmed_generation(metadata: &dyn Metadata) -> Option<Generation> {
+    let found = crate::metadata_writer::retry(CALL_TIMEOUT, || metadata.get(KEY)).await?;
+    decode::<Record>(&found.value).ok()?.confirmed()
+}
+
+/// Both sides, as they were a moment ago.
+struct Look {
+    doubt: Option<Doubt>,
+    sightings: Vec<Sighting>,
+    disks: Vec<String>,
+    record: Record,
+    expect: Expect,
+}
+
+impl Look {
+    async fn take_promptly(stores: &Stores) -> Result<Self, Failure> {
+        timeout(FIRST_LOOK_TIMEOUT, Self::take(stores)).await?
+    }
+
+    /// The record is read last, so it has noted every generation of ours that was listed.
+    async fn take(stores: &Stores) -> Result<Self, Failure> {
+        let disks = disk_ids(stores.metadata_disks.as_ref()).await?;
+        let sightings = stores.store.generations().await?;
+        let found = within(CALL_TIMEOUT, stores.metadata.get(KEY)).await?;
+        let record = found.as_ref().map(|it| decode(&it.value)).transpose().map_err(|why| {
+            format!("cannot read `{KEY}` in the metadata store ({why}); `driftwood claim-store` replaces it")
+        })?;
+        let expect = found.map(|it| it.version).into();
+        let record: Record = record.unwrap_or_default();
+        let has_own_store = stores.metadata_disks.as_ref().is_some_and(|it| it.hold_the_store());
+        let doubt = record.doubt(&sightings, if has_own_store { &[] } else { &disks });
+        Ok(Self { doubt, sightings, disks, record, expect })
+    }
+}
+
+async fn disk_ids(disks: Option<&Arc<dyn MetadataDisks>>) -> Result<Vec<String>, Failure> {
+    let Some(disks) = disks else { return Ok(Vec::new()) };
+    Ok(disks.ids().await.ok_or("too few of the metadata store's nodes answer")?)
+}
+
+async fn save(metadata: &dyn Metadata, record: &Record, expect: Expect) -> Result<Expect, Failure> {
+    let put = Op::Put { key: KEY.into(), value: encode(FormatLevel::NEWEST, record), expect };
+    Ok(within(CALL_TIMEOUT, metadata.commit(vec![put])).await?.first().copied().into())
+}
+
+#[cfg(test)]
+mod tests;

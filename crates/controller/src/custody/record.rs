@@ -1,0 +1,92 @@
+//! What the metadata knows of the generations in the store, and what follows from a listing of those.
+
+use driftwood_checkpoint::{Generation, Sighting};
+use driftwood_protocol::Tag;
+use serde::{Deserialize, Serialize};
+
+use super::Doubt;
+
+/// Each is a leader that failed to confirm its generation, with no success in between.
+const NOTED_MAX: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// No generation up to this number is a rival's: we have confirmed it, or an operator has claimed it.
+    floor: u64,
+    confirmed: Option<Sighting>,
+    /// Where the metadata was when that was confirmed.
+    disks: Vec<String>,
+    /// Later ones that we may have put, oldest first. A put can land after its leader has gone.
+    noted: Vec<Generation>,
+    /// Whether a store without generations was found to have layers that we never wrote.
+    is_behind: bool,
+}
+
+impl Record {
+    pub fn behind() -> Self {
+        Self { is_behind: true, ..Self::default() }
+    }
+
+    /// The record of a cluster that has been given a store whose last generation is `newest`.
+    pub fn claiming(&self, newest: Option<Generation>) -> Self {
+        let floor = self.highest().max(newest.map_or(1, |it| it.number));
+        Self { floor, ..Self::default() }
+    }
+
+    pub fn is_new(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    pub fn confirmed(&self) -> Option<Generation> {
+        self.confirmed.as_ref().map(|it| it.generation)
+    }
+
+    /// The newest of `sightings` that another cluster has put.
+    pub fn rival(&self, sightings: &[Sighting]) -> Option<Generation> {
+        let generations = sightings.iter().map(|it| it.generation);
+        generations.filter(|it| it.number > self.floor && !self.noted.contains(it)).max()
+    }
+
+    pub fn doubt(&self, sightings: &[Sighting], disks: &[String]) -> Option<Doubt> {
+        let rival = self.rival(sightings);
+        if rival.is_some() || self.is_behind {
+            return Some(Doubt::Behind(rival));
+        }
+        // Metadata nodes get new disks one at a time.
+        let is_elsewhere = !disks.is_empty()
+            && !self.disks.is_empty()
+            && !disks.iter().any(|disk| self.disks.contains(disk));
+        // A store that was copied together with the metadata is not the original's.
+        let is_same_store = self.confirmed.as_ref().is_some_and(|it| sightings.contains(it));
+        (is_elsewhere && is_same_store).then_some(Doubt::Copied)
+    }
+
+    /// Whether the store lacks the generation that it was last seen to have.
+    pub fn is_ahead_of(&self, sightings: &[Sighting]) -> bool {
+        self.confirmed().is_some_and(|ours| sightings.iter().all(|it| it.generation != ours))
+    }
+
+    /// Returns the generation to put next. It is never an earlier leader's, which a copy may know too.
+    pub fn note(&mut self, tag: Tag) -> Generation {
+        if let Some(&unfinished) = self.noted.last().filter(|it| it.tag == tag) {
+            return unfinished;
+        }
+        let next = Generation { number: self.highest().saturating_add(1), tag };
+        self.noted.drain(..self.noted.len().saturating_sub(NOTED_MAX - 1));
+        self.noted.push(next);
+        next
+    }
+
+    pub fn confirm(&mut self, sighting: Sighting, disks: Vec<String>) {
+        let floor = sighting.generation.number;
+        *self = Self { floor, confirmed: Some(sighting), disks, ..Self::default() };
+    }
+
+    fn highest(&self) -> u64 {
+        self.noted.last().map_or(self.floor, |it| it.number)
+    }
+}

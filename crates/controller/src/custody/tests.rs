@@ -1,0 +1,198 @@
+use std::sync::Arc;
+
+use driftwood_checkpoint::Store;
+use driftwood_checkpoint::object_store::memory::InMemory;
+use driftwood_encryption::Keys;
+use driftwood_journal::Journal;
+use driftwood_metadata::Memory;
+use driftwood_protocol::{Checkpoint, Epoch, Layer, ProgramId};
+use futures::FutureExt;
+
+use super::*;
+use crate::records::{Key, ProgramRecord};
+
+struct Disks(&'static str);
+
+impl MetadataDisks for Disks {
+    fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>> {
+        std::future::ready(Some(self.0.chars().map(String::from).collect())).boxed()
+    }
+}
+
+/// A cluster with empty metadata on `disks`, which have a letter each.
+fn cluster(bucket: &Arc<InMemory>, disks: &'static str) -> Stores {
+    let (metadata, keys) = (Arc::new(Memory::new()), Keys::for_tests());
+    let ledgers = Arc::new(driftwood_journal::Memory::new());
+    let journal = Journal::new(ledgers, metadata.clone(), keys.clone());
+    let store = Store::new(bucket.clone(), keys.clone());
+    Stores { metadata, journal, store, keys, metadata_disks: Some(Arc::new(Disks(disks))) }
+}
+
+async fn copy(original: &Stores, bucket: &Arc<InMemory>, disks: &'static str) -> Stores {
+    let copy = cluster(bucket, disks);
+    let value = original.metadata.get(KEY).await.unwrap().unwrap().value;
+    let put = Op::Put { key: KEY.into(), value, expect: Expect::Absent };
+    copy.metadata.commit(vec![put]).await.unwrap();
+    copy
+}
+
+async fn doubt(stores: &Stores, tag: u64) -> Option<Doubt> {
+    match raise(stores, Tag(tag)).await.unwrap() {
+        Custody::Held { .. } => None,
+        Custody::InDoubt(doubt) => Some(doubt),
+    }
+}
+
+async fn original() -> (Arc<InMemory>, Stores) {
+    let bucket = Arc::new(InMemory::new());
+    let original = cluster(&bucket, "abc");
+    assert_eq!(doubt(&original, 1).await, None);
+    original.store.put("programs/1/console", "the original's".into()).await.unwrap();
+    (bucket, original)
+}
+
+#[tokio::test]
+async fn a_copy_deletes_and_overwrites_nothing_however_long_the_original_is_silent() {
+    for (is_behind, disks) in [(true, "abc"), (true, "xyz"), (false, "xyz")] {
+        let (bucket, original) = original().await;
+        let copy = copy(&original, &bucket, disks).await;
+        if is_behind {
+            doubt(&original, 1).await;
+        }
+        for leader in 2..9 {
+            assert!(doubt(&copy, leader).await.is_some());
+        }
+        let key = "programs/1/console";
+        copy.store.put(key, "the copy's".into()).await.unwrap();
+        assert!(copy.store.delete(key).await.is_err());
+        assert_eq!(original.store.get(key).await.unwrap(), "the original's");
+        assert_eq!(doubt(&original, 1).await, None);
+    }
+}
+
+#[tokio::test]
+async fn a_cold_restore_gets_custody_from_an_operator_and_the_original_then_has_none() {
+    let (bucket, original) = original().await;
+    let restored = copy(&original, &bucket, "xyz").await;
+    doubt(&original, 1).await;
+    claim(&restored).await.unwrap();
+    assert_eq!(doubt(&restored, 2).await, None);
+    restored.store.delete("programs/1/console").await.unwrap();
+    assert!(matches!(doubt(&original, 1).await, Some(Doubt::Behind(Some(_)))));
+}
+
+#[tokio::test]
+async fn metadata_whose_disks_are_replaced_one_at_a_time_or_copied_with_the_store_keeps_custody() {
+    let (_, mut stores) = original().await;
+    for disks in ["xbc", "xy", "xyz"] {
+        stores.metadata_disks = Some(Arc::new(Disks(disks)));
+        assert_eq!(doubt(&stores, 1).await, None);
+    }
+    let other_bucket = Arc::new(InMemory::new());
+    let copy = copy(&stores, &other_bucket, "pqr").await;
+    for Sighting { generation, .. } in stores.store.generations().await.unwrap() {
+        copy.store.put_generation(generation).await.unwrap();
+    }
+    assert!(matches!(
+        raise(&copy, Tag(2)).await.unwrap(),
+        Custody::Held { was_store_behind: false, .. }
+    ));
+}
+
+#[tokio::test]
+async fn a_store_that_has_gone_back_is_reported_once_and_stays_in_custody() {
+    let (bucket, mut stores) = original().await;
+    let old_copy = Arc::new(bucket.fork());
+    doubt(&stores, 1).await;
+    for bucket in [old_copy, bucket, Arc::new(InMemory::new())] {
+        stores.store = Store::new(bucket, stores.keys.clone());
+        for expected in [true, false] {
+            let custody = raise(&stores, Tag(1)).await.unwrap();
+            assert!(
+                matches!(custody, Custody::Held { was_store_behind, .. } if was_store_behind == expected)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_put_that_lands_after_its_leader_has_gone_is_no_rival() {
+    let mut record = Record::default();
+    let late = [1, 2, 3].map(|leader| record.note(Tag(leader)));
+    let sightings = late.map(|generation| Sighting { generation, stamp: String::new() });
+    assert_eq!(record.doubt(&sightings, &[]), None);
+    assert_eq!(record.note(Tag(3)), late[2]);
+}
+
+/// Each step of one raise is taken at each moment of the other's.
+#[tokio::test(start_paused = true)]
+async fn of_two_exact_copies_that_raise_at_once_at_most_one_gets_custody() {
+    use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStore};
+    for delay_ms in (0..60).step_by(3) {
+        let (bucket, mut one) = original().await;
+        let mut other = copy(&one, &bucket, "abc").await;
+        let step = Duration::from_millis(10);
+        let slow = ThrottleConfig {
+            wait_list_per_call: step,
+            wait_put_per_call: step,
+            wait_get_per_call: step,
+            ..ThrottleConfig::default()
+        };
+        let slow = Arc::new(ThrottledStore::new(bucket, slow));
+        for stores in [&mut one, &mut other] {
+            stores.store = Store::new(slow.clone(), stores.keys.clone());
+        }
+        let late = sleep(Duration::from_millis(delay_ms)).then(|()| doubt(&other, 3));
+        let doubts = tokio::join!(doubt(&one, 2), late);
+        assert_ne!(doubts, (None, None), "{delay_ms} ms apart");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_of_a_copy_stops_before_it_leads_only_if_the_original_shows_signs_of_life() {
+    let (bucket, original) = original().await;
+    let (copy, began) = (copy(&original, &bucket, "xyz").await, tokio::time::Instant::now());
+    assert_eq!((look_for_original(&original).await, began.elapsed()), (Ok(false), Duration::ZERO));
+    assert_eq!(look_for_original(&copy).await, Ok(true));
+    let live = sleep(RAISE_EVERY).then(|()| doubt(&original, 1));
+    assert_eq!(tokio::join!(look_for_original(&copy), live), (Err(SecondCluster), None));
+}
+
+#[tokio::test]
+async fn metadata_from_before_generations_is_behind_a_store_that_has_one() {
+    let (bucket, _) = original().await;
+    assert!(matches!(doubt(&cluster(&bucket, "xyz"), 2).await, Some(Doubt::Behind(Some(_)))));
+}
+
+#[tokio::test]
+async fn metadata_from_before_generations_is_behind_a_store_with_layers_that_it_never_wrote() {
+    let layer = |serial| Layer { epoch: Epoch(1), serial, tag: Tag::NONE, bytes: 1 };
+    // The metadata has program 1, whose checkpoint is layer 5. The next may have been under way.
+    for (stored, is_behind) in [
+        (&[(1, 5), (1, 6)][..], false),
+        (&[(1, 4)], false),
+        (&[(1, 7)], true),
+        (&[(1, 5), (2, 1)], true),
+    ] {
+        let stores = cluster(&Arc::new(InMemory::new()), "abc");
+        let mut record = ProgramRecord::default();
+        record.history.latest.checkpoint = Checkpoint { layers: vec![layer(5)], chunks: 0 };
+        let put = |key: Key, value| Op::Put { key: key.path(), value, expect: Expect::Absent };
+        let puts = vec![
+            put(Key::NextId, encode(FormatLevel::V1, &ProgramId(2))),
+            put(Key::Program(ProgramId(1)), encode(FormatLevel::V1, &record)),
+        ];
+        stores.metadata.commit(puts).await.unwrap();
+        for &(id, serial) in stored {
+            stores.store.put(&layer(serial).key(ProgramId(id)), "x".into()).await.unwrap();
+        }
+        for _ in 0..2 {
+            assert_eq!(doubt(&stores, 1).await.is_some(), is_behind, "{stored:?}");
+        }
+    }
+}
+
+#[test]
+fn the_record_is_as_in_its_fixture() {
+    driftwood_protocol::fixtures::check_json::<Record>("generation");
+}

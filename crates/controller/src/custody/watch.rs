@@ -1,0 +1,88 @@
+//! What a controller makes of its findings over time: whether it may delete, must stop, and what it says.
+
+use std::time::Duration;
+
+use super::{Custody, Doubt};
+
+/// A copy that is older than this is behind its store.
+pub const RAISE_EVERY: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// One failure may be a metadata node's restart.
+const REPORTED_FROM: u32 = 2;
+
+/// This cluster's metadata is a copy, and the original is running.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "another cluster with the same id is using this checkpoint store, so this one's metadata is a copy\n\
+     help: nothing has been deleted or overwritten. Stop this cluster, and give it a copy of the store \
+     too. If it is to replace the other, stop that one, start this one, and run `driftwood claim-store`"
+)]
+pub struct SecondCluster;
+
+#[derive(Default)]
+pub struct Watch {
+    last: Option<Custody>,
+    has_held: bool,
+    next_raise_at: Duration,
+    is_raising: bool,
+    /// How many raises in a row have failed, and why the last did.
+    failures: Option<(u32, String)>,
+}
+
+impl Watch {
+    /// An outage changes nothing: what was last found stands.
+    pub fn is_held(&self) -> bool {
+        matches!(self.last, Some(Custody::Held { .. }))
+    }
+
+    /// Whether to raise the generation now. One raise runs at a time.
+    pub fn poll_raise(&mut self, now: Duration) -> bool {
+        let is_due = !self.is_raising && now >= self.next_raise_at;
+        if is_due {
+            (self.is_raising, self.next_raise_at) = (true, now + RAISE_EVERY);
+        }
+        is_due
+    }
+
+    pub fn handle_failure(&mut self, now: Duration, why: String) {
+        let count = self.failures.as_ref().map_or(1, |(count, _)| count.saturating_add(1));
+        (self.is_raising, self.next_raise_at) = (false, now + RETRY_AFTER);
+        self.failures = Some((count, why));
+    }
+
+    /// A rival's generation that moves shows that the rival is alive. A leader that has had custody was
+    /// there first, so it goes on, though it deletes nothing.
+    pub fn handle_custody(&mut self, custody: Custody) -> Result<(), SecondCluster> {
+        let has_moved = self.last.replace(custody).is_some_and(|last| last != custody);
+        (self.is_raising, self.failures) = (false, None);
+        self.has_held |= self.is_held();
+        match custody {
+            Custody::InDoubt(Doubt::Behind(Some(_))) if has_moved && !self.has_held => {
+                Err(SecondCluster)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        let cause = match self.last {
+            Some(Custody::InDoubt(Doubt::Behind(_))) => {
+                "the checkpoint store has been written to by a cluster that this metadata does not \
+                 know of, as if the metadata were an old copy"
+            }
+            Some(Custody::InDoubt(Doubt::Copied)) => {
+                "the metadata has been copied to other disks, and the checkpoint store has not"
+            }
+            _ => {
+                let (_, why) =
+                    self.failures.as_ref().filter(|(count, _)| *count >= REPORTED_FROM)?;
+                return Some(format!("the leader's test of its stores fails: {why}"));
+            }
+        };
+        Some(format!(
+            "{cause}. The original may still need what is in the store, so nothing is deleted or \
+             overwritten, and the stores will fill up: once you are sure that the original is gone \
+             for good, run `driftwood claim-store`"
+        ))
+    }
+}

@@ -1,0 +1,58 @@
+//! Finds out which directories hold a controller's metadata, so that a copy can be told from the original.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use driftwood_controller::MetadataDisks;
+use driftwood_metadata::directory_id;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+
+use super::flags::Stores;
+use super::metadata::disk_of;
+use crate::security::Security;
+
+pub fn open(urls: &Stores, security: &Security) -> Option<Arc<dyn MetadataDisks>> {
+    let Some(servers) = urls.metadata.strip_prefix("zk://") else {
+        return Some(Arc::new(Embedded(urls.metadata.strip_prefix("file://")?.into())));
+    };
+    let addresses = Vec::from_iter(servers.split(',').map(str::to_owned));
+    let index = urls.store.strip_prefix("bk://").and_then(|it| it.split('?').next());
+    let hold_the_store =
+        index.is_some_and(|it| it.split(',').any(|it| addresses.iter().any(|ours| ours == it)));
+    Some(Arc::new(Nodes { addresses, hold_the_store, security: security.clone() }))
+}
+
+struct Embedded(PathBuf);
+
+impl MetadataDisks for Embedded {
+    /// The directory at the top may be a mount point, or be kept while all that is in it is replaced.
+    fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>> {
+        let commits = tokio::fs::metadata(self.0.join("commits"));
+        commits.map(|found| Some(vec![directory_id(&found.ok()?)])).boxed()
+    }
+}
+
+struct Nodes {
+    addresses: Vec<String>,
+    hold_the_store: bool,
+    security: Security,
+}
+
+impl MetadataDisks for Nodes {
+    fn hold_the_store(&self) -> bool {
+        self.hold_the_store
+    }
+
+    /// Any two majorities share a node.
+    fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>> {
+        async {
+            let network = &*self.security.server_network();
+            let answers = join_all(self.addresses.iter().map(|it| disk_of(network, it))).await;
+            let answers = Vec::from_iter(answers.into_iter().flatten());
+            let is_majority = 2 * answers.len() > self.addresses.len();
+            is_majority.then(|| answers.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+}
