@@ -26,6 +26,7 @@ pub use cache::{Cache, Trust};
 pub use disk::{Disk, Stamp};
 pub use driftwood_bookkeeper::Loss;
 pub use generation::{Generation, Sighting};
+pub use mount::mount_point_of;
 pub use object_store;
 pub use space::measure_disk;
 pub use store::{Error, Store};

@@ -17,7 +17,7 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    pub fn new(path: &str) -> io::Result<Self> {
+    pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
         let root = Self { path: std::fs::canonicalize(path)?, mount_height: Arc::default() };
         root.require_mount(&root.path);
         Ok(root)
@@ -49,6 +49,11 @@ impl Root {
             "no disk is mounted at {mount_point}: mount one, or restart this node to do without"
         )))
     }
+}
+
+/// Where the disk that has `directory` is mounted, unless that is the root file system.
+pub fn mount_point_of(directory: &Path) -> io::Result<Option<PathBuf>> {
+    Ok(Root::new(directory)?.mount_point().map(Into::into))
 }
 
 /// Whether the disk that has `directory` is mounted that many `steps` above it.

@@ -1,4 +1,4 @@
-//! A `file://` store whose disk is unmounted.
+//! A `file://` store or journal whose disk is unmounted.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -204,5 +204,33 @@ fn nothing_is_written_to_or_deleted_from_a_directory_that_lacks_the_clusters_cla
         assert!(store.delete("programs/1/layer").await.is_err());
         assert_eq!(store.get("programs/1/layer").await?, "theirs");
         Ok(())
+    })
+}
+
+#[test]
+fn nodes_do_not_start_on_an_old_copy_of_the_journal_under_its_mount_point() -> Result<()> {
+    with_own_mounts(|| {
+        let (cluster, disk) = (cluster().executors(1).anchors(1).up()?, tempfile::tempdir()?);
+        let at = cluster.dir().join("embedded/journal");
+        restart(&cluster, || {
+            ensure!(Command::new("cp").arg("-aT").args([&at, disk.path()]).status()?.success());
+            mount(disk.path(), &at)
+        })?;
+        cluster.kill_all(&NODES)?;
+        detach(&at)?;
+        let ledgers = listing(&at);
+        for node in NODES {
+            _ = cluster.restart(node);
+            wait::until("the node to refuse", || {
+                let log = fs::read_to_string(cluster.dir().join(format!("logs/{node}.log")))?;
+                Ok(log.contains("may be an old copy") && !cluster.node(node)?.is_alive())
+            })?;
+        }
+        assert_eq!(listing(&at), ledgers);
+
+        mount(disk.path(), &at)?;
+        NODES.iter().try_for_each(|node| cluster.restart(node))?;
+        deploy(&cluster, "first")?;
+        detach(&at)
     })
 }

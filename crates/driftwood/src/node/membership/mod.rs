@@ -11,6 +11,7 @@
 //! The metadata store gets the id first, and is read last. So a place that names a cluster which the
 //! metadata store does not is a mistake, and never a race. It is refused before anything is written.
 
+mod journal_disk;
 pub mod marks;
 mod stores;
 

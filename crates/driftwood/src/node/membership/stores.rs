@@ -162,6 +162,10 @@ impl<'a> Joining<'a> {
                 ),
             ));
         }
+        if let Some(journal) = directory(&self.urls.journal) {
+            let metadata_dir = directory(&self.urls.metadata);
+            super::journal_disk::check(journal, metadata_dir, metadata, is_controller).await?;
+        }
         if self.needs_claim() {
             let is_known = read(metadata, &self.store_url_key()).await?.is_some();
             let last_mount = match directory(&self.urls.store) {

@@ -1,0 +1,73 @@
+# Custody of the store
+
+**The problem.** An independent review rehearsed a restore: it started a second cluster from a copy of the metadata, on the same bucket. The copy had the cluster's id,
+so it was let in. It gave out the same program ids, overwrote a layer, and its `rm` deleted the checkpoints of 20 of 20 live programs. Both clusters were green.
+
+A cold restore must still work, and from the inside it looks the same as that drill does while the original is paused or cut off.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A lease in the store, which a copy may take once it has stood still for three periods | This was the plan. It fails for a paused original: the copy waits, deletes, and the original wakes to find its checkpoints gone. No length of wait helps. |
+| Wait only after every metadata node has restarted | The same, and every power cut would pay for it. |
+| Never delete what was there before a restart | Every restart might be a copy, so nothing would ever be deleted. |
+| Conditional writes | S3 services disagree about them, and they do not say which of two clusters is the original. |
+| Refuse to lead when in doubt | Safest, but the restore after a disaster would then begin with an error. |
+| **Evidence, and an operator's word** | Chosen. A doubt gates deleting and overwriting. Only `claim-store` ends it. The clock only decides whether to stop. |
+
+## The evidence
+
+**A generation.** Every 3 s the leader notes a number and its random tag in the metadata, puts an empty object of that name, lists, and confirms it.
+A copy that is older than that finds a generation that it never noted. It raises none itself, so the original never notices it.
+If that generation moves, the original is alive, and the copy's controller exits. One that starts in doubt watches for 10 s before it leads, so that a drill beside a
+living cluster runs no program and repeats no effect. One with no doubt waits for nothing.
+
+The first sketch saved a commit by noting the next generation along with each confirmation. A copy would then know the original's next tag, and both could confirm it.
+So each leader confirms only a tag that it drew itself. Notes are a list, since a deposed leader's put can land after any number of successors have failed.
+
+**The disks.** That leaves the likeliest drill: stop the cluster, copy it, and start the copy first. It is level with the store. So each confirmation also records the inode and birth time
+of the metadata's directories, which ZooKeeper nodes give in `envi`, and the time and ETag that the store gave the generation. If no directory is the same, and the object is, the
+metadata has been copied and the store has not. If both were copied, as with a local cluster's whole directory, there is no doubt. Any two majorities of metadata nodes share one, so replacing disks
+in turn raises none.
+
+**Metadata that 0.3.0 wrote** has no generation. It is behind a store that has one. If neither has, the store is listed once: a program id that was never given out, or a newer layer
+in place of the latest, shows that it is behind.
+
+**Store nodes** are indexed in the metadata nodes, so a copy has an index of its own. I first skipped generations for them. But a drill that changes only `--metadata` uses the original's
+index, and would have found no generation there.
+
+## What a doubt gates
+
+- **Every deletion,** the journal's too, since a careless drill shares that as well.
+- **Overwriting.** Modules, machine code, consoles and repairs have fixed names. Without custody, `put` looks first and leaves what is there.
+  That also stops a copy from encrypting the original's objects again under a key of its own.
+- **Anchors.** The copied records name the original's anchors. The copy's executors would dial those, and take their users over with higher epochs. So a leader that starts in doubt ends
+  those boots, once, and does not tell the last leader that it is deposed.
+
+## Names
+
+A layer is `layer-EPOCH-SERIAL-TAG`, and the tag comes from the writing executor's boot. The generation's tag would have had to reach executors first, and a copy in doubt has none.
+The tag also keeps a restored cluster from taking a file of the abandoned future, on some executor's disk, for its own layer of the same number.
+
+Its top 16 bits are a count, which is 1. A repair that writes a checkpoint again under a new name takes the next count. That sorts after the layer which it replaces and before the next
+capture, so a deposed leader that deletes by age spares it, and a current one collects the old layer by the rule that it has today.
+
+## A store that is behind
+
+One that lacks the confirmed generation has been emptied or swapped. That is a problem until all of it has been listed, and what it lacks is refilled as before.
+A node that starts while the store's disk is not mounted used to accept any directory with the cluster's claim, and so an old copy under the mount point. It now needs the generation too.
+
+## What it costs
+
+For the whole cluster, every 3 s: two commits, three listings of a few keys, a put, a get and a delete, and one question to each metadata node. At S3's list prices that is about $18 a month.
+The same round trip is the test of the leader's permissions.
+
+## What is left
+
+- A snapshot of whole disks keeps inodes. If it is started while the original has been stopped ever since the snapshot, nothing tells the two apart, and the first to start has custody.
+  The other is then in doubt.
+- 0.3.0 raises no generation. A copy that runs this version cannot see an original that still runs 0.3.0, unless that has written to the store since the copy was made.
+- When a copy's controller stops, its executors go on running what they have, without overwriting.
+- A controller that cannot reach the store when it starts leads without having looked. It deletes nothing, but it does not disown the original's anchors.
+- After `claim-store`, layers of the abandoned future stay until their program passes their epoch or is removed. Those of ids that were never given out again stay until they are.
