@@ -52,7 +52,7 @@ mod tests {
     use driftwood_checkpoint::{Cache, Disk, Stamp, Store, Trust};
     use driftwood_image::{Mode, Source, Tracker};
     use driftwood_protocol::disk_room::Space;
-    use driftwood_protocol::{Epoch, Layer, ProgramId};
+    use driftwood_protocol::{Epoch, Layer, ProgramId, Tag};
     use parking_lot::Mutex;
 
     use super::*;
@@ -113,7 +113,8 @@ mod tests {
         // SAFETY: there is no memory, and none is reserved.
         let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
         let object = tracker.capture(&[], vec![7]).encode();
-        let layer = Layer { epoch: Epoch(1), serial: 1, bytes: object.len() as u64 };
+        let layer =
+            Layer { epoch: Epoch(1), serial: 1, tag: Tag::NONE, bytes: object.len() as u64 };
         let disk = Shared::default();
         let cache = Cache::new(disk.clone(), Store::memory(), u64::MAX);
         let layers = executor_on(Arc::new(Linux::new(None).unwrap()), cache.clone());
