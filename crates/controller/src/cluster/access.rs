@@ -10,6 +10,7 @@ use driftwood_protocol::permit::{AccessVersion, Permit};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::accesses::Heir;
+use super::fleet::Program;
 use super::goals::{Goal, require};
 use super::secrets::check_secret;
 use super::{Cluster, Output, SessionId};
@@ -44,7 +45,7 @@ impl Cluster {
             return Err(Invalid.because("a secret is either for apps or for one program"));
         }
         let id = self.program_named(program)?;
-        let spec = self.fleet.programs()[&id].spec.clone();
+        let spec = self.surviving(id)?.spec.clone();
         self.change_access(id, |access| {
             if hosts.is_empty() {
                 let named = secrets_named_by(&spec.egress).remove(&*name).unwrap_or_default();
@@ -72,7 +73,7 @@ impl Cluster {
     ) -> Result<Goal, Refusal> {
         let id = self.program_named(program)?;
         let parent =
-            self.families.parent(id).map(|it| self.fleet.programs()[&it].spec.name.clone());
+            self.families.parent(id).and_then(|it| Some(self.fleet.program(it)?.spec.name.clone()));
         self.change_access(id, |access| {
             if let (true, Some(parent)) = (access.inherited.remove(name), parent) {
                 return Err(Conflict
@@ -102,7 +103,7 @@ impl Cluster {
         id: ProgramId,
         change: impl FnOnce(&mut Access) -> Result<(), Refusal>,
     ) -> Result<Goal, Refusal> {
-        if self.fleet.programs()[&id].removed {
+        if self.surviving(id)?.removed {
             return Err(NotFound.because("the program is being removed"));
         }
         let mut access = self.accesses.wanted().get(&id).cloned().unwrap_or_default();
@@ -119,12 +120,12 @@ impl Cluster {
     }
 
     fn heirs(&self, root: ProgramId) -> Vec<Heir> {
-        let heir = |id| Heir {
-            id,
-            app: self.fleet.programs()[&id].spec.app.clone(),
-            parent: self.families.parent(id),
+        let heir = |it: &Program| Heir {
+            id: it.id(),
+            app: it.spec.app.clone(),
+            parent: self.families.parent(it.id()),
         };
-        self.families.subtree(root).into_iter().map(heir).collect()
+        self.fleet.each(&self.families.subtree(root)).map(heir).collect()
     }
 
     pub(super) fn save_accesses(&mut self, changed: Vec<ProgramId>) {
@@ -160,7 +161,7 @@ impl Cluster {
         self.surviving(root)?;
         for id in self.families.subtree(root) {
             require(self.accesses.is_saved(id), || "the metadata store has not confirmed it")?;
-            let program = &self.fleet.programs()[&id];
+            let program = self.surviving(id)?;
             let has_owner = program.saved.as_ref().is_some_and(|it| it.owner().is_some());
             require(!has_owner || self.accesses.is_in_force(id), || {
                 format!("the executor of `{}` has not told every anchor", program.spec.name)

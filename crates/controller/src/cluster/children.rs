@@ -38,7 +38,7 @@ impl Cluster {
     fn advance_child(&mut self, asked: &ChildRequest) -> Result<ChildAnswer, Refusal> {
         let ChildRequest { parent, key, action, .. } = asked;
         let (parent, child) = (*parent, self.authorize_child(asked)?);
-        let uid = self.fleet.programs()[&parent].spec.uid.clone();
+        let uid = self.surviving(parent)?.spec.uid.clone();
         let request = Request { child: &child, action, key, uid: &uid };
         match (self.decide(parent, &request, |it| Some(&it.record))?, action) {
             (Step::Start, ChildAction::Start(env)) => self.start_child(parent, &request, env)?,
@@ -74,11 +74,11 @@ impl Cluster {
         request: &Request,
         record: fn(&Program) -> Option<&ProgramRecord>,
     ) -> Result<Step, Refusal> {
-        let asker = record(&self.fleet.programs()[&parent]).ok_or_else(unconfirmed)?;
+        let asker = record(self.surviving(parent)?).ok_or_else(unconfirmed)?;
         let remembered = asker.remembered.iter().find(|(name, _)| name == request.child);
         let standing = match (self.families.child(parent, request.child), remembered) {
             (Some(id), _) => {
-                let child = &self.fleet.programs()[&id];
+                let child = self.fleet.program(id).ok_or_else(unconfirmed)?;
                 let is_ours = |it: &&ProgramRecord| it.child_of == child.record.child_of;
                 let child = record(child).filter(is_ours).filter(|_| !child.removed);
                 Standing::Own(id, child.ok_or_else(unconfirmed)?)
@@ -118,7 +118,7 @@ impl Cluster {
         let deployed =
             self.apps.deployed().get_key_value(&child.app).map(|(app, _)| app).or_else(other_case);
         let app = deployed.unwrap_or(&child.app).clone();
-        let mut name = format!("{}.{}", self.fleet.programs()[&parent].spec.name, child.name);
+        let mut name = format!("{}.{}", self.surviving(parent)?.spec.name, child.name);
         if self.fleet.names().contains_key(&name) {
             name = format!("{name:.79}-{}", self.fleet.next_id());
         }
@@ -130,7 +130,7 @@ impl Cluster {
 
     /// The children that a program only remembers count too, which bounds its record.
     fn check_room_in_family(&self, parent: ProgramId, more: usize) -> Result<(), Refusal> {
-        let remembered = self.fleet.programs()[&parent].record.remembered.len();
+        let remembered = self.surviving(parent)?.record.remembered.len();
         if self.families.size_of_family(parent) + remembered + more > DESCENDANTS_MAX {
             let error = format!("a program may have {DESCENDANTS_MAX} descendants; remove some");
             return Err(Overloaded.because(error));
@@ -148,7 +148,7 @@ impl Cluster {
         if let Some(former) = self.families.parent(child) {
             self.change_record(former, |it| it.remembered.push((name.clone(), child)));
         }
-        if self.fleet.programs()[&parent].record.remembered.iter().any(|(it, _)| it == name) {
+        if self.remembered(parent).any(|(it, _)| it == name) {
             self.change_record(parent, |it| it.remembered.retain(|(it, _)| it != name));
         }
         let of = ChildOf { parent, name: name.clone() };
@@ -160,8 +160,9 @@ impl Cluster {
     /// A fork remembers its parent's children. It takes them over only from a parent that has failed.
     pub(super) fn fork_children(&mut self, parent: ProgramId, fork: ProgramId, has_failed: bool) {
         let owned = self.families.children(parent).map(|(name, id)| (name.clone(), id));
-        let owned = owned.filter(|(_, id)| !self.fleet.programs()[id].record.is_dismissed);
-        let known = self.fleet.programs()[&parent].record.remembered.iter().cloned().chain(owned);
+        let owned = owned
+            .filter(|(_, id)| self.fleet.program(*id).is_some_and(|it| !it.record.is_dismissed));
+        let known = self.remembered(parent).cloned().chain(owned);
         let known = BTreeMap::from_iter(known);
         self.change_record(fork, |it| it.remembered = known.clone().into_iter().collect());
         for (name, id) in known {
@@ -175,7 +176,7 @@ impl Cluster {
     /// Children go before their parents, so that a change of leader leaves no orphan.
     pub(super) fn remove_dismissed(&mut self) {
         for id in self.families.doomed() {
-            let program = &self.fleet.programs()[&id];
+            let Some(program) = self.fleet.program(id) else { continue };
             let name = program.spec.name.clone();
             if program.record.outcome.is_none() && !program.record.stopping {
                 _ = self.stop(&name);
@@ -195,8 +196,12 @@ impl Cluster {
         }
     }
 
+    fn remembered(&self, parent: ProgramId) -> impl Iterator<Item = &(ChildName, ProgramId)> {
+        self.fleet.program(parent).into_iter().flat_map(|it| &it.record.remembered)
+    }
+
     fn change_record(&mut self, id: ProgramId, change: impl FnOnce(&mut ProgramRecord)) {
-        change(&mut self.program(id).record);
+        self.fleet.change(id, |program| change(&mut program.record));
         self.unsaved.urgently(Key::Program(id));
     }
 }

@@ -60,11 +60,11 @@ impl Cluster {
         if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
             return Ok(Goal::Live(id));
         }
-        let program = &self.fleet.programs()[&self.program_named(name)?];
+        let question = self.leader.rng.random();
+        let program = self.named_program(name)?;
         let cannot = |why: &str| Conflict.because(format!("cannot fork `{name}`: {why}"));
         let (parent, history) = (program.incarnation(), &program.record.history);
         let past = self.durable_past(program);
-        let question = self.leader.rng.random();
         let (asked, order) = match (&program.record.outcome, program.record.owner()) {
             _ if !program.has_past() => return Err(cannot("it has ended")),
             (Some(Outcome::Diverged(_)), _) => return Err(cannot("its past cannot be replayed")),
@@ -113,8 +113,9 @@ impl Cluster {
             if !this.fleet.is_current(owner, pending.parent) {
                 return Err(this.why_not_forked(pending));
             }
-            let mut history = this.fleet.programs()[&pending.parent.program].record.history.clone();
-            let vitals = &this.fleet.executors()[&owner].vitals;
+            let mut history = this.surviving(pending.parent.program)?.record.history.clone();
+            let vitals =
+                &this.fleet.executor(owner).ok_or_else(|| this.why_not_forked(pending))?.vitals;
             history.close(Position(0)..durable.max(vitals.durable), vitals.watermarks);
             this.make_fork(pending, history.latest, None)
         });
@@ -174,14 +175,13 @@ impl Cluster {
 
     /// The programs that may need the layers of `id`: itself if it still exists, and its fresh forks.
     pub(super) fn dependants(&self, id: ProgramId) -> impl Iterator<Item = &Program> {
-        let forks =
-            self.forks.0.get(&id).into_iter().flatten().map(|fork| &self.fleet.programs()[fork]);
+        let forks = self.fleet.each(self.forks.0.get(&id).into_iter().flatten());
         self.fleet.program(id).into_iter().chain(forks)
     }
 
     /// The layers of `id` that its forks need, whether or not it still exists.
     pub(super) fn inherited_layers(&self, id: ProgramId) -> Option<BTreeSet<Layer>> {
-        let forks = self.forks.0.get(&id)?.iter().map(|fork| &self.fleet.programs()[fork]);
+        let forks = self.fleet.each(self.forks.0.get(&id)?);
         let records = forks.flat_map(Program::records);
         let parents = records.filter_map(|record| record.history.parent());
         Some(parents.flat_map(|parent| &parent.checkpoint.layers).copied().collect())

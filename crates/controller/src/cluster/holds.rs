@@ -16,8 +16,8 @@ const KEY_BYTES_MAX: usize = 128;
 impl Cluster {
     pub(super) fn release_hold(&mut self, name: &str, release: Release) -> Result<Goal, Refusal> {
         let id = self.program_named(name)?;
-        if let Some(hold) = released(&self.fleet.programs()[&id].record.hold, name, release)? {
-            self.program(id).record.hold = hold;
+        if let Some(hold) = released(&self.surviving(id)?.record.hold, name, release)? {
+            self.fleet.change(id, |program| program.record.hold = hold);
             self.unsaved.urgently(Key::Program(id));
             self.record_event(name.to_owned(), "was released");
         }

@@ -7,7 +7,7 @@ use driftwood_protocol::control::{Assignment, Order, Outcome, Status};
 use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
 
 use super::Cluster;
-use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, ProgramMut, Purpose};
+use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, Purpose};
 use crate::records::{Key, ProgramRecord};
 use crate::view::Ending;
 
@@ -15,11 +15,6 @@ use crate::view::Ending;
 const SPANS_TO_SPLIT_MAX: usize = 128;
 
 impl Cluster {
-    /// For ids from the indexes, which hold only programs that exist.
-    pub(super) fn program(&mut self, id: ProgramId) -> ProgramMut<'_> {
-        self.fleet.program_mut(id).expect("an index named a program that is gone")
-    }
-
     pub(super) fn add_program(&mut self, mut program: Program) {
         let id = program.spec.id;
         if program.needs_module() {

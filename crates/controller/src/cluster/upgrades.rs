@@ -97,14 +97,14 @@ impl Cluster {
             // Effect keys are made from it, and the new code counts its own from one.
             spec.uid = self.leader.random_uid();
         }
-        let mut program = self.program(id);
-        program.upgrade = Some(Box::new(Upgrade::Ordered { spec: Arc::new(spec), wait_ms }));
-        let order = program.upgrade_order().unwrap_or_else(|| {
-            program.releasing = Some(Ending::Upgraded);
-            Order::Release(program.incarnation())
+        let order = self.fleet.change(id, |program| {
+            program.upgrade = Some(Box::new(Upgrade::Ordered { spec: Arc::new(spec), wait_ms }));
+            program.upgrade_order()
         });
-        drop(program);
-        self.order(owner, order);
+        match order.flatten() {
+            Some(order) => self.order(owner, order),
+            None => self.order_release(id, Ending::Upgraded),
+        }
         Err(Pending.because("the upgrade has begun"))
     }
 
@@ -112,7 +112,7 @@ impl Cluster {
     /// which journals them.
     pub(super) fn settle_upgrade(&mut self, id: ProgramId, owner: Boot) {
         match self.fleet.change(id, Program::take_ordered_spec).flatten() {
-            Some(spec) if spec.uid == self.fleet.programs()[&id].spec.uid => {
+            Some(spec) if self.fleet.program(id).is_some_and(|it| it.spec.uid == spec.uid) => {
                 self.adopt_spec(id, spec)
             }
             Some(_) => self.order(owner, Order::Abandon(id)),
@@ -127,7 +127,7 @@ impl Cluster {
         at: Position,
         successor: Successor,
     ) {
-        let mut program = self.program(id);
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
         let is_ordered = matches!(
             program.upgrade.as_deref(),
             Some(Upgrade::Ordered { spec, .. }) if spec.uid == successor.uid
@@ -147,14 +147,15 @@ impl Cluster {
             self.order(owner, Order::Abandon(id));
             return self.reassign(id, None);
         };
-        let mut program = self.program(id);
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
         let record = &mut program.record;
         record.history = History::default();
         let trial = Span { epoch: record.epoch, log: owner, from: successor.from, to: Some(at) };
         record.history.latest.spans.push(trial);
         let is_stopping = record.stopping;
         drop(program);
-        let may_stay = !is_stopping && self.fleet.executors()[&owner].is_eligible();
+        let may_stay =
+            !is_stopping && self.fleet.executor(owner).is_some_and(|it| it.is_eligible());
         self.adopt_spec(id, spec);
         if may_stay {
             self.begin_incarnation(id, owner);
@@ -172,7 +173,7 @@ impl Cluster {
         why: &NotUpgraded,
     ) {
         let (id, now) = (incarnation.program, self.now);
-        let mut program = self.program(id);
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
         if program.upgrade_order().is_none() {
             return;
         }
@@ -204,7 +205,7 @@ impl Cluster {
 
     fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {
         self.use_module(&spec.module);
-        let mut program = self.program(id);
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
         let old = std::mem::replace(&mut program.spec, spec.clone());
         program.is_spec_dirty = true;
         drop(program);

@@ -214,7 +214,7 @@ impl Cluster {
         let Some(program) = self.fleet.program(id) else { return };
         let latest = (program.incarnation(), program.record.history.latest.checkpoint.clone());
         if dropping_fallback == Some(latest) && program.deferred.checkpoint.is_none() {
-            self.program(id).deferred.drop_fallback = true;
+            self.fleet.change(id, |it| it.deferred.drop_fallback = true);
             self.advance_history(id);
         }
         if unrestorable.is_some() && self.awaits_repair(id) {
@@ -272,7 +272,7 @@ impl Cluster {
         match (self.newest_damaged(id), program.record.owner()) {
             // Until it is live, the fallback may be the only lineage that can be replayed.
             (None, _) if is_fallback_lost && is_live => {
-                self.program(id).record.history.fallback = None;
+                self.fleet.change(id, |it| it.record.history.fallback = None);
                 self.unsaved.routinely(Key::Program(id));
             }
             // The next round will show whether the fallback is good again.

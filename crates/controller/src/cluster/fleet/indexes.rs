@@ -40,7 +40,7 @@ impl Links {
 }
 
 /// The indexes of one executor.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Duties {
     owned: BTreeSet<ProgramId>,
     assigned: BTreeSet<ProgramId>,
@@ -101,7 +101,7 @@ impl Executor {
 }
 
 /// Those of the whole fleet.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Indexes {
     pub unassigned: BTreeSet<ProgramId>,
     pub preparing: BTreeSet<ProgramId>,
@@ -172,5 +172,20 @@ impl Indexes {
         if let Some(host) = links.replica.and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut host.duties.replicas, true);
         }
+    }
+}
+
+#[cfg(test)]
+impl super::Fleet {
+    /// Builds every index afresh, and checks that nothing changes.
+    pub fn check_indexes(&mut self) {
+        let indexes = std::mem::take(&mut self.indexes);
+        let duties =
+            Vec::from_iter(self.executors.values_mut().map(|it| std::mem::take(&mut it.duties)));
+        for (&id, program) in &self.programs {
+            self.indexes.apply(&mut self.executors, Edit::Add(id), Links::of(program));
+        }
+        assert_eq!(self.indexes, indexes);
+        self.executors.values().zip(duties).for_each(|(it, before)| assert_eq!(it.duties, before));
     }
 }

@@ -92,6 +92,7 @@ fn every_program_runs_exactly_once_after_any_storm() {
                 _ => disturb_program(&mut world, format!("p{}", rng.random_range(0..16)), rng),
             }
         }
+        world.cluster.fleet.check_indexes();
         calm(&mut world);
 
         let mut expected = BTreeSet::new();
@@ -106,21 +107,16 @@ fn every_program_runs_exactly_once_after_any_storm() {
             .flat_map(|(name, it)| it.programs.keys().map(|&id| (name.clone(), id)));
         assert_eq!(held.collect::<BTreeSet<_>>(), expected);
         assert!(world.nodes.values().all(|node| node.replicas.is_empty()));
+        world.cluster.fleet.check_indexes();
         let counted =
             world.cluster.fleet.executors().values().flat_map(|it| it.standbys().values());
         assert_eq!(counted.sum::<usize>(), expected.len());
-        assert_eq!(
-            BTreeMap::from_iter(
-                world
-                    .cluster
-                    .fleet
-                    .executors()
-                    .values()
-                    .map(|it| (&it.site, world.cluster.fleet.rack_load(&it.site)))
-            )
+        let racks = world
+            .cluster
+            .fleet
+            .executors()
             .values()
-            .sum::<usize>(),
-            expected.len()
-        );
+            .map(|it| (&it.site, world.cluster.fleet.rack_load(&it.site)));
+        assert_eq!(BTreeMap::from_iter(racks).values().sum::<usize>(), expected.len());
     }
 }
