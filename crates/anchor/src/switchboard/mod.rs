@@ -381,13 +381,7 @@ impl Switchboard {
         }
         match (program.streams.get(&serial).copied(), serial, frame) {
             (Some(slot), _, frame) => {
-                match (serial, &frame) {
-                    (Serial::Ingress(_), Frame::Reset(Failure::Unreachable)) => {
-                        self.turned_away.handle_refusal(id);
-                    }
-                    (_, Frame::Release | Frame::Reset(_)) => self.turned_away.handle_room(id),
-                    _ => {}
-                }
+                self.turned_away.handle_frame(id, serial, &frame);
                 if let Err(violation) = self.streams[slot.0].handle_frame(frame) {
                     self.reset_on_violation(link, slot, &violation);
                 }
@@ -469,7 +463,7 @@ impl Switchboard {
         }
         if program.users >= STREAMS_PER_PROGRAM_MAX || self.descriptors.room(id, &program.app) == 0
         {
-            self.turned_away.handle_refusal(id);
+            self.turned_away.handle_refusal(id, program.last_ingress);
             return Err(Refusal::TooManyConnections);
         }
         program.last_ingress += 1;

@@ -777,6 +777,10 @@ fn a_program_that_turns_a_user_away_is_reported_until_soon_after_it_has_made_roo
     turn_away(&mut board, 3);
     send(&mut board, A, USER, Frame::Release);
     assert_eq!(reports(&mut board) as u128, periods_in(Duration::from_secs(3)));
+    turn_away(&mut board, 4);
+    board.admit(PROGRAM).unwrap();
+    send(&mut board, A, Serial::Ingress(5), data(0, b"welcome"));
+    assert_eq!(reports(&mut board) as u128, periods_in(Duration::from_secs(3)));
 }
 
 #[test]
